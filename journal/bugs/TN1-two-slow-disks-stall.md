@@ -1,18 +1,35 @@
 # TN1: Two slow disks stall a cluster that works with three
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the latest fixes.
 
 **How it showed.** With 3 s added to each sync of both followers and none to the leader's, a sweep of 20 runs was not submitted after 180 s, three times in three.
-The client printed nothing, and the status could look healthy. With all three disks that slow it passed in 66 s, and with 1.2 s on the followers alone in 11 s.
+The client printed nothing, and the status could look healthy. With all three disks that slow it passed in 66 s. The tester also saw a plain `sweep` give up after
+its 10 s without a leader, when all three had just become that slow.
 
-**Cause,** by reading. K55's slack comes from a coordinator's own syncs. A sound leader has none, so it ends each append after 2 s, before a follower has synced.
-The followers still hear it, so neither replaces it. One slow follower beside a dead one should do the same, which was not tried.
+**Cause.** K55's slack came from a coordinator's own syncs. A sound leader had none, so it stopped claiming to lead after 2 s, and failed every write that waited. When its followers answered, it began with
+a new write of its own.
 
-The tester also saw once that a plain `sweep` gave up after its 10 s without a leader, when all three disks had just become that slow.
+**Fix.** It has three parts.
 
-**Fix.** None was tried. The leader could take its slack from its peers' answers, or lengthen a peer's limit after each timeout. Either changes the timing of
-every failover, and it was found too late to run the fault schedules on such a change.
+- Every reply says how slow its sender's disk is. A call waits as long as either disk needs, and a leader waits for its quorum as long as the slowest disk that it has heard from lately. A follower
+  still waits for its leader only as long as its own disk explains, so sound followers replace a slow leader.
+- After a vote, a coordinator also lets the slowest disk store its own before it campaigns again. The first attempt lacked this. When the leader died, a sound candidate then replaced each of its
+  ballots before a slow voter had stored it, 37 times in two minutes.
+- A coordinator tells clients when slow disks draw an election out. While a majority answer, a command then waits up to two minutes instead of 10 s. `cluster backup` still gives up after 10 s, and can be repeated.
 
-**Test.** `tests/open-bugs/ledger/slow-followers.py`, which is expected to fail.
+A plain `sweep` of 20 runs took these times, with 3 s added to each sync of the slow disks. Each is one trial, on a machine with three times as much work as cores.
+
+| Slow disks | Everyone lives | The leader is killed | A sound follower is killed |
+| --- | --- | --- | --- |
+| One follower's | | 40 s | 45 s |
+| Both followers' | 53 s | 97 s | |
+| The leader's | 2 s | | 43 s |
+| The leader's and a follower's | 38 s | | |
+| All three | 66 s | 94 s | |
+| Three followers' of four | 29 s | 40 s | |
+
+The cost is in time, and only beside a disk whose last two syncs each took 300 ms. A leader that is cut off then claims to lead for up to 20 s longer, and an election that fails, or closely follows another, is repeated that much later.
+
+**Test.** `a_sound_leader_waits_for_two_slow_followers`, `a_sound_candidate_waits_for_a_slow_voter` and `a_client_outwaits_an_election_only_if_slow_disks_explain_it`.

@@ -12,6 +12,7 @@ use std::process::Command;
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
+use seedbed_fleet::client::ClientError::Rejected;
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, LedgerPhase};
 use seedbed_fleet::wire::Endpoint;
@@ -353,6 +354,50 @@ async fn a_cluster_whose_disks_are_all_slow_still_writes() {
     }
     soon(client.sweeps()).await.unwrap();
     set_fault(&files.0, None);
+}
+
+/// Gives the leader's disk and the two followers' these faults, and requires that an ordinary client is served.
+async fn assert_served_despite(faults: [Option<Fault>; 3]) {
+    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let endpoint = ClientConfig::load(&files.client()).unwrap();
+    let find_leader = async {
+        loop {
+            let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());
+            let followed = statuses.filter_map(|status| match status.ledger.phase {
+                LedgerPhase::Following { leader } => Some(leader),
+                _ => None,
+            });
+            if let [leader, _] = Vec::from_iter(followed)[..] {
+                break leader;
+            }
+        }
+    };
+    let leader = soon(find_leader).await;
+    let disks =
+        [leader, leader % 3 + 1, (leader + 1) % 3 + 1].map(|id| files.coordinator(id).with_extension(""));
+    let mut client = client::Client::new(&endpoint);
+
+    disks.iter().zip(faults).for_each(|(disk, fault)| set_fault(disk, fault));
+
+    let answers = async {
+        let (first, second) =
+            (client.cancel(ledger::SweepId(1)).await, client.cancel(ledger::SweepId(2)).await);
+        (first, second, client.sweeps().await)
+    };
+    let answers = tokio::time::timeout(Duration::from_secs(120), answers).await;
+    // The runtime cannot end while a sync hangs.
+    disks.iter().for_each(|disk| set_fault(disk, None));
+    assert!(matches!(answers, Ok((Err(Rejected(_)), Err(Rejected(_)), Ok(_)))), "{answers:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sound_leader_waits_for_two_slow_followers() {
+    assert_served_despite([None, Some(Fault::Lag), Some(Fault::Lag)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sound_candidate_waits_for_a_slow_voter() {
+    assert_served_despite([Some(Fault::Hang), None, Some(Fault::Lag)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -222,7 +222,7 @@ impl Args {
         }
         let spec = self.spec(suite, build);
         let submitted = if may_be_respelled {
-            client.submit_in_either_spelling(id, spec, plan.clone(), &executable).await
+            client.submit_in_either_spelling(id, &spec, plan, &executable).await
         } else {
             client.submit(id, spec, plan.clone(), &executable).await
         };

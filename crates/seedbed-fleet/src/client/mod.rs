@@ -25,6 +25,8 @@ use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, Wir
 
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
 const LEADER_WAIT: Duration = Duration::from_secs(10);
+/// An election takes several syncs in a row, and each may take 5 s.
+const SLOW_ELECTION_WAIT: Duration = Duration::from_secs(120);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// Each request of an upload is one entry of the log, and verdicts wait behind those that are under way. Together
 /// these are 2 MiB.
@@ -128,13 +130,13 @@ impl Client {
     pub async fn submit_in_either_spelling(
         &mut self,
         id: SweepId,
-        spec: SweepSpec,
-        plan: Plan,
+        spec: &SweepSpec,
+        plan: &Plan,
         executable: &[u8],
     ) -> Result<(), ClientError> {
         match self.submit(id, spec.clone(), plan.clone().as_version_1_made_it(), executable).await {
             Err(ClientError::Rejected(Rejection::Refused(Refusal::IdTaken(_)))) => {
-                self.submit(id, spec, plan, executable).await
+                self.submit(id, spec.clone(), plan.clone(), executable).await
             }
             answered => answered,
         }
@@ -222,7 +224,8 @@ impl Client {
         let asks: Vec<RequestEnvelope> =
             requests.into_iter().map(|request| RequestEnvelope { seen: self.seen, request }).collect();
         let (mut replies, mut sent) = (Vec::new(), 0);
-        let mut deadline = Instant::now() + LEADER_WAIT;
+        let mut led_at = Instant::now();
+        let mut deadline = led_at + LEADER_WAIT;
         while replies.len() < asks.len() {
             for ask in asks.iter().take(replies.len() + REQUESTS_IN_FLIGHT).skip(sent) {
                 self.link.send(ask.clone());
@@ -236,16 +239,21 @@ impl Client {
                     }));
                 }
                 Ok(LeaderEvent::Connected(_)) => sent = replies.len(),
-                Ok(LeaderEvent::Lost) => deadline = Instant::now() + LEADER_WAIT,
+                Ok(LeaderEvent::Lost) => {
+                    led_at = Instant::now();
+                    deadline = led_at + LEADER_WAIT;
+                }
                 // A leader that is merely slow is waited for: one without a quorum steps down.
                 Err(_) if self.link.is_connected() => deadline += LEADER_WAIT,
                 Err(_) if self.link.is_refused() => return Err(ClientError::Refused(self.link.obstacles())),
                 Err(_) => {
                     let obstacles = self.link.obstacles();
-                    let Some(on_delay) = &mut self.on_delay else {
-                        return Err(ClientError::Unreachable(obstacles));
-                    };
-                    on_delay(format!("waiting for a leader:\n{obstacles}"));
+                    match &mut self.on_delay {
+                        Some(on_delay) => on_delay(format!("waiting for a leader:\n{obstacles}")),
+                        None if self.link.awaits_slow_election() && led_at.elapsed() < SLOW_ELECTION_WAIT => {
+                        }
+                        None => return Err(ClientError::Unreachable(obstacles)),
+                    }
                     deadline = Instant::now() + LEADER_WAIT;
                 }
             }

@@ -210,6 +210,9 @@ impl Coordinator {
                 &LedgerPhase::Following { leader } => {
                     LeaderStatus::Following { leader, addresses: self.endpoint.addresses() }
                 }
+                LedgerPhase::Electing | LedgerPhase::Leading { .. } if self.ledger.has_slow_disks() => {
+                    LeaderStatus::ElectingSlowly
+                }
                 phase => LeaderStatus::Waiting(phase.to_string()),
             };
             connection.send(&status).await?;

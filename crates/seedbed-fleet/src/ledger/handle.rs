@@ -148,6 +148,11 @@ impl Ledger {
         self.0.phase.subscribe()
     }
 
+    /// Whether its disk or a peer's is slow, so that an election may take long.
+    pub fn has_slow_disks(&self) -> bool {
+        self.0.peers.pace.is_slow() || !self.0.peers.slack().is_zero()
+    }
+
     /// Follows the latest write that this coordinator has applied.
     pub fn changes(&self) -> watch::Receiver<Position> {
         self.0.changes.subscribe()
@@ -183,7 +188,7 @@ impl Ledger {
     async fn confirm_leadership(&self) -> Result<Arc<Incarnation>, LedgerError> {
         let incarnation = self.incarnation()?;
         while_leading(&self.0, &incarnation, async |raft| {
-            let limit = Duration::from_millis(ELECTION_MS_MAX) + self.0.peers.pace.slack();
+            let limit = Duration::from_millis(ELECTION_MS_MAX) + self.0.peers.slack();
             raft.ensure_linearizable(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit))
                 .await
                 .ok()

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
 use super::raft::Raft;
+use super::raft_types::Ballot;
 use super::roster::Roster;
 use super::store::Store;
 use super::survey::DiskSurvey;
@@ -23,6 +24,9 @@ pub struct Incarnation {
     pub vouched: OnceLock<Roster>,
     /// The roster with which this incarnation rejoined, if two disks were blank. It never vouches for that one.
     pub doubted: OnceLock<Roster>,
+    /// The vote with which it rejoined. That may have gone to another process of the same coordinator, so it is not
+    /// granted again: one ballot would elect both.
+    pub spent_ballot: OnceLock<Ballot>,
     /// When it last accepted a leader's entries or heartbeat.
     pub led_at: Mutex<Option<Instant>>,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
@@ -32,8 +36,8 @@ pub struct Incarnation {
 
 impl Incarnation {
     pub fn new(store: Arc<Store>) -> Incarnation {
-        let (raft, vouched, doubted, led_at, ended) = Default::default();
-        Incarnation { store, raft, vouched, doubted, led_at, id: fastrand::u64(1..), ended }
+        let (raft, vouched, doubted, spent_ballot, led_at, ended) = Default::default();
+        Incarnation { store, raft, vouched, doubted, spent_ballot, led_at, id: fastrand::u64(1..), ended }
     }
 
     pub fn disk_hangs(&self) -> bool {

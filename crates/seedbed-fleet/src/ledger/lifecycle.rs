@@ -180,12 +180,15 @@ impl Replica {
     ) -> Result<&'a Raft, StoreError> {
         let cluster = self.cluster();
         let adopt = move |store: &Store| store.adopt(cluster).and_then(|()| store.log.view());
-        let never_voted = incarnation.store.run(adopt).await?.head.vote.is_none();
+        let vote = incarnation.store.run(adopt).await?.head.vote;
+        if let Some(vote) = vote {
+            incarnation.spent_ballot.get_or_init(|| vote.leader_id);
+        }
         let _ = incarnation
             .raft
             .set(raft::start(self.config.id, &incarnation.store, &self.peers, backoff).await?);
         let raft = incarnation.raft.wait().await;
-        if self.is_alone() || (never_voted && self.config.id == 1) {
+        if self.is_alone() || (vote.is_none() && self.config.id == 1) {
             // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.
             let _ = raft.trigger().elect(false).await;
         }
@@ -201,7 +204,7 @@ impl Replica {
     ) -> StoreError {
         let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
         loop {
-            let (slack, led_at) = (self.peers.pace.slack(), *incarnation.led_at.lock().unwrap());
+            let (slack, led_at) = (self.peers.slack(), *incarnation.led_at.lock().unwrap());
             let was_led_within = |limit| led_at.is_some_and(|at| at.elapsed() < limit);
             let phase = {
                 let metrics = metrics.borrow_watched();
@@ -229,7 +232,10 @@ impl Replica {
                 }
             };
             self.set_phase(phase);
-            raft.runtime_config().elect(backoff.may_campaign() && !was_led_within(slack));
+            // It waits for a leader only as long as its own disk explains, so that sound followers replace a slow one.
+            let own_slack = self.peers.pace.slack();
+            let may_campaign = backoff.may_campaign(slack.saturating_sub(own_slack));
+            raft.runtime_config().elect(may_campaign && !was_led_within(own_slack));
             sleep(PHASE_INTERVAL).await;
         }
     }

@@ -8,12 +8,13 @@
 //! a dead process from fencing the live one.
 //!
 //! An old file can still hold a replaced process's address. So a coordinator does not rejoin while it trusts
-//! another boot than a peer does: the two processes could otherwise vote in two majorities. An address can also
+//! another boot than a peer does: the two processes could otherwise vote in two majorities. Nor does it if its
+//! own trust has changed since it asked, as that peer may have compared with the earlier one. An address can also
 //! change after that. So a boot that was seen to be replaced is never trusted again, and a coordinator that has
 //! rejoined takes on only a boot that has yet to survey it. Meeting any other, a *stranger*, makes it rejoin again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use super::raft_types::{
     payload_bytes,
 };
 use super::stalls::DiskPace;
-use super::survey::{Attendance, Boots, DiskReport, DiskSurvey};
+use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
@@ -42,6 +43,9 @@ const IDLE_CONNECTIONS_MAX: usize = 8;
 pub struct Stamped<T> {
     pub boot: u64,
     pub message: T,
+    /// The [`DiskPace::slack`] of the sender's own disk.
+    #[serde(default)]
+    pub slack: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,7 +124,7 @@ pub struct Peers {
     has_ever_rejoined: AtomicBool,
     started_at: Instant,
     pub endpoint: Endpoint,
-    /// This coordinator's own disk, as a guess at theirs.
+    /// This coordinator's own disk.
     pub pace: Arc<DiskPace>,
     peers: BTreeMap<CoordinatorId, Peer>,
 }
@@ -137,6 +141,8 @@ enum Standing {
 #[derive(Default)]
 struct Peer {
     trusted_boot: Mutex<Option<u64>>,
+    /// How often another boot has come to be trusted. It changes only while `trusted_boot` is locked.
+    turns: AtomicU64,
     replaced_boots: Mutex<BTreeSet<u64>>,
     /// The stranger that has answered at its address since a boot was last trusted.
     stranger: Mutex<Option<u64>>,
@@ -146,6 +152,8 @@ struct Peer {
     /// Whether it has answered this process's survey, and so has fenced any that this process replaced.
     surveyed: AtomicBool,
     answered_at: Mutex<Option<Instant>>,
+    /// What its latest reply said of its disk.
+    slack: Mutex<Duration>,
     serving: RwLock<()>,
 }
 
@@ -168,6 +176,20 @@ impl Peers {
 
     pub fn ids(&self) -> impl Iterator<Item = CoordinatorId> {
         self.peers.keys().copied()
+    }
+
+    pub fn stamp<T>(&self, message: T) -> Stamped<T> {
+        Stamped { boot: self.boot, message, slack: self.pace.slack() }
+    }
+
+    /// How much longer than usual to wait for a quorum, which may need the slowest disk. A peer that has been silent for
+    /// longer than its disk explains does not count.
+    pub fn slack(&self) -> Duration {
+        let of = |peer: &Peer| {
+            let (slack, answered_at) = (*peer.slack.lock().unwrap(), (*peer.answered_at.lock().unwrap())?);
+            (answered_at.elapsed() < CALL_LIMIT + slack).then_some(slack)
+        };
+        self.peers.values().filter_map(of).fold(self.pace.slack(), Duration::max)
     }
 
     /// Asks `id` what is on its disk, and whom it trusts.
@@ -195,6 +217,15 @@ impl Peers {
             .iter()
             .filter_map(|(&id, peer)| Some((id, (*peer.trusted_boot.lock().unwrap())?)))
             .collect()
+    }
+
+    /// How often this process has turned to another boot of each peer.
+    pub fn turns(&self) -> Turns {
+        let of = |(&id, peer): (&_, &Peer)| {
+            let _trusted = peer.trusted_boot.lock().unwrap();
+            (id, peer.turns.load(Ordering::Relaxed))
+        };
+        self.peers.iter().map(of).collect()
     }
 
     /// The boots that were seen to be replaced.
@@ -291,7 +322,7 @@ impl Peers {
             let _identifying = peer.identifying.lock().await;
             if !is_trusted() {
                 let mut connection = self.endpoint.connect(id, Service::Peer).await?;
-                connection.send(&Stamped { boot: self.boot, message: PeerRequest::Identify }).await?;
+                connection.send(&self.stamp(PeerRequest::Identify)).await?;
                 let current: Stamped<PeerReply> = connection.recv().await?;
                 if !self.trust(
                     id,
@@ -334,6 +365,7 @@ impl Peers {
                 replaced.insert(earlier);
             }
         }
+        peer.turns.fetch_add((*trusted != Some(boot)).into(), Ordering::Relaxed);
         (*trusted, *peer.stranger.lock().unwrap()) = (Some(boot), None);
         true
     }
@@ -361,8 +393,9 @@ impl PeerCall<'_> {
             PeerRequest::Copy { .. } => TRANSFER_LIMIT,
             _ => CALL_LIMIT,
         };
-        let reply = within(limit + self.peers.pace.slack(), async {
-            self.connection.send(&Stamped { boot: self.peers.boot, message: request }).await?;
+        let slack = self.peers.pace.slack().max(*self.peers.peers[&self.to].slack.lock().unwrap());
+        let reply = within(limit + slack, async {
+            self.connection.send(&self.peers.stamp(request)).await?;
             self.connection.recv().await
         });
         let reply = reply.await;
@@ -389,6 +422,7 @@ impl PeerCall<'_> {
         if !self.peers.is_current(self.to, reply.boot).await? {
             return Err(PeerError::Unexpected);
         }
+        *self.peers.peers[&self.to].slack.lock().unwrap() = reply.slack;
         match reply.message {
             PeerReply::Fenced => drop(self.peers.fenced_by.set(self.to)),
             // A coordinator whose disk has failed is as good as dead.

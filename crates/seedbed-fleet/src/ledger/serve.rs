@@ -95,7 +95,11 @@ impl Caller<'_> {
                 PeerReply::Voted(raft().await?.pre_vote(request).await.map_err(unavailable)?)
             }
             PeerRequest::Vote(request) => {
-                PeerReply::Voted(raft().await?.vote(request).await.map_err(unavailable)?)
+                let raft = raft().await?;
+                match incarnation.spent_ballot.get() == Some(&request.vote.leader_id) {
+                    true => PeerReply::Unavailable,
+                    false => PeerReply::Voted(raft.vote(request).await.map_err(unavailable)?),
+                }
             }
             PeerRequest::Transfer(request) => PeerReply::Transferred(
                 raft().await?.handle_transfer_leader(request).await.map_err(unavailable)?,
@@ -166,7 +170,7 @@ impl Caller<'_> {
     }
 
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
-        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.replica.peers.boot, message })).await
+        within(SEND_LIMIT, self.connection.send(&self.replica.peers.stamp(message))).await
     }
 }
 

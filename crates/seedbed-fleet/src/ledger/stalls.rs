@@ -20,8 +20,8 @@ const PULSE: Duration = Duration::from_millis(50);
 /// A call may wait behind a sync at its sender, and behind two at its receiver.
 const SYNCS_TO_ALLOW: u32 = 4;
 
-/// How long the last two synced writes of the log took. Raft is silent during each, so if every disk is as slow as
-/// this one, fixed limits would end each call and depose each leader.
+/// How long the last two synced writes of the log took. Raft is silent during each, so if a majority's disks are
+/// slow, fixed limits would end each call and depose each leader.
 #[derive(Default)]
 pub struct DiskPace(Mutex<[Duration; 2]>);
 
@@ -30,6 +30,11 @@ impl DiskPace {
     pub fn slack(&self) -> Duration {
         let [before, last] = *self.0.lock().unwrap();
         Some(before.min(last).min(HANG)).filter(|&sync| sync >= STALL).unwrap_or_default() * SYNCS_TO_ALLOW
+    }
+
+    /// Whether the latest write was slow.
+    pub fn is_slow(&self) -> bool {
+        self.0.lock().unwrap()[1] >= STALL
     }
 
     fn note(&self, took: Duration) {

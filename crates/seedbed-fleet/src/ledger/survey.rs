@@ -12,6 +12,9 @@ use crate::wire::{CoordinatorId, KeyId};
 /// The process that one coordinator trusts as each of its peers.
 pub type Boots = BTreeMap<CoordinatorId, u64>;
 
+/// How often one coordinator has turned to another process of each of its peers.
+pub type Turns = BTreeMap<CoordinatorId, u64>;
+
 /// What is on one coordinator's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {

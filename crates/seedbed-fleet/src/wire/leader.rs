@@ -122,6 +122,14 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         self.coordinators.values().filter(refuses).count() > self.coordinators.len() / 2
     }
 
+    /// Whether a majority answer, and slow disks explain why none of them leads yet.
+    pub fn awaits_slow_election(&self) -> bool {
+        let obstacles = || self.coordinators.values().map(|contact| &contact.obstacle);
+        obstacles().any(|it| matches!(it, Obstacle::ElectingSlowly))
+            && obstacles().filter(|it| !matches!(it, Obstacle::Failed(_))).count()
+                > self.coordinators.len() / 2
+    }
+
     /// The last thing heard of each coordinator, a line each, to explain a wait.
     pub fn obstacles(&self) -> String {
         let line = |(&id, Contact { obstacle, .. }): (&CoordinatorId, &Contact)| {

@@ -36,6 +36,8 @@ pub enum LeaderStatus {
     },
     /// It is about to say that it leads, and reaches each coordinator by these addresses.
     Addresses(Vec<String>),
+    /// It waits for an election, which slow disks may draw out.
+    ElectingSlowly,
 }
 
 /// A way to the leader. A link has at most one connection on each.
@@ -64,6 +66,7 @@ pub(super) struct Session<Out> {
 /// Why a coordinator is not serving a link.
 pub(super) enum Obstacle {
     Follows(CoordinatorId),
+    ElectingSlowly,
     Failed(WireError),
     Other(String),
 }
@@ -72,6 +75,7 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Obstacle::Follows(leader) => write!(f, "following coordinator {leader}"),
+            Obstacle::ElectingSlowly => f.write_str("waiting for an election, with slow disks"),
             Obstacle::Failed(error) => error.fmt(f),
             Obstacle::Other(reason) => f.write_str(reason),
         }
@@ -132,6 +136,7 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
             let obstacle = match receiver.recv().await? {
                 LeaderStatus::Leading { term } => break term,
                 LeaderStatus::Waiting(reason) => Obstacle::Other(reason),
+                LeaderStatus::ElectingSlowly => Obstacle::ElectingSlowly,
                 LeaderStatus::Following { leader, addresses } => {
                     self.hear_addresses(addresses);
                     Obstacle::Follows(leader)

@@ -38,8 +38,8 @@ fn a_sweep_of_a_version_1_build_is_found_in_either_spelling() {
         let (mut client, spec) = (cluster.client(), SweepSpec::default);
         for (id, stored) in [(SweepId(1), "1000"), (SweepId(2), " 1_000")] {
             client.submit(id, spec(), plan(stored), BUILD).await.unwrap();
-            client.submit_in_either_spelling(id, spec(), plan(" 1_000"), BUILD).await.unwrap();
-            let other = client.submit_in_either_spelling(id, spec(), plan(" 2_000"), BUILD).await;
+            client.submit_in_either_spelling(id, &spec(), &plan(" 1_000"), BUILD).await.unwrap();
+            let other = client.submit_in_either_spelling(id, &spec(), &plan(" 2_000"), BUILD).await;
             assert_eq!(refusal(other), Refusal::IdTaken(id));
         }
     });

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use seedbed_fleet::client::{ClientError, Follower, ReadUntil, SweepUpdate};
+use seedbed_fleet::client::{Client, ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::ledger::{Position, Refusal, SweepId, SweepSpec};
 use seedbed_fleet::protocol::sweeps::{ClientReply, ClientRequest, RequestEnvelope, Response};
@@ -240,6 +240,35 @@ fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
         tokio::select! {
             submitted = client.submit(SweepId(1), SweepSpec::default(), plan(1), BUILD) => submitted.unwrap(),
             () = serve => unreachable!(),
+        }
+    });
+}
+
+#[test]
+fn a_client_outwaits_an_election_only_if_slow_disks_explain_it() {
+    story(async {
+        let (slow, stalled) = (Cluster::configure(1), Cluster::configure(1));
+        let say_for_ever = async |cluster: &Cluster, status: LeaderStatus| {
+            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
+            let mut listener = endpoint.listen(config.listen).unwrap();
+            loop {
+                let mut connection = listener.accept().await.connection;
+                while connection.send(&status).await.is_ok() {
+                    tokio::time::sleep(POLL).await;
+                }
+            }
+        };
+        let (mut patient, mut other) = (Client::new(&slow.submitter()), Client::new(&stalled.submitter()));
+
+        // The patient one asks first, so it would also be the first to give up.
+        tokio::select! {
+            biased;
+            answer = patient.sweeps() => panic!("it gave up: {answer:?}"),
+            answer = async { tokio::time::sleep(POLL).await; other.sweeps().await } => {
+                assert!(matches!(answer, Err(ClientError::Unreachable(_))), "{answer:?}");
+            }
+            _ = say_for_ever(&slow, LeaderStatus::ElectingSlowly) => {}
+            _ = say_for_ever(&stalled, LeaderStatus::Waiting("stalled".into())) => {}
         }
     });
 }

@@ -49,6 +49,19 @@ impl PeerClient {
         if both_vote { Ok(voters) } else { Err(PeerError::Retired) }
     }
 
+    /// Fails if a peer's vote is a later one of this coordinator's than it has stored, and so is another process's.
+    /// openraft would take that process's victory for its own, and lead with no election and an old log.
+    async fn check_vote(&self, theirs: Vote) -> Result<Vote, PeerError> {
+        let PeerNetwork { peers, store, .. } = &self.network;
+        let own = store.run(|store| Ok(store.log.view()?.head.vote)).await?;
+        if theirs.leader_id.node_id == peers.own_id && Some(theirs.leader_id) > own.map(|own| own.leader_id) {
+            tracing::warn!("coordinator {} has voted for another process in this one's place", self.to);
+            peers.doubt();
+            return Err(PeerError::Unexpected);
+        }
+        Ok(theirs)
+    }
+
     async fn ask_for_vote(&self, request: PeerRequest) -> Result<VoteResponse, RPCError<Types>> {
         self.require_voters().await?;
         match self.network.peers.call(self.to, request).await? {
@@ -66,7 +79,7 @@ impl PeerClient {
         };
         snapshot::send(&mut exchange.connection, &self.network.store, snapshot).await?;
         match exchange.reply().await? {
-            PeerReply::Installed(vote) => Ok(vote),
+            PeerReply::Installed(vote) => self.check_vote(vote).await,
             _ => Err(PeerError::Unexpected),
         }
     }
@@ -81,7 +94,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let PeerNetwork { peers, reachability, .. } = &self.network;
-        if !reachability.begin_call(self.to, self.require_voters().await?) {
+        if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack()) {
             return Err(Unreachable::from_string("no majority answers this leader").into());
         }
         let appended = match peers.call(self.to, PeerRequest::Append(request)).await? {
@@ -89,7 +102,7 @@ impl RaftNetworkV2<Types> for PeerClient {
             PeerReply::Conflict { at, hint } => {
                 Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
             }
-            PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(self.check_vote(vote).await?)),
             _ => return Err(PeerError::Unexpected.into()),
         };
         reachability.note_reply(self.to);

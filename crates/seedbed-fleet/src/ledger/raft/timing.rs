@@ -6,6 +6,7 @@
 //! Between elections, `stalls::DiskPace` does the same.
 
 use std::sync::Mutex;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -41,11 +42,12 @@ impl ElectionBackoff {
         stored
     }
 
-    pub fn may_campaign(&self) -> bool {
+    /// The other voters may need `slack` longer to store theirs.
+    pub fn may_campaign(&self, slack: Duration) -> bool {
         match *self.0.lock().unwrap() {
             BackoffState::Over => true,
             BackoffState::ForTheSync => false,
-            BackoffState::Until(end) => Instant::now() >= end,
+            BackoffState::Until(end) => Instant::now() >= end + slack,
         }
     }
 }
@@ -62,18 +64,18 @@ mod tests {
     async fn a_slow_vote_puts_off_the_next_campaign() {
         let backoff = ElectionBackoff::default();
         let sync = Duration::from_millis(500);
-        assert!(backoff.may_campaign());
+        assert!(backoff.may_campaign(Duration::ZERO));
 
         backoff
             .while_voting(async {
                 sleep(sync).await;
-                assert!(!backoff.may_campaign())
+                assert!(!backoff.may_campaign(Duration::ZERO))
             })
             .await;
 
         advance(3 * sync).await;
-        assert!(!backoff.may_campaign());
+        assert!(!backoff.may_campaign(Duration::ZERO));
         advance(6 * sync).await;
-        assert!(backoff.may_campaign());
+        assert!(backoff.may_campaign(Duration::ZERO) && !backoff.may_campaign(6 * sync));
     }
 }

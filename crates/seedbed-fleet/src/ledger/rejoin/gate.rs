@@ -8,7 +8,8 @@
 //!    vote or an acknowledgement that we have forgotten. One round could miss an entry that moves: to a peer
 //!    that has answered already, from one that then loses its disk. The highest last entry is the *floor*.
 //! 2. **Stall on a fork.** The disk that is furthest ahead must hold all that any disk has applied.
-//! 3. **Restore the vote** to the highest that any peer holds.
+//! 3. **Restore the vote** to the highest that any peer holds. That ballot is never granted again, since it does not say
+//!    which process of its coordinator asked.
 //! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
 //!    After any failure, begin again with a new [`RejoinGate`].
 //! 5. **Survey once more after a copy,** and begin again if a peer has restarted. What was copied may have been lost

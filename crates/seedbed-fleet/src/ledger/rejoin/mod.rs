@@ -20,7 +20,7 @@ use super::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, position_of};
 use super::status::LedgerPhase;
 use super::store::Store;
-use super::survey::{Boots, DiskReport};
+use super::survey::{Boots, DiskReport, Turns};
 use super::{StoreError, snapshot};
 use crate::wire::{CoordinatorId, WireError};
 
@@ -41,7 +41,8 @@ pub async fn rejoin(
         let attempt = async {
             let gate = RejoinGate::new((peers.own_id, incarnation.survey().await?), peers.ids(), accept_loss);
             let store = &incarnation.store;
-            let mut attempt = RejoinAttempt { gate, trusted_by: BTreeMap::new(), store, peers, set_phase };
+            let (trusted_by, turns_before) = Default::default();
+            let mut attempt = RejoinAttempt { gate, trusted_by, turns_before, store, peers, set_phase };
             let has_rejoined = attempt.run().await?;
             if let Some(retirement) = attempt.gate.retirement().filter(|_| has_rejoined) {
                 incarnation.vouched.get_or_init(|| retirement);
@@ -71,6 +72,8 @@ struct RejoinAttempt<'a> {
     gate: RejoinGate,
     /// Whom each peer trusted when it last answered.
     trusted_by: BTreeMap<CoordinatorId, Boots>,
+    /// Our own turns before each of those answers was asked for.
+    turns_before: BTreeMap<CoordinatorId, Turns>,
     store: &'a Arc<Store>,
     peers: &'a Peers,
     set_phase: &'a (dyn Fn(LedgerPhase) + Sync),
@@ -107,8 +110,18 @@ impl RejoinAttempt<'_> {
                 }
                 RejoinStep::BeginAgain => return Err(PeerError::Unexpected),
                 RejoinStep::Open => {
-                    let settled = self.peers.settle(|| self.two_processes().map_or(Ok(()), Err));
-                    return Ok(settled.map_or_else(|why| self.stall(why), |()| true));
+                    let is_agreed = || match self.two_processes() {
+                        Some(why) => Err(Some(why)),
+                        None if has_turned(&self.turns_before, &self.peers.turns(), self.gate.skipped()) => {
+                            Err(None)
+                        }
+                        None => Ok(()),
+                    };
+                    return match self.peers.settle(is_agreed) {
+                        Ok(()) => Ok(true),
+                        Err(Some(why)) => Ok(self.stall(why)),
+                        Err(None) => Err(PeerError::Unexpected),
+                    };
                 }
             }
         }
@@ -135,7 +148,7 @@ impl RejoinAttempt<'_> {
 
     /// Returns whether all of `awaited` that are needed gave an answer that counts.
     async fn survey(&mut self, mut awaited: Vec<CoordinatorId>) -> bool {
-        let peers = self.peers;
+        let (peers, turns) = (self.peers, self.peers.turns());
         let mut replies: FuturesUnordered<_> =
             awaited.iter().map(|&peer| async move { (peer, peers.survey(peer).await) }).collect();
         let (mut silent, mut unready, mut disagreeing) = (Vec::new(), Vec::new(), BTreeMap::new());
@@ -144,7 +157,10 @@ impl RejoinAttempt<'_> {
         {
             match reply {
                 Ok((survey, boots)) => match self.gate.handle_survey(peer, survey) {
-                    true => drop(self.trusted_by.insert(peer, boots)),
+                    true => {
+                        self.trusted_by.insert(peer, boots);
+                        self.turns_before.insert(peer, turns.clone());
+                    }
                     false => unready.push(peer),
                 },
                 Err(PeerError::Wire(WireError::Disagreement(how))) => drop(disagreeing.insert(peer, how)),
@@ -215,6 +231,13 @@ impl RejoinAttempt<'_> {
         let Some(vote) = vote.filter(|_| vote > own.vote) else { return Ok(()) };
         self.store.run(move |store| store.log.save_vote(Vote::new(vote.term, vote.node_id))).await
     }
+}
+
+/// Whether a coordinator has turned to another process since it asked some peer whom that one trusts. If both did so,
+/// each could agree with the other's earlier choice.
+fn has_turned(before: &BTreeMap<CoordinatorId, Turns>, now: &Turns, skipped: Option<CoordinatorId>) -> bool {
+    let mut asked = before.iter().filter(|&(&peer, _)| skipped != Some(peer));
+    asked.any(|(_, then)| now.iter().any(|(id, turns)| skipped != Some(*id) && then.get(id) != Some(turns)))
 }
 
 /// Stores `entries` from the first that the log lacks. Removing any more would forget acknowledgements.

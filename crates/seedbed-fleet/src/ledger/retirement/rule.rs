@@ -7,14 +7,15 @@
 //! 2. **Isolate** it. It is sent no entries, is served no copy, and asks for no votes once its own log leaves it out.
 //! 3. **Recall** it when everyone answers again. A coordinator that holds the recall stops vouching for the
 //!    retirement, and the rejoin rule skips nobody without such a witness.
-//! 4. **Promote** it once every voter holds the recall and has surveyed it. Only then does it catch up.
+//! 4. **Promote** it once every voter holds the recall and has surveyed it, and all trust the same processes. Only then
+//!    does it catch up.
 //!
 //! The model in `rejoin::model` runs this code, and has a story for each step that loses a verdict without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ledger::roster::Voters;
-use crate::ledger::survey::Attendance;
+use crate::ledger::survey::{Attendance, Boots};
 use crate::wire::CoordinatorId;
 
 /// What a leader has learned from one roll call.
@@ -35,7 +36,7 @@ impl RollCall {
     pub fn next_voters(&self) -> Option<Voters> {
         let ids = || (1..).take(self.coordinators);
         let missing: Vec<_> = ids().filter(|id| !self.answers.contains_key(id)).collect();
-        let is_back = |id| missing.is_empty() && self.all_trust_one_process_as(id);
+        let is_back = |id| missing.is_empty() && self.all_trust_one_process_as(id) && self.all_agree();
         let all_voters_hold = ids().all(|id| self.holders.contains(&id) || !self.voters.includes(id));
         match (self.voters, &missing[..]) {
             (Voters::Everyone, &[id]) if self.answers.values().all(|answer| answer.silent.contains(&id)) => {
@@ -56,6 +57,14 @@ impl RollCall {
         let boots: BTreeSet<_> = voters().map(|answer| answer.trusted.get(&absentee)).collect();
         boots.len() == 1 && voters().all(|answer| answer.unsurveyed.is_empty())
     }
+
+    /// Whether no two answers trust different processes as one coordinator. A voter that skipped the absentee has not
+    /// compared its trust with the absentee's, and the two could then vote in two majorities.
+    fn all_agree(&self) -> bool {
+        let mut first = Boots::new();
+        let mut trusted = self.answers.values().flat_map(|answer| &answer.trusted);
+        trusted.all(|(&id, &boot)| *first.entry(id).or_insert(boot) == boot)
+    }
 }
 
 #[cfg(test)]
@@ -75,6 +84,16 @@ mod tests {
         assert_eq!(call.next_voters(), Some(Voters::Retired(5)));
         call.answers.get_mut(&2).unwrap().silent.clear();
         assert_eq!(call.next_voters(), None);
+    }
+
+    #[test]
+    fn a_coordinator_that_trusts_another_process_than_the_voters_do_is_not_promoted() {
+        let mut call = roll_call(Voters::Recalled(5), &[1, 2, 3, 4, 5]);
+        call.answers.get_mut(&2).unwrap().trusted.insert(1, 7);
+        call.answers.get_mut(&5).unwrap().trusted.insert(1, 8);
+        assert_eq!(call.next_voters(), None);
+        call.answers.get_mut(&5).unwrap().trusted.insert(1, 7);
+        assert_eq!(call.next_voters(), Some(Voters::Everyone));
     }
 
     #[test]

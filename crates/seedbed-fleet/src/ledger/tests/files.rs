@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use super::cluster::{Cluster, identity, soon};
 use crate::config::Membership;
@@ -164,7 +165,7 @@ async fn answer_as_a_replaced_process(
             _ => PeerReply::Identified { is_new: false },
         };
         first.get_or_init(|| request);
-        connection.send(&Stamped { boot: 1, message }).await?;
+        connection.send(&Stamped { boot: 1, message, slack: Duration::ZERO }).await?;
     }
 }
 
@@ -210,7 +211,7 @@ async fn lead_3_to_another_process(cluster: &Cluster) -> (Endpoint, Arc<OnceLock
 /// What coordinator 3 says to a roll call from that process.
 async fn call_3(from: &Endpoint) -> Result<PeerReply, WireError> {
     let mut connection = from.connect(3, Service::Peer).await?;
-    connection.send(&Stamped { boot: 1, message: PeerRequest::RollCall }).await?;
+    connection.send(&Stamped { boot: 1, message: PeerRequest::RollCall, slack: Duration::ZERO }).await?;
     Ok(connection.recv::<Stamped<PeerReply>>().await?.message)
 }
 

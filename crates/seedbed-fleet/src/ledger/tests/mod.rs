@@ -1,5 +1,6 @@
 //! Whole ledgers on real disks and sockets, in one process; and the sample commands that all tests share.
 
+mod ballots;
 pub mod cluster;
 mod damage;
 mod disks;

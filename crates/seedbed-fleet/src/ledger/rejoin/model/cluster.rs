@@ -126,6 +126,8 @@ pub struct ClusterModel {
     pub keep_orphans: bool,
     /// Whether surveys hide restarts, for a story of another rule that the round after a copy would stop too.
     pub hide_restarts: bool,
+    /// Whether a roll call hides whom the absentee trusts, for a story of another rule that comparing that would stop too.
+    pub hide_absentees_trust: bool,
     pub tally: Tally,
     in_flight: Option<(Slot, ModelRequest)>,
     elections: u32,
@@ -152,6 +154,7 @@ impl ClusterModel {
             mistaken: None,
             keep_orphans: false,
             hide_restarts: false,
+            hide_absentees_trust: shortcut == Some(Shortcut::PromoteUncompared),
             tally: Tally::default(),
             in_flight: None,
             elections: 0,

@@ -8,7 +8,7 @@ use crate::ledger::history::contradicts;
 use crate::ledger::raft_types::Ballot;
 use crate::ledger::rejoin::gate::RejoinGate;
 use crate::ledger::roster::Roster;
-use crate::ledger::survey::{Attendance, Boots, DiskReport};
+use crate::ledger::survey::{Attendance, Boots, DiskReport, Turns};
 use crate::wire::CoordinatorId;
 
 /// History read from a peer and not yet stored.
@@ -58,12 +58,17 @@ pub struct ModelProcess {
     pub replaced: BTreeSet<Name>,
     /// Whom each peer trusted when it answered the current attempt to rejoin.
     pub trusted_by: BTreeMap<CoordinatorId, Boots>,
+    /// Its turns so far, and at each of those answers.
+    pub turns: Turns,
+    pub turns_before: BTreeMap<CoordinatorId, Turns>,
     pub has_ever_rejoined: bool,
     pub unsurveyed: Vec<CoordinatorId>,
     /// The retirement for which a witness vouched when it rejoined.
     pub vouched: Option<Roster>,
     /// The roster with which it rejoined, if two disks were blank.
     pub doubted: Option<Roster>,
+    /// The vote with which it rejoined.
+    pub spent_ballot: Option<Ballot>,
     /// The seal that it keeps in memory for a peer. Only shortcuts use it.
     pub peers_seal: Option<u64>,
     /// Its disk lost data, and it has not yet caught up.
@@ -82,10 +87,13 @@ impl ModelProcess {
             wrong_addresses: Boots::new(),
             replaced: BTreeSet::new(),
             trusted_by: BTreeMap::new(),
+            turns: Turns::new(),
+            turns_before: BTreeMap::new(),
             has_ever_rejoined: false,
             unsurveyed: (1..).take(size).filter(|&peer| peer != id).collect(),
             vouched: None,
             doubted: None,
+            spent_ballot: None,
             peers_seal: None,
             bad: false,
         }
@@ -124,6 +132,7 @@ impl ModelProcess {
         let accepted = self.is_running()
             && !self.is_contradicted_by(request)
             && Some(request.ballot) >= self.disk.vote
+            && (request.is_append || Some(request.ballot) != self.spent_ballot)
             && (request.is_append || last_id(&request.log) >= last_id(&self.disk.log));
         if accepted {
             self.follow(request.ballot);

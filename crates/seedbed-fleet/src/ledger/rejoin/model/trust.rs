@@ -3,6 +3,7 @@
 use super::Shortcut;
 use super::cluster::{ClusterModel, Slot};
 use super::process::ModelProcess;
+use crate::ledger::rejoin::has_turned;
 use crate::wire::CoordinatorId;
 
 /// A coordinator, and one of its boots.
@@ -93,6 +94,7 @@ impl ClusterModel {
         }
         let (is_new, current) = (self.is_new_to(slot, other), self.processes[other].boot);
         let own = &mut self.processes[slot];
+        *own.turns.entry(id).or_default() += u64::from(own.trusted.get(&id) != Some(&current));
         let earlier = own.trusted.insert(id, current).filter(|&earlier| is_new && earlier != current);
         own.replaced.extend(earlier.map(|earlier| (id, earlier)));
         current == boot
@@ -112,6 +114,14 @@ impl ClusterModel {
             self.identify(b, self.name(a));
         }
         can_meet
+    }
+
+    /// With right addresses a turn is harmless, and searches without wrong ones allow more by ignoring it.
+    pub fn has_turned(&self, slot: Slot, skipped: Option<CoordinatorId>) -> bool {
+        let own = &self.processes[slot];
+        self.has_wrong_addresses
+            && !self.takes(Shortcut::TurnAfterAsking)
+            && has_turned(&own.turns_before, &own.turns, skipped)
     }
 
     /// The counterpart of `RejoinAttempt::two_processes`.

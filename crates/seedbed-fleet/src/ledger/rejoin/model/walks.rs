@@ -153,6 +153,7 @@ fn the_rule_holds_in_a_long_search() {
     std::thread::scope(|scope| {
         for size in [3, 5] {
             scope.spawn(move || assert_rule_holds(size, 1_000_000));
+            scope.spawn(move || assert_rule_holds_when_misled(size, 1_000_000));
         }
     });
 }
@@ -177,9 +178,18 @@ fn the_rule_holds_in_a_walk_that_once_broke_it() {
     }
 }
 
-/// An open bug: with the third retired, a voter whose file changes elects two processes of one coordinator in one term.
+/// These need a wrong address at one exact moment, which few walks reach.
 #[test]
-#[should_panic(expected = "StaleElectable")]
-fn one_ballot_elects_one_process_whatever_the_files_say() {
-    assert_eq!(misled_walk(3, None, 90_927).and_then(|mut model| model.check_progress()), Ok(()));
+fn the_walks_that_once_broke_the_rule_need_their_shortcuts() {
+    use BrokenPromise::{StaleElectable, Stuck};
+    use Shortcut::{GrantAgain, PromoteUncompared, TurnAfterAsking};
+    for (seed, shortcut, broken) in [
+        (90_927, GrantAgain, StaleElectable),
+        (33_780, GrantAgain, Stuck),
+        (91_053, PromoteUncompared, StaleElectable),
+        (354_815, TurnAfterAsking, StaleElectable),
+    ] {
+        let checked = |shortcut| misled_walk(3, shortcut, seed).and_then(|mut model| model.check_progress());
+        assert_eq!((checked(None), checked(Some(shortcut))), (Ok(()), Err(broken)), "with seed {seed}");
+    }
 }

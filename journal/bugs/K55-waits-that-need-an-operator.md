@@ -12,7 +12,7 @@ coordinators, a sweep of 20 runs had not ended after 100 s. By reading, `sweep -
 
 **Fix.** Verdicts wait before the disk is full. A running coordinator also holds room back in a file without a name, which grows with its data. A failed write
 closes the store and so frees that room, and it is not taken again while the disk is low. A named file would also have been copied, damaged and
-measured with the data. No fix can outrun a program that goes on writing, and a disk that fills while the coordinator is down has no such room.
+measured with the data, but [it has a name now](LA12-spare-room-was-invisible.md). No fix can outrun a program that goes on writing, and a disk that fills while the coordinator is down has no such room.
 
 A coordinator whose last two syncs each took 300 ms or more now takes its peers' disks to be as slow. It adds four times the shorter one to its
 calls, its reads and its wait for a leader. One slow sync adds nothing, so a hiccup does not delay a later failover, and followers with sound disks replace a

@@ -1,5 +1,6 @@
 //! Coordinator processes on loopback, with their data in a temporary directory.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use seedbed_fleet::ledger::{LedgerPhase, LedgerStatus};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
+use tokio::sync::watch;
 
 pub struct Coordinators {
     pub files: ClusterFiles,
@@ -59,6 +61,26 @@ impl Coordinators {
         self.processes[id as usize - 1] = spawn(&self.seedbed, &self.files, id)?;
         self.until(|status| status.id == id && status.phase.has_rejoined()).await;
         Ok(start.elapsed())
+    }
+
+    /// Keeps `longest` at the longest time for which a coordinator has followed a leader, and applied nothing.
+    pub fn watch_followers(&self, longest: watch::Sender<Duration>) -> impl Future<Output = ()> + use<> {
+        let endpoint = self.endpoint.clone();
+        async move {
+            let mut seen = BTreeMap::new();
+            loop {
+                for (id, answer) in client::status(&endpoint).await {
+                    let Ok(LedgerStatus { phase: LedgerPhase::Following { .. }, applied, .. }) =
+                        answer.map(|answer| answer.ledger)
+                    else {
+                        continue;
+                    };
+                    let since = *seen.entry((id, applied)).or_insert_with(Instant::now);
+                    longest.send_modify(|longest| *longest = since.elapsed().max(*longest));
+                }
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        }
     }
 
     /// Each coordinator's greatest resident size so far.

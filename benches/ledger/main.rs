@@ -25,6 +25,7 @@ use seedbed_fleet::coordinator::Allocator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_format::{Plan, Suite};
 use seedbed_runner::{Build, Target};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use coordinators::Coordinators;
@@ -117,9 +118,11 @@ async fn sweep(cluster: &mut Coordinators, corpus: &Arc<Corpus>, options: &Optio
     let pace =
         options.rate.map(|rate| Duration::from_secs(1) * options.workers * stand_in::BATCH as u32 / rate);
     let (leader, start) = (cluster.leader().await, Instant::now());
-    let workers: JoinSet<()> = (0..options.workers)
+    let mut tasks: JoinSet<()> = (0..options.workers)
         .map(|number| stand_in::work(endpoint.clone(), number, pace, corpus.clone(), tally.clone()))
         .collect();
+    let longest_standstill = watch::Sender::default();
+    tasks.spawn(cluster.watch_followers(longest_standstill.clone()));
     let mut fault_at = None;
     for tenth in 1..=10 {
         tally.until(runs * tenth / 10).await;
@@ -135,7 +138,7 @@ async fn sweep(cluster: &mut Coordinators, corpus: &Arc<Corpus>, options: &Optio
             }
         }
     }
-    drop(workers);
+    drop(tasks);
 
     let confirmations = tally.confirmations();
     let took = confirmations.last().expect("there are runs").at - start;
@@ -146,6 +149,7 @@ async fn sweep(cluster: &mut Coordinators, corpus: &Arc<Corpus>, options: &Optio
     println!("  from report to confirmation: {}", latencies(confirmations.iter()));
     let gaps = confirmations.windows(2).map(|pair| pair[1].at - pair[0].at);
     println!("  longest time without a confirmation: {:.2?}", gaps.max().unwrap_or_default());
+    println!("  longest time in which a follower applied nothing: {:.1?}", *longest_standstill.borrow());
     if let Some(fault_at) = fault_at {
         let window = fault_at..fault_at + Duration::from_secs(5);
         let during = confirmations.iter().filter(|confirmation| window.contains(&confirmation.at));

@@ -93,7 +93,7 @@ impl Tap {
             Auth::Message { source } if !self.peers.get(&source).is_some_and(was_asked_there) => {}
             Auth::Challenge { .. } if self.peers.values().any(was_asked_there) => {
                 for peer in self.peers.values_mut().filter(|peer| was_asked_there(peer)) {
-                    push_bounded(&mut peer.challenges_received, packet.header_bytes.clone(), CHALLENGES_MAX);
+                    push_once(&mut peer.challenges_received, packet.header_bytes.clone(), CHALLENGES_MAX);
                 }
             }
             _ => self.read_received(packet),
@@ -111,7 +111,7 @@ impl Tap {
         match &packet.header.auth {
             Auth::Challenge { .. } => {
                 let limit = CHALLENGES_MAX + 2 * self.peers.len();
-                push_bounded(&mut self.stray_challenges, packet.header_bytes, limit);
+                push_once(&mut self.stray_challenges, packet.header_bytes, limit);
             }
             Auth::Handshake(handshake) => {
                 if let Some(Peer { sessions, challenges_sent, .. }) = self.peers.get_mut(&handshake.source) {
@@ -158,12 +158,11 @@ impl Tap {
         self.protocol = Some(packet.protocol());
         let Peer { addrs, challenges_sent, challenges_received, sessions } =
             self.peers.entry(recipient).or_insert_with(|| Peer::new(Sessions::new(self.id, recipient)));
-        addrs.retain(|&addr| addr != to);
-        push_bounded(addrs, to, ADDRESSES_MAX);
+        push_once(addrs, to, ADDRESSES_MAX);
         let peer = recipient.tag();
         match &packet.header.auth {
             Auth::Challenge { .. } => {
-                push_bounded(challenges_sent, packet.header_bytes, CHALLENGES_MAX);
+                push_once(challenges_sent, packet.header_bytes, CHALLENGES_MAX);
                 self.events.push(Event::Wire(WireEvent::ChallengeSent { peer }));
                 return Some(kind::Challenge.into());
             }
@@ -245,10 +244,33 @@ fn push_bounded<T>(items: &mut VecDeque<T>, item: T, limit: usize) {
     items.push_back(item);
 }
 
+/// As [`push_bounded`], but an equal item only moves to the end, so that copies of one push out no other.
+fn push_once<T: PartialEq>(items: &mut VecDeque<T>, item: T, limit: usize) {
+    items.retain(|other| *other != item);
+    push_bounded(items, item, limit);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::packet::Header;
+
+    #[test]
+    fn copies_of_one_challenge_do_not_push_out_another() {
+        let bob = KeyPair::new([2; 32]).id();
+        let mut tap =
+            Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, [[2; 32]].into_iter().collect());
+        let address = ([127, 0, 0, 1], 9000).into();
+        for number in [0].into_iter().chain([1; CHALLENGES_MAX]) {
+            let auth = Auth::Challenge { id_nonce: [number; 16], known_seq: 0 };
+            let challenge = Packet::new(Header { iv: [0; 16], nonce: [0; 12], auth }, Vec::new());
+            tap.sent(address, &challenge.encode(&bob));
+            tap.received_from(address, &challenge.encode(&tap.id));
+            tap.received(&challenge.encode(&tap.id));
+        }
+        let Peer { challenges_sent, challenges_received, .. } = &tap.peers[&bob];
+        assert_eq!([challenges_sent, challenges_received, &tap.stray_challenges].map(VecDeque::len), [2; 3]);
+    }
 
     #[test]
     fn the_tap_reads_a_network_with_its_own_protocol_id() {

@@ -5,16 +5,21 @@
 
 use std::collections::VecDeque;
 
+use seedbed::discovery::Digest;
 use seedbed::notebook;
 
-use super::push_bounded;
+use super::{push_bounded, push_once};
 use crate::cipher::{Key, derive_keys};
 use crate::curve::KeyPair;
 use crate::id::Id;
+use crate::message::{Body, Message};
 use crate::packet::{Handshake, Packet};
 
 /// How many sessions are kept for one peer. The one that has gone unused for longest is dropped first.
 const SESSIONS_MAX: usize = 16;
+
+/// How many of a peer's requests are remembered.
+const REQUESTS_MAX: usize = 64;
 
 /// Whether a packet leaves the node or reaches it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +34,8 @@ struct Session {
     receives_with: Key,
     /// Whether the peer began the session, and the node has not yet used it.
     offered: bool,
+    /// The request that the peer's handshake carried, unless another packet has carried it too.
+    request: Option<Digest>,
 }
 
 impl Session {
@@ -44,8 +51,8 @@ impl Session {
 pub(super) struct Decrypted {
     pub plaintext: Vec<u8>,
     pub key: Key,
-    /// Whether this is the node's first message in a session that its peer began. It shows that the node accepted
-    /// the handshake.
+    /// Whether this is the first message to show that the node accepted a handshake. It is in that session, or it answers
+    /// a request that only the handshake carried.
     pub accepts_handshake: bool,
 }
 
@@ -56,6 +63,8 @@ pub(super) struct Sessions {
     name: [[u8; 6]; 2],
     /// The sessions of earlier boots. One counts only once the node has sent with it, which shows that it was saved.
     earlier: Vec<Session>,
+    /// The ids of the peer's latest requests.
+    requests: VecDeque<Digest>,
 }
 
 impl Sessions {
@@ -63,9 +72,14 @@ impl Sessions {
         let name = [node.tag().0, peer.tag().0];
         let note = notebook::read(name.as_flattened()).unwrap_or_default();
         let (keys, _) = note.as_chunks();
-        let session =
-            |&[sends_with, receives_with]: &[Key; 2]| Session { sends_with, receives_with, offered: false };
-        Sessions { recent: VecDeque::new(), name, earlier: keys.as_chunks().0.iter().map(session).collect() }
+        let session = |&[sends_with, receives_with]: &[Key; 2]| Session {
+            sends_with,
+            receives_with,
+            offered: false,
+            request: None,
+        };
+        let earlier = keys.as_chunks().0.iter().map(session).collect();
+        Sessions { recent: VecDeque::new(), name, earlier, requests: VecDeque::new() }
     }
 
     fn add(&mut self, session: Session) {
@@ -91,19 +105,36 @@ impl Sessions {
         let Some(shared) = recipient.agree(&handshake.ephemeral) else { return };
         let id = recipient.id();
         let mut candidates = challenges.map(|data| derive_keys(&shared, data, &handshake.source, &id));
-        if let Some([initiator, responder]) =
-            candidates.find(|[initiator, _]| packet.decrypt(initiator).is_some())
+        if let Some(([initiator, responder], plaintext)) =
+            candidates.find_map(|keys| Some((keys, packet.decrypt(&keys[0])?)))
         {
             let session = match direction {
                 Direction::Sent => {
-                    Session { sends_with: initiator, receives_with: responder, offered: false }
+                    Session { sends_with: initiator, receives_with: responder, offered: false, request: None }
                 }
                 Direction::Received => {
-                    Session { sends_with: responder, receives_with: initiator, offered: true }
+                    let request = self.note_request(&plaintext);
+                    Session { sends_with: responder, receives_with: initiator, offered: true, request }
                 }
             };
             self.add(session);
         }
+    }
+
+    /// Takes in a message from the peer. Returns its id if it is a request that has not come before.
+    fn note_request(&mut self, plaintext: &[u8]) -> Option<Digest> {
+        let (id, _) = id_of(plaintext).filter(|&(_, is_request)| is_request)?;
+        let is_new = !self.requests.contains(&id);
+        push_once(&mut self.requests, id, REQUESTS_MAX);
+        self.recent.iter_mut().for_each(|session| _ = session.request.take_if(|request| *request == id));
+        is_new.then_some(id)
+    }
+
+    /// Whether a message from the node answers the request of a handshake whose keys it has not used.
+    fn answers_offer(&mut self, plaintext: &[u8]) -> bool {
+        let Some((id, false)) = id_of(plaintext) else { return false };
+        let offer = self.recent.iter_mut().find(|session| session.request == Some(id));
+        offer.is_some_and(|session| std::mem::take(&mut session.offered))
     }
 
     /// Decrypts a packet with whichever session's key fits.
@@ -118,17 +149,31 @@ impl Sessions {
             }
             None => return None,
         };
-        let accepts_handshake = direction == Direction::Sent && std::mem::take(&mut session.offered);
+        let accepts_handshake = match direction {
+            Direction::Sent => std::mem::take(&mut session.offered) || self.answers_offer(&plaintext),
+            Direction::Received => {
+                self.note_request(&plaintext);
+                false
+            }
+        };
         let key = session.key(direction);
         push_bounded(&mut self.recent, session, SESSIONS_MAX);
         Some(Decrypted { plaintext, key, accepts_handshake })
     }
 }
 
+/// A message's id, and whether it is a request.
+fn id_of(plaintext: &[u8]) -> Option<(Digest, bool)> {
+    let Message { request_id, body } = Message::decode(plaintext).ok()?;
+    Some((
+        Digest::of(request_id),
+        matches!(body, Body::Ping { .. } | Body::FindNode(_) | Body::TalkRequest { .. }),
+    ))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::{Body, Message};
     use crate::packet::{Auth, Header};
 
     /// Shows `sessions` a handshake from a peer, and returns its packet.
@@ -141,9 +186,43 @@ mod tests {
             Handshake { source, signature: [0; 64], ephemeral: ephemeral.public(), record: Vec::new() };
         let header = Header { iv: [0; 16], nonce: [0; 12], auth: Auth::Handshake(handshake.clone()) };
         let packet =
-            Packet::encrypt(header, &key, &Message { request_id: b"1", body: Body::Ping { seq: 1 } });
+            Packet::encrypt(header, &key, &Message { request_id: &[number], body: Body::Ping { seq: 1 } });
         sessions.add_handshake(Direction::Received, &packet, &handshake, &node, [challenge].iter());
         packet
+    }
+
+    /// Shows `sessions` a message, and says whether it accepts a handshake.
+    fn accepts(sessions: &mut Sessions, key: Key, direction: Direction, request: u8, body: Body<'_>) -> bool {
+        let header = Header { iv: [0; 16], nonce: [1; 12], auth: Auth::Message { source: Id([3; 32]) } };
+        let packet = Packet::encrypt(header, &key, &Message { request_id: &[request], body });
+        sessions.decrypt(direction, &packet).unwrap().accepts_handshake
+    }
+
+    #[test]
+    fn an_answer_under_older_keys_accepts_the_handshake_that_alone_carried_its_request() {
+        // The request of the second handshake also comes under the older keys: never, before it, or after it.
+        for retry in [None, Some(0), Some(1)] {
+            let mut sessions = Sessions::new(Id([1; 32]), Id([3; 32]));
+            receive_handshake(&mut sessions, 0);
+            let Session { sends_with, receives_with, .. } = sessions.recent[0];
+            let answer = |sessions: &mut Sessions, request| {
+                accepts(sessions, sends_with, Direction::Sent, request, Body::TalkResponse(b""))
+            };
+            let retry_at = |sessions: &mut Sessions, place| {
+                if retry == Some(place) {
+                    accepts(sessions, receives_with, Direction::Received, 1, Body::Ping { seq: 1 });
+                }
+            };
+            assert!(answer(&mut sessions, 0));
+
+            retry_at(&mut sessions, 0);
+            receive_handshake(&mut sessions, 1);
+            retry_at(&mut sessions, 1);
+
+            assert!(!answer(&mut sessions, 9));
+            assert_eq!(answer(&mut sessions, 1), retry.is_none());
+            assert!(!answer(&mut sessions, 1));
+        }
     }
 
     #[test]

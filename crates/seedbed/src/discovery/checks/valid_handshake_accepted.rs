@@ -150,6 +150,12 @@ impl ValidHandshakeAccepted {
 
     /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake.
     fn challenged(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
+        // While a thread was stalled, the node may have made the session and dropped it again, unseen by a tap.
+        let member = &history[node];
+        let is_unseen = |owed: &Owed| {
+            owed.peer == peer && member.profile.reports.wire && member.has_been_stalled_since(owed.arrived_at)
+        };
+        self.deferred.close_all(node, is_unseen, findings);
         let message = history[peer].tag().and_then(|tag| history.answering(node, tag));
         let Some(message) = message.filter(|message| message.label.kind != kind::Opener) else { return };
         let longest_lag = self.paces.get_mut(node).longest_lag;
@@ -308,6 +314,20 @@ mod tests {
         stall(millis(5), true).holds();
         stall(millis(5), false).fails(REFUSED);
         stall(CHALLENGE_LIFETIME, false).holds();
+    }
+
+    #[test]
+    fn a_tapped_node_may_have_dropped_the_session_during_a_stall() {
+        let challenge_after = |stall: Option<std::time::Duration>| {
+            let mut fixture = arrived(millis(1));
+            stall.inspect(|&length| _ = fixture.stall(BOB, length));
+            let opener = fixture.send(ADA, BOB, kind::Opener, vec![]);
+            fixture.deliver(&opener).send(BOB, ADA, kind::Challenge, vec![]);
+            fixture.wait(secs(1));
+            fixture
+        };
+        challenge_after(Some(millis(5))).holds();
+        challenge_after(None).fails(REFUSED);
     }
 
     /// Ada's handshake has just reached Bob, who is seen through a tap, this long after his challenge.

@@ -38,7 +38,7 @@ pub(crate) struct Continuation {
 impl Continuation {
     /// The failures after the first.
     pub(crate) fn later(&self) -> Vec<LaterFailure> {
-        self.failures.iter().skip(1).map(LaterFailure::of).collect()
+        LaterFailure::each_of(&self.failures).into_iter().skip(1).collect()
     }
 
     fn extent(&self) -> Extent {

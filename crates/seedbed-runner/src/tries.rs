@@ -2,6 +2,7 @@
 //!
 //! A *try* is all the attempts that one verdict needs: the run itself, and any replays and shrinking after it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use seedbed_format::{Digest, Ending, Evidence, Failure, RunOutcome, Verdict};
@@ -37,26 +38,36 @@ impl FailureAlarm {
 pub struct LaterFailure {
     /// The check that failed, for people.
     pub check: String,
-    /// Stands for its check and its cause, which shrinking keeps.
+    /// Stands for its check and its cause, which shrinking keeps, and for how many earlier failures have both too.
     kind: Digest,
 }
 
 impl LaterFailure {
-    /// A failure of `check`, with this [cause](Failure::cause).
-    pub fn new(check: &str, cause: &str) -> Self {
-        Self { check: check.into(), kind: Digest::of(format!("{check:?} {cause}").as_bytes()) }
+    /// The distinct failures that have these checks and [causes](Failure::cause), in order.
+    pub fn each<T: AsRef<str>>(failures: impl IntoIterator<Item = (T, T)>) -> Vec<Self> {
+        let mut counts = BTreeMap::new();
+        let one = |(check, cause): (T, T)| {
+            let words = format!("{:?} {}", check.as_ref(), cause.as_ref());
+            let alike: &mut usize = counts.entry(words.clone()).or_default();
+            *alike += 1;
+            Self { check: check.as_ref().into(), kind: Digest::of(format!("{alike} {words}").as_bytes()) }
+        };
+        failures.into_iter().map(one).collect()
     }
 
-    pub(crate) fn of(failure: &Failure) -> Self {
-        let (check, cause) = failure.stored_check_and_cause();
-        Self::new(&check, &cause)
+    pub(crate) fn each_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> Vec<Self> {
+        Self::each(failures.into_iter().map(Failure::stored_check_and_cause))
+    }
+
+    pub(crate) fn listed_in(verdict: &Verdict) -> Vec<Self> {
+        Self::each(verdict.failures.iter().map(|listed| (&listed.check, &listed.cause)))
     }
 
     /// Whether `verdict` claims to list every failure of its run, and lacks this one.
     pub fn is_hidden_by(&self, verdict: &Verdict) -> bool {
         verdict.outcome == RunOutcome::Fail
             && verdict.shortfall().is_none()
-            && verdict.failures.iter().all(|listed| Self::new(&listed.check, &listed.cause).kind != self.kind)
+            && Self::listed_in(verdict).iter().all(|listed| listed.kind != self.kind)
     }
 }
 

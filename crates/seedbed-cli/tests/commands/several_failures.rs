@@ -211,6 +211,34 @@ fn two_branches(sim: &mut Sim<Counter>) -> Outcome {
     sim.check(if branch == 0 { "common" } else { "rare" }, false)
 }
 
+/// Fails one check in one way, under two circumstances.
+#[seedbed::scenario]
+fn two_circumstances(sim: &mut Sim<Counter>) -> Outcome {
+    struct Blames;
+    impl Monitor<u32> for Blames {
+        fn observe(&mut self, seen: &Seen<'_, u32>, review: &mut Review<'_>) {
+            if let Happening::Event(_) = seen.what {
+                review.fail_with(seedbed_format::Failure {
+                    check: "rare".into(),
+                    cause: "it counted them".into(),
+                    circumstances: vec![["at ada", "at bob"][seen.node.index()].into()],
+                    subject: None,
+                    message: "an answer".into(),
+                    nodes: vec![seen.node],
+                    location: None,
+                });
+            }
+        }
+    }
+    sim.monitor(Blames);
+    let nodes = [sim.start("ada", "count".into()), sim.start("bob", "count".into())];
+    for (asker, peer) in [(0, 1), (1, 0)] {
+        sim.command(nodes[asker], sim.view().address(nodes[peer]));
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}
+
 /// The judged run, the one failure that its alarms gave behind the first, and its runner.
 fn alarmed(scenario: &str, strategy: Strategy) -> (JudgedRun, LaterFailure, Runner) {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
@@ -233,7 +261,12 @@ fn with_only_the_first(trace: &Trace) -> Trace {
 
 #[test]
 fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
-    for (scenario, extent) in [("two_checks", Extent::Whole), ("waits_in_vain", Extent::EndedByFailure)] {
+    let scenarios = [
+        ("two_checks", Extent::Whole),
+        ("two_circumstances", Extent::Whole),
+        ("waits_in_vain", Extent::EndedByFailure),
+    ];
+    for (scenario, extent) in scenarios {
         let (judged, later, mut runner) = alarmed(scenario, Strategy::Dense);
 
         let other = with_only_the_first(&judged.trace);
@@ -246,7 +279,9 @@ fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
 
 #[test]
 fn a_search_raises_the_alarm_for_each_distinct_failure() {
-    let (judged, later, _) = alarmed("two_branches", Strategy::Exhaustive);
+    for scenario in ["two_branches", "two_circumstances"] {
+        let (judged, later, _) = alarmed(scenario, Strategy::Exhaustive);
 
-    assert!(later.is_hidden_by(&with_only_the_first(&judged.trace).verdict().0));
+        assert!(later.is_hidden_by(&with_only_the_first(&judged.trace).verdict().0));
+    }
 }

@@ -200,6 +200,7 @@ impl Runner {
             _ => Extent::Unknown,
         };
         let judged = JudgedRun::from(Trace { extent, ..self.trace(run, evidence) });
+        alarms.raise_new(LaterFailure::listed_in(&judged.verdict), &mut on_alarm);
         let verdict = Verdict {
             cpu,
             shrink_cpu: self.usage.cpu - cpu,

@@ -483,7 +483,7 @@ fn a_failure_gets_a_mismatch_from_a_later_failure_that_it_does_not_list() {
     for by_audit in [false, true] {
         let seen = |later: &[(&str, &str)]| {
             let alarm = FailureAlarm { check: Some(first.check.clone()), log_hash };
-            let later = later.iter().map(|(check, cause)| LaterFailure::new(check, cause)).collect();
+            let later = LaterFailure::each(later.iter().copied());
             Command::Alarm {
                 sweep: SWEEP,
                 run: 0,
@@ -492,7 +492,9 @@ fn a_failure_gets_a_mismatch_from_a_later_failure_that_it_does_not_list() {
         };
         let listed = (&*first.check, &*first.cause);
         let with = |extent, later| vec![fail(extent), seen(&[]), seen(&[listed]), seen(&[listed, later])];
-        assert_mismatch_in_any_order(&ledger, with(Extent::Whole, listed), None);
+        assert_mismatch_in_any_order(&ledger, vec![fail(Extent::Whole), seen(&[]), seen(&[listed])], None);
+        // This attempt failed in that way under two circumstances.
+        assert_mismatch_in_any_order(&ledger, with(Extent::Whole, listed), Some(listed.0));
         assert_mismatch_in_any_order(&ledger, with(Extent::Whole, ("new-bug", listed.1)), Some("new-bug"));
         assert_mismatch_in_any_order(&ledger, with(Extent::Whole, (listed.0, "new cause")), Some(listed.0));
         // Such a verdict is never green, and does not claim to list every failure.

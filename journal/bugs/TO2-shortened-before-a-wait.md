@@ -2,24 +2,28 @@
 
 Status: open
 
-A shorter `run_for`, `run_until` or `during` in which the failure came is fixed. A loop with fewer rounds is open, with the other edits under "What is left".
+It is fixed while the nodes do what they did. It is open if they have changed as well, and the scenario looks at them in the loop that was cut.
 
 **Found by** a tester of the fix of TI6.
 
 **How it showed.** A bug showed at 40 s of `run_for(60s)`, which a command and a wait followed. With 30 s, `--adapt` passed, `--bisect` called the commit good, and the kept regression was green.
+So it was with a loop of fewer rounds, with a shorter `at_most`, and with a last `check` that came sooner among nodes that kept saying new things.
 
-**Cause.** One more wait than the failing run had ended excused any earlier end. The failing run had never reached its last wait, so every shortened run had one more.
+**Cause.** One more wait than the failing run had ended excused any earlier end. The failing run had never reached its last wait, so every shortened run had one more. A `check` was excused by any new event before it.
 
-**Fix.** The pace that TO1 added counts the pauses between two waits, and their time. If the failure came in a pause, and that part of the scenario now has as many pauses and less time, a later wait is no excuse.
+**Fix.** Each of three rules mends cases that the others miss.
 
-**What is left.** The first has a case. The others come from reading the rule, and were not run.
+- The pace that TO1 added counts the pauses between two waits, and their time. As many pauses in less time are an edit. That now holds for a `check` after them too.
+- A loop with fewer rounds has the pace of a poll that a fix has ended. But a scenario is a function of what it sees. So an artifact keeps a *transcript*: the time and a two-byte digest of each command, fault, event and value, and of each datagram if there is room. If the new
+  run ends too soon and first differs in something that the scenario does, or by ending, the scenario was edited. Timers and ids are left out, so that the commonest harmless edits do not count as the nodes' doing. This also covers `at_most`, and loops of waits.
+- The pace says whether the scenario read its view between its pauses. If it did not, fewer pauses are no poll, whatever the nodes do.
 
-- A loop of pauses with fewer rounds, which a wait follows. By its pace it is a poll that a fix has ended sooner, and calling it stale would bring TO1 back for every scenario that polls.
-- A shorter `at_most`, or a shorter pause before the wait in which the failure came, if a wait is then met.
-- A failure that came after the scenario's return, if the edit shortens what had prolonged the run, and that is a monitor's alarm or another check's window with an opener. This was stale before the fix of TO1.
-- Files of earlier releases, which have no position.
+The log's own hash at each pause was considered in place of the transcript. One more timer would have defeated it, and it says nothing of a loop of waits.
 
-Comparing the two logs up to the earlier end might tell a shorter loop from a poll, since only a fix changes what the nodes do. It was not tried: an artifact has only part of its log, and harmless edits change a log too.
+**Cost.** An artifact grows by up to 1,000 remarks, about 9 KiB. A true fix is now stale if it ends a poll of something that is in no transcript, such as a node's memory, and changes nothing else. So it is if the poll reads a cell that the scenario shares with a monitor. Both are in [TR3](TR3-true-fix-is-stale.md).
 
-**Tests.** `edits::a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it`, which was not run without the fix. The tester's script was wrong before it, and is right now. With a loop in place of its
-one pause it is `tests/open-bugs/trials/fewer-pauses.sh`, which is expected to fail.
+**What is left.** A loop that reads the view and now has fewer rounds, if an edit also changes what the nodes say. No fix is possible from the runs: a poll that waits for that very change gives the same log and the same pace, and there the
+edit is the true fix. By reading, these are left too: a shorter `at_most` together with such an edit, a monitor that was removed or whose alarm was brought forward, a run whose first 1,000 events and values come before the cut, and files of earlier releases.
+
+**Tests.** `edits::a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it` and `edits::a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things`. It has not been run without the fix.
+Expected to fail: `tests/open-bugs/trials/fewer-pauses.sh`.

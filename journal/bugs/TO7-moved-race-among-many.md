@@ -1,15 +1,24 @@
-# TO7. Among 150 nodes, `--adapt` still confirms a race that has only moved
+# TO7. Among 150 nodes, `--adapt` confirmed a race that had only moved
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to adapted replays.
 
 **How it showed.** After a two-step save was moved by a second, 2 of 14 files passed, although fresh seeds still failed. Among 30 nodes all
 12 files failed again.
 
-**Cause.** By reading: [TI4](TI4-adapt-passes-a-race-that-moved.md)'s fix tries each fault at other times within 400,000 events, which here
-is about ten attempts. The moves that were never tried raise no doubt.
+**Cause.** [TI4](TI4-adapt-passes-a-race-that-moved.md)'s fix tried faults at other times within 400,000 events, which here is five to ten attempts, and the moves that
+were never tried raised no doubt. The size was only half of it. Both files that passed had run out of shrinking, with 11 and 77 decisions, so those few attempts went to strays.
 
-**Fix.** None yet. The budget needs a least number of attempts whatever their size, as many as the node has inputs near the fault.
+**Fix.** Trying every move was rejected by arithmetic: the node has about 12,000 inputs, and an attempt has 70,000 events. Calling the rest stale would refuse every true fix of that size.
+So the failure's own build measures which moves matter, as it does for random values. It drops each fault in turn, and ignores those that are not needed. For each of the others it finds, by
+galloping over the node's inputs, the stretch in which the fault still brings the failure about: the sort of input that opens it, and its width.
 
-**Test.** Expected to fail: `tests/open-bugs/trials/moved-among-150.sh`. It is the tester's script, and was not run from there.
+Changed code must then pass a move into every such stretch that it has, up to twice the failure's time and 6 s. A wide stretch needs few moves. If 1,000,000 events allow, every sort of input counts as an opener.
+If the moves that are due would take over 200,000,000 events, or measuring does, a pass is stale. The guessed moves still go first, since they find most races at once, and they now take steps before datagrams.
+A command's moment in its span is moved like any fault.
+
+**Cost.** Artifacts gain an optional field. A file without a measurement gets at least 200 guessed moves, whatever its size, and may still pass: that is in [TR2](TR2-rare-luck-passes.md). A
+true fix that is stale for its size is in [TR3](TR3-true-fix-is-stale.md).
+
+**Test.** `edits::a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt`. It has not been run without the fix.

@@ -12,3 +12,6 @@ Status: fixed
 have them, like any test behind a feature. Skipping it without compiling was rejected: it could then be stale under its own features too, and no test would say so. It costs one compilation.
 
 **Test.** `recipes::a_regression_that_means_nothing_with_these_features_is_tried_with_its_own`. Its compiler is a stand-in, so it shows what is asked for, and not the green result.
+
+A tester's lead added that it fell back on any staleness, so a pass with the file's own features could hide that the schedule still failed with other random values, or hung, under the test's. It no longer falls back if an attempt failed or hung. That was
+confirmed by reading, and has no test of its own.

@@ -64,6 +64,8 @@ impl Args {
             ensure!(search == Search::Wide || is_alike, "its parameters differ");
             trace.run.parameters = parameters;
         }
+        // The question is whether the other sweep has the bug, with whatever defaults it has.
+        trace.artifact_mut().into_iter().for_each(|artifact| artifact.referents.defaults.clear());
         let (own, other) = (trace.limits, subject.limits);
         trace.limits = RaisedLimits { time: own.time.max(other.time), memory: own.memory.max(other.memory) };
         let mut runner = Runner::start(&build, self.limits.options())?;

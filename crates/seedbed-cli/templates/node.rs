@@ -16,17 +16,17 @@ const PONG: u8 = 1;
 
 /// What a test can ask of the node.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Command {
+pub(crate) enum Command {
     Ping { id: u8, peer: SocketAddr },
 }
 
 /// What the node reports. Checks see these, never its memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Event {
+pub(crate) enum Event {
     Answered { id: u8 },
 }
 
-pub struct Pinger {
+pub(crate) struct Pinger {
     pending: BTreeMap<u8, SocketAddr>,
 }
 

@@ -9,7 +9,7 @@ use crate::log::Entry;
 use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
 use crate::{
     Attempt, Choices, Ending, EventId, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary,
-    Participant, Referents, Run, Shrunk, StoredSchedule, Until, Varied,
+    Participant, Referents, Run, Shrunk, StoredSchedule, Timing, Until, Varied,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -44,9 +44,15 @@ pub struct Artifact {
     /// The same for the writes that its crashes keep, if they keep any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_luck: Option<Luck>,
+    /// The same for those writes and the nodes' values at once, if it needs both.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joint_luck: Option<Luck>,
     /// The same for all that the seed decides, such as ties and the losses of links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seed_luck: Option<Luck>,
+    /// When its faults must come. It is measured with its luck.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
     /// What the shrunk schedule's ids stood for.
     #[serde(default, skip_serializing_if = "is_default")]
     pub referents: Referents,
@@ -69,6 +75,11 @@ impl Luck {
     /// Whether so few tries failed that the odds are unknown, and no number of passes confirms a fix.
     pub fn is_too_rare(self) -> bool {
         self.failures < 3
+    }
+
+    /// Whether every try failed, so that these values do not seem to matter.
+    pub fn is_needless(self) -> bool {
+        self.failures == self.tries
     }
 }
 
@@ -166,7 +177,9 @@ impl Artifact {
             luck: None,
             scenario_luck: None,
             crash_luck: None,
+            joint_luck: None,
             seed_luck: None,
+            timing: None,
             referents: Referents::default(),
         }
     }
@@ -177,6 +190,7 @@ impl Artifact {
             Varied::Nodes => self.luck,
             Varied::Scenario => self.scenario_luck,
             Varied::Crashes => self.crash_luck,
+            Varied::NodesAndCrashes => self.joint_luck,
             Varied::Seed => self.seed_luck,
         }
     }

@@ -56,6 +56,8 @@ pub enum Varied {
     Scenario,
     /// The writes that each crash keeps, which are drawn in place of those that the schedule lists.
     Crashes,
+    /// Those of the nodes and of the crashes at once.
+    NodesAndCrashes,
     /// All that the seed decides, including the ids of events. That takes another seed, and no salt.
     Seed,
 }
@@ -71,7 +73,9 @@ impl Varied {
 
     /// The attempt's salt if it varies these values, and otherwise 0.
     pub fn salt_in(self, attempt: &Attempt) -> u32 {
-        if attempt.random_salt >> Self::NUMBER_BITS == self as u32 { attempt.random_salt } else { 0 }
+        let kind = attempt.random_salt >> Self::NUMBER_BITS;
+        let is_part = matches!(self, Self::Nodes | Self::Crashes) && kind == Self::NodesAndCrashes as u32;
+        if kind == self as u32 || is_part { attempt.random_salt } else { 0 }
     }
 }
 

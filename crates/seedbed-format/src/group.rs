@@ -147,6 +147,24 @@ impl Reproduction {
             && (self.rules == 0 || rules == 0 || failure.circumstances == self.failure.circumstances)
     }
 
+    /// Whether a panic may be its own, after an edit that moved the call within its line, added a like one above it or
+    /// renamed its function.
+    pub fn is_akin(&self, other: &Failure) -> bool {
+        let without = |failure: &Failure, openings: &[&str]| {
+            let parts = failure.cause.trim_end_matches(']').split(" [").flat_map(|text| text.split(", "));
+            Vec::from_iter(
+                parts.filter(|part| !openings.iter().any(|it| part.starts_with(it))).map(String::from),
+            )
+        };
+        let own = &self.failure;
+        [&own.check, &other.check] == [Failure::NO_PANIC; 2]
+            && own.cause != other.cause
+            && own.circumstances == other.circumstances
+            && [&["at column ", "number "][..], &["in `", "number "]]
+                .iter()
+                .any(|changed| without(own, changed) == without(other, changed))
+    }
+
     /// The [wording](Failure::wording) of its failure.
     pub fn wording(&self) -> BTreeSet<String> {
         self.failure.wording(&self.participants)

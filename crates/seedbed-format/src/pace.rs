@@ -31,6 +31,9 @@ pub struct Leg {
     pub pauses: u64,
     /// The time that passed in them.
     pub paused: Duration,
+    /// Whether the scenario read its view between two of them.
+    #[serde(default)]
+    pub may_poll: bool,
     /// When its wait was met, if that took time.
     pub met_at: Option<VirtualTime>,
 }
@@ -44,6 +47,9 @@ pub struct Position {
     pub met_at: VirtualTime,
     /// The unfinished leg, if the failure came in a pause.
     pub pausing: Option<Leg>,
+    /// The unfinished leg in any case.
+    #[serde(default)]
+    pub last_leg: Option<Leg>,
     /// The end of the scenario and its fixed windows, if it had returned. Only the nodes made the run last longer.
     pub given: Option<VirtualTime>,
 }
@@ -58,6 +64,7 @@ impl Pace {
             legs: self.legs.len(),
             met_at: self.legs.iter().rev().find_map(|leg| leg.met_at).unwrap_or_default(),
             pausing: self.is_pausing.then_some(self.last_leg),
+            last_leg: Some(self.last_leg),
             given: self.returned_at.map(|at| at.max(self.windows_end)),
         }
     }

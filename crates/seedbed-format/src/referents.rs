@@ -1,5 +1,7 @@
 //! What the ids of a failure's log stood for, so that a replay on changed code can tell whether they still do.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
@@ -23,6 +25,49 @@ pub struct Referents {
     /// The [draws](crate::Ending::draws) of its dice until then.
     #[serde(default)]
     pub draws: Vec<u64>,
+    /// What it and its nodes had told each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transcript: Option<Transcript>,
+    /// The values of the parameters that its run did not set.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub defaults: BTreeMap<String, String>,
+}
+
+/// What a scenario and its nodes did in each other's sight, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transcript {
+    /// The first [`REMARKS_MAX`](Self::REMARKS_MAX) remarks.
+    #[serde(with = "compact")]
+    pub remarks: Vec<Remark>,
+    /// Whether it leaves out [`Speaker::Traffic`], for want of room.
+    pub lacks_traffic: bool,
+}
+
+impl Transcript {
+    /// A transcript of this length may have been cut.
+    pub const REMARKS_MAX: usize = 1000;
+}
+
+/// One entry of a log, as far as it can be compared with the log of other code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remark {
+    /// When it happened.
+    pub time: VirtualTime,
+    /// Whose doing it is.
+    pub speaker: Speaker,
+    /// A digest of its node and its contents.
+    pub digest: [u8; 2],
+}
+
+/// Who made a remark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Speaker {
+    /// The scenario, with a command or a fault.
+    Scenario,
+    /// A node, with an event, a value or its exit, or by meeting a condition or setting off a step.
+    Node,
+    /// A node, with a datagram or a sync, which few scenarios look at.
+    Traffic,
 }
 
 /// How far a scenario has got, as its log shows.

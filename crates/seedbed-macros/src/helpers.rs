@@ -306,6 +306,15 @@ mod tests {
     }
 
     #[test]
+    fn a_helpers_helper_is_followed_to_its_code_once_even_if_it_calls_itself() {
+        let file = r#"fn own() { deeper() } fn deeper() { sim.sometimes("deep", true); deeper() }"#;
+        let (files, scenario) = files("own();", &[file], false);
+        let code = inline(scenario.block.to_token_stream(), &mut own_helpers(&files, 0, &scenario));
+        let found = crate::sometimes::names(code);
+        assert_eq!(quote!(#(#found),*).to_string(), quote!("deep").to_string());
+    }
+
+    #[test]
     fn only_a_function_that_nothing_else_uses_is_the_scenarios_own() {
         let file =
             "fn own() { deeper() } fn deeper() { deeper() } fn shared() {} pub fn public() {} fn unused() {}

@@ -157,6 +157,8 @@ impl Census {
             progress: self.tracker.progress,
             position,
             draws: ending.draws.clone(),
+            transcript: Some(self.tracker.scribe.transcript),
+            defaults: BTreeMap::new(),
         }
     }
 

@@ -143,7 +143,13 @@ impl Runner {
         let divergence = self.compare(&execution, &replay)?;
         let evidence = match (divergence, stored) {
             (Some(divergence), _) => Evidence::Diverged(divergence),
-            (None, Some(stored)) => Evidence::failed(stored.into_artifact(&ending)),
+            (None, Some(stored)) => {
+                let mut artifact = stored.into_artifact(&ending);
+                let declared = self.scenario(&attempt.run.scenario)?.parameters.iter();
+                let unset = declared.filter(|it| !attempt.run.parameters.contains_key(&it.name));
+                artifact.referents.defaults = unset.map(|it| (it.name.clone(), it.default.clone())).collect();
+                Evidence::failed(artifact)
+            }
             (None, None) => Evidence::Passed(execution.log),
         };
         let ending = Ending { schedule: ending.schedule.or(again.schedule), ..ending };

@@ -6,12 +6,15 @@
 mod adapt;
 mod diff;
 mod excuse;
+mod leeway;
 mod luck;
 mod nearby;
+mod options;
 mod printing;
 mod progress;
 mod retiming;
 mod stale;
+mod transcript;
 mod wanted;
 
 use seedbed_format::log::{Entry, Filter};

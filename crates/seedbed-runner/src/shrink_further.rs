@@ -35,8 +35,9 @@ impl Runner {
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
                 Some(Artifact { shrunk, last_events, key_events, referents, is_follower, .. }) => {
-                    (best, fruitless) =
-                        (Artifact { shrunk, last_events, key_events, referents, is_follower, ..best }, 0);
+                    best = Artifact { shrunk, last_events, key_events, referents, is_follower, ..best };
+                    // It names the decisions of the former schedule.
+                    (best.timing, fruitless) = (None, 0);
                     on_gain(&best);
                 }
                 None => fruitless += u32::from(!is_out_of_budget),

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Happening, Link, LinkQuality, Monitor, Review, Seen, Tokio, TokioNode};
-use seedbed_format::{Luck, Strategy, Trace};
+use seedbed_format::{Luck, Strategy, Timing, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
@@ -203,6 +203,7 @@ impl Node for Labourer {
 
     fn on_timer(&mut self, cx: &mut Context<Job>, token: u64) {
         if token == EXPIRE {
+            cx.publish("is spoilt", &true);
             return cx.emit(&Job::Spoilt);
         }
         cx.emit(&Job::Done);
@@ -259,16 +260,144 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
             sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
             sim.wait(published("is done", |it: &bool| *it).lasting(secs(1))).within(secs(5))?;
         }
+        "poll-alone" | "poll-and-window" => {
+            if how == "poll-alone" {
+                sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
+            }
+            while sim.view().published::<bool>(ada, "is done").is_none() {
+                sim.run_for(millis(700))?;
+            }
+            sim.never(UNSPOILT, event!(Job::Spoilt)).during(length / 4)?;
+        }
+        "later-window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(length - secs(4)..length),
+        "deadline" => {
+            let _begun: Job = sim.wait(event!(job => job)).within(secs(1))?;
+            sim.wait(published("is idle", |it: &bool| *it)).within(length)?;
+        }
+        "check" => {
+            sim.run_for(length)?;
+            sim.check(UNSPOILT, sim.view().published::<bool>(ada, "is spoilt").is_none())?;
+        }
         _ => {
             sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
-            sim.run_for(secs(2))?;
-            sim.run_for(length / 2)?;
+            let rounds = length.as_millis() / 100;
+            match how.as_str() {
+                "loop" => (0..rounds).try_for_each(|_| sim.run_for(millis(100)))?,
+                "poll" => {
+                    while sim.view().published::<bool>(ada, "is done").is_none() {
+                        sim.run_for(secs(2))?;
+                    }
+                }
+                "at-most" => _ = sim.wait(published("is idle", |it: &bool| *it)).at_most(length)?,
+                _ => [secs(2), length / 2].into_iter().try_for_each(|pause| sim.run_for(pause))?,
+            }
             let bob = sim.start("bob", true);
             sim.command(bob, ());
             sim.wait(event!(Job::Done).on(bob)).within(secs(60))?;
         }
     }
     Ok(())
+}
+
+/// Saves a count at every tick, and cannot boot from one of the counts.
+struct Ticker(u64);
+
+impl Node for Ticker {
+    type Config = u64;
+    type Command = ();
+    type Event = ();
+
+    fn boot(bad: &u64, cx: &mut Context<()>) -> Self {
+        match cx.read("count") {
+            Some(count) if count == bad.to_le_bytes() => cx.emit(&()),
+            Some(_) => {}
+            None => _ = cx.set_timer(millis(10), 0),
+        }
+        Self(0)
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        self.0 += 1;
+        cx.write("count", &self.0.to_le_bytes());
+        cx.sync(0);
+        cx.set_timer(millis(10), 0);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(bad = 0))]
+fn ticks(sim: &mut Sim<Ticker>) -> Outcome {
+    let bad = sim.param("bad")?;
+    sim.start("ada", bad);
+    sim.run_for(millis(100))?;
+    sim.allow(Faults::RESTART);
+    sim.never("it cannot boot", event!(())).during(secs(4))
+}
+
+/// Saves in two steps, and cannot boot between them. With `lucky`, it does so for one key in 16.
+struct Saver(Clerk);
+
+impl Node for Saver {
+    type Config = String;
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot(code: &String, cx: &mut Context<()>) -> Self {
+        let clerk = Clerk { code: code.clone(), ..Clerk::default() };
+        if cx.read("begun").is_none() {
+            cx.set_timer(millis(if clerk.has("later") { 1500 } else { 500 }), OPEN);
+        } else if !clerk.has("fixed") {
+            if clerk.has("indented") {
+                let _done = cx.read("done").unwrap();
+            }
+            cx.read("done").unwrap();
+        }
+        Self(clerk)
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, peer: SocketAddr) {
+        cx.send(peer, b"?", Ask);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        self.0.questions += 1;
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, token: u64) {
+        if self.0.has("draws") {
+            cx.random::<8>();
+            cx.random::<8>();
+        }
+        let is_spared = (self.0.has("lucky") && cx.random::<1>()[0] >= 16) || self.0.questions == 1;
+        if token == OPEN && !is_spared {
+            cx.write("begun", b"1");
+            cx.sync(0);
+            cx.set_timer(millis(100), CLOSE);
+        } else if token == CLOSE {
+            cx.write("done", b"1");
+            cx.sync(0);
+        }
+    }
+}
+
+#[seedbed::scenario(faults = [restart], params(code = ""))]
+fn saves(sim: &mut Sim<Saver>) -> Outcome {
+    let code = sim.param("code")?;
+    sim.start("ada", code);
+    sim.run_for(secs(4))
+}
+
+/// Only a lost question lets the node begin its save.
+#[seedbed::scenario(faults = [drop], params(code = ""))]
+fn chosen_crash(sim: &mut Sim<Saver>) -> Outcome {
+    let code = sim.param("code")?;
+    let (ada, bob) = (sim.start("ada", code), sim.start("bob", "fixed".into()));
+    let tenths = sim.choose("the tenth of a second of the crash", 0..20);
+    sim.command(bob, sim.view().address(ada));
+    sim.run_for(millis(100 * tenths + 50))?;
+    sim.restart(ada);
+    sim.run_for(millis(10))
 }
 
 struct Spinner;
@@ -295,7 +424,17 @@ fn short_spin(sim: &mut Sim<Tokio<Spinner>>) -> Outcome {
 #[test]
 fn a_fix_may_meet_a_deadline_or_open_a_window_sooner() {
     let project = Project::new();
-    for how in ["response", "monitor", "opener", "opener-and-pause", "lasting", "in-wait"] {
+    for how in [
+        "response",
+        "monitor",
+        "opener",
+        "opener-and-pause",
+        "lasting",
+        "in-wait",
+        "poll",
+        "poll-alone",
+        "poll-and-window",
+    ] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, "code=fixed").exits(0);
     }
@@ -311,10 +450,100 @@ fn a_fix_may_end_a_busy_loop_that_had_prolonged_the_run() {
 #[test]
 fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
     let project = Project::new();
-    for how in ["pause-and-wait", "window", "opener", "lasting"] {
+    for how in ["pause-and-wait", "loop", "at-most", "poll-and-window", "window", "opener", "lasting"] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, "length=1s").exits(106).says("judged only until");
     }
+}
+
+#[test]
+fn a_window_that_now_opens_after_the_failure_confirms_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "one_job --set how=later-window");
+    adapt(&project, &file, "length=9s").exits(106).says("no longer checked");
+    adapt(&project, &file, "length=9s --set code=fixed").exits(0);
+}
+
+#[test]
+fn a_new_default_confirms_no_fix_while_the_former_one_fails() {
+    let project = Project::new();
+    let file = failure(&project, "ticks --strategy dense --set bad=20");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    // As if the default had been this, and the present one were never reached.
+    trace.run.parameters.clear();
+    trace.artifact_mut().unwrap().referents.defaults.insert("bad".into(), "20".into());
+    trace.run.strategy = Strategy::Exhaustive;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    project
+        .sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build"))
+        .exits(106)
+        .says("`bad=20`");
+    adapt(&project, &file, "bad=0").exits(0);
+}
+
+#[test]
+fn a_deadline_that_was_raised_and_is_still_missed_is_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "one_job --set how=deadline");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    // Its search does not end with the run's own seed, which would find the failure too.
+    trace.run.strategy = Strategy::Exhaustive;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set length=60s")).exits(1);
+}
+
+#[test]
+fn a_panic_whose_id_an_edit_has_changed_is_not_gone() {
+    let project = Project::new();
+    let file = failure(&project, "saves --strategy dense");
+    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set code=indented")).exits(125);
+    adapt(&project, &file, "code=indented,later").exits(106).says("under another id");
+    adapt(&project, &file, "code=indented,later,fixed").exits(0);
+}
+
+#[test]
+fn a_race_that_needs_a_value_is_found_after_an_edit_of_both() {
+    let project = Project::new();
+    let file = failure(&project, "saves --strategy dense --set code=lucky");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.run.strategy = Strategy::Plain;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "code=lucky,draws,later").exits(106).says("other random values");
+    adapt(&project, &file, "code=lucky,draws,later,fixed").exits(0);
+}
+
+#[test]
+fn a_bug_that_has_moved_to_another_option_of_a_choice_is_found() {
+    let project = Project::new();
+    let file = failure(&project, "chosen_crash");
+    adapt(&project, &file, "code=later").exits(100).says("this one near it does");
+    adapt(&project, &file, "code=later,fixed").exits(0);
+}
+
+#[test]
+fn a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things() {
+    let project = Project::new();
+    let file = failure(&project, "one_job --set how=check");
+    adapt(&project, &file, "code=fixed").exits(0);
+    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("judged only until");
+    let file = failure(&project, "one_job --set how=loop");
+    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("judged only until");
+}
+
+#[test]
+fn a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt() {
+    let project = Project::new();
+    let file = failure(&project, "ticks --strategy dense --set bad=50");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    // Its new schedules have no restart, so only a move can find the race.
+    trace.run.strategy = Strategy::Plain;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "bad=350").exits(100).says("this one near it does");
+    adapt(&project, &file, "bad=0").exits(0);
+
+    trace.artifact_mut().unwrap().timing = Some(Timing { leeways: Vec::new(), is_cut_short: true });
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "bad=0").exits(106).says("may have moved");
 }
 
 #[test]
@@ -353,6 +582,24 @@ fn a_failure_that_needs_a_very_rare_loss_confirms_a_fix_only_while_that_loss_hap
     fs::write(project.path(&file), trace.encode()).unwrap();
     adapt(&project, &file, "code=retries,fixed").exits(0);
     adapt(&project, &file, "code=retries,metrics,fixed").exits(106).says("a link's loss");
+}
+
+#[test]
+fn a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order() {
+    let project = Project::new();
+    let file = failure(&project, "clerks --set how=tie --strategy dense");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.artifact_mut().unwrap().seed_luck = Some(Luck { failures: 0, tries: 2500 });
+    trace.run.strategy = Strategy::Plain;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "code=fixed").exits(0);
+    for timers in 1..=2 {
+        assert_ne!(
+            adapt(&project, &file, &format!("code={}", ",metrics".repeat(timers))).status,
+            0,
+            "{timers}"
+        );
+    }
 }
 
 #[test]

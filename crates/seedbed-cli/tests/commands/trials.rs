@@ -100,7 +100,12 @@ impl Node for Peer {
             }
             Command::Save => {
                 let names = ["statistics", "record", "index"];
-                let now = if self.has("indexes-after-sync") || self.has("indexes-later") { 2 } else { 3 };
+                if self.has("draws-more") {
+                    cx.random::<8>();
+                }
+                let is_spared = self.has("spares-large-ids") && cx.random::<1>()[0] >= 16;
+                let is_later = self.has("indexes-after-sync") || self.has("indexes-later");
+                let now = if is_spared || is_later { 2 } else { 3 };
                 names[usize::from(!self.has("counts-saves"))..now]
                     .iter()
                     .for_each(|name| cx.write(name, b"1"));
@@ -450,15 +455,24 @@ fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_t
     let project = Project::new();
     let file = failure(&project, "steps --set how=crash");
     regression(&project, &file, "indexes-after-sync,counts-saves").exits(0);
-    // No try varies both the writes and a value that the failure needs.
+    // It needs a value too, and the two together are too rare to try.
     let mut trace = Trace::read(&project.path(&file)).unwrap();
     trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 5, tries: 6 });
+    trace.artifact_mut().unwrap().joint_luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
     fs::write(project.path("lucky"), trace.encode()).unwrap();
     adapt(&project, "lucky", "code=indexes-after-sync").exits(106).says("no longer finds the writes");
     assert_eq!(bisect(&project, "lucky", "indexes-after-sync"), 125);
     let file = failure(&project, "steps --set 'how=any crash'");
     adapt(&project, &file, "code=indexes-after-sync").exits(0);
     adapt(&project, &file, "code=indexes-later").exits(100);
+}
+
+#[test]
+fn a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=crash --set code=spares-large-ids");
+    assert_eq!(bisect(&project, &file, "spares-large-ids,counts-saves,draws-more"), 1);
+    adapt(&project, &file, "code=spares-large-ids,indexes-after-sync").exits(0);
 }
 
 #[test]

@@ -76,7 +76,11 @@ impl Runner {
             (Err(Error::Unfinished(why)), Adapted::Pass(ending)) => {
                 return Ok(Adapted::Stale(ending, Staleness::Unfinished(why)));
             }
-            (Ok(None) | Err(Error::Unfinished(_)), applied) => return Ok(applied),
+            (Err(Error::Undecided(why)), Adapted::Pass(ending)) => return Ok(Adapted::Stale(ending, why)),
+            (Ok(None), Adapted::Pass(ending)) if let Some(why) = doubt_about_id(&wanted) => {
+                return Ok(Adapted::Stale(ending, why));
+            }
+            (Ok(None) | Err(Error::Unfinished(_) | Error::Undecided(_)), applied) => return Ok(applied),
             (Err(error), _) => return Err(error),
         };
         Ok(match self.execute_twice(&found, "the schedule near it")? {
@@ -87,9 +91,12 @@ impl Runner {
 
     /// The search near the schedule, and then the schedule with its faults at other times.
     fn search_around(&mut self, wanted: &Wanted<'_>, reach: Reach) -> Result<Option<Attempt>, Error> {
-        match self.search_near(wanted, reach)? {
-            None => self.search_retimed(wanted),
-            found => Ok(found),
+        if let found @ Some(_) = self.search_near(wanted, reach)? {
+            return Ok(found);
+        }
+        match (self.search_retimed(wanted)?, &wanted.artifact.timing) {
+            (None, Some(timing)) => self.search_due_moves(wanted, timing),
+            (found, _) => Ok(found),
         }
     }
 
@@ -129,7 +136,10 @@ impl Runner {
     /// Why the wanted failure's absence may be due to what no decision fixes.
     fn doubt_about_chance(&mut self, trace: &Trace, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
         match self.doubt_about_luck(trace, wanted)? {
-            None => Ok(self.doubt_about_losses(wanted)?.or(self.doubt_about_writes(wanted)?)),
+            None => Ok(self
+                .doubt_about_losses(wanted)?
+                .or(self.doubt_about_ties(wanted)?)
+                .or(self.doubt_about_writes(wanted)?)),
             found => Ok(found),
         }
     }
@@ -215,14 +225,18 @@ impl Runner {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::new(&run, artifact);
         let mut fails = || {
-            if self.search_around(&wanted, reach)?.is_some() {
+            // The search gives up soon after the time of the failure, which may now come much later.
+            let whole = Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() };
+            if self.search_around(&wanted, reach)?.is_some()
+                || self.first_failing(&wanted, [whole], 0)?.is_some()
+            {
                 return Ok(true);
             }
             let doubt = match self.hindrance(&wanted)? {
                 None if reach == Reach::Full => self.doubt_about_chance(trace, &wanted)?,
                 obstacle => obstacle,
             };
-            match doubt {
+            match doubt.or(doubt_about_id(&wanted)) {
                 None => Ok(false),
                 Some(Staleness::OtherValues) => Ok(true),
                 Some(why) => Err(Error::Undecided(why)),
@@ -300,4 +314,9 @@ impl Runner {
             None => Adapted::Pass(passed),
         })
     }
+}
+
+/// Whether the attempts so far have met a failure that may be the wanted one under another id.
+fn doubt_about_id(wanted: &Wanted<'_>) -> Option<Staleness> {
+    wanted.alike.get().map(|alike| Staleness::Alike(Box::new(alike.clone())))
 }

@@ -38,7 +38,7 @@ impl Tries {
     /// Without a measurement. They miss a bug of 1 in 256 once in 2,500 times.
     const UNMEASURED: Self = Self { least: MARGIN * FAILURES_WANTED, most: 2000 };
 
-    fn after(luck: Option<Luck>) -> Self {
+    pub fn after(luck: Option<Luck>) -> Self {
         luck.map(|luck| luck.tries.saturating_mul(MARGIN))
             .map_or(Self::UNMEASURED, |tries| Self { least: tries, most: tries })
     }
@@ -55,13 +55,18 @@ impl Tries {
 }
 
 impl Runner {
-    /// Records in a failure's artifact how much it owes to random values, so that other builds can use that. It does
+    /// Records in a failure's artifact how much it owes to random values and to timing, so that other builds can use that. It does
     /// nothing unless the shrunk schedule has its failure on this build.
     pub fn measure_luck(&mut self, trace: &mut Trace) -> Result<(), Error> {
         self.adopt_limits(trace);
         let (nodes, scenario) = (self.luck(trace, Varied::Nodes)?, self.luck(trace, Varied::Scenario)?);
         let (crashes, seed) = (self.luck(trace, Varied::Crashes)?, self.luck(trace, Varied::Seed)?);
+        let can_be_lucky = |luck: Option<Luck>| luck.is_some_and(|luck| !luck.is_too_rare());
+        let needs_both = can_be_lucky(crashes) && can_be_lucky(nodes.filter(|luck| !luck.is_needless()));
+        let joint = if needs_both { self.luck(trace, Varied::NodesAndCrashes)? } else { None };
+        let timing = self.timing(trace)?;
         if let Some(artifact) = trace.artifact_mut() {
+            (artifact.joint_luck, artifact.timing) = (joint, timing);
             (artifact.luck, artifact.scenario_luck) = (nodes, scenario);
             (artifact.crash_luck, artifact.seed_luck) = (crashes, seed);
         }
@@ -81,7 +86,11 @@ impl Runner {
         if ending.rules < SALTED_RULES || wanted.failure_in(&ending).is_none() {
             return Ok(None);
         }
-        let budget = if varied == Varied::Nodes { NODE_EVENTS } else { OTHER_EVENTS };
+        let budget = if matches!(varied, Varied::Nodes | Varied::NodesAndCrashes) {
+            NODE_EVENTS
+        } else {
+            OTHER_EVENTS
+        };
         let (mut luck, mut spent) = (Luck::default(), 0);
         while luck.failures < FAILURES_WANTED && (spent < budget || luck.tries < FAILURES_WANTED) {
             luck.tries += 1;
@@ -117,17 +126,30 @@ impl Runner {
             if is_untestable || !knows_salts {
                 continue;
             }
-            let (tries, mut made, mut spent) = (Tries::after(luck.or(wanted.artifact.luck)), 0, 0);
-            while tries.go_on(made, spent) {
-                made += 1;
-                let (fails, cost) = self.fails_with_salt(wanted, varied, made)?;
-                if fails {
-                    return Ok(Some(Staleness::OtherValues));
-                }
-                spent += cost;
+            if self.fails_with_other_values(wanted, varied, luck.or(wanted.artifact.luck))? {
+                return Ok(Some(Staleness::OtherValues));
             }
         }
-        Ok(None)
+        Ok(self.fails_with_values_and_moves(wanted)?.then_some(Staleness::OtherValues))
+    }
+
+    /// Whether the wanted failure comes in the tries that a fix must pass after this measurement.
+    pub(super) fn fails_with_other_values(
+        &mut self,
+        wanted: &Wanted<'_>,
+        varied: Varied,
+        luck: Option<Luck>,
+    ) -> Result<bool, Error> {
+        let (tries, mut made, mut spent) = (Tries::after(luck), 0, 0);
+        while tries.go_on(made, spent) {
+            made += 1;
+            let (fails, cost) = self.fails_with_salt(wanted, varied, made)?;
+            if fails {
+                return Ok(true);
+            }
+            spent += cost;
+        }
+        Ok(false)
     }
 
     pub(super) fn knows_salts(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {

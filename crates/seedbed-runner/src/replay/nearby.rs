@@ -5,7 +5,8 @@
 //!
 //! 1. the schedule itself, going on past any other failure;
 //! 2. the schedule with its decisions passed to similar datagrams, and with its steps moved a little;
-//! 3. the schedule with other outcomes and moments of its crashes, if one of them keeps a write;
+//! 3. the schedule with other outcomes and moments of its crashes, if one of them keeps a write, and with other options
+//!    for its choices;
 //! 4. new schedules among the same nodes, from the run's own strategy, so that they have only faults that its test makes;
 //! 5. the same under other seeds;
 //! 6. the run's seed, with all its nodes.
@@ -16,7 +17,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use seedbed_format::log::Filter;
+use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
@@ -72,6 +73,9 @@ impl Runner {
             return Ok(found);
         }
         if let found @ Some(_) = self.other_crash(wanted)? {
+            return Ok(found);
+        }
+        if let found @ Some(_) = self.search_options(wanted)? {
             return Ok(found);
         }
         let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
@@ -135,14 +139,16 @@ impl Runner {
     }
 
     /// Whether the stored schedule still leads to the last input that a node handled before the failure.
-    fn has_last_input(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {
+    pub(super) fn has_last_input(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {
         let Some(input) = wanted.artifact.last_events.iter().rfind(|entry| is_input(entry)) else {
             return Ok(false);
         };
         let log = Some(Filter { nodes: input.node.into_iter().collect(), ..Filter::default() });
+        // One more timer takes the id of the next.
+        let token = |entry: &Entry| if let What::Timer(token, _) = entry.what { Some(token) } else { None };
         let mut is_there = false;
         self.execute(On::First, &self.as_understood(Attempt { log, ..wanted.itself() }), &mut |entry| {
-            is_there |= entry.id == input.id && is_input(&entry);
+            is_there |= entry.id == input.id && is_input(&entry) && token(&entry) == token(input);
         })?;
         Ok(is_there)
     }
@@ -174,6 +180,7 @@ impl Runner {
         ending: Ending,
         spent: &mut u64,
     ) -> Result<Option<Attempt>, Error> {
+        wanted.note_alike(&ending);
         // The stored schedule may hold a declared fault that it does not need, so its own failure counts as it is.
         if attempt.choices.schedule().is_some()
             && wording_in(wanted, &ending) == Some(wanted.stored.wording())
@@ -254,7 +261,7 @@ impl Runner {
         Some(self.as_understood(replay_of(&attempt.run, ending.schedule?, until)))
     }
 
-    fn try_near(&mut self, attempt: &Attempt) -> Result<Ending, Error> {
+    pub(super) fn try_near(&mut self, attempt: &Attempt) -> Result<Ending, Error> {
         let ending = self.execute(On::First, &self.as_understood(attempt.clone()), &mut drop)?;
         match ending.conclusion {
             Conclusion::Rejected(why) => Err(Error::Input(why)),

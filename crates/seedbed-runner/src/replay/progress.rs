@@ -3,12 +3,16 @@
 //! A fix may end a run sooner, because a wait is met sooner. A scenario that has been shortened ends sooner too, and
 //! then its bug only has no time to show. So the time since the last wait that the nodes ended is what must not shrink.
 //! A window that a condition opens counts from its opening. Time that the nodes added after the scenario's end, by
-//! owing a response or by spinning, need not come again.
+//! owing a response or by spinning, need not come again. And none of this excuses an earlier end that the
+//! [transcripts](super::transcript) show to be the scenario's own doing.
 
 use seedbed_format::log::{Entry, Filter, What};
-use seedbed_format::{Artifact, Attempt, Ending, Pace, Participant, Position, Progress, VirtualTime};
+use seedbed_format::{
+    Artifact, Attempt, Ending, Leg, Pace, Participant, Position, Progress, Transcript, VirtualTime,
+};
 
 use super::Staleness;
+use super::transcript::{Scribe, repeats, scenario_departs_first};
 use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
@@ -18,10 +22,18 @@ use crate::{Error, Runner};
 pub(crate) struct Tracker {
     check: String,
     pub progress: Progress,
+    pub scribe: Scribe,
     /// The time of the previous entry, if that was at a node.
     node_acted_at: Option<VirtualTime>,
     /// How many windows the check has opened.
     windows: u64,
+    /// When the check opened its first window after those that had held before the failure.
+    first_opened_at: Option<VirtualTime>,
+    /// How many had.
+    earlier_windows: u64,
+    /// The event or value at which a window failed, and whether it has come again at the same time.
+    violation: Option<Entry>,
+    has_violation: bool,
     /// The latest event or published value.
     output: Option<Entry>,
     /// When the check last held, with the progress and the output of that moment.
@@ -35,8 +47,15 @@ impl Tracker {
 
     /// Takes the log's next entry.
     pub fn push(&mut self, entry: &Entry) {
+        self.scribe.push(entry);
+        let is_violation =
+            |was: &Entry| (was.time, was.node) == (entry.time, entry.node) && was.what == entry.what;
+        self.has_violation |= self.violation.as_ref().is_some_and(is_violation);
         match &entry.what {
             What::WindowOpen(name) if *name == self.check => {
+                if self.windows == self.earlier_windows {
+                    self.first_opened_at = Some(entry.time);
+                }
                 self.windows += 1;
                 self.progress.opened_at = Some(entry.time);
             }
@@ -61,6 +80,23 @@ impl Tracker {
         self.progress.holds > artifact.referents.progress.holds
     }
 
+    /// Whether the nodes do all that they did up to the failure, while its check is gone or begins later.
+    fn is_unjudged(&self, artifact: &Artifact, ending: &Ending) -> bool {
+        let (failed, referents) = (&artifact.shrunk, &artifact.referents);
+        let is_missing = match referents.progress.opened_at {
+            Some(_) => self.first_opened_at.is_none_or(|at| at > failed.log.time),
+            None => {
+                ["it does not hold", "the deadline passed"].contains(&failed.failure.cause.as_str())
+                    && !self.has_held(artifact)
+                    && !ending.coverage.exercised.contains_key(&self.check)
+            }
+        };
+        let new = &self.scribe.transcript;
+        let is_same =
+            |old: &Transcript| repeats(old, new, failed.log.time) && new.remarks.starts_with(&old.remarks);
+        is_missing && (referents.transcript.as_ref().is_some_and(is_same) || self.has_violation)
+    }
+
     /// When the check stopped being judged, if that is too soon for the artifact's failure.
     fn too_soon(&self, artifact: &Artifact, ending: &Ending) -> Option<VirtualTime> {
         let (failed_at, old) = (artifact.shrunk.log.time, artifact.referents.progress);
@@ -83,24 +119,56 @@ impl Tracker {
         };
         let has_one_more_wait =
             new.waits > old.waits || paces.is_some_and(|(was, pace)| met_at(pace, was.legs).is_some());
-        let is_far_enough = at >= due
-            || (is_closed && artifact.shrunk.failure.is_overdue())
-            || (has_one_more_wait && !paces.is_some_and(|(was, pace)| pauses_less(pace, was)))
+        let pauses_less = |leg: fn(Position) -> Option<Leg>| {
+            paces.is_some_and(|(was, pace)| pauses_less(pace, was.legs, leg(was)))
+        };
+        let stored = artifact.referents.transcript.as_ref();
+        let has_polled_less = stored.is_some()
+            && paces
+                .and_then(|(was, pace)| leg_at(pace, was.legs).zip(was.last_leg))
+                .is_some_and(|(is, was)| polls_less(is, was));
+        // A window that spans the poll ends with the run, and one that follows it keeps its length.
+        let keeps_window = match new.opened_at.zip(old.opened_at) {
+            Some((is, was)) if is != was => lasts(is, was),
+            Some(_) => at == ending.time,
+            None => true,
+        };
+        let nodes_may_be_sooner = (has_polled_less && keeps_window)
+            || (has_one_more_wait && !pauses_less(|was| was.pausing))
             || lasts(new.last_wait, old.last_wait)
             || paces.is_some_and(|(was, pace)| lasts(met_at(pace, 0).unwrap_or_default(), was.met_at))
             || (has_opener && new.opened_at.zip(old.opened_at).is_some_and(|(is, was)| lasts(is, was)))
-            || (self.windows == 0 && output.as_ref().is_some_and(is_new));
+            || (self.windows == 0 && output.as_ref().is_some_and(is_new) && !pauses_less(|was| was.last_leg));
+        let is_edited = || stored.is_some_and(|old| scenario_departs_first(old, &self.scribe.transcript, at));
+        let is_far_enough = at >= due
+            || (is_closed && artifact.shrunk.failure.is_overdue())
+            || (nodes_may_be_sooner && !is_edited());
         (!is_far_enough).then_some(at)
     }
 }
 
-/// Whether the pauses in which the failure came now end before it. Fewer pauses may be a poll that a fix has ended.
-fn pauses_less(pace: &Pace, failed: Position) -> bool {
-    let leg = pace.legs.iter().chain([&pace.last_leg]).nth(failed.legs);
-    leg.zip(failed.pausing).is_some_and(|(is, was)| is.pauses >= was.pauses && is.paused < was.paused)
+/// Whether a leg of the failing run now spends less time in its pauses, and not as a poll that a fix has ended.
+fn pauses_less(pace: &Pace, place: usize, was: Option<Leg>) -> bool {
+    leg_at(pace, place).zip(was).is_some_and(|(is, was)| is.paused < was.paused && !polls_less(is, was))
+}
+
+/// A single pause may be the first round of a poll.
+fn polls_less(is: &Leg, was: Leg) -> bool {
+    (was.may_poll || was.pauses == 1) && is.pauses < was.pauses
+}
+
+fn leg_at(pace: &Pace, place: usize) -> Option<&Leg> {
+    pace.legs.iter().chain([&pace.last_leg]).nth(place)
 }
 
 impl Runner {
+    /// Whether the nodes do all that they did before the instant of the failure, at the same times.
+    pub(super) fn repeats_failing_run(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {
+        let Some(old) = &wanted.artifact.referents.transcript else { return Ok(false) };
+        let (tracker, _) = self.track(wanted.itself(), wanted.artifact)?;
+        Ok(repeats(old, &tracker.scribe.transcript, wanted.stored.log.time))
+    }
+
     /// Executes an attempt on behalf of the artifact's check.
     pub(super) fn track(
         &mut self,
@@ -108,6 +176,13 @@ impl Runner {
         artifact: &Artifact,
     ) -> Result<(Tracker, Ending), Error> {
         let mut tracker = Tracker::of(&artifact.shrunk.failure.check);
+        tracker.earlier_windows = artifact.referents.progress.holds;
+        let is_output = |it: &&Entry| matches!(it.what, What::Event(_) | What::Publish(..));
+        let is_of_window = |it: &&Entry| {
+            it.time == artifact.shrunk.log.time && artifact.referents.progress.opened_at.is_some()
+        };
+        tracker.violation = artifact.last_events.iter().rfind(is_output).filter(is_of_window).cloned();
+        tracker.scribe = Scribe::like(artifact.referents.transcript.as_ref());
         let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..attempt });
         let ending = self.execute(On::First, &logged, &mut |entry| tracker.push(&entry))?;
         Ok((tracker, ending))
@@ -126,6 +201,36 @@ impl Runner {
             return Ok(Some(Staleness::OtherNode(node.name.clone())));
         }
         let failed_at = wanted.stored.log.time;
-        Ok(tracker.too_soon(wanted.artifact, &ending).map(|at| Staleness::TooShort { at, failed_at }))
+        if let Some(at) = tracker.too_soon(wanted.artifact, &ending) {
+            return Ok(Some(Staleness::TooShort { at, failed_at }));
+        }
+        // An attempt that gave up may not have reached the end of a wait that is now longer.
+        let whole = Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() };
+        if tracker.is_unjudged(wanted.artifact, &ending)
+            && let (tracker, ending) = self.track(whole, wanted.artifact)?
+            && tracker.is_unjudged(wanted.artifact, &ending)
+        {
+            return Ok(Some(Staleness::Unjudged(wanted.stored.failure.check.clone())));
+        }
+        self.doubt_about_defaults(wanted)
+    }
+
+    /// Whether the schedule still has its failure with the defaults that its parameters had then.
+    fn doubt_about_defaults(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        let now = &self.scenario(&wanted.run.scenario)?.parameters;
+        let mut former = wanted.artifact.referents.defaults.clone();
+        former.retain(|name, was| {
+            !wanted.run.parameters.contains_key(name)
+                && now.iter().any(|is| is.name == *name && is.default != *was)
+        });
+        if former.is_empty() {
+            return Ok(None);
+        }
+        let settings = Vec::from_iter(former.iter().map(|(name, value)| format!("`{name}={value}`")));
+        let mut attempt = Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() };
+        attempt.run.parameters.extend(former);
+        // A value that the scenario now rejects has no failure.
+        let ending = self.execute(On::First, &self.as_understood(attempt), &mut drop)?;
+        Ok(wanted.failure_in(&ending).map(|_| Staleness::OtherDefaults(settings.join(" and "))))
     }
 }

@@ -5,91 +5,101 @@
 //! each fault is tried just after the inputs that its nodes now have, the rare ones and the nearest first.
 
 use std::collections::BTreeMap;
-use std::mem::discriminant;
 use std::time::Duration;
 
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{Attempt, Choices, NodeId, Schedule, Strategy, VirtualTime};
+use seedbed_format::{Attempt, Choices, EventId, Moved, NodeId, Strategy, VirtualTime};
 
+use super::nearby::cost;
 use super::wanted::Wanted;
 use crate::runner::On;
-use crate::stored_events::is_input;
 use crate::{Error, Runner};
 
 const RETIMING_EVENTS: u64 = 400_000;
-/// Only this many of the schedule's last faults are moved.
+/// Where the [moves that are due](super::leeway) are unknown, this many are tried, however large the run.
+const UNMEASURED_MOVES_MIN: usize = 200;
+/// Only this many of the schedule's faults are moved by guess.
 const FAULTS_MAX: usize = 8;
 /// A sort of input that a node has at most this often is rare.
 const RARE: usize = 6;
 
-/// What is put just after an input.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Moved {
-    /// A datagram's arrival, or a step.
-    Start,
-    /// A step, and all the later ones by as much.
-    StartAndRest,
-    /// The end of an outage.
-    End,
+/// The moment just after an input.
+pub(super) struct Opening {
+    pub time: VirtualTime,
+    /// It leaves out a timer's token, which an edit may change.
+    pub sort: String,
+    pub is_rare: bool,
 }
 
-/// One change to the schedule.
-struct Move {
+/// The times to which one part of a fault can be moved.
+pub(super) struct Moves {
     /// The decision's place in the schedule.
-    place: usize,
-    moved: Moved,
+    pub place: usize,
+    pub moved: Moved,
     /// When the datagram is sent, or the step is taken.
     origin: VirtualTime,
-    to: VirtualTime,
+    /// The time that it has in the schedule.
+    pub was: VirtualTime,
+    /// In the order of time.
+    pub openings: Vec<Opening>,
 }
 
 impl Runner {
-    /// A replay that has the wanted failure with one of its faults at another time.
+    /// A replay that has the wanted failure with one of its faults at another time, among the likeliest.
     pub(super) fn search_retimed(&mut self, wanted: &Wanted<'_>) -> Result<Option<Attempt>, Error> {
-        // Any other strategy may have limits of its own on the times of faults.
-        if !Strategy::ALL.contains(&wanted.run.strategy) {
-            return Ok(None);
+        let mut faults = Vec::new();
+        for place in movable_faults(wanted).into_iter().take(FAULTS_MAX) {
+            faults.push(self.moves_of(wanted, place)?.0);
         }
-        let mut faults = Vec::from_iter(wanted.schedule.decisions.iter().enumerate());
-        faults.retain(|(_, decision)| {
-            !matches!(decision, Decision::Step(step) if wanted.stored.spare_steps.contains(&step.id))
-                && node_of(decision).is_some()
-        });
-        let mut ranked = Vec::new();
-        for &(place, decision) in faults.iter().rev().take(FAULTS_MAX) {
-            let log = self.log_without(wanted, place)?;
-            ranked.extend(moves(wanted, place, decision, &log).into_iter().enumerate());
-        }
+        let mut ranked = Vec::from_iter(faults.iter().flat_map(|ways| likeliest_first(ways).enumerate()));
         ranked.sort_by_key(|&(rank, _)| rank);
-        self.first_failing(wanted, ranked.iter().map(|(_, change)| change.attempt(wanted)), RETIMING_EVENTS)
+        let mut attempts = ranked.into_iter().map(|(_, (moves, to))| moves.attempt(wanted, to));
+        let least = if wanted.artifact.timing.is_none() { UNMEASURED_MOVES_MIN } else { 0 };
+        match self.first_failing(wanted, attempts.by_ref().take(least), u64::MAX)? {
+            None => self.first_failing(wanted, attempts, RETIMING_EVENTS),
+            found => Ok(found),
+        }
     }
 
-    /// What happens at a fault's node, and at those of the failure, if that fault does not.
-    fn log_without(&mut self, wanted: &Wanted<'_>, place: usize) -> Result<Vec<Entry>, Error> {
-        let mut decisions = Vec::from_iter(wanted.schedule.decisions.stream());
-        let nodes = nodes_of(wanted, &decisions.remove(place));
-        let attempt = wanted
-            .attempt(Choices::Recorded(Schedule { decisions: decisions.into(), ..wanted.schedule.clone() }));
+    /// The ways to move a fault, and about what an attempt costs. They come from what happens at its node, and at those
+    /// of the failure, if that fault does not.
+    pub(super) fn moves_of(&mut self, wanted: &Wanted<'_>, place: usize) -> Result<(Vec<Moves>, u64), Error> {
+        let Some(decision) = wanted.schedule.decisions.get(place) else { return Ok((Vec::new(), 0)) };
+        let attempt = wanted.without(place);
         let attempt = Attempt {
-            log: Some(Filter { nodes, ..Filter::default() }),
-            give_up_at: attempt.give_up_at + wanted.stored.log.time.elapsed(),
+            log: Some(Filter { nodes: nodes_of(wanted, decision), ..Filter::default() }),
+            give_up_at: wanted.usual_end() + wanted.stored.log.time.elapsed(),
             ..attempt
         };
         let mut log = Vec::new();
-        self.execute(On::First, &self.as_understood(attempt), &mut |entry| {
-            if opens_race(&entry) || matches!(entry.what, What::Send(..)) {
+        let ending = self.execute(On::First, &self.as_understood(attempt), &mut |entry| {
+            if sort_of_input(&entry).is_some() || matches!(entry.what, What::Send(..)) {
                 log.push(entry);
             }
         })?;
-        Ok(log)
+        Ok((ways_to_move(wanted, place, decision, &log), cost(&ending)))
     }
+}
+
+/// The places of the faults that have a time. Steps come first, since few are strays, and then the latest.
+pub(super) fn movable_faults(wanted: &Wanted<'_>) -> Vec<usize> {
+    let mut faults = Vec::from_iter(wanted.schedule.decisions.iter().enumerate());
+    faults.retain(|(_, decision)| {
+        // Any other strategy may have limits of its own on the times of faults.
+        Strategy::ALL.contains(&wanted.run.strategy)
+            && !matches!(decision, Decision::Step(step) if wanted.stored.spare_steps.contains(&step.id))
+            && node_of(decision).is_some()
+    });
+    faults.sort_by_key(|(_, decision)| matches!(decision, Decision::Step(_)));
+    faults.into_iter().rev().map(|(place, _)| place).collect()
 }
 
 /// The node that a fault is aimed at, if the fault has a time that can be moved.
 fn node_of(decision: &Decision) -> Option<NodeId> {
     match decision {
         Decision::Datagram { to, fate: Fate::Arrive(_) | Fate::Duplicate(_), .. } => Some(*to),
+        Decision::Moment { node, .. } => Some(*node),
         Decision::Step(Step { action, .. }) => match action {
             Action::Prompt(_) => None,
             Action::Partition { from, to, .. } => {
@@ -110,8 +120,16 @@ fn nodes_of(wanted: &Wanted<'_>, decision: &Decision) -> Vec<NodeId> {
     node_of(decision).into_iter().chain(wanted.stored.failure.nodes.iter().copied()).collect()
 }
 
-fn opens_race(entry: &Entry) -> bool {
-    is_input(entry) || matches!(entry.what, What::Synced | What::Boot(_))
+/// Its sort, if a race can open at this entry.
+fn sort_of_input(entry: &Entry) -> Option<String> {
+    Some(match &entry.what {
+        What::Deliver(datagram) => format!("datagram {}", datagram.label.kind.name()),
+        What::Timer(..) => "timer".into(),
+        What::Command(_) => "command".into(),
+        What::Synced => "sync".into(),
+        What::Boot(_) => "boot".into(),
+        _ => return None,
+    })
 }
 
 fn length_of(action: &mut Action) -> Option<&mut Duration> {
@@ -125,8 +143,15 @@ fn length_of(action: &mut Action) -> Option<&mut Duration> {
     }
 }
 
-/// The ways to move one decision, the likeliest first.
-fn moves(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[Entry]) -> Vec<Move> {
+/// When a datagram that was held behind an event, or its copy, arrived in the failure.
+fn stored_arrival(wanted: &Wanted<'_>, id: EventId, fate: &Fate) -> Option<VirtualTime> {
+    let events = wanted.artifact.events();
+    let is_copy = |it: &&Entry| matches!(it.what, What::Duplicate(_)) && it.cause == Some(id);
+    let id = if matches!(fate, Fate::Duplicate(_)) { events.iter().find(is_copy)?.id } else { id };
+    events.iter().find(|it| it.id == id && matches!(it.what, What::Deliver(_))).map(|it| it.time)
+}
+
+fn ways_to_move(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[Entry]) -> Vec<Moves> {
     let time_of = |id| log.iter().find(|entry| entry.id == id).map(|entry| entry.time);
     let is_timed =
         |decision: &Decision| matches!(decision, Decision::Step(Step { when: Trigger::At(_), .. }));
@@ -134,11 +159,17 @@ fn moves(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[Entry]) 
     let (origin, ways) = match decision {
         Decision::Datagram { id, fate, .. } => {
             let Some(sent) = time_of(*id) else { return Vec::new() };
-            let latency = match fate {
-                Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)) => *latency,
-                _ => Duration::ZERO,
+            let arrival = match fate {
+                Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)) => {
+                    sent + *latency
+                }
+                _ => stored_arrival(wanted, *id, fate).unwrap_or(sent),
             };
-            (sent, vec![(Moved::Start, sent + latency, sent)])
+            (sent, vec![(Moved::Start, arrival, sent)])
+        }
+        Decision::Moment { id, delay, .. } => {
+            let Some(earliest) = time_of(*id) else { return Vec::new() };
+            (earliest, vec![(Moved::Start, earliest + *delay, earliest)])
         }
         Decision::Step(Step { when, action, .. }) => {
             let start = match *when {
@@ -157,33 +188,47 @@ fn moves(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[Entry]) 
         _ => return Vec::new(),
     };
     let nodes = nodes_of(wanted, decision);
-    let mut sorts = BTreeMap::<_, Vec<_>>::new();
-    for entry in log.iter().filter(|it| opens_race(it) && it.node.is_some_and(|node| nodes.contains(&node))) {
+    let at_nodes = log.iter().filter(|it| it.node.is_some_and(|node| nodes.contains(&node)));
+    let inputs = Vec::from_iter(at_nodes.filter_map(|entry| {
         let token = if let What::Timer(token, _) = entry.what { token } else { 0 };
-        let kind = entry.what.datagram().map(|datagram| datagram.label.kind.name());
-        let sort = (entry.node, format!("{:?}", discriminant(&entry.what)), token, kind);
-        sorts.entry(sort).or_default().push(entry.time + Duration::from_nanos(1));
-    }
+        Some((entry.time + Duration::from_nanos(1), (sort_of_input(entry)?, entry.node, token)))
+    }));
+    let mut counts = BTreeMap::<_, usize>::new();
+    inputs.iter().for_each(|(_, key)| *counts.entry(key).or_default() += 1);
+    let moves = |(moved, was, earliest)| {
+        let possible = inputs.iter().filter(|&&(time, _)| time > earliest);
+        let openings = possible.map(|(time, key)| Opening {
+            time: *time,
+            sort: key.0.clone(),
+            is_rare: counts[key] <= RARE,
+        });
+        Moves { place, moved, origin, was, openings: openings.collect() }
+    };
+    ways.into_iter().map(moves).collect()
+}
+
+/// One fault's moves: those to rare sorts of input, and then the nearest.
+fn likeliest_first(ways: &[Moves]) -> impl Iterator<Item = (&Moves, VirtualTime)> {
     let mut ranked = Vec::new();
-    for times in sorts.values() {
-        for &(moved, was, earliest) in &ways {
-            let possible = times.iter().filter(|&&to| to > earliest);
-            ranked.extend(possible.map(|&to| (times.len() > RARE, to.0.abs_diff(was.0), moved, to)));
-        }
+    for (way, moves) in ways.iter().enumerate() {
+        ranked.extend(
+            moves.openings.iter().map(|it| (!it.is_rare, it.time.0.abs_diff(moves.was.0), way, it.time)),
+        );
     }
     ranked.sort_unstable();
     ranked.dedup();
-    ranked.into_iter().map(|(_, _, moved, to)| Move { place, moved, origin, to }).collect()
+    ranked.into_iter().map(|(_, _, way, to)| (&ways[way], to))
 }
 
-impl Move {
-    fn attempt(&self, wanted: &Wanted<'_>) -> Attempt {
-        let &Self { place, moved, origin, to } = self;
+impl Moves {
+    pub fn attempt(&self, wanted: &Wanted<'_>, to: VirtualTime) -> Attempt {
+        let &Self { place, moved, origin, .. } = self;
         let mut schedule = wanted.schedule.clone();
         match &mut schedule.decisions[place] {
             Decision::Datagram { fate: Fate::Arrive(arrival) | Fate::Duplicate(arrival), .. } => {
                 *arrival = Arrival::After(to - origin);
             }
+            Decision::Moment { delay, .. } => *delay = to - origin,
             Decision::Step(Step { when, action, .. }) => {
                 match length_of(action).filter(|_| moved == Moved::End) {
                     Some(length) => *length = to - origin,

@@ -8,14 +8,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
 use seedbed_format::log::{Datagram, Entry, Filter, Loss, What};
-use seedbed_format::schedule::Decision;
-use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Luck, Schedule, VirtualTime, Which};
+use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
+use seedbed_format::{
+    Artifact, Attempt, Choices, Ending, FailureSummary, Kind, Luck, Schedule, Varied, VirtualTime, Which,
+};
 
 use super::luck::SALTED_RULES;
 use super::wanted::Wanted;
 use crate::census::Census;
 use crate::runner::On;
 use crate::{Error, Runner};
+
+/// With fewer tries under other seeds, a failure may be missing only because its decisions did not suit them.
+const RARE_TIES_TRIES_MIN: u32 = 500;
 
 /// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,22 +85,55 @@ pub enum Staleness {
     /// A datagram that its link lost now arrives, and few seeds have the failure.
     #[error("its failure may need a link's loss that is rare, and that no longer happens")]
     OtherLosses,
+    /// Its events have other ids, and so other ties and latencies, and few seeds have the failure.
+    #[error("its failure needs a rare order of ties or rare latencies, and an edit has drawn those anew")]
+    OtherTies,
     /// It needs random values so rare that a pass says nothing.
     #[error("its failure needs rare random values, which changed code may not draw")]
     RareValues,
+    /// Nothing fails near it but a panic that is so like its own that an edit may have changed its id.
+    #[error("a schedule near it has a like failure, which may be its own under another id: {}", .0.cause)]
+    Alike(Box<FailureSummary>),
+    /// It passes only because parameters have other defaults, which are listed with their former values.
+    #[error("it still fails with {0}, which its scenario no longer has as the default")]
+    OtherDefaults(String),
+    /// The nodes do what they did, and the scenario no longer judges that.
+    #[error("its nodes do as they did, and `{0}` is no longer checked at that time")]
+    Unjudged(String),
+    /// An edit may have moved its race to a time that was not tried.
+    #[error(
+        "its race may have moved, and the run is too large to try its faults at every time that they could have"
+    )]
+    TooManyMoves,
 }
 
 impl Staleness {
+    /// Whether an attempt failed or hung, which no pass of another build makes up for.
+    pub fn shows_bug(&self) -> bool {
+        matches!(
+            self,
+            Self::OtherValues
+                | Self::Alike(_)
+                | Self::OtherDefaults(_)
+                | Self::Unrepeated
+                | Self::Unfinished(_)
+                | Self::Preempted(_)
+                | Self::LeftOut(_)
+        )
+    }
+
     /// What to do about a kept regression that is stale for this reason.
     pub fn advice(&self) -> &'static str {
         match self {
-            Self::RareValues | Self::OtherWrites => {
+            Self::RareValues | Self::OtherWrites | Self::OtherTies => {
                 "A fresh failure would be no better. Write a scenario that brings the case about by itself, and delete the file."
             }
             Self::TooShort { .. } => {
                 "Give the scenario its time again, or keep a fresh failure and delete the file."
             }
-            Self::OtherValues => {
+            Self::OtherDefaults(_) => "If the new default is the fix, delete the file.",
+            Self::TooManyMoves => "Keep a failure of a smaller or shorter run in its place.",
+            Self::OtherValues | Self::Alike(_) => {
                 "Its bug seems to be there still. Run the scenario over many seeds to find it again."
             }
             _ => {
@@ -106,15 +144,17 @@ impl Staleness {
     }
 
     /// Whether the search near the schedule settles it, by trying the other outcomes of the crashes. Those tries have one
-    /// set of random values, and tries with others keep the wrong writes. So no such value may matter.
+    /// set of random values, and tries with others keep the wrong writes. So no such value may matter, unless it is a
+    /// node's and the two can be varied at once.
     pub(super) fn is_left_to_search(&self, artifact: &Artifact, ending: &Ending) -> bool {
-        let needs_none = |luck: Option<Luck>| luck.is_some_and(|luck| luck.failures == luck.tries);
+        let needs_none = |luck: Option<Luck>| luck.is_some_and(Luck::is_needless);
         let drawn = &artifact.referents.draws;
         let draws_same = !drawn.is_empty() && ending.draws.starts_with(drawn);
         *self == Self::OtherWrites
             && ending.rules >= SALTED_RULES
             && artifact.crash_luck.is_some_and(|luck| !luck.is_too_rare())
-            && needs_none(artifact.luck)
+            && (needs_none(artifact.luck)
+                || artifact.joint_luck.is_some_and(|luck| !luck.is_too_rare() && !luck.is_needless()))
             && (needs_none(artifact.scenario_luck) || draws_same)
     }
 }
@@ -159,8 +199,14 @@ impl Runner {
         let whole = self.as_understood(Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() });
         let ending = self.attempt(&whole, drop)?;
         let why = self.staleness(wanted.artifact, Which::Shrunk, &whole, &ending)?;
-        Ok(why
-            .filter(|why| *why == Staleness::OtherWrites && !why.is_left_to_search(wanted.artifact, &ending)))
+        let Some(why @ Staleness::OtherWrites) = why else { return Ok(None) };
+        if !why.is_left_to_search(wanted.artifact, &ending) {
+            return Ok(Some(why));
+        }
+        let joint = wanted.artifact.joint_luck;
+        let fails =
+            joint.is_some() && self.fails_with_other_values(wanted, Varied::NodesAndCrashes, joint)?;
+        Ok(fails.then_some(Staleness::OtherValues))
     }
 
     /// Why the wanted failure's absence may be due to the losses of links, if it is too rare to try under other seeds.
@@ -181,6 +227,28 @@ impl Runner {
             _ => {}
         })?;
         Ok(arrived.iter().any(|each| !still_lost.contains(each)).then_some(Staleness::OtherLosses))
+    }
+
+    /// The same for ties and base latencies, if nothing else explains why other seeds lack the failure.
+    pub(super) fn doubt_about_ties(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        let Artifact { luck, scenario_luck, seed_luck, .. } = wanted.artifact;
+        let suits_any_seed = |decision: &Decision| {
+            matches!(
+                decision,
+                Decision::Datagram {
+                    fate: Fate::Drop | Fate::Arrive(Arrival::After(_)) | Fate::Duplicate(Arrival::After(_)),
+                    ..
+                } | Decision::Step(Step { when: Trigger::At(_), .. })
+            )
+        };
+        if !(seed_luck.is_some_and(|luck| luck.is_too_rare() && luck.tries >= RARE_TIES_TRIES_MIN)
+            && [luck, scenario_luck].iter().all(|luck| luck.is_some_and(Luck::is_needless))
+            && wanted.schedule.decisions.iter().all(suits_any_seed))
+        {
+            return Ok(None);
+        }
+        // Ties and latencies follow the ids of events, and an input's id follows those of all its causes.
+        Ok((!self.has_last_input(wanted)?).then_some(Staleness::OtherTies))
     }
 
     /// Whether every decision of the attempt takes effect, apart from those that keep writes.

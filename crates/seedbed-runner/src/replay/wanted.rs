@@ -1,5 +1,6 @@
 //! A stored failure, as the source of the attempts that look for it in changed code.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -7,13 +8,17 @@ use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, Horizon, Label, NamedDatagram, Reproduction, Run, Schedule,
-    Sending, Sketch, Strategy, Until, Varied, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, FailureSummary, Horizon, Label, NamedDatagram, Reproduction,
+    Run, Schedule, Sending, Shrunk, Sketch, Strategy, Until, Varied, VirtualTime,
 };
 
 /// How much later than the stored failure an attempt may fail.
 const EXTRA_TIME: Duration = Duration::from_secs(6);
 
+/// A deadline may have been raised, so an attempt that looks for a missed one may fail this many times later.
+const DEADLINE_FACTOR: u32 = 10;
+
+#[derive(Clone)]
 pub(super) struct Wanted<'a> {
     pub run: &'a Run,
     pub artifact: &'a Artifact,
@@ -22,6 +27,10 @@ pub(super) struct Wanted<'a> {
     pub schedule: Schedule,
     /// The datagrams that were sent under the schedule, as far as the artifact has them.
     sends: Vec<Sending>,
+    /// The [salt](Attempt::random_salt) of its attempts.
+    pub salt: u32,
+    /// The first failure that an attempt had, and that may be the wanted one under another id.
+    pub alike: OnceCell<FailureSummary>,
 }
 
 impl<'a> Wanted<'a> {
@@ -35,7 +44,33 @@ impl<'a> Wanted<'a> {
             let label = Label { part: place.part, ..Label::new(place.kind) };
             Some(Sending { id, from: place.from, to: place.to?, label, at: sent })
         }));
-        Self { run, artifact, stored, schedule, sends }
+        Self { run, artifact, stored, schedule, sends, salt: 0, alike: OnceCell::new() }
+    }
+
+    /// Remembers a failure of `ending` that is [akin](Reproduction::is_akin) to the wanted one.
+    pub fn note_alike(&self, ending: &Ending) {
+        let mut failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
+        if let Some(Failure { check, cause, circumstances, message, .. }) =
+            failures.find(|failure| self.stored.is_akin(failure)).cloned()
+        {
+            // It has not been shrunk, so the fault that it needs is unknown, as a follower's is.
+            let shrunk = Shrunk { nodes: ending.nodes, decisions: 0 };
+            let summary = FailureSummary {
+                check,
+                cause,
+                circumstances,
+                is_follower: true,
+                former: None,
+                message,
+                shrunk,
+            };
+            _ = self.alike.set(summary);
+        }
+    }
+
+    /// How late an attempt may fail, unless the failure is a missed deadline.
+    pub fn usual_end(&self) -> VirtualTime {
+        self.stored.log.time + EXTRA_TIME
     }
 
     /// The failure of `ending` that has the wanted signature.
@@ -57,10 +92,14 @@ impl<'a> Wanted<'a> {
 
     /// An attempt that goes on past other failures.
     pub fn attempt(&self, choices: Choices) -> Attempt {
+        let factor = if self.stored.failure.is_overdue() { DEADLINE_FACTOR } else { 0 };
         Attempt {
+            random_salt: self.salt,
             until: Until::Failure(self.stored.failure.signature()),
             horizon: self.stored.horizon,
-            give_up_at: self.stored.log.time + EXTRA_TIME,
+            give_up_at: self
+                .usual_end()
+                .max(VirtualTime::ZERO + self.stored.log.time.elapsed().saturating_mul(factor)),
             ..Attempt::new(self.run.clone(), choices)
         }
     }
@@ -68,6 +107,13 @@ impl<'a> Wanted<'a> {
     /// The schedule as it is.
     pub fn itself(&self) -> Attempt {
         self.attempt(Choices::Recorded(self.schedule.clone()))
+    }
+
+    /// The schedule without the decision at this place.
+    pub fn without(&self, place: usize) -> Attempt {
+        let mut decisions = Vec::from_iter(self.schedule.decisions.stream());
+        decisions.remove(place);
+        self.attempt(Choices::Recorded(Schedule { decisions: decisions.into(), ..self.schedule.clone() }))
     }
 
     /// Whether one of the schedule's crashes keeps an unsynced write.
@@ -85,7 +131,9 @@ impl<'a> Wanted<'a> {
                 (schedule.absent, horizon) = (Vec::new(), Some(Horizon::default()));
             }
             // Changed code may write a little later. A restart that the scenario declares keeps its time in any case.
-            Varied::Crashes if number.is_multiple_of(2) && self.run.strategy != Strategy::Exhaustive => {
+            Varied::Crashes | Varied::NodesAndCrashes
+                if number.is_multiple_of(2) && self.run.strategy != Strategy::Exhaustive =>
+            {
                 let rng = &mut Rng::with_seed(number.into());
                 for decision in schedule.decisions.iter_mut() {
                     if let Decision::Step(Step { when, action: Action::Restart { .. }, .. }) = decision {

@@ -29,6 +29,24 @@ use std::mem::discriminant;
 /// ```
 #[macro_export]
 macro_rules! event {
+    // A method cannot be called on the whole event, whose type only the wait knows.
+    ($name:ident => $value:ident) => {
+        $crate::Picked::matching(stringify!($name), move |event| {
+            #[deny(unused_variables, reason = "a name in a pattern matches anything")]
+            #[allow(unreachable_patterns, unused_macro_rules, clippy::clone_on_copy)]
+            match event {
+                $name => {
+                    macro_rules! picked {
+                        ($name) => { ::core::clone::Clone::clone($value) };
+                        ($value) => { $value.clone() };
+                    }
+                    ::core::option::Option::Some(picked!($value))
+                }
+                _ => ::core::option::Option::None,
+            }
+        })
+        .written_as_source()
+    };
     ($pattern:pat $(if $guard:expr)? => $value:expr) => {
         $crate::Picked::matching(stringify!($pattern $(if $guard)?), move |event| {
             #[deny(unused_variables, reason = "a name in a pattern matches anything")]

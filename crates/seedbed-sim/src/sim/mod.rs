@@ -42,6 +42,7 @@ use seedbed_format::{
     Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, Varied,
     VirtualTime,
 };
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
@@ -90,6 +91,8 @@ pub struct Sim<L: Launch> {
     /// See [`Ending::draws`](seedbed_format::Ending::draws).
     draws: Vec<u64>,
     pace: Pace,
+    /// Whether the view has been read since the latest pause.
+    has_looked: Cell<bool>,
     uses_scenarios_heap: bool,
 }
 
@@ -132,6 +135,7 @@ impl<L: Launch> Sim<L> {
             upgrades_left: BTreeMap::new(),
             draws: Vec::new(),
             pace: Pace::default(),
+            has_looked: Cell::new(false),
             uses_scenarios_heap: false,
         };
         // An earlier attempt of this thread may have left some.
@@ -177,6 +181,7 @@ impl<L: Launch> Sim<L> {
 
     /// The state of the run: addresses, published values, who is up.
     pub fn view(&self) -> View<'_> {
+        self.has_looked.set(true);
         View(&self.world)
     }
 

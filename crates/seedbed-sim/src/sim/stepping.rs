@@ -45,8 +45,11 @@ impl<L: Launch> Sim<L> {
     /// Lets a time pass that the scenario has chosen, and notes it as a pause.
     fn pass_time(&mut self, until: TimeLimit) -> Outcome {
         let (began, is_pause) = (self.now(), self.proceed().is_ok() && self.pace.returned_at.is_none());
+        let has_looked = self.has_looked.get();
         let outcome = self.advance(until, || false);
+        self.has_looked.set(false);
         if is_pause {
+            self.pace.last_leg.may_poll |= has_looked && self.pace.last_leg.pauses > 0;
             let length = self.now() - began;
             self.pace.last_leg.pauses += 1;
             self.pace.last_leg.paused += length;

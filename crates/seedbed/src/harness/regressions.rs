@@ -56,7 +56,12 @@ impl Regression<'_> {
     fn find_fault(&self) -> Result<Option<Red>, Error> {
         let found = self.find_fault_in(&self.build()?);
         // Other features can give the nodes another conversation, in which the schedule never meant anything.
-        if let Err(Error::Undecided(_) | Error::Input(_)) = found
+        let may_be_of_features = match &found {
+            Err(Error::Undecided(why)) => !why.shows_bug(),
+            Err(error) => matches!(error, Error::Input(_)),
+            Ok(_) => false,
+        };
+        if may_be_of_features
             && let Some(own) =
                 build_with_own_features(self.trace, &self.environment.origins[self.test.scenario])
         {
@@ -69,6 +74,7 @@ impl Regression<'_> {
         let mut runner = Runner::start(build, Options::from_environment())?;
         let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
             Adapted::Pass(_) => return Ok(None),
+            Adapted::Stale(_, Staleness::Alike(other)) if self.excuses_summary(&other) => return Ok(None),
             Adapted::Stale(_, why) => return Err(Error::Undecided(why)),
             Adapted::Fail(_, again) => (again, ""),
             Adapted::FailNearby(_, again) => (again, ", under a schedule near it,"),
@@ -123,11 +129,14 @@ impl Regression<'_> {
 
     /// Whether a failure is expected or known.
     fn excuses(&self, artifact: &Artifact) -> bool {
-        let failure = FailureSummary::from(artifact);
+        self.excuses_summary(&FailureSummary::from(artifact))
+    }
+
+    fn excuses_summary(&self, failure: &FailureSummary) -> bool {
         if self.fails.is_some_and(|check| failure.is_of(check)) {
             return true;
         }
-        let entry = self.environment.kept.known.entry_for(self.test.scenario, &failure);
+        let entry = self.environment.kept.known.entry_for(self.test.scenario, failure);
         let name = self.file.display();
         entry
             .inspect(|it| {

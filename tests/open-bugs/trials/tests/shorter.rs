@@ -1,8 +1,9 @@
-//! A duplicate leaves an entry behind, which is noticed when entries expire after 40 s. The edit only shortens the scenario.
+//! A duplicate leaves an entry behind, which is noticed when entries expire after 40 s. The edits shorten the scenario and change a value.
 use seedbed::prelude::*;
 use std::net::SocketAddr;
 
 const SECONDS: u64 = 60;
+const VERSION: u8 = 1;
 
 kinds! { Ask }
 
@@ -12,6 +13,7 @@ impl Node for Table {
     type Command = SocketAddr;
     type Event = bool;
     fn boot(&panics: &bool, cx: &mut Context<bool>) -> Self {
+        cx.publish("version", &VERSION);
         cx.set_timer(secs(40), 0);
         Self { entries: 0, panics }
     }
@@ -33,6 +35,7 @@ fn soak(sim: &mut Sim<Table>, panics: bool) -> Outcome {
     let (ada, bob) = (sim.start("ada", panics), sim.start("bob", panics));
     sim.command(ada, sim.view().address(bob));
     for _ in 0..SECONDS {
+        sim.check("ada is up", sim.view().is_up(ada))?;
         sim.run_for(secs(1))?;
     }
     sim.calm();

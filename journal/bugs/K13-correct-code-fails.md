@@ -23,12 +23,22 @@ A hook now notes which statics a real call changes from their first values, if t
 boot is spared a call only once it has changed all of those too. I rejected two simpler designs. Running every boot's first call for real
 would end all sharing for a function that each boot calls once, and would miss a table that only some inputs read. Noting every changed
 static would do the same harm to any function that uses a hash, since those cache the processor's features. The cost is two comparisons of
-the statics for each real call, and one real call for each boot if the function has such a table or prints. One order is still `diverged`:
-every boot that has run the function had made the table itself beforehand, and a later boot has not. Seeing that would need a trap on each
-read.
+the statics for each real call, and one real call for each boot if the function has such a table or prints.
+
+That left one order `diverged`: every boot that had run the function had made the table itself beforehand, and a later boot had not. A second fix
+turns the question round. Every static that a caller has changed is *suspected*, and a boot that lacks a suspect is not spared. It repeats the call for real, and
+either fills the table or clears the suspect for all. Each such call clears at least one word, so there are few in an attempt.
+
+**What is left,** and why.
+
+- A suspect is cleared for the function, and not for one input. So if only some inputs read the table, a boot that repeats another input clears it, and the old order diverges again.
+  The same holds for an entry on the heap. Clearing it for each input would make the first boot that lacks any word repeat every input, which is the cost that sharing exists to avoid. Only a trap on each read
+  would tell exactly. The run is never a pass.
+- A node that is killed in its only long loop has done exactly what an endless loop does up to that moment, so no rule can pass the one and fail the other. The canary `livelock`, which the
+  interface requires never to pass, is the endless one.
 
 **Test.** `processes::every_boot_parses_its_options_afresh`, `busy_loops::*` and
 `sharing::neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show` in the canaries. The last two were seen to fail
 without the fix. `sharing::a_function_runs_once_for_each_input…` first had its three calls changed to four, because its function prints. A reviewer pointed out that it then no longer showed what
 its name says, so its nodes now print first, and it expects three again.
-The order that is still `diverged` is in `tests/open-bugs`.
+`sharing::sharing_does_not_show_whoever_fills_a_table…` failed without the second fix. Both remainders are in `tests/open-bugs`.

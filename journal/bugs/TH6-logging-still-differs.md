@@ -20,7 +20,6 @@ no later fields.
 - Where `tracing` would feed `log`, it works out the fields of every span, wanted or not, and a span that is opened before the logger still
   logs its later fields. Both hid a panic. Every span is now enabled in that state.
 
-A node can still tell that it is overheard if it asks: `Span::is_disabled`, `LevelFilter::current` and `dispatcher::has_been_set` answer as
-with a subscriber. No fix is possible, since `tracing` keeps those in private statics and shows events only to a subscriber.
+[TM9](TM9-early-span-still-shown.md)'s fix has since replaced the last two. A node can still tell from `LevelFilter::current` that it is overheard, since `tracing` shows a subscriber no event above that level.
 
 **Test.** Seven in `examples/sigp-discv5/tests/scenarios/logging.rs`. Six failed without the fix, and the other is a control.

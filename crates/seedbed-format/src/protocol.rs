@@ -62,6 +62,9 @@ pub struct Hello {
     /// The functions whose results its nodes are to share. It is `None` if the build does not know [`Terms::unshared`].
     #[serde(default)]
     pub shared: Option<Vec<SharedFunction>>,
+    /// Whether it has no symbol table, and so cannot tell a lock from any other wait.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stripped: bool,
 }
 
 /// A function that a build has declared to be pure.

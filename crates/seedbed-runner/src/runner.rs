@@ -163,15 +163,19 @@ impl Runner {
         self.hello.shared.as_deref().unwrap_or_default()
     }
 
-    /// A line for the user about each guard that is withheld, and each function that cannot be shared.
+    /// A line for the user about each guard that is withheld, a missing symbol table, and each function that cannot be shared.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let guards = self
             .withheld()
             .iter()
             .map(|guard| format!("warning: {guard}. Every run is repeated to compare hashes."));
-        guards.chain(self.shared_functions().iter().filter_map(|SharedFunction { name, problem }| {
-            Some(format!("warning: `{name}` is not shared, so runs are slower: {}.", problem.as_ref()?))
-        }))
+        let stripped =
+            "warning: the build has no symbol table, so `no-deadlock` cannot see locks. Do not strip it.";
+        guards.chain(self.hello.is_stripped.then(|| stripped.into())).chain(
+            self.shared_functions().iter().filter_map(|SharedFunction { name, problem }| {
+                Some(format!("warning: `{name}` is not shared, so runs are slower: {}.", problem.as_ref()?))
+            }),
+        )
     }
 
     /// Checks that the build has this scenario, and the scenario these parameters.

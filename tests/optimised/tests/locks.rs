@@ -36,7 +36,32 @@ fn a_deadlock_is_found(sim: &mut Sim<Blocking<Locker>>) -> Outcome {
 #[seedbed::test(seeds = 1)]
 fn an_idle_pool_is_none(sim: &mut Sim<Blocking<Locker>>) -> Outcome {
     sim.start("ada", false);
+    sim.start_as::<Blocking<TokioPool>>("bob", false);
+    sim.start_as::<Blocking<TokioPool>>("cy", true);
     sim.run_for(secs(1))
+}
+
+/// Workers share a receiver of tokio's, on plain threads or on those of a blocking pool.
+struct TokioPool;
+
+impl BlockingNode for TokioPool {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    fn main(uses_runtime: bool, _: Link<Blocking<Self>>) {
+        let (_sender, jobs) = tokio::sync::mpsc::channel::<()>(1);
+        let jobs = Arc::new(Mutex::new(jobs));
+        let workers = [jobs.clone(), jobs].map(|jobs| move || jobs.lock().unwrap().blocking_recv());
+        if uses_runtime {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            drop(workers.map(|worker| runtime.spawn_blocking(worker)));
+            std::mem::forget(runtime);
+            _ = thread::spawn(thread::park).join();
+        } else {
+            workers.map(thread::spawn).into_iter().for_each(|worker| _ = worker.join());
+        }
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::coroutines::{self, Coroutines, with_coroutines};
 use crate::entry::{self, points, with_kernel, with_port};
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
-use crate::seal::{current, fault};
+use crate::seal::{current, fault, mapped_files};
 
 /// How a node's main thread starts.
 pub(super) struct Main {
@@ -69,6 +69,7 @@ impl Scheduler {
             }
             with_threads(|all| all.save_frames());
         });
+        mapped_files::end_turn();
         let is_stuck = with_port(|kernel, port| {
             kernel.end(port);
             kernel.is_stuck()

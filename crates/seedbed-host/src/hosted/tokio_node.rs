@@ -6,11 +6,12 @@ use std::pin::{Pin, pin};
 use std::task::Context;
 use std::time::Duration;
 
+use seedbed_kernel::ThreadId;
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 
 use super::scheduler::{self, Main, with_threads};
 use super::{Link, Linked, PROCESSORS, decode};
@@ -108,12 +109,12 @@ fn main<T: TokioNode>(config: &[u8]) {
                 std::thread::sleep(Duration::from_nanos(1));
             }
             // A stall can let a thread of the pool finish before `run` has had to wait for it. An exit waits for the pool.
-            let is_of_pool =
-                |thread| with_kernel(|kernel, _| kernel.thread_name(thread).starts_with("tokio-"));
+            let has_left_tasks = Handle::current().metrics().num_alive_tasks() > 0;
             let latest = with_threads(|all| all.latest_of_main);
-            let heir = latest.filter(|&thread| !(has_served || may_exit && is_of_pool(thread)));
+            let heir =
+                latest.filter(|&thread| !(has_served || (may_exit || has_left_tasks) && is_of_pool(thread)));
             with_threads(|all| {
-                all.heir = heir;
+                (all.heir, all.has_left_tasks) = (heir, has_left_tasks);
                 (all.has_run_returned, all.has_returned) = (true, all.heir.is_none() && !may_exit);
             });
             // An exit drops the runtime's tasks.
@@ -123,4 +124,15 @@ fn main<T: TokioNode>(config: &[u8]) {
         })
     }
     runtime().block_on(task::<T>(config))
+}
+
+fn is_of_pool(thread: ThreadId) -> bool {
+    with_kernel(|kernel, _| kernel.thread_name(thread).starts_with("tokio-"))
+}
+
+/// Takes the news that a thread has got its name. If that shows `run`'s heir to be one of tokio's, the tasks have outlived `main`.
+pub(super) fn note_naming(thread: ThreadId) {
+    if with_threads(|all| all.heir == Some(thread) && all.has_left_tasks) && is_of_pool(thread) {
+        with_threads(|all| (all.heir, all.has_returned) = (None, true));
+    }
 }

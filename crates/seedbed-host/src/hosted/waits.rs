@@ -2,7 +2,8 @@
 //!
 //! A lock and an empty channel look alike to the kernel, since both are futexes. The function that a thread waits in
 //! tells them apart. Who holds a lock cannot be seen, so a deadlock is reported only once nothing can wake any of the
-//! node's threads, and only if the idle threads that [may hold](holders) a wanted lock are too few to hold them all.
+//! node's threads, and only if the idle threads that [may hold](holders) a wanted lock are too few, or cannot account for
+//! each of them.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,6 @@ use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
 use super::holders;
 use crate::coroutines::Coroutines;
-use crate::seal::executable;
 use crate::seal::source::{Backtrace, Source};
 use crate::seal::state::unsealed;
 
@@ -44,6 +44,17 @@ const PARKING_FILES: [(&str, &str); 3] =
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
 
+/// The functions in which the threads of tokio and rayon look for work, and those through which they call it. That call goes
+/// through a pointer, so every build has a frame for it.
+const POOL_LOOPS: [&str; 5] = [
+    "tokio::runtime::blocking::pool::Inner",
+    "tokio::runtime::scheduler::multi_thread::worker::Context",
+    "tokio::runtime::scheduler::multi_thread::worker::run",
+    "rayon_core::registry::ThreadBuilder",
+    "rayon_core::registry::main_loop",
+];
+const POOL_JOBS: [&str; 2] = ["tokio::runtime::task::", "rayon_core::job::"];
+
 /// What a thread's wait means.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Meaning {
@@ -65,9 +76,20 @@ impl Meaning {
 
 /// Whether threads that can never be woken are in a deadlock, rather than done with their work. In a pool whose workers
 /// share a receiver, for instance, one idles with the lock while the rest wait for it.
-fn is_deadlock(meanings: &[Meaning]) -> bool {
-    let wanted_locks = BTreeSet::from_iter(meanings.iter().filter_map(Meaning::lock)).len();
-    wanted_locks > meanings.iter().filter(|meaning| **meaning == Meaning::Idle).count()
+///
+/// Each thread comes with the wanted locks that it may hold.
+fn is_deadlock(threads: &[(Meaning, Vec<u64>)]) -> bool {
+    let wanted = BTreeSet::from_iter(threads.iter().filter_map(|(meaning, _)| meaning.lock()));
+    let idle_holders =
+        threads.iter().filter(|(meaning, locks)| *meaning == Meaning::Idle && !locks.is_empty());
+    // A lock is accounted for if its holder may be idle, or may be waiting for another lock that is.
+    let mut accounted = BTreeSet::from_iter(idle_holders.clone().flat_map(|(_, locks)| locks));
+    for (meaning, locks) in wanted.iter().flat_map(|_| threads) {
+        if meaning.lock().is_some_and(|lock| accounted.contains(&lock)) {
+            accounted.extend(locks);
+        }
+    }
+    wanted.len() > idle_holders.count().min(accounted.len())
 }
 
 /// The address of the lock for which a thread is parked on this futex. `parking_lot` keeps it four words before that, and
@@ -134,25 +156,14 @@ impl<'a> Waiter<'a> {
         }
     }
 
-    /// Whether it is one of tokio's threads, and runs none of the node's code. Any other thread runs some, even if a build
-    /// without line tables does not show that.
-    fn is_idle_in_tokio(&self) -> bool {
-        let functions = self.backtrace.functions_within(&[&LOCK_LIBRARIES[..], &["mio", "tokio"]].concat());
-        self.state.id != ThreadId::MAIN
-            && functions.iter().any(|name| executable::crate_of(name) == "tokio")
-            && self.backtrace.source().is_none()
-    }
-
-    /// Whether it is one of rayon's workers, and has no job. Its frames are full of words that its last job has left.
-    /// A job is called through a pointer, so every build has a frame for it.
-    fn is_idle_in_rayon(&self) -> bool {
-        let functions = self.backtrace.function_names();
-        let is_in = |ends: &[&str]| {
-            functions
-                .iter()
-                .any(|name| name.contains("rayon_core::") && ends.iter().any(|end| name.ends_with(end)))
+    /// Whether it is one of tokio's or rayon's threads, and has no work. Its frames are full of words that its last job has left.
+    fn is_idle_in_pool(&self) -> bool {
+        let is_idle_in = |name: String| {
+            let is_one_of =
+                |paths: &[&str]| paths.iter().any(|path| name.trim_start_matches('<').starts_with(path));
+            is_one_of(&POOL_JOBS).then_some(false).or(is_one_of(&POOL_LOOPS).then_some(true))
         };
-        is_in(&["ThreadBuilder::run", "ThreadBuilder>::run", "::main_loop"]) && !is_in(&["Job>::execute"])
+        self.backtrace.function_names().into_iter().find_map(is_idle_in) == Some(true)
     }
 
     /// What it does and where, in words that follow its name.
@@ -217,20 +228,24 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
     let threads = unsafe { Waiter::all(kernel, coroutines) };
     let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());
     // Reading the debug information is slow, so it waits until there is a suspicion.
-    let locks = Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()));
-    let mut may_hold_any = |Waiter { state, backtrace, .. }: &Waiter<'_>| {
-        // A runtime's tasks keep their guards on the heap.
-        state.wait == Some(Wait::Descriptors)
-            // SAFETY: the caller's promise.
-            || locks.iter().any(|&lock| unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) })
-    };
-    let refined = |thread: &Waiter<'_>| match thread.meaning {
-        Meaning::Idle if thread.is_idle_in_tokio() || thread.is_idle_in_rayon() => Meaning::Finished,
-        Meaning::Idle if !may_hold_any(thread) => Meaning::Finished,
-        _ => thread.meaning.clone(),
+    let locks = BTreeSet::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()));
+    let mut suspect = |thread: &Waiter<'_>| {
+        let Waiter { state, backtrace, meaning } = thread;
+        let may_hold = |&lock: &u64| {
+            // A runtime's tasks keep their guards on the heap.
+            state.wait == Some(Wait::Descriptors)
+                // SAFETY: the caller's promise.
+                || unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) }
+        };
+        let can_hold =
+            matches!(meaning, Meaning::Lock(_)) || *meaning == Meaning::Idle && !thread.is_idle_in_pool();
+        (
+            meaning.clone(),
+            if can_hold { locks.iter().copied().filter(may_hold).collect() } else { Vec::new() },
+        )
     };
     let first = match wants_lock {
-        Some(thread) if is_deadlock(&Vec::from_iter(threads.iter().map(refined))) => thread,
+        Some(thread) if is_deadlock(&Vec::from_iter(threads.iter().map(&mut suspect))) => thread,
         _ if has_circle_of_joins(&threads) => threads.iter().find(|thread| thread.meaning == Meaning::End)?,
         _ => return None,
     };
@@ -248,9 +263,14 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
 #[test]
 fn waiting_for_locks_is_a_deadlock_unless_idle_threads_could_hold_them() {
     use Meaning::{End, Finished, Idle, Lock};
-    assert!(is_deadlock(&[Lock(8)]));
-    assert!(is_deadlock(&[End, Lock(8), Finished]));
-    assert!(is_deadlock(&[Idle, Lock(8), Lock(16)]));
-    assert!(!is_deadlock(&[Finished, Idle, Lock(8), Lock(8), Lock(8)]));
-    assert!(!is_deadlock(&[End, Idle, Finished]));
+    let judge = |threads: &[(Meaning, &[u64])]| {
+        is_deadlock(&Vec::from_iter(threads.iter().map(|(meaning, locks)| (meaning.clone(), locks.to_vec()))))
+    };
+    assert!(judge(&[(Lock(8), &[8])]));
+    assert!(judge(&[(End, &[]), (Lock(8), &[8]), (Finished, &[])]));
+    assert!(judge(&[(Idle, &[8, 16]), (Lock(8), &[8]), (Lock(16), &[16])]));
+    assert!(judge(&[(Idle, &[8]), (Idle, &[8]), (Lock(8), &[8]), (Lock(16), &[8, 16])]));
+    assert!(!judge(&[(Idle, &[8]), (Idle, &[8]), (Lock(8), &[8, 16]), (Lock(16), &[16])]));
+    assert!(!judge(&[(Finished, &[]), (Idle, &[8]), (Lock(8), &[8]), (Lock(8), &[8]), (Lock(8), &[8])]));
+    assert!(!judge(&[(End, &[]), (Idle, &[]), (Finished, &[])]));
 }

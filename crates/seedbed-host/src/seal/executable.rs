@@ -116,6 +116,13 @@ pub(crate) fn map_file() -> Option<memmap2::Mmap> {
     unsafe { memmap2::Mmap::map(&File::open(PATH).ok()?) }.ok()
 }
 
+/// Whether the executable lacks a symbol table.
+pub(crate) fn is_stripped() -> bool {
+    let has_symbols =
+        || ElfBytes::<NativeEndian>::minimal_parse(&map_file()?).ok()?.symbol_table().ok()?.map(drop);
+    has_symbols().is_none()
+}
+
 /// The demangled name and file addresses of each symbol whose addresses are `wanted`.
 pub(super) fn symbols<'a, F: Fn(&Range<usize>) -> bool>(
     file: &ElfBytes<'a, NativeEndian>,

@@ -116,7 +116,7 @@ impl Heap {
     }
 
     /// The bytes of the blocks that are in use, with their headers and rounding.
-    pub(super) fn live(self) -> usize {
+    pub(crate) fn live(self) -> usize {
         // SAFETY: see the module's invariants.
         unsafe { self.0.as_ref() }.live
     }

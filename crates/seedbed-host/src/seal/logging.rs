@@ -7,6 +7,7 @@
 //! lines runs more of the node's code, so the runner checks the hash of such a replay.
 //!
 //! An adapter that [overhears](overhear) some events needs the printer's place too, and so installs one that prints nothing.
+//! `tracing` is then told that no subscriber has been set, until the node sets one.
 
 use std::any::TypeId;
 use std::cell::{Cell, OnceCell};
@@ -16,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::{mem, ptr};
 
-use tracing::field::{Field, Visit};
+use tracing::field::Field;
 use tracing::span::{self, Attributes, Id};
 use tracing::subscriber::{Interest, NoSubscriber};
 use tracing::{Dispatch, Event, Level, Metadata, Subscriber, dispatcher};
@@ -33,13 +34,40 @@ use crate::entry::points::{Interruptibility, uninterrupted};
 /// How many subscribers fit in `tracing`'s list of them before it first grows.
 const SUBSCRIBER_LIST_CAPACITY: usize = 4;
 
-/// The id of each span that is opened before the node has a subscriber, which must never be shown it.
+/// The id of a span that is opened before the node has a subscriber, without asking whether it is wanted as the macros do.
 const UNOWNED_SPAN: u64 = u64::MAX;
 
 seal_state! {
     /// The filter as it was written, and what it means.
     static FILTER: OnceCell<(String, Targets)> = OnceCell::new();
     static IS_FILTER_HIDDEN: Cell<bool> = Cell::new(false);
+    /// The private static behind [`dispatcher::has_been_set`].
+    static HAS_BEEN_SET: OnceCell<&'static AtomicBool> = OnceCell::new();
+}
+
+/// Finds the flag by which `tracing` knows that some subscriber has been set, as the byte of `statics` that setting one
+/// changes and that it then reads. It leaves the statics as they were.
+///
+/// # Safety
+/// The ranges must be mapped, and only this thread may use them.
+pub(super) unsafe fn locate_flag(statics: &[Range<usize>]) {
+    let bytes = statics.iter().cloned().flatten().map(|address| address as *mut u8);
+    // SAFETY: the caller's promise. What `tracing` allocates is only leaked.
+    unsafe {
+        let before = Vec::from_iter(bytes.clone().map(|byte| byte.read_volatile()));
+        drop(dispatcher::set_default(&Dispatch::none()));
+        for (byte, before) in bytes.zip(before).filter(|&(byte, before)| byte.read_volatile() != before) {
+            byte.write_volatile(before);
+            if !std::hint::black_box(dispatcher::has_been_set as fn() -> bool)() {
+                HAS_BEEN_SET.get_or_init(|| AtomicBool::from_ptr(byte.cast()));
+            }
+        }
+    }
+}
+
+/// Has `tracing` behave as it does with no subscriber: it passes its lines to the `log` crate, and disables spans.
+fn deny_subscriber() {
+    HAS_BEEN_SET.get().expect("the server has found the flag").store(false, Relaxed);
 }
 
 /// Chooses the events to print. A filter that does not parse is reported, and prints none.
@@ -80,10 +108,11 @@ pub(super) fn start() {
 fn install(filter: Option<&'static Targets>) {
     // `tracing` can pass its lines to the `log` crate, and stops at the first subscriber.
     let feeds_log = tracing::if_log_enabled!(Level::ERROR, { true } else { false });
+    let is_first = !dispatcher::has_been_set();
     let has_subscriber = LevelFilter::current() != LevelFilter::OFF;
     let printer = || {
         let (new_thread, own, may_have_own) = (ThreadLocals::save(), OnceLock::new(), AtomicBool::new(false));
-        Dispatch::new(Printer { filter, feeds_log, new_thread, own, may_have_own })
+        Dispatch::new(Printer { filter, feeds_log, is_first, new_thread, own, may_have_own })
     };
     // The node's first subscriber makes `tracing` allocate its list of subscribers, which is a point. Filling that
     // list has it allocate then too.
@@ -112,6 +141,11 @@ pub(crate) fn overhear(listener: Listener) {
         } else {
             install(FILTER.get().map(|(_, filter)| filter));
         }
+        dispatcher::get_default(|dispatch| {
+            if dispatch.downcast_ref().is_some_and(|it: &Printer| it.is_first && it.own().is_none()) {
+                deny_subscriber();
+            }
+        });
     });
 }
 
@@ -133,7 +167,11 @@ pub(crate) fn set_for_threads(subscriber: Dispatch) {
 pub(crate) fn start_thread() {
     outside(|| {
         let subscriber = FOR_THREADS.lock().expect("nothing panics with the lock");
+        let is_denied = !dispatcher::has_been_set() && LISTENER.get().is_some();
         mem::forget(subscriber.as_ref().map(dispatcher::set_default));
+        if is_denied && subscriber.as_ref().is_some_and(Dispatch::is::<Printer>) {
+            deny_subscriber();
+        }
     });
 }
 
@@ -147,6 +185,8 @@ struct Printer {
     filter: Option<&'static Targets>,
     /// Whether the node's logger would get the lines, if there were no subscriber at all.
     feeds_log: bool,
+    /// Whether the node had set no subscriber before it.
+    is_first: bool,
     /// The thread-locals from before the printer was installed.
     new_thread: ThreadLocals,
     own: OnceLock<Dispatch>,
@@ -171,18 +211,13 @@ impl Printer {
         self.own().filter(|_| span.into_u64() != UNOWNED_SPAN)
     }
 
-    /// Whether `tracing` would be passing its lines to `log` now, but for a listener.
-    fn stands_in_for_log(&self) -> bool {
-        self.feeds_log && LISTENER.get().is_some() && self.own().is_none()
-    }
-
     fn admits(&self, metadata: &Metadata<'_>) -> bool {
         metadata.is_event()
             && self.filter.is_some_and(|filter| filter.would_enable(metadata.target(), metadata.level()))
     }
 
-    /// How the `log` crate knows this line, if the node's logger would get it and wants it.
-    fn for_logger<'a>(&self, metadata: &Metadata<'a>) -> Option<log::Metadata<'a>> {
+    /// Whether `tracing` passes this line to the node's logger, and that wants it.
+    fn is_for_logger(&self, metadata: &Metadata<'_>) -> bool {
         let level = match *metadata.level() {
             Level::ERROR => log::Level::Error,
             Level::WARN => log::Level::Warn,
@@ -191,31 +226,20 @@ impl Printer {
             Level::TRACE => log::Level::Trace,
         };
         let line = log::Metadata::builder().level(level).target(metadata.target()).build();
-        let is_fed = level <= log::max_level() && self.stands_in_for_log();
-        (is_fed && log::logger().enabled(&line)).then_some(line)
+        self.feeds_log
+            && !dispatcher::has_been_set()
+            && level <= log::max_level()
+            && log::logger().enabled(&line)
     }
 
-    /// Gives a line to the node's logger, if that would get it.
-    fn log(&self, metadata: &Metadata<'_>, fields: impl Fn(&mut dyn Visit)) {
-        if let Some(line) = uninterrupted(|| self.for_logger(metadata)) {
-            let mut record = log::Record::builder();
-            record
-                .metadata(line)
-                .module_path(metadata.module_path())
-                .file(metadata.file())
-                .line(metadata.line());
-            log::logger().log(&record.args(format_args!("{}", text(&fields))).build());
-        }
-    }
-
-    /// Whether the node's own subscriber or logger wants this line. For a logger, every span's fields are worked out.
+    /// Whether the node's own subscriber wants this line.
     fn is_for_node(&self, metadata: &Metadata<'_>) -> bool {
-        uninterrupted(|| match self.own() {
-            Some(own) => own.enabled(metadata),
-            None if is_question(metadata) => false,
-            None if metadata.is_span() => self.stands_in_for_log(),
-            None => self.for_logger(metadata).is_some(),
-        })
+        uninterrupted(|| self.own().is_some_and(|own| own.enabled(metadata)))
+    }
+
+    /// Whether the filter admits this line, and it is not left to the node's logger.
+    fn prints(&self, metadata: &Metadata<'_>) -> bool {
+        self.admits(metadata) && !uninterrupted(|| self.is_for_logger(metadata))
     }
 }
 
@@ -235,22 +259,22 @@ impl Subscriber for Printer {
             return self.is_for_node(metadata);
         }
         let is_wanted = self.is_for_node(metadata) || listener_for(metadata).is_some();
-        if self.admits(metadata) && !is_wanted {
+        let is_printed = self.prints(metadata);
+        if is_printed && !is_wanted {
             // The line's arguments are evaluated next, and only for printing, so no point may count until `event`.
             BEFORE_LINE.set(BEFORE_LINE.take().or_else(|| Some(Interruptibility::take())));
         }
-        is_wanted || self.admits(metadata)
+        is_wanted || is_printed
     }
 
     fn event(&self, event: &Event<'_>) {
-        let (is_admitted, printed_before) = (self.admits(event.metadata()), output::printed());
+        let (is_admitted, printed_before) = (self.prints(event.metadata()), output::printed());
         let listener = listener_for(event.metadata());
         // `enabled` has asked the node's subscriber already, unless something else wants the event.
         let is_enabled = |own: &&Dispatch| uninterrupted(|| own.enabled(event.metadata()));
         if let Some(own) = self.own().filter(|own| (!is_admitted && listener.is_none()) || is_enabled(own)) {
             own.event(event);
         }
-        self.log(event.metadata(), |visitor| event.record(visitor));
         listener.inspect(|listener| (listener.hear)(event));
         if is_admitted && output::printed() == printed_before {
             outside(|| output::print(line(event).as_bytes()));
@@ -261,7 +285,6 @@ impl Subscriber for Printer {
     }
 
     fn new_span(&self, span: &Attributes<'_>) -> Id {
-        self.log(span.metadata(), |visitor| span.record(visitor));
         match self.own() {
             None => Id::from_u64(UNOWNED_SPAN),
             Some(own) if span.parent().is_some_and(|parent| self.owner_of(parent).is_none()) => {
@@ -272,15 +295,7 @@ impl Subscriber for Printer {
     }
 
     fn record(&self, span: &Id, values: &span::Record<'_>) {
-        if let Some(own) = self.owner_of(span) {
-            return own.record(span, values);
-        }
-        // The id does not say which span this is, but each field does.
-        let mut callsite = None;
-        values.record(&mut |field: &Field, _: &dyn fmt::Debug| callsite = Some(field.callsite()));
-        if let Some(callsite) = callsite {
-            self.log(callsite.0.metadata(), |visitor| values.record(visitor));
-        }
+        self.owner_of(span).inspect(|own| own.record(span, values));
     }
 
     fn record_follows_from(&self, span: &Id, follows: &Id) {
@@ -342,15 +357,15 @@ fn subscriber_of(dispatch: &Dispatch) -> &dyn Subscriber {
 }
 
 fn line(event: &Event<'_>) -> String {
-    let (metadata, fields) = (event.metadata(), |visitor: &mut dyn Visit| event.record(visitor));
-    format!("{:>5} {}: {}\n", metadata.level(), metadata.target(), text(&fields))
+    let metadata = event.metadata();
+    format!("{:>5} {}: {}\n", metadata.level(), metadata.target(), text(event))
 }
 
-/// The fields that `fields` visits, as a line shows them.
-fn text(fields: &impl Fn(&mut dyn Visit)) -> impl fmt::Display {
+/// An event's fields, as a line shows them.
+fn text(event: &Event<'_>) -> impl fmt::Display {
     fmt::from_fn(move |f| {
         let (mut gap, mut result) = ("", Ok(()));
-        fields(&mut |field: &Field, value: &dyn fmt::Debug| {
+        event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
             result = result.and(match field.name() {
                 "message" => write!(f, "{gap}{value:?}"),
                 name => write!(f, "{gap}{name}={value:?}"),

@@ -86,20 +86,30 @@ pub(super) fn let_store(address: usize) -> bool {
         else {
             return false;
         };
-        let protect = |pages: Range<usize>, access: i32| {
-            // SAFETY: watched pages are writable for the node, and a store into one that is read-only comes here.
-            unsealed(|| unsafe {
-                syscalls::syscall3(Sysno::mprotect, pages.start, pages.len(), access as usize)
-            })
-            .is_ok()
-        };
         mappings.note_store(page..page + PAGE).is_none_or(|oldest| protect(oldest, PROT_READ))
             && protect(page..page + PAGE, PROT_READ | PROT_WRITE)
     };
     with_running(note) == Some(true)
 }
 
-/// A page for which [`let_store`] has done so.
+fn protect(watched_pages: Range<usize>, access: i32) -> bool {
+    // SAFETY: watched pages are writable for the node, and a store into one that is read-only comes to `let_store`.
+    unsealed(|| unsafe {
+        syscalls::syscall3(Sysno::mprotect, watched_pages.start, watched_pages.len(), access as usize)
+    })
+    .is_ok()
+}
+
+/// Gives back most of the real mappings that the running node's scattered stores have taken.
+pub(crate) fn end_turn() {
+    with_running(|running| {
+        while let Some(pages) = running.mappings.borrow_mut().take_surplus() {
+            assert!(protect(pages, PROT_READ), "joining mappings needs none");
+        }
+    });
+}
+
+/// A page for which [`let_store`] has let a store go ahead.
 pub(crate) fn take_stored_page() -> Option<usize> {
     with_running(|running| running.mappings.borrow_mut().stored_pages.pop())?
 }

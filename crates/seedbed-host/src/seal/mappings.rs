@@ -6,7 +6,9 @@ use super::heap::{self, Heap};
 use super::layout::without;
 
 /// Each writable stretch among watched pages takes two of the mappings that `vm.max_map_count` allows the whole run.
-const OPENED_MAX: usize = 32;
+/// So only the boot that is running may have many.
+const OPENED_MAX: usize = 4096;
+const OPENED_BETWEEN_TURNS_MAX: usize = 32;
 
 /// The mappings of one boot.
 pub(super) struct Mappings {
@@ -92,6 +94,11 @@ impl Mappings {
             self.opened.push(page);
             (self.opened.len() > OPENED_MAX).then(|| self.opened.remove(0))
         })
+    }
+
+    /// Returns a stretch that must be made read-only again before the turn ends, if there are too many.
+    pub(super) fn take_surplus(&mut self) -> Option<Range<usize>> {
+        (self.opened.len() > OPENED_BETWEEN_TURNS_MAX).then(|| self.opened.remove(0))
     }
 
     pub(super) fn insert_file(&mut self, range: Range<usize>) {

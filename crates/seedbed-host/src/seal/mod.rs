@@ -106,6 +106,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
     unsafe {
         allocator_counters::locate(&private);
         map_keys::locate(&private);
+        logging::locate_flag(&private);
         statics::snapshot(&private, &large);
     }
     withheld

@@ -11,6 +11,7 @@ use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use elf::ElfBytes;
 use elf::endian::NativeEndian;
 use iced_x86::{Decoder, DecoderOptions, Mnemonic};
@@ -35,7 +36,7 @@ seal_state! {
     pub(crate) static HAS_LEAKED: Cell<bool> = Cell::new(false);
 }
 
-/// Makes every `cpuid`, `pause` and leak in the executable's functions fault. Without a symbol table it changes nothing.
+/// Makes every `cpuid`, `pause` and leak in the executable's functions fault.
 pub(super) fn trap_instructions() {
     let (own, mut leaks, mut pauses) = ((real_cpuid as *const ()).addr(), Vec::new(), Vec::new());
     for function in functions_with_opcodes().into_iter().flatten().filter(|code| !code.contains(&own)) {
@@ -94,7 +95,25 @@ fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
             .get(places.partition_point(|&place| place < code.start))
             .is_some_and(|place| code.contains(place))
     };
-    Some(patch::functions(&file)?.map(|(_, code)| code).filter(has_place).collect())
+    match patch::functions(&file) {
+        Some(functions) => Some(functions.map(|(_, code)| code).filter(has_place).collect()),
+        None => Some(unwindable_functions(&file)?.into_iter().filter(has_place).collect()),
+    }
+}
+
+/// The addresses of the functions that the unwinder knows, which stripping leaves alone. Some assembly is not among them.
+fn unwindable_functions(file: &ElfBytes<'_, NativeEndian>) -> Option<Vec<Range<usize>>> {
+    let header = file.section_header_by_name(".eh_frame").ok()??;
+    let frames = EhFrame::new(file.section_data(&header).ok()?.0, LittleEndian);
+    let bases = BaseAddresses::default().set_eh_frame(Executable::locate().bias() as u64 + header.sh_addr);
+    let (mut entries, mut functions) = (frames.entries(&bases), Vec::new());
+    while let Some(entry) = entries.next().ok()? {
+        if let CieOrFde::Fde(function) = entry {
+            let function = function.parse(EhFrame::cie_from_offset).ok()?;
+            functions.push(function.initial_address() as usize..function.end_address() as usize);
+        }
+    }
+    Some(functions)
 }
 
 /// The only `cpuid` that stays in place.

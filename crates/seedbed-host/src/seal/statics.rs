@@ -8,13 +8,13 @@
 //! its pristine value in every image; and while a node's image is live, the caller holds no
 //! reference into a static or thread-local that it got while another was.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 
 use seedbed_sim::prefetch::prefetch;
 
 use super::executable::{Executable, LargeStatics};
-use super::heap::{Heap, Lent};
+use super::heap::Heap;
 use super::layout::{self, without};
 use super::snapshot::{Line, Snapshot, Words};
 use super::state::{self, seal_state};
@@ -33,14 +33,26 @@ struct Statics {
     untracked: Snapshot,
     tracked: Vec<Line>,
     simulator: Image,
+    survey: Survey,
+}
+
+/// The tracked words, sorted by whether they are pristine. It is made only when asked for, and lasts until the next switch.
+struct Survey {
+    switches: u64,
+    /// How many lines it covers.
+    lines: usize,
+    pristine: Vec<Word>,
+    changed: Vec<Word>,
 }
 
 seal_state! {
+    static SWITCHES: Cell<u64> = Cell::new(0);
     static RANGES: OnceCell<Vec<Range<usize>>> = OnceCell::new();
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
         untracked: Snapshot::empty(),
         tracked: Vec::new(),
         simulator: Image(Vec::new()),
+        survey: Survey { switches: 0, lines: 0, pristine: Vec::new(), changed: Vec::new() },
     });
 }
 
@@ -86,28 +98,48 @@ pub(crate) fn is_private(address: usize) -> bool {
         .any(|range| range.contains(&address))
 }
 
-/// A word of a static or thread-local, and the value with which every node boots.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Word(usize, u64);
+/// A word of a static or thread-local.
+#[derive(Clone, Copy)]
+pub(crate) struct Word {
+    /// A small number that no other word has.
+    pub(crate) index: usize,
+    address: usize,
+    /// The value with which every node boots.
+    first: u64,
+}
 
 impl Word {
-    /// Whether it has that value for whoever is running.
+    /// Whether it has its first value for whoever is running.
     pub(crate) fn is_pristine(self) -> bool {
         // SAFETY: it is a watched word.
-        unsafe { (self.0 as *const u64).read_volatile() == self.1 }
+        unsafe { (self.address as *const u64).read_volatile() == self.first }
     }
 }
 
-/// The words that are not pristine.
-pub(crate) fn changed_words() -> Lent<Vec<Word>> {
-    Lent::new(Heap::SIMULATOR.during(|| {
-        let statics = &mut *STATICS.borrow_mut();
-        if statics.untracked.differs() {
-            statics.untracked.release_changed(&mut statics.tracked);
+/// A number that stays the same for just as long as the statics keep their owner.
+pub(crate) fn switches() -> u64 {
+    SWITCHES.get()
+}
+
+/// Lends out the words that have been seen not to be pristine. Until the next switch, the list only grows at its end.
+/// `code` runs on the simulator's heap.
+pub(crate) fn with_changed_words<R>(code: impl FnOnce(&[Word]) -> R) -> R {
+    Heap::SIMULATOR.during(|| {
+        let Statics { untracked, tracked, survey, .. } = &mut *STATICS.borrow_mut();
+        if untracked.differs() {
+            untracked.release_changed(tracked);
         }
-        let words = statics.tracked.iter().flat_map(|line| line.words()).map(|(at, first)| Word(at, first));
-        words.filter(|word| !word.is_pristine()).collect()
-    }))
+        if std::mem::replace(&mut survey.switches, switches()) != switches() {
+            survey.lines = 0;
+            survey.pristine.clear();
+            survey.changed.clear();
+        }
+        let lines = tracked[std::mem::replace(&mut survey.lines, tracked.len())..].iter();
+        let words = (survey.pristine.len() + survey.changed.len()..).zip(lines.flat_map(|line| line.words()));
+        survey.pristine.extend(words.map(|(index, (address, first))| Word { index, address, first }));
+        survey.changed.extend(survey.pristine.extract_if(.., |word| !word.is_pristine()));
+        code(&survey.changed)
+    })
 }
 
 /// Makes a node's statics the live ones.
@@ -136,6 +168,7 @@ pub(super) unsafe fn leave(node: &mut Image) {
 
 impl Statics {
     fn swap(&mut self, save: &mut Image, load: &Image) {
+        SWITCHES.set(SWITCHES.get() + 1);
         if save.0.len() < self.tracked.len() || self.untracked.differs() {
             Heap::SIMULATOR.during(|| self.track_changes(save));
         }

@@ -10,7 +10,7 @@ use seedbed_format::protocol::{self, Guard, Hello, SharedFunction};
 
 use super::Result;
 use crate::registry;
-use crate::seal::startup;
+use crate::seal::{executable, startup};
 
 /// Sends the [`Hello`].
 pub(super) fn send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {
@@ -25,5 +25,6 @@ fn list_and_send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFun
     // The seal's hook works only inside the seal.
     mem::forget(panic::take_hook());
     startup::run_constructors();
-    Ok(protocol::send(replies, &Hello { scenarios: registry::listing()?, withheld, shared: Some(shared) })?)
+    let (scenarios, is_stripped) = (registry::listing()?, executable::is_stripped());
+    Ok(protocol::send(replies, &Hello { scenarios, withheld, shared: Some(shared), is_stripped })?)
 }

@@ -100,14 +100,24 @@ impl Hook {
         inputs: impl Fn() -> I,
         real: impl FnOnce() -> R,
     ) -> R {
+        let is_repeat = Cell::new(false);
+        let look_up = || {
+            let result = table.get(&inputs())?;
+            is_repeat.set(!self.lazy_statics.are_filled());
+            (!is_repeat.get()).then_some(result)
+        };
         let compute = || {
-            let result = if is_sealed() && IS_ON.get() { self.lazy_statics.note(real) } else { real() };
+            let result = if is_sealed() && IS_ON.get() {
+                self.lazy_statics.note(is_repeat.get(), real)
+            } else {
+                real()
+            };
             if !may_point_into_a_node(&result) {
                 table.insert(&inputs(), result);
             }
             result
         };
-        self.answer(|| self.lazy_statics.are_filled().then(|| table.get(&inputs()))?, compute)
+        self.answer(look_up, compute)
     }
 
     /// Gives `call` the address of the real function, which is whole until `call` returns.

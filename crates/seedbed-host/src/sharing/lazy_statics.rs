@@ -1,40 +1,127 @@
-//! The lazy statics that a shared function fills.
+//! The lazy tables that a shared function reads.
 //!
 //! Whoever fills one pays for it with addresses, map keys and entropy, unless that is a hook. So a boot that is spared a call
-//! would differ from one that is not, once it read the static itself. Each boot must therefore fill it before it is spared.
+//! would differ from one that is not, once it read the table itself. Each boot must therefore fill it before it is spared.
+//!
+//! Reads cannot be seen. So any static that a caller has changed is *suspected* of being such a table, until a boot that lacks
+//! it repeats a call for real and does not fill it. One that a call has been seen to fill is needed for good.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use crate::seal::heap::Heap;
-use crate::seal::outside;
-use crate::seal::statics::{self, Word};
+use seedbed_format::NodeId;
 
-pub(super) struct LazyStatics(RefCell<BTreeSet<Word>>);
+use crate::seal::heap::Heap;
+use crate::seal::statics::{self, Word};
+use crate::seal::{current, outside};
+
+pub(super) struct LazyStatics(RefCell<Tables>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unseen,
+    Suspected,
+    Cleared,
+    Filled,
+}
+
+struct Tables {
+    /// By each word's index.
+    standings: Vec<Standing>,
+    /// The words that are suspected or filled.
+    needed: Vec<Word>,
+    /// The latest turn that has had all of those. A table is never emptied, so one look is enough.
+    complete_in: Option<u64>,
+    /// The latest turn with a real call, and how many of its changed words have a standing.
+    examined: (u64, usize),
+    /// The boots that have called the real function since a call first kept memory, in which there may be further lazy entries.
+    callers: BTreeSet<Option<(NodeId, u32)>>,
+    /// Whether a call has filled such an entry. No static shows which boots have it, so none can be spared any more.
+    has_entries_on_heap: bool,
+}
 
 impl LazyStatics {
     pub(super) const fn new() -> Self {
-        Self(RefCell::new(BTreeSet::new()))
+        Self(RefCell::new(Tables {
+            standings: Vec::new(),
+            needed: Vec::new(),
+            complete_in: None,
+            examined: (0, 0),
+            callers: BTreeSet::new(),
+            has_entries_on_heap: false,
+        }))
     }
 
-    /// Whether whoever is running has filled all that the function has been seen to fill.
+    /// Whether whoever is running has filled all that the function may fill.
     pub(super) fn are_filled(&self) -> bool {
-        !self.0.borrow().iter().any(|word| word.is_pristine())
+        let (tables, turn) = (&mut *self.0.borrow_mut(), Some(statics::switches()));
+        if tables.complete_in != turn && !tables.needed.iter().any(|word| word.is_pristine()) {
+            tables.complete_in = turn;
+        }
+        tables.complete_in == turn
+            && !tables.has_entries_on_heap
+            && (tables.callers.is_empty() || tables.callers.contains(&current::NODE.get()))
     }
 
-    /// Calls the function. If it allocates nothing, its statics cost nothing to fill, and are not kept.
-    pub(super) fn note<R>(&self, function: impl FnOnce() -> R) -> R {
-        let (changed, traces) = (statics::changed_words(), outside::traces());
+    /// Calls the function. `is_repeat` says that its result is known, and that the caller only lacks some of the tables.
+    pub(super) fn note<R>(&self, is_repeat: bool, function: impl FnOnce() -> R) -> R {
+        // The scenario's calls run on the simulator's heap, where the hooks keep memory too.
+        let live = || Heap::current().filter(|&heap| heap != Heap::SIMULATOR).map(Heap::live);
+        let changed_before = statics::with_changed_words(|changed| {
+            self.0.borrow_mut().suspect(changed, is_repeat);
+            changed.len()
+        });
+        let (traces, live_before) = (outside::traces(), live());
         let result = function();
+        // If it has used up nothing, its statics cost nothing to fill.
         if outside::traces() != traces {
-            let after = statics::changed_words();
-            if *after != *changed {
-                Heap::SIMULATOR.during(|| {
-                    let changed = BTreeSet::from_iter(changed.iter());
-                    self.0.borrow_mut().extend(after.iter().filter(|word| !changed.contains(word)));
-                });
-            }
+            let has_kept_memory = live() > live_before;
+            statics::with_changed_words(|changed| {
+                self.0.borrow_mut().fill(&changed[changed_before..], has_kept_memory)
+            });
         }
         result
+    }
+}
+
+impl Tables {
+    fn standing(&mut self, word: Word) -> &mut Standing {
+        self.standings.resize(self.standings.len().max(word.index + 1), Standing::Unseen);
+        &mut self.standings[word.index]
+    }
+
+    /// Takes the words that have changed before a real call. A repeat clears the suspects that its caller lacks, unless it fills them.
+    fn suspect(&mut self, changed: &[Word], is_repeat: bool) {
+        let turn = statics::switches();
+        let (earlier_turn, count) = std::mem::replace(&mut self.examined, (turn, changed.len()));
+        for &word in &changed[if earlier_turn == turn { count } else { 0 }..] {
+            if *self.standing(word) == Standing::Unseen {
+                *self.standing(word) = Standing::Suspected;
+                self.needed.push(word);
+            }
+        }
+        if is_repeat {
+            let is_cleared =
+                |word: &mut Word| self.standings[word.index] == Standing::Suspected && word.is_pristine();
+            for word in Vec::from_iter(self.needed.extract_if(.., is_cleared)) {
+                *self.standing(word) = Standing::Cleared;
+            }
+        }
+        if !self.callers.is_empty() {
+            self.callers.insert(current::NODE.get());
+        }
+    }
+
+    /// Takes the words that a real call has changed.
+    fn fill(&mut self, words: &[Word], has_kept_memory: bool) {
+        for &word in words {
+            if let Standing::Unseen | Standing::Cleared =
+                std::mem::replace(self.standing(word), Standing::Filled)
+            {
+                self.needed.push(word);
+            }
+        }
+        self.has_entries_on_heap |= has_kept_memory && words.is_empty();
+        self.callers.extend(has_kept_memory.then(|| current::NODE.get()));
     }
 }

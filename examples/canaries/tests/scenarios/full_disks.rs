@@ -150,3 +150,30 @@ fn scattered_stores_do_not_use_up_the_machines_mappings(sim: &mut Sim<Blocking<S
     sim.start_many(150, ());
     sim.wait(event!(()).times(150)).within(secs(10)).map(drop)
 }
+
+/// Keeps storing into every second page of a mapping. Each store that is watched for costs a fault.
+struct Hammerer;
+
+impl BlockingNode for Hammerer {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let file = File::create_new("/filter").unwrap();
+        file.set_len(1 << 20).unwrap();
+        // SAFETY: nothing else uses the file.
+        let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+        for _ in 0..200_000 {
+            std::hint::black_box(&mut mapping).iter_mut().step_by(8192).for_each(|byte| *byte ^= 1);
+        }
+        link.emit(&());
+    }
+}
+
+/// It needs a fraction of a second. A fault for each store would take minutes.
+#[seedbed::test(seeds = 1, wall_limit = secs(20))]
+fn a_page_faults_once_in_a_turn(sim: &mut Sim<Blocking<Hammerer>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(())).within(secs(1)).map(drop)
+}

@@ -61,10 +61,15 @@ fn map(length: usize) -> *mut u8 {
 
 /// One entry for each source of variety.
 pub fn seeds() -> Vec<String> {
+    seeds_with(Box::leak(Box::new(0u8)))
+}
+
+/// The same with a block of the caller's, so that it keeps no memory.
+pub fn seeds_with(block: &u8) -> Vec<String> {
     fn order<S: BuildHasher + Default>() -> String {
         format!("{:?}", HashSet::<u8, S>::from_iter(0..32))
     }
-    let block = black_box(Box::leak(Box::new(0u8)));
+    let block = black_box(block);
     vec![
         order::<std::hash::RandomState>(),
         order::<ahash::RandomState>(),

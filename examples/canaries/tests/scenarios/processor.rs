@@ -63,3 +63,18 @@ fn a_pass_that_used_the_processors_entropy_is_always_repeated() {
         .unwrap();
     assert_eq!(outcomes, [RunOutcome::Pass, RunOutcome::Diverged]);
 }
+
+#[test]
+fn a_stripped_build_has_the_same_traps_and_says_what_it_lacks() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (own, stripped) = (std::env::current_exe().unwrap(), directory.path().join("stripped"));
+    assert!(
+        std::process::Command::new("strip").arg(own).arg("-o").arg(&stripped).status().unwrap().success()
+    );
+    let build = seedbed_runner::Build::open(&stripped).unwrap();
+    let mut stripped = seedbed_runner::Runner::start(&build, Default::default()).unwrap();
+    assert_eq!(events(&mut stripped, &run("probes_the_processor", &[])).1[0], r#""false true""#);
+    let warns =
+        |runner: seedbed_runner::Runner| runner.warnings().any(|warning| warning.contains("no-deadlock"));
+    assert_eq!([stripped, runner()].map(warns), [true, false]);
+}

@@ -186,3 +186,43 @@ fn a_thread_that_is_not_joined_races_with_the_exit(sim: &mut Sim<Blocking<Leaver
     sim.sometimes("the write is made", !sim.files(ada).is_empty());
     Ok(())
 }
+
+/// Returns straight after giving the blocking pool a job. Either a task emits a second later, or that job does.
+struct Forgetter;
+
+impl TokioNode for Forgetter {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    async fn run(way: String, link: Link<Self>) {
+        if way == "job" {
+            return drop(tokio::task::spawn_blocking(move || (thread::sleep(secs(1)), link.emit(&()))));
+        }
+        tokio::spawn(async move { (tokio::time::sleep(secs(1)).await, link.emit(&())) });
+        drop(tokio::task::spawn_blocking(|| ()));
+        if way == "task-after-the-job" {
+            thread::sleep(millis(1));
+        }
+    }
+}
+
+#[seedbed::scenario(params(way = ""))]
+fn forgets(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
+    let way = sim.param("way")?;
+    sim.start("ada", way);
+    sim.wait(event!(())).within(secs(2)).map(drop)
+}
+
+#[test]
+fn a_job_of_the_pool_outlives_run_but_keeps_no_task_alive() {
+    let mut runner = runner();
+    let mut conclusion = |way| attempt(&mut runner, &run("forgets", &[("way", way)])).conclusion;
+    assert_eq!(conclusion("job"), Conclusion::Passed);
+    for way in ["task", "task-after-the-job"] {
+        assert_eq!(
+            conclusion(way).failure().expect(way).cause,
+            "a node went on after its `main` had returned"
+        );
+    }
+}

@@ -4,8 +4,8 @@ use std::hint::black_box;
 use std::mem::transmute;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 
 use seedbed::prelude::*;
 use seedbed_format::RunOutcome::{Diverged, Fail, Inconclusive, Pass};
@@ -13,14 +13,14 @@ use seedbed_format::{Conclusion, Evidence, Plan, Seeds, Series, Which};
 use seedbed_runner::{Build, Jobs, Options};
 
 use crate::fixture::{events, run, runner, runner_with};
-use crate::memory::seeds;
+use crate::memory::{seeds, seeds_with};
 
 /// Makes maps, allocates, draws entropy and prints, which shows how often it runs.
 #[inline(never)]
 fn weigh(text: &str, factor: u64) -> u64 {
     println!("weighing");
     assert!(factor > 0, "the factor is zero");
-    black_box(seeds());
+    black_box(seeds_with(Box::new(0).as_ref()));
     text.chars().count() as u64 * factor
 }
 
@@ -188,6 +188,7 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("callers", &[]));
     events(&mut runner, &run("slow_counter", &[]));
     events(&mut runner, &run("readers", &[]));
+    events(&mut runner, &run("fillers", &[("steps", "ce")]));
     let warnings = uncalled.warnings();
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
 }
@@ -257,4 +258,73 @@ fn neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show() 
     let [on, off] =
         ["true", "false"].map(|is_on| events(&mut runner(), &run("readers", &[("sharing", is_on)])));
     assert_eq!((on.0.conclusion, on.1), (Conclusion::Passed, off.1));
+}
+
+static COSTS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![1; 100]);
+static ENTRIES: LazyLock<Vec<OnceLock<Vec<u8>>>> = LazyLock::new(|| vec![OnceLock::new(); 2]);
+
+fn entry(key: usize) -> u8 {
+    ENTRIES[key].get_or_init(|| vec![1; 100])[0]
+}
+
+#[inline(never)]
+fn cost(key: usize) -> u8 {
+    if key < 100 { COSTS[key] } else { 0 }
+}
+
+#[inline(never)]
+fn shared_entry(key: usize) -> u8 {
+    black_box(entry(key))
+}
+
+seedbed::share!(cost => fn(key: usize) -> u8);
+seedbed::share!(shared_entry => fn(key: usize) -> u8);
+
+/// For each letter of its configuration, calls a shared function or reads that function's table. Then it reports its own addresses.
+struct Filler;
+
+impl Node for Filler {
+    type Config = String;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn boot(steps: &String, cx: &mut Context<Vec<String>>) -> Self {
+        for step in steps.chars() {
+            black_box(match step {
+                'c' => cost(black_box(0)),
+                'd' => cost(black_box(100)),
+                'C' => COSTS[0],
+                'e' | 'f' => shared_entry(black_box(usize::from(step == 'f'))),
+                'E' | 'F' => entry(usize::from(step == 'F')),
+                _ => ENTRIES.len() as u8,
+            });
+        }
+        cx.emit(&seeds());
+        cx.emit(&vec![format!("{:p}", black_box(vec![0u8; 100].leak()))]);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Vec<String>>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(steps = ""))]
+fn fillers(sim: &mut Sim<Filler>) -> Outcome {
+    for (number, steps) in sim.param::<String>("steps")?.split(' ').enumerate() {
+        sim.start(&format!("node{number}"), steps.into());
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}
+
+/// The first node of each uses up the first comparison with the real function, which would fill a later one's table.
+#[test]
+fn sharing_does_not_show_whoever_fills_a_table_and_wherever_its_entries_lie() {
+    let mut runner = runner();
+    let shows = |steps: &&str| {
+        let [on, off] = ["true", "false"]
+            .map(|is_on| events(&mut runner, &run("fillers", &[("steps", steps), ("sharing", is_on)])));
+        on.0.conclusion != Conclusion::Passed || on.1 != off.1
+    };
+    let cases = ["Ccc cC", "dd Cc cC", "eff efF", "ee -eE", "-ee -eE"];
+    assert_eq!(Vec::from_iter(cases.into_iter().filter(shows)), [""; 0]);
 }

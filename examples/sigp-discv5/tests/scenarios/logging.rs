@@ -27,6 +27,10 @@ enum Step {
     UseSpan,
     /// Starts a subscriber without making it the logger too.
     StartGlobal,
+    /// Gives this thread a subscriber of its own.
+    StartScoped,
+    /// Panics if the span is enabled, or `tracing` says that there is a subscriber, even after a thread has started.
+    SeeNoSubscriber,
     /// Finds the subscriber's registry, as `tracing-error` and `tracing-opentelemetry` find their layers.
     ReachRegistry,
     /// Panics if `enabled!` says yes.
@@ -86,6 +90,13 @@ impl TokioNode for Logs {
                 StartGlobal => {
                     tracing::subscriber::set_global_default(tracing_subscriber::fmt().finish()).unwrap()
                 }
+                StartScoped => {
+                    std::mem::forget(tracing::subscriber::set_default(tracing_subscriber::fmt().finish()))
+                }
+                SeeNoSubscriber => {
+                    std::thread::spawn(|| {}).join().unwrap();
+                    assert!(span.is_disabled() && !tracing::dispatcher::has_been_set());
+                }
                 ReachRegistry => assert!(get_default(Dispatch::is::<tracing_subscriber::Registry>)),
                 Guarded => assert!(!tracing::enabled!(Level::INFO) && !tracing::event_enabled!(Level::INFO)),
             }
@@ -118,6 +129,8 @@ steps! {
     a_logger_gets_a_later_field_of_an_earlier_span: [ReadIds, Open, StartLogger, Record] => "no-panic",
     the_fields_of_a_span_are_worked_out_with_no_logger: [ReadIds, SpanThatPanics] => "no-panic",
     a_span_from_before_the_subscriber_is_kept_from_it: [ReadIds, StartLogger, Open, StartGlobal, UseSpan, Record],
+    such_a_span_is_kept_from_a_scoped_subscriber: [ReadIds, Open, StartScoped, UseSpan],
+    a_node_with_no_subscriber_sees_none: [ReadIds, Open, SeeNoSubscriber],
     the_subscribers_parts_can_be_reached: [ReadIds, StartSubscriber, ReachRegistry],
     only_a_subscriber_enables_guarded_code: [ReadIds, StartLogger, Guarded],
     a_subscriber_enables_guarded_code: [ReadIds, StartSubscriber, Guarded] => "no-panic",

@@ -60,3 +60,27 @@ fn monitor_address(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     sim.run_for(std::time::Duration::from_nanos(id % 1_000_000))?;
     sim.check("it fails", false)
 }
+
+/// Yields for five seconds in its first boot.
+struct Yielder;
+
+impl seedbed::TokioNode for Yielder {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    async fn run((): (), link: Link<Self>) {
+        while link.now() < seedbed::VirtualTime::ZERO + secs(5) {
+            tokio::task::yield_now().await;
+        }
+        std::future::pending().await
+    }
+}
+
+#[seedbed::scenario(params(after = 1000))]
+fn killed(sim: &mut Sim<seedbed::Tokio<Yielder>>) -> Outcome {
+    let (ada, after) = (sim.start("ada", ()), sim.param("after")?);
+    sim.run_for(millis(after))?;
+    sim.crash(ada);
+    sim.run_for(secs(1))
+}

@@ -12,7 +12,13 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 12] = [
+const DEADLOCKS: [(&str, Main, &str); 14] = [
+    ("beside-a-pool", locked_twice_beside_a_pool, "thread locker waits for a lock"),
+    (
+        "parking-beside-rayon",
+        |link| (rayon_core::join(|| (), || ()), crossed_parking_locks(link)).1,
+        "waits for a lock",
+    ),
     ("local-beside-idlers", |link| (idle(), idle(), locked_twice(link)).2, "thread main waits for a lock"),
     ("local-beside-rayon", |link| (rayon_core::broadcast(|_| ()), locked_twice(link)).1, "waits for a lock"),
     ("used-by-rayon", used_by_rayon_and_locked_twice, "thread main waits for a lock"),
@@ -139,6 +145,24 @@ fn idle() {
 fn boxed_lock_twice() -> String {
     let lock = black_box(Arc::new(Mutex::new(())));
     format!("{:?}", (lock.lock(), lock.lock()))
+}
+
+/// Two threads idle, and both refer to the pool's lock, but neither has ever seen the other.
+fn locked_twice_beside_a_pool(_: ProgramLink) -> String {
+    let (_jobs, queue) = mpsc::channel::<()>();
+    let queue = Arc::new(Mutex::new(queue));
+    for queue in repeat_n(queue.clone(), 3) {
+        thread::spawn(move || while queue.lock().unwrap().recv().is_ok() {});
+    }
+    let locker = || {
+        let lock = black_box(Box::new(Mutex::new([0u8; 3000])));
+        drop((lock.lock(), lock.lock()));
+    };
+    thread::Builder::new().name("locker".into()).spawn(locker).unwrap();
+    loop {
+        thread::park();
+        black_box(&queue);
+    }
 }
 
 /// Each of the pool's threads has had the lock, and is idle now.
@@ -283,6 +307,30 @@ impl TokioNode for Relocker {
 fn an_idle_runtime_hides_no_deadlock(sim: &mut Sim<Tokio<Relocker>>) -> Outcome {
     sim.start("ada", ());
     sim.run_for(seedbed::secs(1))
+}
+
+/// Takes a lock twice, after the workers and the blocking pool of a runtime have all had it.
+struct RuntimeOwner;
+
+impl BlockingNode for RuntimeOwner {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), _: Link<Blocking<Self>>) {
+        let (runtime, lock) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(Mutex::new(())));
+        for (one, other) in repeat_n((lock.clone(), lock.clone()), 8) {
+            runtime.block_on(runtime.spawn(async move { drop(one.lock()) })).unwrap();
+            runtime.block_on(runtime.spawn_blocking(move || drop(other.lock()))).unwrap();
+        }
+        drop((lock.lock(), lock.lock()));
+    }
+}
+
+#[seedbed::test(seeds = 3, fails = "no-deadlock")]
+fn the_idle_workers_of_a_runtime_hide_no_deadlock(sim: &mut Sim<Blocking<RuntimeOwner>>) -> Outcome {
+    sim.start("ada", ());
+    sim.run_for(seedbed::secs(20))
 }
 
 /// Spawns a task and returns. The task holds a lock while it joins a thread that wants the lock.

@@ -57,7 +57,8 @@ pub fn part_with_unwritten_field(value: &impl Message) -> Option<String> {
 #[doc(hidden)]
 pub fn part_with_skipped_field(value: &impl Message) -> Option<String> {
     find_among_longer_parts(value, |shown, written| {
-        let has_default = shown.fields - shown.set_fields > written.fields - written.set_fields;
+        let has_default = shown.fields - shown.set_fields > written.fields - written.set_fields
+            || shown.plain_fields > written.plain_fields;
         has_default && (written.set_fields > 0 || written.fields == 0)
     })
 }
@@ -106,6 +107,8 @@ struct Part<'a> {
     /// How many of its fields can hold anything, and how many of those hold more than defaults.
     fields: usize,
     set_fields: usize,
+    /// How many could be defaults. That includes a variant with no fields, and an array of such values.
+    plain_fields: usize,
 }
 
 impl Part<'_> {
@@ -121,16 +124,21 @@ fn parts(text: &str) -> Vec<Part<'_>> {
         let value = line.rsplit_once(": ").map_or(line, |(_, value)| value);
         let bracket = value.chars().last().filter(|last| "{([".contains(*last));
         // A field counts at its last line.
-        let is_set = if line.starts_with(['}', ')', ']']) {
-            let closed = open.pop().map(|index| &parts[index]);
-            closed.map(|part| part.set_fields > 0 || ["", "Some"].contains(&part.name))
+        let field = if line.starts_with(['}', ')', ']']) {
+            open.pop().map(|index| &parts[index]).map(|part| {
+                let is_set = part.set_fields > 0 || ["", "Some"].contains(&part.name);
+                (is_set, part.plain_fields == part.fields && part.name != "Some")
+            })
         } else {
             let is_empty = line == ".." || line.ends_with("(),") || line.contains("PhantomData");
-            (!is_empty && bracket.is_none()).then(|| !DEFAULTS.contains(&value.trim_end_matches(',')))
+            let is_set = !DEFAULTS.contains(&value.trim_end_matches(','));
+            let is_plain = !is_set || value.starts_with(char::is_uppercase);
+            (!is_empty && bracket.is_none()).then_some((is_set, is_plain))
         };
-        if let (Some(is_set), Some(&outer)) = (is_set, open.last()) {
+        if let (Some((is_set, is_plain)), Some(&outer)) = (field, open.last()) {
             parts[outer].fields += 1;
             parts[outer].set_fields += usize::from(is_set);
+            parts[outer].plain_fields += usize::from(is_plain);
         }
         open.extend(bracket.map(|_| parts.len()));
         parts.push(Part {
@@ -138,6 +146,7 @@ fn parts(text: &str) -> Vec<Part<'_>> {
             bracket,
             fields: 0,
             set_fields: 0,
+            plain_fields: 0,
         });
     }
     parts.retain(|part| part.name.starts_with(char::is_alphabetic));
@@ -219,6 +228,23 @@ mod tests {
         let evicted = Event::PeersEvicted { count: 1, _live: 0 };
         assert_eq!(part_with_skipped_field(&evicted).as_deref(), Some("PeersEvicted"));
         assert_eq!(part_with_skipped_field(&Event::Bare { _live: 0 }).as_deref(), Some("Bare"));
+    }
+
+    #[test]
+    fn a_skipped_field_is_known_by_a_default_that_is_a_variant_or_an_array() {
+        #[derive(Debug, Default, Serialize, Deserialize)]
+        enum Health {
+            #[default]
+            Sound,
+        }
+        #[derive(Debug, Default, Serialize, Deserialize)]
+        struct Status<T: Default>(Health, [u8; 2], #[serde(skip)] T);
+        let parts = [
+            part_with_skipped_field(&Status::<Health>::default()),
+            part_with_skipped_field(&Status::<[u8; 2]>::default()),
+            part_with_skipped_field(&Status::<(u8, [Health; 2])>::default()),
+        ];
+        assert_eq!(parts.each_ref().map(Option::as_deref), [Some("Status"); 3]);
     }
 
     #[test]

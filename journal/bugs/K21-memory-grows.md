@@ -2,6 +2,8 @@
 
 Status: open
 
+The workload no longer grows. The decisions and the nonces still do.
+
 Found by a developer who reread what the project had admitted.
 
 ## How it showed
@@ -23,10 +25,26 @@ So the first estimate was wrong. The first hours also fill the tables of shared 
 
 By reading, three things grow. The kit declares its whole workload at the start. The run keeps its decisions, since a failure must be replayed. And `nonce-unique` keeps every encryption.
 
+A profile of page faults over an hour agreed, and found no leak besides. Of about 120 MiB, the tables of shared results had about 45, the declared workload 10 and the decisions 8. By subtraction `nonce-unique` had about 20.
+
 ## Fix
 
-None. The last two are needed for a right answer: a nonce that is forgotten can be reused unseen. Declaring the workload bit by bit would save at most two fifths, and would change which steps a replay takes for declared, so it was not tried.
+In part. The kit now declares its commands 15 virtual minutes at a time, and each series carries its next moment over, so rates are kept. A run of up to 15 minutes has the same log as before; the longest default run has 12.
+The fear that replays would take other steps for declared was unfounded, since the stock scenario allows any workload. A failure at the end of 25 minutes replayed, and shrank to one decision.
+
+| Ten reference nodes, seed 0, one run each | Before | After |
+| --- | --- | --- |
+| An hour with no faults, no sharing and one cheap check | 35 MiB | 24 MiB |
+| The defaults, for 1, 2 and 4 hours | 133, 222, 333 MiB | 122, 199, 286 MiB |
+| Growth in each of the last two hours | 55 MiB | 44 MiB |
+
+The rest cannot be removed from a run's memory without a wrong answer:
+
+- **Nonces.** To tell in one pass whether any of *n* random values repeats takes memory in proportion to *n*. Nothing tells the check that a key is retired, and a key that comes back after a restart is the bug that it looks for.
+- **Decisions.** They are the artifact of a failure that may come at the last event. They could be made again from the seed, but not for a run that turns out to diverge.
+
+Both could be kept on a disk. That was weighed and not built: an attempt may write no real file, and a full disk would be a new way for it to end.
 
 ## Test
 
-Expected to fail: `tests/open-bugs/kit/memory-grows`.
+`the_commands_of_a_day_are_declared_a_spell_at_a_time_and_keep_their_rate` in `discovery/workload.rs`. Expected to fail: `tests/open-bugs/kit/memory-grows`.

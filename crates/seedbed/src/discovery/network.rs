@@ -7,7 +7,7 @@ use super::kit::{DiscoveryNode, Kit, NodeType, State};
 use super::parameters::Network;
 use super::rules::Rule;
 use super::shape::Traits;
-use super::workload::{PROBING, WorkloadGenerator};
+use super::workload::{PROBING, Progress, WorkloadGenerator};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Bounds, Dice, Launch, Outcome, Sim};
 use std::collections::BTreeSet;
@@ -86,7 +86,7 @@ impl Network {
         let alone = traits.alone(everyone.iter().map(|&(node, _)| node), &kit.dice("alone"));
         kit.shared.borrow_mut().alone.clone_from(&alone);
         kit.shared.borrow_mut().traits = Some(traits);
-        let workload = WorkloadGenerator {
+        let mut workload = WorkloadGenerator {
             network: self,
             traits,
             alone: &alone,
@@ -95,17 +95,30 @@ impl Network {
             last_fault,
             calm,
             dice: kit.dice("workload"),
+            progress: Progress::default(),
         };
         // The faults do not depend on which nodes a schedule leaves out, so a replay finds them declared.
-        WorkloadGenerator { nodes: &everyone, dice: kit.dice("outages"), ..workload }
-            .declare_faults(&mut |at, action| kit.declare(at, action));
+        WorkloadGenerator {
+            nodes: &everyone,
+            dice: kit.dice("outages"),
+            progress: Progress::default(),
+            ..workload
+        }
+        .declare_faults(&mut |at, action| kit.declare(at, action));
         workload.declare_prompts(&mut |at, action| kit.declare(at, action));
+        let mut run_until = |kit: &mut Kit<'_, L>, end| {
+            while workload.next_spell() < end {
+                kit.run_until(workload.next_spell())?;
+                workload.declare_spell(&mut |at, action| kit.declare(at, action));
+            }
+            kit.run_until(end)
+        };
 
-        let spell =
+        let rough =
             if traits.contains(Traits::GENTLE) { (last_fault - begin) / 4 } else { last_fault - begin };
-        kit.run_until(begin + spell)?;
+        run_until(&mut kit, begin + rough)?;
         kit.calm();
-        kit.run_until((begin + self.length(traits)).max(calm.map_or(begin, |calm| calm + PROBING)))?;
+        run_until(&mut kit, (begin + self.length(traits)).max(calm.map_or(begin, |calm| calm + PROBING)))?;
         // What is still open when the scenario returns is judged too, so every command must have started by then.
         while kit.shared.borrow().judge.awaits_command() {
             kit.run_for(millis(100))?;

@@ -5,7 +5,7 @@
 use super::parameters::Network;
 use super::prompts::Work;
 use super::shape::Traits;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_node::discovery::PAYLOAD_LIMIT;
 use seedbed_node::{VirtualTime, millis, secs};
 use seedbed_sim::{Action, Dice, NodeId};
@@ -30,6 +30,9 @@ const BUSY: usize = 2;
 
 /// How many others a node is told to learn, to fill its table.
 const LEARNT: usize = 64;
+
+/// Commands are declared for this long at a time, so that they take no more memory in a day than in an hour.
+const SPELL: Duration = secs(15 * 60);
 
 type Declare<'a> = dyn FnMut(VirtualTime, Action) + 'a;
 
@@ -66,6 +69,15 @@ pub(super) struct WorkloadGenerator<'a> {
     /// When the calm tail begins, if there is one.
     pub calm: Option<VirtualTime>,
     pub dice: Dice,
+    pub progress: Progress,
+}
+
+/// How far the commands have been declared.
+#[derive(Default)]
+pub(super) struct Progress {
+    spells: u32,
+    /// When each node's next lookup, request and update are due.
+    next: FxHashMap<(NodeId, usize), VirtualTime>,
 }
 
 impl WorkloadGenerator<'_> {
@@ -80,13 +92,12 @@ impl WorkloadGenerator<'_> {
         }
     }
 
-    pub fn declare_prompts(mut self, declare: &mut Declare<'_>) {
+    /// Declares all but the commands of later spells.
+    pub fn declare_prompts(&mut self, declare: &mut Declare<'_>) {
+        self.declare_spell(declare);
         if self.nodes.is_empty() {
             return;
         }
-        let prompted: Vec<_> =
-            self.nodes.iter().copied().filter(|(node, _)| !self.alone.contains(node)).collect();
-        self.commands(&prompted, declare);
         if let Some(calm) = self.calm {
             self.probes(calm, declare);
             if self.traits.contains(Traits::LONG) {
@@ -94,7 +105,7 @@ impl WorkloadGenerator<'_> {
             }
         }
         if self.traits.contains(Traits::FULL_TABLES) {
-            self.fill_tables(&prompted, declare);
+            self.fill_tables(&self.prompted(), declare);
         }
         // Only a node that has just booted is sure to lack a record, and to have room for it.
         if let [.., (peer, _), (node, start)] = *self.nodes {
@@ -132,13 +143,25 @@ impl WorkloadGenerator<'_> {
         }
     }
 
-    fn commands(&mut self, nodes: &[(NodeId, VirtualTime)], declare: &mut Declare<'_>) {
+    fn prompted(&self) -> Vec<(NodeId, VirtualTime)> {
+        self.nodes.iter().copied().filter(|(node, _)| !self.alone.contains(node)).collect()
+    }
+
+    /// When the next spell is to be declared. That is a little before it begins.
+    pub fn next_spell(&self) -> VirtualTime {
+        self.begin + (SPELL * self.progress.spells - millis(1))
+    }
+
+    /// Declares the lookups, requests and updates of one more spell.
+    pub fn declare_spell(&mut self, declare: &mut Declare<'_>) {
+        self.progress.spells += 1;
+        let nodes = self.prompted();
         let (keys, neighbours) = (Zipf::new(KEYS), Zipf::new(nodes.len().div_ceil(2)));
         let (network, count) = (self.network, nodes.len());
         for (place, &(node, start)) in nodes.iter().enumerate() {
             let length = if place + BUSY >= count { network.length(self.traits) } else { network.duration };
-            let span = start..self.begin + length;
-            for at in self.moments(&span, network.lookup_interval) {
+            let span = start..self.begin + length.min(SPELL * self.progress.spells);
+            for at in self.moments((node, 0), &span, network.lookup_interval) {
                 let work = match self.dice.below(8) {
                     0 => Work::LookUpNode(node),
                     1 => Work::LookUpNode(nodes[self.dice.below(count as u64) as usize].0),
@@ -146,24 +169,35 @@ impl WorkloadGenerator<'_> {
                 };
                 declare(at, Action::Prompt(work.prompt(node, None)));
             }
-            for at in self.moments(&span, network.request_interval) {
+            for at in self.moments((node, 1), &span, network.request_interval) {
                 // Favourites are neighbours on a ring, so that liking is mutual and some links stay busy.
                 let step = 1 + neighbours.draw(&mut self.dice);
                 let peer =
                     nodes[(place + if self.dice.chance(1, 2) { step } else { count - step }) % count].0;
                 declare(at, Action::Prompt(Work::any_request(&mut self.dice).prompt(node, Some(peer))));
             }
-            for at in self.moments(&span, network.update_interval) {
+            for at in self.moments((node, 2), &span, network.update_interval) {
                 declare(at, Action::Prompt(Work::any_update(&mut self.dice).prompt(node, None)));
             }
         }
     }
 
-    /// Times within `span`, `interval` apart on average.
-    fn moments(&mut self, span: &Range<VirtualTime>, interval: Duration) -> Vec<VirtualTime> {
+    /// The times of a series that lie within `span` and have not been declared. They are `interval` apart on average.
+    fn moments(
+        &mut self,
+        series: (NodeId, usize),
+        span: &Range<VirtualTime>,
+        interval: Duration,
+    ) -> Vec<VirtualTime> {
         let (Range { start, end }, gap) = (span.clone(), Duration::ZERO..interval.saturating_mul(2));
-        let times = std::iter::successors(Some(start), |&at| Some(at + self.dice.duration(gap.clone())));
-        times.skip(1).take_while(|&at| at < end && !interval.is_zero()).collect()
+        let next = self.progress.next.get(&series).copied();
+        let times =
+            std::iter::successors(next.or(Some(start)), |&at| Some(at + self.dice.duration(gap.clone())));
+        let mut latest = start;
+        let times = times.skip(next.is_none().into()).inspect(|&at| latest = at);
+        let times = times.take_while(|&at| at < end && !interval.is_zero()).collect();
+        self.progress.next.insert(series, latest);
+        times
     }
 
     /// The start and length of a fault, which comes after `earliest`.
@@ -233,6 +267,37 @@ mod tests {
     }
 
     #[test]
+    fn the_commands_of_a_day_are_declared_a_spell_at_a_time_and_keep_their_rate() {
+        let (day, none) = (secs(24 * 3600), Duration::ZERO);
+        for interval in [secs(60), 4 * SPELL] {
+            let stock = Network { lookup_interval: none, update_interval: none, ..Network::STOCK };
+            let mut workload = WorkloadGenerator {
+                network: &Network { duration: day, request_interval: interval, ..stock },
+                traits: Traits::empty(),
+                alone: &FxHashSet::default(),
+                nodes: &Vec::from_iter((0..50).map(|index| (NodeId(index), VirtualTime::ZERO))),
+                begin: VirtualTime::ZERO,
+                last_fault: VirtualTime::ZERO,
+                calm: None,
+                dice: Dice::new(1, "test"),
+                progress: Progress::default(),
+            };
+            let mut count = 0_u64;
+            workload.declare_prompts(&mut |at, _| assert!(at < VirtualTime::ZERO + SPELL));
+            while let now = workload.next_spell()
+                && now < VirtualTime::ZERO + day
+            {
+                workload.declare_spell(&mut |at, _| {
+                    assert!(now < at && at <= now + SPELL + millis(1));
+                    count += 1;
+                });
+            }
+            let expected = 50 * day.as_secs() / interval.as_secs();
+            assert!(count.abs_diff(expected) < expected / 10, "{count} of {expected}");
+        }
+    }
+
+    #[test]
     fn every_declared_fault_is_over_before_the_calm_whoever_takes_part() {
         let network = &Network { churn: 100, rolling: 100, partitions: 5, ..Network::STOCK };
         let (begin, last_fault) = (VirtualTime::ZERO, VirtualTime::ZERO + secs(5));
@@ -249,6 +314,7 @@ mod tests {
                 last_fault,
                 calm: None,
                 dice: Dice::new(count.into(), "test"),
+                progress: Progress::default(),
             };
             let mut check = |at, action| {
                 let length = match action {

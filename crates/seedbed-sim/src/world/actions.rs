@@ -108,6 +108,8 @@ impl World {
         }
         let (id, now) = (step.id, self.now());
         let is_declared = matches!(admitted.source, StepSource::Declared | StepSource::Unlisted);
+        // A strategy's outage does not cancel a restart on which the scenario's checks may rely.
+        let is_relied_on = is_declared && !self.scheduler.any_workload;
         match step.action {
             Action::Prompt(ref mut prompt) if self.nodes.is_running(prompt.node) => {
                 let cause = match step.when {
@@ -127,7 +129,9 @@ impl World {
                 return self.give_command(node, id, cause, &command, true);
             }
             Action::Restart { node, downtime, wiped, moved }
-                if self.nodes.get(node.index()).is_some_and(|node| node.up && !node.paused_by_script) =>
+                if self.nodes.get(node.index()).is_some_and(|node| {
+                    (node.up || is_relied_on && node.down_by_strategy) && !node.paused_by_script
+                }) =>
             {
                 if !wiped && self.scheduler.choose_kill(node, id) {
                     self.kill(node, id, true);
@@ -145,6 +149,9 @@ impl World {
                     self.nodes.boot_at(now + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
                 } else if is_declared {
                     self.nodes.note_declared_gone(node);
+                }
+                if !is_declared {
+                    self.nodes.note_down_by_strategy(node);
                 }
             }
             Action::Pause { node, duration } if self.nodes.is_running(node) => {
@@ -176,6 +183,9 @@ impl World {
             }
             Action::Redeploy { node, downtime, how } if self.can_redeploy(node, how) => {
                 self.redeploy(node, id, how, Some(downtime));
+                if !is_declared && !self.nodes[node.index()].up {
+                    self.nodes.note_down_by_strategy(node);
+                }
             }
             // A replay must have the same ties, so it needs even a step that does nothing.
             _ if admitted.has_tied => {}

@@ -69,6 +69,26 @@ fn a_copy_does_not_stand_in_for_a_lost_original_on_a_link_that_keeps_order() {
 }
 
 #[test]
+fn a_declared_restart_takes_effect_although_a_strategy_has_its_node_down() {
+    fn script<const IS_FOR_GOOD: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, bob) = pair(sim);
+        sim.allow(Faults::RESTART);
+        for node in [ada, bob] {
+            let downtime = (!IS_FOR_GOOD).then_some(secs(20));
+            sim.declare(sim.now() + secs(5), Action::Restart { node, downtime, wiped: false, moved: false });
+        }
+        sim.run_for(secs(15))?;
+        sim.calm();
+        sim.run_for(secs(5))?;
+        sim.check("both are down", !sim.view().is_up(ada) && !sim.view().is_up(bob))?;
+        sim.run_for(secs(10))?;
+        sim.check("they are back unless they left", sim.view().is_up(ada) != IS_FOR_GOOD)
+    }
+    always_passes(script::<true>);
+    always_passes(script::<false>);
+}
+
+#[test]
 fn a_strategy_never_lifts_the_scenarios_mtu() {
     fn script<const IS_DECLARED: bool>(sim: &mut Sim<Puppet>) -> Outcome {
         let ((_, node), impairment) = (pair(sim), Impairment::Mtu(576));

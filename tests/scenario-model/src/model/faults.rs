@@ -208,11 +208,18 @@ impl<'a> Model<'a> {
     }
 
     /// Whether a step would find nothing to do now.
-    pub(super) fn passes_over(&self, action: &Declared) -> bool {
+    pub(super) fn passes_over(&self, action: &Declared, is_declared: bool) -> bool {
         let state =
             |node: Node| self.nodes.get(node as usize).filter(|node| node.is_up()).map(|node| node.paused);
         match *action {
             Declared::Prompt { node, .. } | Declared::Pause { node, .. } => state(node) != Some(None),
+            Declared::Restart { node, .. }
+                if is_declared
+                    && state(node).is_none()
+                    && self.nodes.get(node as usize).is_some_and(|node| node.was_crashed_by_strategy) =>
+            {
+                self.node(node).paused == Some(Pauser::Scenario)
+            }
             Declared::Restart { node, .. } => matches!(state(node), None | Some(Some(Pauser::Scenario))),
             Declared::Partition { .. } => false,
         }
@@ -227,7 +234,8 @@ impl<'a> Model<'a> {
         if !self.faults.admit(&action) && !self.faults.declared.iter().any(is_declared) {
             return self.disagree(format!("{action:?} is neither allowed now, nor declared for now"));
         }
-        if self.passes_over(&action) {
+        let is_strategys = !self.faults.matched.contains(&index);
+        if self.passes_over(&action, !is_strategys) {
             return self.disagree(format!("{action:?} should pass its node over"));
         }
         match action {
@@ -239,6 +247,7 @@ impl<'a> Model<'a> {
             }
             Declared::Restart { node, downtime, wiped, moved } => {
                 self.crash(node, Some(step.id))?;
+                self.node_mut(node).was_crashed_by_strategy = is_strategys;
                 if wiped {
                     self.wipe(node, true)?;
                 }

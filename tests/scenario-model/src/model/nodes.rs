@@ -27,6 +27,7 @@ pub struct NodeState {
     /// Whether it is down because it exited.
     pub has_exited: bool,
     pub was_crashed_by_script: bool,
+    pub was_crashed_by_strategy: bool,
     pub crashed_at: Option<Nanos>,
     pub paused: Option<Pauser>,
     /// Whether it has resumed, and may have inputs left that waited.
@@ -110,6 +111,7 @@ impl Model<'_> {
             has_exited: false,
             crashed_at: None,
             was_crashed_by_script: false,
+            was_crashed_by_strategy: false,
             paused: None,
             resuming: false,
             interrupted: None,
@@ -172,6 +174,7 @@ impl Model<'_> {
         });
         let state = self.node_mut(node);
         state.was_crashed_by_script = step.is_none() && ending != Ending::Exit;
+        state.was_crashed_by_strategy = false;
         (state.memory, state.interrupted, state.paused, state.resuming) = (None, None, None, false);
         if let (Ending::Exit, Some(downtime)) = (ending, self.downtime_after_exit) {
             self.queue.add_at(self.now + downtime.max(BOOT_GAP), Due::Input(node, Input::Boot));

@@ -265,7 +265,7 @@ impl Model<'_> {
         match due {
             Due::Input(_, Input::Datagram(flight)) => self.would_wait(*flight),
             Due::Input(node, _) => self.node(*node).paused.is_some(),
-            Due::Ineffective(action) => self.passes_over(action),
+            Due::Ineffective(action) => self.passes_over(action, true),
             Due::Moment(moment) => self.passes_unlogged(moment),
             Due::Step(_) | Due::Resume(_) | Due::Heal(_) => false,
         }

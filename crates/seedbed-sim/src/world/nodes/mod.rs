@@ -51,6 +51,8 @@ pub(crate) struct NodeState {
     pub down_by_script: bool,
     /// Whether a step that the scenario declared has taken it down for good, and it has not booted since.
     pub is_declared_gone: bool,
+    /// Whether a strategy's step has taken it down, and it has not booted since.
+    pub down_by_strategy: bool,
     /// Whether the scenario has sent its latest boot a signal.
     pub is_signalled: bool,
     /// How its latest boot ended, if that was not by a crash.
@@ -143,6 +145,7 @@ impl NodeTable {
             paused_by_script: false,
             down_by_script: false,
             is_declared_gone: false,
+            down_by_strategy: false,
             is_signalled: false,
             exit: None,
             disk: DiskLog::default(),
@@ -173,6 +176,10 @@ impl NodeTable {
         self.states[node.index()].is_declared_gone = true;
     }
 
+    pub fn note_down_by_strategy(&mut self, node: NodeId) {
+        self.states[node.index()].down_by_strategy = true;
+    }
+
     pub fn note_signal(&mut self, node: NodeId) {
         self.states[node.index()].is_signalled = true;
     }
@@ -201,6 +208,7 @@ impl NodeTable {
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
         (state.up, state.down_by_script, state.is_declared_gone) = (true, false, false);
+        state.down_by_strategy = false;
         state.boots += 1;
         (state.is_signalled, state.exit) = (false, None);
         state.boot_id = id;
@@ -221,7 +229,7 @@ impl NodeTable {
         state.keep_status(&timeline.log);
         state.next_boot = None;
         state.pause = None;
-        state.paused_by_script = false;
+        (state.paused_by_script, state.down_by_strategy) = (false, false);
         if !std::mem::take(&mut state.up) {
             return None;
         }

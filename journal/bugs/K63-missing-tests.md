@@ -20,12 +20,16 @@ It found [SL1](SL1-declared-step-taken-twice.md), and on seed 6931 a mistake of 
 
 The two generated searches that became complete unexplained have been examined: see [the deadlines of a search](../deadlines-in-a-search.md).
 
+Only the first attempt of a search was ever repeated, so a bug that an impure shared function hid in a later one passed. A search now repeats its first 32 attempts, one in 20 after those, and any that used the processor's entropy, in
+another process, and without sharing if they are short. That costs about a twentieth more attempts.
+
 These are left:
 
 - The model has no files and no faults of a disk.
-- An audit of a search that passed repeats only its first attempt. A trace has one log's hash, so more needs a new field and an audit as long as the search.
+- An audit of a search that passed repeats only its first attempt. So a difference between *machines* in a later one is not seen. Two designs were worked through, and neither was built. A digest of all the attempts' logs would be a false mismatch whenever
+  the auditor's release searches in another order, as this one does. A sample of schedules in the trace avoids that, but a dispute cannot say that an attempt takes every declared step, so it needs a new protocol between workers.
 - The official wire vectors have no licence, so they cannot be in the repository, and CI has none to run.
 
 ## Test
 
-`tests/scenario-model`.
+`tests/scenario-model`, and `verdicts::a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass` in `crates/seedbed/tests/exhaustive`. Expected to fail: `tests/open-bugs/searches/audit.sh`.

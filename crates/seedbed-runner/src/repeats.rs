@@ -21,6 +21,9 @@ const REPEAT_EVERY: u64 = 20;
 /// Every run is repeated until the plan has used this much processor time, which covers most tests in full.
 const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
+/// So is each of a search's first attempts, up to this many.
+const REPEAT_FIRST_ATTEMPTS: u64 = 32;
+
 /// A pass that took no more processor time than this is repeated with sharing off, which can be ten times slower.
 const SHORT: Duration = Duration::from_millis(300);
 
@@ -98,6 +101,31 @@ impl Runner {
         }
         let ending = self.attempt_on(On::SecondUnshared, &pass.attempt, &mut drop)?;
         self.compare(pass, &self.unshared(Execution::new("its audit", &pass.attempt, &ending)))
+    }
+
+    /// Repeats the attempt with this index in its search, which has passed, if it is chosen as a run would be. The trace of
+    /// a search has only its first attempt, so nothing can repeat the others later.
+    pub(crate) fn check_searched_pass(
+        &mut self,
+        index: u64,
+        attempt: &Attempt,
+        ending: &Ending,
+        on_difference: impl FnOnce(),
+    ) -> Result<Option<Box<Divergence>>, Error> {
+        let has_leaked = ending.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY);
+        if !(has_leaked || index.is_multiple_of(REPEAT_EVERY) || index < REPEAT_FIRST_ATTEMPTS) {
+            return self.repeat_if_unguarded(attempt, ending, on_difference);
+        }
+        let first = Execution::new("the run", attempt, ending);
+        let is_unshared = first.log.events <= SHORT_EVENTS;
+        let again =
+            self.attempt_on(if is_unshared { On::SecondUnshared } else { On::Second }, attempt, &mut drop)?;
+        if again.log_hash != ending.log_hash {
+            on_difference();
+        }
+        let second = Execution::new("its repeat", attempt, &again);
+        let second = if is_unshared { self.unshared(second) } else { second };
+        self.compare(&first, &second)
     }
 
     /// Repeats a pass with sharing off if it is short, as an [audit](Self::audit) does. This is for an audit that has

@@ -150,15 +150,16 @@ impl Runner {
             Findings::default(),
             Vec::new(),
         );
+        let mut indices = 0..;
         while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
             let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
-            for (attempt, ending) in batch.iter().zip(&endings) {
+            for ((attempt, ending), index) in batch.iter().zip(&endings).zip(&mut indices) {
                 let Ok(ending) = ending else { continue };
                 let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
                 if ending.conclusion == Conclusion::Passed
-                    && let Some(divergence) = self.repeat_if_unguarded(attempt, ending, raise)?
+                    && let Some(divergence) = self.check_searched_pass(index, attempt, ending, raise)?
                 {
                     return Ok(self.trace(run, Evidence::Diverged(divergence)).into());
                 }

@@ -172,12 +172,19 @@ impl<C: ?Sized> Alarmed<C> {
         C: Condition<E>,
     {
         let output = self.inner.check(seen, review.view);
+        self.follow_deadline(review);
+        output
+    }
+
+    pub fn follow_deadline<E>(&mut self, review: &mut Review<'_>)
+    where
+        C: Condition<E>,
+    {
         let deadline = self.inner.deadline();
         if std::mem::replace(&mut self.alarm, deadline) != deadline
             && let Some(deadline) = deadline
         {
             review.set_alarm_for(Purpose::Wake, deadline, 0);
         }
-        output
     }
 }

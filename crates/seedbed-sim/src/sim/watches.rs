@@ -43,11 +43,14 @@ impl<E: 'static, T: 'static> Watch<E, T> {
         if watched.result.is_some() {
             return;
         }
-        if let Some(output) = watched.condition.check(seen, review) {
+        if let Some(output) = watched.condition.inner.check(seen, review.view) {
             watched.result = Some((output, review.view.position()));
             watched.judged_at = review.view.0.log().end();
-            review.retire();
-        } else if let Some(seen) = seen {
+            // It sets no further alarm, which a search would have to put in order for nothing.
+            return review.retire();
+        }
+        watched.condition.follow_deadline(review);
+        if let Some(seen) = seen {
             watched.condition.inner.note_miss(seen);
         }
     }

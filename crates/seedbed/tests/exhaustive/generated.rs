@@ -9,11 +9,12 @@ use seedbed::{
     Action, Coverage, Dice, EventId, Faults, Happening, Interest, Links, Monitor, Review, SearchLimits, Seen,
     Strategy, VirtualTime,
 };
-use seedbed_format::{Attempt, Choices, Run, Until};
+use seedbed_format::search::Footprint;
+use seedbed_format::{Attempt, Choices, Ending, Run, Until};
 use seedbed_runner::{Runner, Search};
 
 use crate::node::{Act, Command, Event, Letter, NOTE, Rule, Scribe, history, note, rule};
-use crate::{outcome, outcomes, run, runner};
+use crate::{doctored_outcomes, outcome, outcomes, run, runner};
 
 pub const LONGEST_FAULT: Duration = millis(40);
 /// A scenario that needs more attempts than this to enumerate is passed over.
@@ -236,6 +237,28 @@ fn compare_all(count: u64, threads: u64) -> usize {
 #[test]
 fn the_search_has_the_outcomes_of_plain_enumeration_and_of_every_sample() {
     assert!(compare_all(20, 2) >= 15);
+}
+
+/// Has the search take turns for independent although a check sees their order.
+fn hide_observers(ending: &mut Ending) {
+    let transitions = ending.path.iter_mut().flat_map(|path| &mut path.transitions);
+    transitions
+        .filter(|each| each.footprint == Footprint::Observed)
+        .for_each(|each| each.footprint = Footprint::Node);
+}
+
+#[test]
+fn plain_enumeration_shows_up_a_reduction_that_is_wrong() {
+    let runner = &mut runner();
+    for number in ["129", "188"] {
+        let run = run("generated", &[("number", number)]);
+        let [reduced, plain] = [Search::new(run.clone()), Search::unreduced(run)].map(|search| {
+            let (outcomes, summary) = doctored_outcomes(runner, search.without_other_times(), hide_observers);
+            assert!(summary.is_complete(), "{summary}");
+            outcomes
+        });
+        assert!(reduced.is_subset(&plain) && reduced != plain, "scenario {number}");
+    }
 }
 
 // This compares many more searches. It is off for its length, so run it after a change to the search. See

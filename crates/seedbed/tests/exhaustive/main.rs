@@ -54,13 +54,24 @@ fn outcome(ending: &Ending) -> String {
 }
 
 /// Takes a search to its end, and returns the outcomes of its attempts.
-fn outcomes(runner: &mut Runner, mut search: Search) -> (BTreeSet<String>, SearchSummary) {
+fn outcomes(runner: &mut Runner, search: Search) -> (BTreeSet<String>, SearchSummary) {
+    doctored_outcomes(runner, search, |_| ())
+}
+
+/// The same, but `doctor` changes each ending before the search reads it.
+fn doctored_outcomes(
+    runner: &mut Runner,
+    mut search: Search,
+    doctor: fn(&mut Ending),
+) -> (BTreeSet<String>, SearchSummary) {
     let mut outcomes = BTreeSet::new();
     while let batch = search.next_batch()
         && !batch.is_empty()
     {
-        let endings: Vec<_> = batch.iter().map(|attempt| runner.attempt(attempt, drop).unwrap()).collect();
+        let mut endings: Vec<_> =
+            batch.iter().map(|attempt| runner.attempt(attempt, drop).unwrap()).collect();
         outcomes.extend(endings.iter().map(outcome));
+        endings.iter_mut().for_each(doctor);
         search.learn(endings.into_iter().map(Ok));
     }
     (outcomes, search.summary())

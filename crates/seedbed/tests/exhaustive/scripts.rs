@@ -1,5 +1,6 @@
 //! Generated scripts that use every way of making a deadline. Their searches are compared with sampling.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use seedbed::prelude::*;
@@ -130,8 +131,9 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     Ok(())
 }
 
-/// Compares the first `count` scripts. Returns how many of their searches are complete, and how many of those have tokio.
-fn compare_all(count: u64, threads: u64) -> (usize, usize) {
+/// Compares the scripts with these numbers. Returns how many of their searches are complete, and how many of those have tokio.
+fn compare_all(numbers: Range<u64>, threads: u64) -> (usize, usize) {
+    let count = numbers.end - numbers.start;
     let share = |first| {
         let runner = &mut runner();
         let compare = |number: u64| {
@@ -153,7 +155,7 @@ fn compare_all(count: u64, threads: u64) -> (usize, usize) {
             let missed = missed.map(|(seed, sampled)| format!("script {number}, seed {seed}: {sampled}"));
             Some((found.iter().all(|outcome| outcome.contains(ON_TOKIO)), missed))
         };
-        (first..count).step_by(threads as usize).filter_map(compare).collect::<Vec<_>>()
+        (numbers.start + first..numbers.end).step_by(threads as usize).filter_map(compare).collect::<Vec<_>>()
     };
     let complete: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || share(first))).collect();
@@ -168,8 +170,13 @@ fn compare_all(count: u64, threads: u64) -> (usize, usize) {
 
 #[test]
 fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
-    let (complete, on_tokio) = compare_all(40, 2);
+    let (complete, on_tokio) = compare_all(0..40, 2);
     assert!(complete >= 30 && on_tokio >= 5);
+}
+
+#[test]
+fn a_lasting_rule_that_has_held_leaves_no_alarm_for_other_times_to_find() {
+    assert_eq!(compare_all(385..386, 1).0, 1);
 }
 
 // This compares many more searches. It is off for its length, so run it after a change to the search. See
@@ -177,6 +184,6 @@ fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
 #[test]
 #[ignore = "takes several core-minutes"]
 fn the_same_holds_of_two_thousand_scripts() {
-    let (complete, on_tokio) = compare_all(2000, 4);
+    let (complete, on_tokio) = compare_all(0..2000, 4);
     assert!(complete >= 1500 && on_tokio >= 300);
 }

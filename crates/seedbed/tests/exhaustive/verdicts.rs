@@ -191,6 +191,40 @@ fn a_search_is_not_charged_for_the_time_in_which_it_does_not_run() {
     assert!(judged.verdict.coverage.search.unwrap().is_complete());
 }
 
+/// Reports how many commands it has had, through a shared function that is not told of them.
+struct Impure(u8);
+
+impl Node for Impure {
+    type Config = ();
+    type Command = ();
+    type Event = u8;
+
+    fn boot((): &(), _: &mut Context<u8>) -> Self {
+        Self(0)
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u8>, (): ()) {
+        self.0 += 1;
+        let [count] = cx.shared("count", &[], || [self.0]);
+        cx.emit(&count);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u8>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn impure_in_a_later_attempt(sim: &mut Sim<Impure>) -> Outcome {
+    let ada = sim.start("ada", ());
+    (0..sim.choose("the commands", [1, 2])).for_each(|_| sim.command(ada, ()));
+    sim.never("a second command", event!(2)).during(secs(1))
+}
+
+#[test]
+fn a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass() {
+    let verdict = runner().run(&run("impure_in_a_later_attempt", &[])).unwrap().verdict;
+    assert_eq!(verdict.outcome, RunOutcome::Diverged);
+}
+
 /// Makes a map at each event that it is shown, as a condition does that decodes one. That moves the order of later maps.
 struct MakesMaps;
 

@@ -12,7 +12,12 @@ in one function.
 **Fix.** Any word without a digit continues a stretch of the template, if the executable has the whole stretch. Only words of up to three letters are taken for hexadecimal. An earlier wait for a variable counts as a like one unless the run has shown
 otherwise, so a wait can have two ids where it had shared one.
 
-**Still open:** a panic inside the standard library has no location of the user's. Its place comes from the stack, where the optimiser may have merged the two calls into one instruction, and then nothing in the process tells them apart. Two unmerged calls in one column of one
-function are not numbered either.
+Two calls of the standard library in one column of one function are now numbered, by the lines that have code in that column. An edit that adds any such line changes their ids.
+
+**Still open:** a panic inside the standard library has no location of the user's. Its place comes from the stack, where the optimiser may have merged the two calls into one instruction. The case's function was compiled by itself: at levels 1 and 3 its two
+subtractions share their calls, so the two panics have the same stack and the same message, and no fix is possible inside the process.
+
+Stopping the merge was tried. `-C llvm-args=-enable-tail-merge=false` does keep the calls apart. But cargo's stable profiles cannot hold that flag, so seedbed could give it only to its own builds, and every such panic would then have another id under `cargo test`, where the two would
+still share one. It was not kept.
 
 **Test.** The two tests of `panics::ids` in the canaries have these pairs. Expected to fail: `tests/open-bugs/ids/library-panics.sh`.

@@ -32,12 +32,12 @@ impl Args {
             runner.restore(&mut trace, Which::Shrunk)?;
             runner.measure_luck(&mut trace)?;
         }
-        match trace.artifact().map(|artifact| artifact.luck) {
-            Some(Some(luck)) if luck.is_too_rare() => say(&format!(
+        match trace.artifact() {
+            Some(artifact) if artifact.needs_rare_values() => say(&format!(
                 "warning: this failure needs such rare random values that its schedule will be stale once it passes. {}",
                 Staleness::RareValues.advice()
             )),
-            Some(None) => say(
+            Some(artifact) if artifact.luck.is_none() => say(
                 "warning: no build here can measure how much this failure owes to random values, so each test will try \
                  thousands. To spare them that, keep it again with --package while the code has the bug.",
             ),

@@ -50,6 +50,9 @@ pub struct Artifact {
     /// The same for all that the seed decides, such as ties and the losses of links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seed_luck: Option<Luck>,
+    /// How often other seeds have the failure with schedules of their own, if its own suits too few of the nodes' values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fresh_luck: Option<Luck>,
     /// When its faults must come. It is measured with its luck.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<Timing>,
@@ -179,6 +182,7 @@ impl Artifact {
             crash_luck: None,
             joint_luck: None,
             seed_luck: None,
+            fresh_luck: None,
             timing: None,
             referents: Referents::default(),
         }
@@ -192,7 +196,13 @@ impl Artifact {
             Varied::Crashes => self.crash_luck,
             Varied::NodesAndCrashes => self.joint_luck,
             Varied::Seed => self.seed_luck,
+            Varied::Everything => self.fresh_luck,
         }
+    }
+
+    /// Whether it needs values of the nodes that no tries find often enough to confirm a fix.
+    pub fn needs_rare_values(&self) -> bool {
+        self.luck.is_some_and(Luck::is_too_rare) && self.fresh_luck.is_none_or(Luck::is_too_rare)
     }
 
     /// Keeps those of `events` that are not among the last events, with long texts cut.

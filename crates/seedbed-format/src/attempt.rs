@@ -60,6 +60,8 @@ pub enum Varied {
     NodesAndCrashes,
     /// All that the seed decides, including the ids of events. That takes another seed, and no salt.
     Seed,
+    /// The seed and the schedule too, which the run's strategy makes anew among the same nodes.
+    Everything,
 }
 
 impl Varied {

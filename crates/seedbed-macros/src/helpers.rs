@@ -1,16 +1,16 @@
 //! Finds the functions that serve one scenario alone, so that their `sometimes` checks count as its own.
 //!
-//! A function that others call too may have a branch that is meant only for them, so it is left out. Uses are counted by
-//! name, over the scenario's crate and the other test targets that share a file with it.
+//! A function that others call too may have a branch that is meant only for them, so only the checks that it makes in
+//! every call count. Uses are counted by name, over the scenario's crate and the other test targets that share a file with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{env, fs};
 
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use syn::{Attribute, Block, ImplItem, Item, ItemFn, Signature, Visibility};
+use syn::{Attribute, Block, Expr, ImplItem, Item, ItemFn, Signature, Stmt, Visibility};
 
 use crate::modules::{self, Source, conditions};
 use crate::sometimes::is;
@@ -38,36 +38,58 @@ struct Function {
     mentions: Mentions,
     /// Its body, after the `cfg`s under which it is compiled. Tokens do not outlive one expansion.
     code: String,
+    /// The same with only the `sometimes` checks that every call reaches.
+    certain_code: String,
+}
+
+/// A function that the scenario calls, and as much of its code as counts for the scenario.
+struct Helper<'a> {
+    name: &'a str,
+    code: &'a str,
 }
 
 /// The scenario's body. Each call of a function that only it uses, directly or through others of them, has that
 /// function's code beside it, and so under the same `cfg`s.
-pub(crate) fn inlined(scenario: &ItemFn) -> TokenStream {
+///
+/// It comes with items that make cargo compile this target again if another that shares its checks is edited.
+pub(crate) fn inlined(scenario: &ItemFn) -> (TokenStream, TokenStream) {
     // A crate has many scenarios, and one process expands them all.
     static CRATES: Mutex<BTreeMap<PathBuf, Vec<File>>> = Mutex::new(BTreeMap::new());
     let body = scenario.block.to_token_stream();
     let Some(path) = scenario.sig.ident.span().unwrap().local_file().and_then(|it| it.canonicalize().ok())
     else {
-        return body;
+        return (body, TokenStream::new());
     };
     // This process is the compiler's.
     let root = env::args_os().map(PathBuf::from).find(|it| it.extension().is_some_and(|it| it == "rs"));
     let root = root.and_then(|it| it.canonicalize().ok()).unwrap_or(path.clone());
     let mut crates = CRATES.lock().expect("nothing panics while it is held");
     let files = crates.entry(root).or_insert_with_key(|root| read(root));
-    let Some(home) = files.iter().position(|file| file.path == path) else { return body };
-    let mut helpers = own_helpers(files, home, scenario);
-    inline(body, &mut helpers)
+    let Some(home) = files.iter().position(|file| file.path == path) else {
+        return (body, TokenStream::new());
+    };
+    let watched = deciding_files(files).into_iter().filter_map(Path::to_str);
+    (
+        inline(body, &mut helpers(files, home, scenario)),
+        quote!(#(const _: &[u8] = ::core::include_bytes!(#watched);)*),
+    )
 }
 
-fn inline(code: TokenStream, helpers: &mut Vec<&Function>) -> TokenStream {
+/// The files of the other crates that share a file with a `sometimes` in it.
+fn deciding_files(files: &[File]) -> BTreeSet<&Path> {
+    let has_check = |file: &&File| file.other_crate.is_none() && file.mentions.contains_key(".sometimes");
+    let shares = |paths: &Vec<PathBuf>| files.iter().filter(has_check).any(|it| paths.contains(&it.path));
+    files.iter().filter(|file| file.other_crate.as_ref().is_some_and(shares)).map(|it| &*it.path).collect()
+}
+
+fn inline(code: TokenStream, helpers: &mut Vec<Helper<'_>>) -> TokenStream {
     let mut tokens = Vec::new();
     for token in code {
         if let TokenTree::Group(group) = &token {
             tokens.push(Group::new(group.delimiter(), inline(group.stream(), helpers)).into());
             continue;
         }
-        let called = helpers.iter().position(|helper| is(&token, &helper.name) && helper.name != "sometimes");
+        let called = helpers.iter().position(|helper| is(&token, helper.name) && helper.name != "sometimes");
         tokens.push(token);
         if let Some(place) = called {
             let helper = helpers.remove(place);
@@ -99,11 +121,12 @@ fn read(root: &Path) -> Vec<File> {
     files
 }
 
-fn own_helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<&'a Function> {
+/// The functions that only the scenario uses, and then the shared ones that it calls and that always make a check.
+fn helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<Helper<'a>> {
     let body = mentions(scenario.block.to_token_stream());
     let own = files.iter().filter(|file| file.other_crate.is_none());
     let functions = own.flat_map(|file| file.functions.iter().map(move |function| (file, function)));
-    let mut candidates = Vec::from_iter(functions.filter(|(_, function)| !function.has_unseen_users));
+    let mut candidates = Vec::from_iter(functions.clone().filter(|(_, function)| !function.has_unseen_users));
     let (mut reached, mut helpers) = (vec![(&files[home], &body)], Vec::new());
     while let Some(place) = candidates.iter().position(|&(home, function)| {
         let count = |(file, mentions): (&File, _)| {
@@ -117,9 +140,32 @@ fn own_helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<&'a
     }) {
         let (file, helper) = candidates.remove(place);
         reached.push((file, &helper.mentions));
-        helpers.push(helper);
+        helpers.push(Helper { name: &helper.name, code: &helper.code });
+    }
+    // A method's name may well be another type's, and so may a name that two functions of one file have.
+    for (home, function) in functions.filter(|(_, it)| !it.certain_code.is_empty() && !it.is_method) {
+        let calls = |&(file, mentions): &(&File, _)| {
+            file.can_mean(home, function) && function.count(mentions, false) > 0
+        };
+        if reached.iter().any(calls)
+            && helpers.iter().all(|own| own.name != function.name)
+            && home.functions.iter().filter(|it| it.name == function.name).count() == 1
+            && is_unambiguous(files, home, function, &reached)
+        {
+            helpers.push(Helper { name: &function.name, code: &function.certain_code });
+        }
     }
     helpers
+}
+
+/// The statements of a body that are calls of `sometimes`, as far as the first that can return.
+fn certain_checks(body: &Block) -> Vec<&Stmt> {
+    // A `?` on an `Outcome` returns only if the run has failed, but one on an `Option` is a branch.
+    let can_return = |code: String| code.contains("return") || code.contains('?');
+    let statements = body.stmts.iter().take_while(|it| !can_return(it.to_token_stream().to_string()));
+    statements
+        .filter(|it| matches!(it, Stmt::Expr(Expr::MethodCall(call), _) if call.method == "sometimes"))
+        .collect()
 }
 
 /// Whether no use from another file can mean another function of that name.
@@ -174,6 +220,10 @@ impl File {
                 has_unseen_users: names.any(|name| name.ident == "test" || name.ident == "scenario")
                     || exports && matches!(visibility, Visibility::Public(_)),
                 code: quote!(#outer #own #body).to_string(),
+                certain_code: match &certain_checks(body)[..] {
+                    [] => String::new(),
+                    checks => quote!(#outer #own { #(#checks)* }).to_string(),
+                },
                 mentions: mentions(quote!(#signature #body)),
             }
         };
@@ -277,7 +327,7 @@ mod tests {
 
     fn helpers(body: &str, sources: &[&str], exports: bool) -> Vec<String> {
         let (files, scenario) = files(body, sources, exports);
-        own_helpers(&files, 0, &scenario).iter().map(|it| it.name.clone()).collect()
+        super::helpers(&files, 0, &scenario).iter().map(|it| it.name.into()).collect()
     }
 
     #[test]
@@ -291,7 +341,7 @@ mod tests {
     fn a_helpers_name_is_demanded_only_where_it_and_its_call_are_compiled() {
         let common = r#"#[cfg(a)] pub mod metrics { #[cfg(b)] impl It { pub fn judge<A, B>() { sim.sometimes("name", true) } } }"#;
         let (files, scenario) = files("#[cfg(c)] It::judge();", &["", common], false);
-        let code = inline(scenario.block.to_token_stream(), &mut own_helpers(&files, 0, &scenario));
+        let code = inline(scenario.block.to_token_stream(), &mut super::helpers(&files, 0, &scenario));
         let found = crate::sometimes::names(code);
         assert_eq!(
             quote!(#(#found),*).to_string(),
@@ -309,9 +359,33 @@ mod tests {
     fn a_helpers_helper_is_followed_to_its_code_once_even_if_it_calls_itself() {
         let file = r#"fn own() { deeper() } fn deeper() { sim.sometimes("deep", true); deeper() }"#;
         let (files, scenario) = files("own();", &[file], false);
-        let code = inline(scenario.block.to_token_stream(), &mut own_helpers(&files, 0, &scenario));
+        let code = inline(scenario.block.to_token_stream(), &mut super::helpers(&files, 0, &scenario));
         let found = crate::sometimes::names(code);
         assert_eq!(quote!(#(#found),*).to_string(), quote!("deep").to_string());
+    }
+
+    #[test]
+    fn a_shared_function_counts_with_the_checks_that_every_call_reaches() {
+        let file = r#"fn other() { shared(); uncalled() } fn uncalled() { sim.sometimes("uncalled", true) }
+            fn shared() {
+                sim.sometimes("always", true);
+                if restarts { sim.sometimes("in a branch", true) }
+                if !waits { return }
+                sim.sometimes("after a return", true);
+            }"#;
+        let (files, scenario) = files("let uncalled = 1; if rare { shared() }", &[file], false);
+        let code = inline(scenario.block.to_token_stream(), &mut super::helpers(&files, 0, &scenario));
+        let found = crate::sometimes::names(code);
+        assert_eq!(quote!(#(#found),*).to_string(), quote!("always").to_string());
+    }
+
+    #[test]
+    fn another_target_is_watched_only_if_it_shares_a_file_with_a_check() {
+        let sources = ["", r#"pub fn note() { sim.sometimes("name", true) }"#, "pub fn plain() {}", "", ""];
+        let (mut files, _) = files("", &sources, false);
+        files[3].other_crate = Some(vec!["3".into(), "1".into()]);
+        files[4].other_crate = Some(vec!["4".into(), "2".into()]);
+        assert_eq!(Vec::from_iter(deciding_files(&files)), [Path::new("3")]);
     }
 
     #[test]

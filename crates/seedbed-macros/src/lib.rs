@@ -139,7 +139,8 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
 fn register(options: &Options, function: &ItemFn) -> Tokens {
     let Options { name, faults, parameters, inherited, sometimes: declared, .. } = options;
     let ident = &function.sig.ident;
-    let found = sometimes::names(helpers::inlined(function));
+    let (code, watched) = helpers::inlined(function);
+    let found = sometimes::names(code);
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_waits(&[#(#waits),*]).play_expecting(&[#(#declared,)* #(#found),*], #ident)
@@ -151,6 +152,7 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
         |limit| quote!(|_| ::core::option::Option::Some(#limit)),
     );
     quote! {
+        #watched
         ::seedbed::harness::register!(@with ::seedbed::backend::Scenario {
             name: #name,
             parameters: || ::seedbed::harness::parameters(

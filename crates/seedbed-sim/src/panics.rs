@@ -59,7 +59,7 @@ pub trait Code {
 
     /// What tells a location from the others in its file.
     fn site(&self, location: &Location) -> Site {
-        Site { function: None, column: location.column, earlier: 0 }
+        Site { function: None, column: location.column, earlier: 0, later: 0 }
     }
 
     /// The user's call, if the location is inside the standard library, tokio or seedbed.
@@ -82,6 +82,8 @@ pub struct Site {
     pub column: u32,
     /// How many earlier places that can panic have the same [`short_path`], function and column.
     pub earlier: usize,
+    /// How many later ones. Without them, a new place or one that another profile keeps would take the next one's id.
+    pub later: usize,
 }
 
 /// The words of a clause, as far as its first value.
@@ -175,8 +177,9 @@ fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option
     let function = site.as_ref().and_then(|site| site.function.as_ref()).map(|name| format!("in `{name}`"));
     let site = site.filter(|_| condition.is_none());
     let column = site.as_ref().map(|site| format!("at column {}", site.column));
-    let number =
-        site.filter(|site| site.earlier > 0).map(|site| format!("number {} of its kind", site.earlier + 1));
+    let number = site
+        .filter(|site| site.earlier + site.later > 0)
+        .map(|Site { earlier, later, .. }| format!("number {} of {}", earlier + 1, earlier + 1 + later));
     let parts = [condition, error.map(opening_words), folder, function, column, number];
     let parts = Vec::from_iter(parts.into_iter().flatten().filter(|part| !part.is_empty()));
     Some(parts.join(", ")).filter(|detail| !detail.is_empty())
@@ -238,7 +241,7 @@ mod tests {
         }
 
         fn site(&self, location: &Location) -> Site {
-            Site { function: Some(self.0.into()), column: location.column, earlier: 0 }
+            Site { function: Some(self.0.into()), column: location.column, earlier: 0, later: 0 }
         }
     }
 

@@ -10,4 +10,6 @@ cp tests/first.rs tests/second.rs
 cached=$(run t --test first --seeds 0..2)
 touch tests/first.rs
 [ "$(run t --test first --seeds 0..2)" = "$cached" ] || wrong "one source has two verdicts"
+rm tests/second.rs
+[ "$(run t --test first --seeds 0..2)" = 100 ] || broken "the name is not demanded once the other target is gone"
 finish

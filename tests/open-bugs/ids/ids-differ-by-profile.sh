@@ -8,8 +8,8 @@ hops=$(group)
 [ "$(run short_packet --build "$binary" --seeds 0..1 --set length=2)" = 100 ] || broken "no failure"
 port=$(group)
 [ "$(colour profiles)" = red ] || broken "no failure in cargo test"
+known profiles short_packet "$port"
+[ "$(colour profiles)" = red ] || broken "another bug is listed by the id that run printed, and cargo test is green"
 known profiles short_packet "$hops"
 [ "$(colour profiles)" = green ] || wrong "the bug is listed by the id that run printed, and cargo test is red"
-known profiles short_packet "$port"
-[ "$(colour profiles)" = red ] || wrong "another bug is listed by the id that run printed, and cargo test is green"
 finish

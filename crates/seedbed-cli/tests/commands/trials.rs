@@ -377,8 +377,20 @@ fn a_failure_that_needs_a_random_value_outlives_another_draw_but_not_its_fix() {
     let luck = trace.artifact_mut().unwrap().luck.as_mut().unwrap();
     assert!(luck.tries > 10 * luck.failures, "{luck:?}");
     luck.failures = 0;
+    trace.artifact_mut().unwrap().fresh_luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
     fs::write(project.path("rare"), trace.encode()).unwrap();
     adapt(&project, "rare", "code=").exits(106).says("rare random values");
+}
+
+#[test]
+fn a_common_bug_whose_schedule_suits_few_values_is_tried_with_new_schedules() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    assert_eq!(bisect(&project, &file, "mishandles-small-id,draws-more"), 1);
+    adapt(&project, &file, "code=draws-more").exits(0);
 }
 
 #[test]

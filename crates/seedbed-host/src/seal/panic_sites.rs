@@ -33,7 +33,11 @@ impl Code for Panicked {
     fn caller(&self, location: &Location) -> Option<Site> {
         let find = || {
             let line = self.0.source()?.line()?;
-            Some(Site { function: self.0.function_at(&line), column: line.column, earlier: 0 })
+            let function = self.0.function_at(&line);
+            let mut others = source::lines_in_column(&line);
+            others.retain(|(other, name)| *other != line.line && *name == function);
+            let earlier = others.iter().filter(|(other, _)| *other < line.line).count();
+            Some(Site { function, column: line.column, earlier, later: others.len() - earlier })
         };
         let find_once = || remembered(("caller", Vec::from_iter(self.0.addresses())), find);
         source::is_plumbing(location).then(|| outside(|| unsealed(find_once))).flatten()
@@ -50,21 +54,20 @@ fn has_constant(text: &str, may_follow: fn(Option<&u8>) -> bool) -> bool {
 
 fn find_site(own: &Location) -> Site {
     let is_local = |file: &str| !file.starts_with('/');
-    let is_like_and_earlier = |file: &str, line| {
-        (file, line) < (own.file.as_str(), own.line)
+    let is_like = |file: &str, line| {
+        (file, line) != (own.file.as_str(), own.line)
             && (file == own.file
                 || is_local(file) && is_local(&own.file) && short_path(file) == short_path(&own.file))
     };
-    let earlier =
-        locations_at(own.column).into_iter().filter(|&(file, line)| is_like_and_earlier(file, line));
-    let earlier = earlier.map(|(file, line)| Location { file: file.into(), line, column: own.column });
-    let mut functions = source::functions_around(&Vec::from_iter(earlier.chain([own.clone()])));
+    let others = locations_at(own.column).into_iter().filter(|&(file, line)| is_like(file, line));
+    let others = others.map(|(file, line)| Location { file: file.into(), line, column: own.column });
+    let places = Vec::from_iter(others.chain([own.clone()]));
+    let mut functions = source::functions_around(&places);
     let function = functions.pop().flatten();
-    Site {
-        earlier: functions.iter().filter(|&other| *other == function).count(),
-        function,
-        column: own.column,
-    }
+    let alike = places.iter().zip(functions).filter(|(_, other)| *other == function);
+    let (earlier, later): (Vec<_>, Vec<_>) =
+        alike.partition(|(at, _)| (&at.file, at.line) < (&own.file, own.line));
+    Site { function, column: own.column, earlier: earlier.len(), later: later.len() }
 }
 
 /// The file and line of each place in this column at which the executable can panic.

@@ -129,6 +129,7 @@ impl Runner {
             return Ok(false);
         };
         if luck.is_needless()
+            || luck.is_too_rare()
             || timing.leeways.is_empty()
             || !self.knows_salts(wanted)?
             || self.repeats_failing_run(wanted)?

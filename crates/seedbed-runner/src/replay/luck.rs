@@ -6,7 +6,7 @@
 //! events, which an edit changes too, so they are measured likewise. So are the writes that a crash keeps: they are
 //! decisions, but most fixes change them.
 
-use seedbed_format::{Artifact, Luck, Trace, Varied};
+use seedbed_format::{Artifact, Luck, Strategy, Trace, Varied};
 
 use super::Staleness;
 use super::nearby::cost;
@@ -64,9 +64,11 @@ impl Runner {
         let can_be_lucky = |luck: Option<Luck>| luck.is_some_and(|luck| !luck.is_too_rare());
         let needs_both = can_be_lucky(crashes) && can_be_lucky(nodes.filter(|luck| !luck.is_needless()));
         let joint = if needs_both { self.luck(trace, Varied::NodesAndCrashes)? } else { None };
+        let is_stuck = nodes.is_some_and(Luck::is_too_rare) && trace.run.strategy != Strategy::Exhaustive;
+        let fresh = if is_stuck { self.luck(trace, Varied::Everything)? } else { None };
         let timing = self.timing(trace)?;
         if let Some(artifact) = trace.artifact_mut() {
-            (artifact.joint_luck, artifact.timing) = (joint, timing);
+            (artifact.joint_luck, artifact.fresh_luck, artifact.timing) = (joint, fresh, timing);
             (artifact.luck, artifact.scenario_luck) = (nodes, scenario);
             (artifact.crash_luck, artifact.seed_luck) = (crashes, seed);
         }
@@ -86,7 +88,7 @@ impl Runner {
         if ending.rules < SALTED_RULES || wanted.failure_in(&ending).is_none() {
             return Ok(None);
         }
-        let budget = if matches!(varied, Varied::Nodes | Varied::NodesAndCrashes) {
+        let budget = if matches!(varied, Varied::Nodes | Varied::NodesAndCrashes | Varied::Everything) {
             NODE_EVENTS
         } else {
             OTHER_EVENTS
@@ -117,7 +119,14 @@ impl Runner {
             let is_untestable =
                 luck.is_some_and(|luck| luck.is_too_rare() || (!knows_salts && luck.failures < luck.tries));
             if is_untestable && varied == Varied::Nodes {
-                return Ok(Some(Staleness::RareValues));
+                // Values that change the conversation, as random timeouts do, keep the decisions from their events. The
+                // bug may be common all the same.
+                let Some(fresh) = wanted.artifact.fresh_luck.filter(|luck| !luck.is_too_rare()) else {
+                    return Ok(Some(Staleness::RareValues));
+                };
+                if self.fails_with_other_values(wanted, Varied::Everything, Some(fresh))? {
+                    return Ok(Some(Staleness::OtherValues));
+                }
             }
             // Many failures need all that their scenario draws. That is no reason for doubt while it draws the same.
             if is_untestable && varied == Varied::Scenario && draws_others {

@@ -126,6 +126,7 @@ impl<'a> Wanted<'a> {
         let mut schedule = self.schedule.clone();
         let mut horizon = self.stored.horizon;
         match varied {
+            Varied::Everything => return self.other_seed(number.into()),
             // With other values the scenario may declare other nodes and steps, and rely on those.
             Varied::Scenario | Varied::Seed if self.has_declared_workload() => {
                 (schedule.absent, horizon) = (Vec::new(), Some(Horizon::default()));

@@ -12,7 +12,7 @@ use seedbed_format::Run;
 
 use crate::fixture::{attempt, run, runner};
 
-const BUGS: u8 = 22;
+const BUGS: u8 = 24;
 
 #[derive(Default)]
 struct Buggy {
@@ -68,6 +68,15 @@ impl Buggy {
     fn time_left(now: Duration) -> Duration {
         millis(1) - now
     }
+
+    // So do these, in one column, and the optimiser cannot merge their calls.
+    #[inline(never)]
+    fn leases(first: f64, second: f64) {
+        let one = Duration::from_secs_f64(first);
+        black_box(one);
+        let two = Duration::from_secs_f64(second);
+        black_box(two);
+    }
 }
 
 impl Node for Buggy {
@@ -107,6 +116,8 @@ impl Node for Buggy {
             19 => panic!("node {bug} committed > applied"),
             20 => panic!("entry {bug} dead"),
             21 => panic!("entry {bug} added"),
+            22 => Self::leases(black_box(-1.0), black_box(1.0)),
+            23 => Self::leases(black_box(1.0), black_box(-1.0)),
             _ => cx.emit(&bug),
         }
     }
@@ -133,6 +144,10 @@ fn each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values() {
     assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
     for (cause, detail) in causes.iter().zip(["[in `evict`, at column 9]", "[in `compact`, at column 9]"]) {
         assert!(cause.ends_with(detail), "{cause}");
+    }
+    // With the count in it, no like place that is added or optimised away can take a listed id.
+    for (cause, number) in causes[2..].iter().zip(["number 1 of 2]", "number 2 of 2]"]) {
+        assert!(cause.ends_with(number), "{cause}");
     }
 }
 

@@ -5,7 +5,7 @@ mod replies;
 mod sessions;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use seedbed::Label;
 use seedbed::discovery::{Digest, Event, Identity, Query, RecordTags, RequestId, WireEvent, kind};
@@ -83,11 +83,10 @@ impl Tap {
         self.read_sent(to, datagram).unwrap_or(kind::Message.into())
     }
 
-    /// Reads a datagram just before the node does. A message from an address where the node never asked that peer is
+    /// Reads a datagram just before the node does. A message from an address where the node never used that session is
     /// passed over, since a session is bound to an address.
     pub fn received_from(&mut self, from: SocketAddr, datagram: &[u8]) {
         let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) else { return };
-        let canonical = |addr: &SocketAddr| (addr.ip().to_canonical(), addr.port());
         let was_asked_there = |peer: &Peer| peer.addrs.iter().any(|addr| canonical(addr) == canonical(&from));
         match packet.header.auth {
             Auth::Message { source } if !self.peers.get(&source).is_some_and(was_asked_there) => {}
@@ -96,18 +95,18 @@ impl Tap {
                     push_once(&mut peer.challenges_received, packet.header_bytes.clone(), CHALLENGES_MAX);
                 }
             }
-            _ => self.read_received(packet),
+            _ => self.read_received(packet, Some(from)),
         }
     }
 
     /// [`received_from`](Self::received_from), for a host that does not know where the datagram came from.
     pub fn received(&mut self, datagram: &[u8]) {
         if let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) {
-            self.read_received(packet);
+            self.read_received(packet, None);
         }
     }
 
-    fn read_received(&mut self, packet: Packet) {
+    fn read_received(&mut self, packet: Packet, from: Option<SocketAddr>) {
         match &packet.header.auth {
             Auth::Challenge { .. } => {
                 let limit = CHALLENGES_MAX + 2 * self.peers.len();
@@ -116,7 +115,7 @@ impl Tap {
             Auth::Handshake(handshake) => {
                 if let Some(Peer { sessions, challenges_sent, .. }) = self.peers.get_mut(&handshake.source) {
                     sessions.add_handshake(
-                        Direction::Received,
+                        Direction::Received(from),
                         &packet,
                         handshake,
                         &self.key,
@@ -125,7 +124,7 @@ impl Tap {
                 }
             }
             &Auth::Message { source } => {
-                let arrived = self.read_reply(source, &packet);
+                let arrived = self.read_reply(source, &packet, from);
                 self.events.extend(arrived.map(Event::Wire));
             }
         }
@@ -137,8 +136,8 @@ impl Tap {
     }
 
     /// Returns an event if the packet completes a reply to the node.
-    fn read_reply(&mut self, source: Id, packet: &Packet) -> Option<WireEvent> {
-        let decrypted = self.peers.get_mut(&source)?.sessions.decrypt(Direction::Received, packet)?;
+    fn read_reply(&mut self, source: Id, packet: &Packet, from: Option<SocketAddr>) -> Option<WireEvent> {
+        let decrypted = self.peers.get_mut(&source)?.sessions.decrypt(Direction::Received(from), packet)?;
         let Message { request_id, body } = Message::decode(&decrypted.plaintext).ok()?;
         let (peer, wire_id) = (source.tag(), Digest::of(request_id));
         let records = match body {
@@ -169,11 +168,11 @@ impl Tap {
             Auth::Handshake(handshake) => {
                 let key = self.keyring.key_of(recipient)?;
                 let challenges = challenges_received.iter().rev().chain(self.stray_challenges.iter().rev());
-                sessions.add_handshake(Direction::Sent, &packet, handshake, &key, challenges);
+                sessions.add_handshake(Direction::Sent(to), &packet, handshake, &key, challenges);
             }
             Auth::Message { .. } => {}
         }
-        let Some(decrypted) = sessions.decrypt(Direction::Sent, &packet) else {
+        let Some(decrypted) = sessions.decrypt(Direction::Sent(to), &packet) else {
             self.events.push(Event::Wire(WireEvent::OpenerSent { peer }));
             return Some(kind::Opener.into());
         };
@@ -234,6 +233,10 @@ impl Tap {
         self.events.extend(event);
         label
     }
+}
+
+fn canonical(addr: &SocketAddr) -> (IpAddr, u16) {
+    (addr.ip().to_canonical(), addr.port())
 }
 
 /// Appends an item, and drops the oldest if there are already `limit`.

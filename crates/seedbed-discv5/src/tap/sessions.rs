@@ -4,11 +4,12 @@
 //! node may even save a session, so the keys also go in the run's notebook, where the taps of later boots find them.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 
 use seedbed::discovery::Digest;
 use seedbed::notebook;
 
-use super::{push_bounded, push_once};
+use super::{ADDRESSES_MAX, canonical, push_bounded, push_once};
 use crate::cipher::{Key, derive_keys};
 use crate::curve::KeyPair;
 use crate::id::Id;
@@ -21,11 +22,11 @@ const SESSIONS_MAX: usize = 16;
 /// How many of a peer's requests are remembered.
 const REQUESTS_MAX: usize = 64;
 
-/// Whether a packet leaves the node or reaches it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Whether a packet leaves the node or reaches it, with the peer's address if that is known.
+#[derive(Clone, Copy)]
 pub(super) enum Direction {
-    Sent,
-    Received,
+    Sent(SocketAddr),
+    Received(Option<SocketAddr>),
 }
 
 /// The keys of one handshake.
@@ -36,13 +37,28 @@ struct Session {
     offered: bool,
     /// The request that the peer's handshake carried, unless another packet has carried it too.
     request: Option<Digest>,
+    /// Where its handshake came from, and where the node has lately sent with it.
+    addrs: VecDeque<(IpAddr, u16)>,
 }
 
 impl Session {
+    fn new(sends_with: Key, receives_with: Key) -> Session {
+        Session { sends_with, receives_with, offered: false, request: None, addrs: VecDeque::new() }
+    }
+
+    /// The packet's message, if the node can have sent or read it in this session.
+    fn open(&self, direction: Direction, packet: &Packet) -> Option<Vec<u8>> {
+        match direction {
+            Direction::Sent(_) => packet.decrypt(&self.sends_with),
+            Direction::Received(Some(from)) if !self.addrs.contains(&canonical(&from)) => None,
+            Direction::Received(_) => packet.decrypt(&self.receives_with),
+        }
+    }
+
     fn key(&self, direction: Direction) -> Key {
         match direction {
-            Direction::Sent => self.sends_with,
-            Direction::Received => self.receives_with,
+            Direction::Sent(_) => self.sends_with,
+            Direction::Received(_) => self.receives_with,
         }
     }
 }
@@ -72,12 +88,7 @@ impl Sessions {
         let name = [node.tag().0, peer.tag().0];
         let note = notebook::read(name.as_flattened()).unwrap_or_default();
         let (keys, _) = note.as_chunks();
-        let session = |&[sends_with, receives_with]: &[Key; 2]| Session {
-            sends_with,
-            receives_with,
-            offered: false,
-            request: None,
-        };
+        let session = |&[sends_with, receives_with]: &[Key; 2]| Session::new(sends_with, receives_with);
         let earlier = keys.as_chunks().0.iter().map(session).collect();
         Sessions { recent: VecDeque::new(), name, earlier, requests: VecDeque::new() }
     }
@@ -99,7 +110,13 @@ impl Sessions {
         recipient: &KeyPair,
         challenges: impl Iterator<Item = &'a Vec<u8>>,
     ) {
-        if self.recent.iter().any(|session| packet.decrypt(&session.key(direction)).is_some()) {
+        if let Some(known) =
+            self.recent.iter_mut().find(|session| packet.decrypt(&session.key(direction)).is_some())
+        {
+            // The first copy may have come from an address at which the node would not take it.
+            if let Direction::Received(Some(from)) = direction {
+                push_once(&mut known.addrs, canonical(&from), ADDRESSES_MAX);
+            }
             return;
         }
         let Some(shared) = recipient.agree(&handshake.ephemeral) else { return };
@@ -109,12 +126,11 @@ impl Sessions {
             candidates.find_map(|keys| Some((keys, packet.decrypt(&keys[0])?)))
         {
             let session = match direction {
-                Direction::Sent => {
-                    Session { sends_with: initiator, receives_with: responder, offered: false, request: None }
-                }
-                Direction::Received => {
-                    let request = self.note_request(&plaintext);
-                    Session { sends_with: responder, receives_with: initiator, offered: true, request }
+                Direction::Sent(_) => Session::new(initiator, responder),
+                Direction::Received(from) => {
+                    let (request, addrs) =
+                        (self.note_request(&plaintext), from.iter().map(canonical).collect());
+                    Session { offered: true, request, addrs, ..Session::new(responder, initiator) }
                 }
             };
             self.add(session);
@@ -139,19 +155,21 @@ impl Sessions {
 
     /// Decrypts a packet with whichever session's key fits.
     pub fn decrypt(&mut self, direction: Direction, packet: &Packet) -> Option<Decrypted> {
-        let open =
-            |(index, session): (usize, &Session)| Some((index, packet.decrypt(&session.key(direction))?));
+        let open = |(index, session): (usize, &Session)| Some((index, session.open(direction, packet)?));
         let (mut session, plaintext) = match self.recent.iter().enumerate().rev().find_map(open) {
             Some((index, plaintext)) => (self.recent.remove(index)?, plaintext),
-            None if direction == Direction::Sent => {
+            None if matches!(direction, Direction::Sent(_)) => {
                 let (index, plaintext) = self.earlier.iter().enumerate().find_map(open)?;
                 (self.earlier.remove(index), plaintext)
             }
             None => return None,
         };
         let accepts_handshake = match direction {
-            Direction::Sent => std::mem::take(&mut session.offered) || self.answers_offer(&plaintext),
-            Direction::Received => {
+            Direction::Sent(to) => {
+                push_once(&mut session.addrs, canonical(&to), ADDRESSES_MAX);
+                std::mem::take(&mut session.offered) || self.answers_offer(&plaintext)
+            }
+            Direction::Received(_) => {
                 self.note_request(&plaintext);
                 false
             }
@@ -176,6 +194,9 @@ mod tests {
     use super::*;
     use crate::packet::{Auth, Header};
 
+    const PEER: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 9000);
+    const RECEIVED: Direction = Direction::Received(Some(PEER));
+
     /// Shows `sessions` a handshake from a peer, and returns its packet.
     fn receive_handshake(sessions: &mut Sessions, number: u8) -> Packet {
         let (node, ephemeral, source) = (KeyPair::new([1; 32]), KeyPair::new([2; 32]), Id([3; 32]));
@@ -187,7 +208,7 @@ mod tests {
         let header = Header { iv: [0; 16], nonce: [0; 12], auth: Auth::Handshake(handshake.clone()) };
         let packet =
             Packet::encrypt(header, &key, &Message { request_id: &[number], body: Body::Ping { seq: 1 } });
-        sessions.add_handshake(Direction::Received, &packet, &handshake, &node, [challenge].iter());
+        sessions.add_handshake(RECEIVED, &packet, &handshake, &node, [challenge].iter());
         packet
     }
 
@@ -206,11 +227,11 @@ mod tests {
             receive_handshake(&mut sessions, 0);
             let Session { sends_with, receives_with, .. } = sessions.recent[0];
             let answer = |sessions: &mut Sessions, request| {
-                accepts(sessions, sends_with, Direction::Sent, request, Body::TalkResponse(b""))
+                accepts(sessions, sends_with, Direction::Sent(PEER), request, Body::TalkResponse(b""))
             };
             let retry_at = |sessions: &mut Sessions, place| {
                 if retry == Some(place) {
-                    accepts(sessions, receives_with, Direction::Received, 1, Body::Ping { seq: 1 });
+                    accepts(sessions, receives_with, RECEIVED, 1, Body::Ping { seq: 1 });
                 }
             };
             assert!(answer(&mut sessions, 0));
@@ -226,14 +247,29 @@ mod tests {
     }
 
     #[test]
+    fn a_session_is_read_only_from_the_addresses_at_which_the_node_has_it() {
+        let mut sessions = Sessions::new(Id([1; 32]), Id([3; 32]));
+        let packet = receive_handshake(&mut sessions, 0);
+        let (elsewhere, key) = (SocketAddr::new(PEER.ip(), 9001), sessions.recent[0].sends_with);
+        let is_read_from =
+            |sessions: &mut Sessions, from| sessions.decrypt(Direction::Received(from), &packet).is_some();
+        assert!(is_read_from(&mut sessions, Some(PEER)) && is_read_from(&mut sessions, None));
+        assert!(!is_read_from(&mut sessions, Some(elsewhere)));
+
+        accepts(&mut sessions, key, Direction::Sent(elsewhere), 5, Body::Ping { seq: 1 });
+
+        assert!(is_read_from(&mut sessions, Some(elsewhere)));
+    }
+
+    #[test]
     fn sessions_are_bounded_and_one_in_use_is_kept() {
         let mut sessions = Sessions::new(Id([1; 32]), Id([3; 32]));
         let [used, unused] = [0, 1].map(|number| receive_handshake(&mut sessions, number));
         for number in 2..100 {
             receive_handshake(&mut sessions, number);
-            assert!(sessions.decrypt(Direction::Received, &used).is_some());
+            assert!(sessions.decrypt(RECEIVED, &used).is_some());
         }
         assert_eq!(sessions.recent.len(), SESSIONS_MAX);
-        assert!(sessions.decrypt(Direction::Received, &unused).is_none());
+        assert!(sessions.decrypt(RECEIVED, &unused).is_none());
     }
 }

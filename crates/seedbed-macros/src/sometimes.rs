@@ -34,15 +34,7 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
     for (index, token) in tokens.iter().enumerate() {
         let (before, next) = (&tokens[..index], tokens.get(index + 1));
         let TokenTree::Group(group) = token else {
-            let is_in_closure_head = before
-                .iter()
-                .rev()
-                .take_while(|token| !is(token, ";"))
-                .filter(|token| is(token, "|"))
-                .count()
-                % 2
-                == 1;
-            if is(token, ";") || (is(token, ",") && !is_in_closure_head) {
+            if is(token, ";") || (is(token, ",") && !is_inner_comma(before)) {
                 conditions.truncate(outer.len());
             }
             continue;
@@ -59,10 +51,13 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
             found.push(Found { name, conditions: conditions.clone() });
         }
         let is_block = group.delimiter() == Delimiter::Brace;
-        let branch = predicate_of_if(before).filter(|_| is_block);
-        scan(group.stream(), &Vec::from_iter(conditions.iter().cloned().chain(branch.clone())), found);
+        let terms = if is_block { terms_of_if(before) } else { Vec::new() };
+        let branch = terms.iter().flatten().cloned();
+        scan(group.stream(), &Vec::from_iter(conditions.iter().cloned().chain(branch)), found);
         if is_block && next.is_some_and(|next| is(next, "else")) {
-            conditions.extend(branch.map(|predicate| quote!(not(#predicate))));
+            if let [Some(predicate)] = &terms[..] {
+                conditions.push(quote!(not(#predicate)));
+            }
         } else if is_block && !next.is_some_and(|next| [".", "?", "="].iter().any(|text| is(next, text))) {
             conditions.truncate(outer.len());
         }
@@ -86,15 +81,51 @@ fn predicate_of_attribute(attribute: &Group) -> Option<TokenStream> {
     }
 }
 
-/// The predicate under which the block after `if cfg!(…)` or `if !cfg!(…)` can be reached.
-fn predicate_of_if(before_block: &[TokenTree]) -> Option<TokenStream> {
-    let [start @ .., name, bang, TokenTree::Group(predicate)] = before_block else { return None };
-    let predicate = Some(predicate.stream()).filter(|_| is(name, "cfg") && is(bang, "!"))?;
-    match start {
-        [.., keyword] if is(keyword, "if") => Some(predicate),
-        [.., keyword, not] if is(keyword, "if") && is(not, "!") => Some(quote!(not(#predicate))),
-        _ => None,
+/// The tokens of the statement, item or arm that `before` ends in, as far back as a block or an attribute.
+fn present_statement(before: &[TokenTree]) -> &[TokenTree] {
+    let ends_one = |index: &usize| match &before[*index] {
+        TokenTree::Group(group) => {
+            group.delimiter() == Delimiter::Brace || before[..*index].last().is_some_and(|hash| is(hash, "#"))
+        }
+        token => is(token, ";"),
+    };
+    &before[(0..before.len()).rfind(ends_one).map_or(0, |index| index + 1)..]
+}
+
+/// Whether a comma after these tokens is in a closure's head or between angle brackets, and so ends nothing.
+fn is_inner_comma(before: &[TokenTree]) -> bool {
+    let statement = present_statement(before);
+    // Only `::<` surely opens angle brackets, and any other `<` outside them compares.
+    let depth = statement.windows(2).fold(0usize, |depth, pair| match &pair[1] {
+        open if is(open, "<") && (depth > 0 || is(&pair[0], ":")) => depth + 1,
+        close if is(close, ">") && !is(&pair[0], "-") => depth.saturating_sub(1),
+        _ => depth,
+    });
+    depth > 0
+        || statement.first().is_some_and(|first| is(first, "let") || is(first, "fn"))
+        || statement.iter().filter(|token| is(token, "|")).count() % 2 == 1
+}
+
+/// For each term of `if a && b`, the predicate under which it holds, if it is `cfg!(…)` or `!cfg!(…)`.
+fn terms_of_if(before_block: &[TokenTree]) -> Vec<Option<TokenStream>> {
+    let statement = present_statement(before_block);
+    let Some(keyword) = statement.iter().rposition(|token| is(token, "if")) else { return Vec::new() };
+    let condition = &statement[keyword + 1..];
+    // A guard's `=>` ends its condition, and `||` lets the block be reached without a term.
+    if condition
+        .windows(2)
+        .any(|pair| [("|", "|"), ("=", ">")].iter().any(|(a, b)| is(&pair[0], a) && is(&pair[1], b)))
+    {
+        return Vec::new();
     }
+    let predicate = |term: &[TokenTree]| match term {
+        [name, bang, TokenTree::Group(inner)] if is(name, "cfg") && is(bang, "!") => Some(inner.stream()),
+        [not, name, bang, TokenTree::Group(inner)] if is(not, "!") && is(name, "cfg") && is(bang, "!") => {
+            Some(quote!(not #inner))
+        }
+        _ => None,
+    };
+    condition.split(|token| is(token, "&")).filter(|term| !term.is_empty()).map(predicate).collect()
 }
 
 fn literal_first_argument(arguments: TokenStream) -> Option<LitStr> {
@@ -122,6 +153,23 @@ mod tests {
             sometimes("a free function", true);
         };
         assert_eq!(expansion(code), quote!("plain", r"nested").to_string());
+    }
+
+    #[test]
+    fn a_cfg_outlasts_the_commas_of_a_type_and_counts_among_other_terms() {
+        let code = quote! {
+            #[cfg(a)]
+            let counts: Map<u8, u8> = sim.sometimes("type", true);
+            #[cfg(b)]
+            make::<Vec<u8>, u8>(sim.sometimes("turbofish", true));
+            match mode { #[cfg(c)] 1 => make::<u8, u8>() < 2, _ => sim.sometimes("next arm", true) }
+            if cfg!(d) && ready && !cfg!(e) { sim.sometimes("all", true) } else { sim.sometimes("else", true) }
+            if cfg!(f) && ready || late { sim.sometimes("or", true) }
+        };
+        let expected = quote! {
+            #[cfg(a)] "type", #[cfg(b)] "turbofish", "next arm", #[cfg(d)] #[cfg(not(e))] "all", "else", "or"
+        };
+        assert_eq!(expansion(code), expected.to_string());
     }
 
     #[test]

@@ -81,7 +81,12 @@ enum Command {
 
 fn main() -> ExitCode {
     keep_exit_statuses();
-    let Cli { command, json } = Cli::parse();
+    let Cli { command, json } = Cli::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() {
+            out::remove_reports_named_in(&Vec::from_iter(std::env::args_os()));
+        }
+        error.exit()
+    });
     let result = match command {
         Command::Init(args) => args.execute(),
         Command::Build(args) => args.execute(json),

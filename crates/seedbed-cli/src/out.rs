@@ -4,8 +4,10 @@
 //! can go wrong, so that it is never taken for the new result. Users keep their own files there too, even copies of
 //! artifacts, so artifacts and builds are removed only if the folder's list says that a command wrote them.
 
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -30,6 +32,17 @@ pub struct OutFolder {
     claimed: Option<File>,
     /// Whether no other command was using the folder when this one started.
     is_alone: bool,
+}
+
+/// Removes the earlier reports of a command whose arguments were refused, so that nobody takes them for its own.
+pub fn remove_reports_named_in(arguments: &[OsString]) {
+    let command = arguments.iter().skip(1).find(|word| !word.as_bytes().starts_with(b"-"));
+    let apart = arguments.windows(2).filter(|pair| pair[0] == "--out").map(|pair| pair[1].as_bytes());
+    let joined = arguments.iter().filter_map(|word| word.as_bytes().strip_prefix(b"--out="));
+    if command.is_some_and(|command| ["run", "sweep", "wait"].iter().any(|name| command == name)) {
+        // The refusal is the error to show.
+        apart.chain(joined).for_each(|out| _ = Reporter::remove_reports(Path::new(OsStr::from_bytes(out))));
+    }
 }
 
 impl OutFolder {

@@ -83,6 +83,20 @@ fn a_command_that_cannot_start_leaves_no_earlier_report() {
 }
 
 #[test]
+fn a_command_whose_arguments_are_refused_leaves_no_earlier_report() {
+    let project = after_a_green_night();
+    let has_report = || project.sh("test -e out/junit.xml").status == 0;
+    project.sh("seedbed run --help --out out").exits(0);
+    project.sh("seedbed view --out out").exits(2);
+    assert!(has_report());
+    for command in ["run duplicate --seeds 100.. --out out", "--json sweep --out=out"] {
+        let project = after_a_green_night();
+        project.sh(&format!("seedbed {command}")).exits(2);
+        project.sh("test -e out/junit.xml").exits(1);
+    }
+}
+
+#[test]
 fn earlier_artifacts_go_and_the_users_own_files_stay() {
     let project = after_a_green_night();
     let (_, artifact) = project.catch("--out out");

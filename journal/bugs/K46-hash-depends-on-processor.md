@@ -14,4 +14,4 @@ machine's.
 from running the code that they ship with. `rcpps` and reads of uninitialised memory cannot be trapped. The manual lists all of these, and a
 run that is seen to differ is `diverged`.
 
-**Test.** `tools/processors/check`, in CI, expects that canary to differ.
+**Test.** `tools/processors/check`, in CI, expects that canary to differ. `tests/open-bugs/README.md` points to it.

@@ -47,7 +47,8 @@ enum Peer {
     #[default]
     None,
     Open(ObjectId),
-    Closed,
+    /// It has left so many bytes unread.
+    Closed(usize),
 }
 
 impl Channel {
@@ -160,10 +161,10 @@ fn pipe(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 /// What `FIONREAD` gives. Both ends of a pipe count the same bytes.
 pub(crate) fn unread_bytes(kernel: &Kernel, id: ObjectId) -> usize {
     match kernel.channel(id).peer {
-        Peer::Open(reader) if !kernel.descriptors[id].can_read() => kernel.channel(reader),
-        _ => kernel.channel(id),
+        Peer::Open(reader) if !kernel.descriptors[id].can_read() => kernel.channel(reader).readable_bytes(),
+        Peer::Closed(unread) if !kernel.descriptors[id].can_read() => unread,
+        _ => kernel.channel(id).readable_bytes(),
     }
-    .readable_bytes()
 }
 
 /// The events that `poll` would report.
@@ -214,6 +215,7 @@ pub(crate) fn read(
         }
     }
     let end = kernel.channel_mut(id);
+    let (writes, was_full) = (end.unread.len(), end.unread_memory + libc::PIPE_BUF > PIPE_CAPACITY);
     // An invalid buffer loses a message, but none of a stream's bytes.
     let read = match end.unread.front() {
         None => return Ok(0),
@@ -228,7 +230,9 @@ pub(crate) fn read(
             call.memory.scatter(buffers, &message).map(|_| message.len())
         }
     };
-    if let (Peer::Open(peer), false) = (end.peer, only_look) {
+    // A socket's writer hears of each write that has been read whole, and a pipe's only if the pipe was full.
+    let has_made_room = if end.socket.is_some() { end.unread.len() < writes } else { was_full };
+    if let (Peer::Open(peer), true) = (end.peer, has_made_room) {
         kernel.notify(peer, EPOLLOUT);
     }
     Ok(read?)
@@ -250,6 +254,24 @@ pub(crate) fn write(
     buffers: &[Buffer],
     flags: i32,
 ) -> Outcome<usize> {
+    let written = append(kernel, call, id, buffers, flags);
+    // Linux makes a message before it finds that it cannot send it, and freeing that reports room.
+    if matches!(written, Err(Stop::Failed(Errno::ENOTCONN | Errno::ECONNREFUSED | Errno::EPIPE)))
+        && kernel.channel(id).keeps_boundaries()
+        && !kernel.channel(id).writing_shut
+    {
+        kernel.notify(id, EPOLLOUT);
+    }
+    written
+}
+
+fn append(
+    kernel: &mut Kernel,
+    call: &mut Call<'_>,
+    id: ObjectId,
+    buffers: &[Buffer],
+    flags: i32,
+) -> Outcome<usize> {
     let (length, before) = (total_length(buffers), kernel.threads.progress().unwrap_or(0) as usize);
     let end = kernel.channel_mut(id);
     if let Some(error) = end.take_error(false) {
@@ -260,7 +282,7 @@ pub(crate) fn write(
         _ if end.writing_shut && before > 0 => return Ok(before),
         _ if end.writing_shut => return Err(broken_pipe(kernel, id, flags)),
         Peer::None => return Err(Errno::ENOTCONN.into()),
-        Peer::Closed => {
+        Peer::Closed(_) => {
             (end.peer, end.unread_memory) = (Peer::None, 0);
             end.unread.clear();
             return Err(Errno::ECONNREFUSED.into());
@@ -335,10 +357,13 @@ fn shut(kernel: &mut Kernel, id: ObjectId, reading: bool, writing: bool) -> &mut
 /// Takes an end whose last descriptor has been closed.
 pub(crate) fn closed(kernel: &mut Kernel, end: &Channel) {
     let Peer::Open(peer) = end.peer else { return };
-    kernel.channel_mut(peer).peer = Peer::Closed;
-    kernel.notify(peer, EPOLLOUT);
+    kernel.channel_mut(peer).peer = Peer::Closed(end.readable_bytes());
+    if !end.unread.is_empty() {
+        kernel.notify(peer, EPOLLOUT);
+    }
     if end.follows_peer() {
-        let is_reset = end.socket.is_some() && !end.unread.is_empty();
+        // Linux takes one empty packet for the trace of urgent data that has been read.
+        let is_reset = end.socket.is_some() && (end.readable_bytes() > 0 || end.unread.len() > 1);
         shut(kernel, peer, true, true).error = is_reset.then_some(Errno::ECONNRESET);
     }
 }

@@ -170,20 +170,19 @@ pub(super) fn rename(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if !to.has_plain_name() || from.inode.is_some() && to.inode.is_some() && !may_replace {
         return Err(Errno::EEXIST.into());
     }
-    from.inode.ok_or(Errno::ENOENT)?;
-    if exchanges {
-        to.existing(&disk)?;
-    }
-    let moved = from.existing(&disk)?;
-    let moves_directory = is_directory(&disk, moved);
-    if to.ends_in_slash && !exchanges && !moves_directory {
-        return Err(Errno::ENOTDIR.into());
-    }
+    let moved = from.inode.filter(|_| !exchanges || to.inode.is_some()).ok_or(Errno::ENOENT)?;
     if is_within(&disk, to.entry.directory, moved) {
         return Err(Errno::EINVAL.into());
     }
     if to.inode.is_some_and(|displaced| is_within(&disk, from.entry.directory, displaced)) {
         return Err(if exchanges { Errno::EINVAL } else { Errno::ENOTEMPTY }.into());
+    }
+    if exchanges {
+        to.existing(&disk)?;
+    }
+    let moves_directory = is_directory(&disk, from.existing(&disk)?);
+    if to.ends_in_slash && !exchanges && !moves_directory {
+        return Err(Errno::ENOTDIR.into());
     }
     if to.inode == Some(moved) {
         return Ok(0);

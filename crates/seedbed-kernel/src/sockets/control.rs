@@ -154,7 +154,7 @@ impl Settings {
 
 /// Adds the messages about a received datagram that the socket's options ask for, in the order that Linux gives them.
 pub(super) fn describe(socket: &InetSocket, datagram: &Datagram, own_ip: Ip, messages: &mut Vec<Message>) {
-    let Datagram { from, to, class, hops, segment, arrival, overflows, .. } = *datagram;
+    let Datagram { from, to, class, hops, segment, arrival, overflows, has_route, .. } = *datagram;
     let mut add = |option, message: Message| {
         if socket.options.is_on(message.level, option) {
             messages.push(message);
@@ -170,10 +170,15 @@ pub(super) fn describe(socket: &InetSocket, datagram: &Datagram, own_ip: Ip, mes
     if segment > 0 {
         add(UDP_GRO, Message::new(SOL_UDP, UDP_GRO, i32::from(segment)));
     }
+    let interface = if has_route { interface } else { 0 };
     let info = PacketInfoV6 { address: to.ip.to_v6().octets(), interface };
     add(IPV6_RECVPKTINFO, Message::new(SOL_IPV6, IPV6_PKTINFO, info));
     if to.ip.is_v4() {
-        let local = if to.ip.is_group() { from.ip } else { to.ip };
+        let local = match has_route {
+            false => Ip::ANY_V4,
+            true if to.ip.is_group() => from.ip,
+            true => to.ip,
+        };
         let info =
             PacketInfo { interface, local: local.to_v4().octets(), destination: to.ip.to_v4().octets() };
         add(IP_PKTINFO, Message::new(SOL_IP, IP_PKTINFO, info));

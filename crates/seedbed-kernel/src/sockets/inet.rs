@@ -20,6 +20,8 @@ pub(crate) struct InetSocket {
     /// What `bind` was asked for. Dissolving a connection goes back to it.
     pub(super) asked: Endpoint,
     pub(super) peer: Option<Endpoint>,
+    /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
+    pub(super) latest_peer: Option<Ip>,
     pub(super) options: Options,
     /// The error that the next call will report.
     pub(super) error: Option<Errno>,
@@ -47,6 +49,7 @@ impl InetSocket {
             local: unbound,
             asked: unbound,
             peer: None,
+            latest_peer: None,
             options: Options::new(domain, kind),
             error: None,
             reading_shut: false,

@@ -70,12 +70,25 @@ pub(super) struct Datagram {
     pub arrived_at: VirtualTime,
     /// How many datagrams its socket had dropped by then.
     pub overflows: u32,
+    /// Whether its socket wanted packet information by then. Otherwise Linux forgets how a datagram of IPv4 came.
+    pub has_route: bool,
 }
 
 impl Datagram {
     fn new(from: Endpoint, to: Endpoint, payload: Vec<u8>) -> Self {
         let (arrival, arrived_at) = (Duration::ZERO, VirtualTime::ZERO);
-        Self { from, to, payload, class: 0, hops: HOPS, segment: 0, arrival, arrived_at, overflows: 0 }
+        Self {
+            from,
+            to,
+            payload,
+            class: 0,
+            hops: HOPS,
+            segment: 0,
+            arrival,
+            arrived_at,
+            overflows: 0,
+            has_route: true,
+        }
     }
 
     /// Passes on each of the datagrams that this one stands for.
@@ -141,6 +154,7 @@ impl InetSocket {
 
     fn hears(&self, from: Endpoint) -> bool {
         self.peer.is_none_or(|peer| peer.ip == from.ip && (peer.port == from.port || peer.port == 0))
+            && (from.ip.is_v4() || self.latest_peer.is_none_or(|peer| peer == from.ip))
     }
 
     /// Whether it keeps what it sent to a closed port, for `MSG_ERRQUEUE`.
@@ -167,7 +181,7 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     let (source, ip) = kernel.route(socket.bound_for(peer.ip), peer.ip)?;
     socket.check_broadcast(ip)?;
     let socket = kernel.inet_mut(id);
-    socket.peer = Some(Endpoint { ip, ..peer });
+    (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
     if socket.bound_for(ip).is_wildcard() {
         socket.local.ip = source;
     }
@@ -311,7 +325,8 @@ impl Kernel {
             let shares = socket.options.is_on(libc::SOL_SOCKET, libc::SO_REUSEPORT);
             let flow = u64::from(from.ip.to_v4().to_bits()) << 16 | u64::from(from.port);
             let draw = shares.then(|| SplitMix64::scramble(SplitMix64::scramble(flow) ^ id.index() as u64));
-            (!socket.local.ip.is_wildcard(), socket.peer.is_some(), socket.is_v6 == in_v6_form, draw)
+            let is_connected = (socket.peer.is_some(), !from.ip.is_v4() && socket.latest_peer.is_some());
+            (!socket.local.ip.is_wildcard(), is_connected, socket.is_v6 == in_v6_form, draw)
         };
         let candidates =
             self.sockets_on(Protocol::Udp, to.port).filter(|(_, socket)| takes(socket) && socket.hears(from));
@@ -344,6 +359,9 @@ impl Kernel {
             socket.unread.len(),
             datagram.segment == 0 || socket.options.is_on(libc::SOL_UDP, libc::UDP_GRO),
         );
+        let has_route = !datagram.to.ip.is_v4()
+            || socket.options.is_on(libc::SOL_IP, libc::IP_PKTINFO)
+            || socket.options.is_on(libc::SOL_IPV6, libc::IPV6_RECVPKTINFO);
         let mut queue = |datagram: Datagram| {
             let memory = socket.unread_memory + memory_for(datagram.payload.len());
             if memory > socket.options.receive_buffer && !socket.unread.is_empty() {
@@ -354,6 +372,7 @@ impl Kernel {
                     arrival,
                     arrived_at,
                     overflows: socket.overflows,
+                    has_route,
                     ..datagram
                 });
             }

@@ -3,7 +3,7 @@
 //! A subject is a list of steps. Each step draws its arguments from a generator, makes its calls, and describes what it
 //! saw in words that do not depend on the machine.
 
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 use fastrand::Rng;
 
@@ -94,13 +94,20 @@ pub fn compare<Context>(seeds: u64, context: impl FnOnce() -> Context, steps: &[
     }
 }
 
+/// Whether the real kernel is from before Linux 7, which the model follows where releases differ.
+pub fn is_linux_old() -> bool {
+    static IS_OLD: LazyLock<bool> = LazyLock::new(|| {
+        let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+        release.split('.').next().unwrap().parse::<u32>().unwrap() < 7
+    });
+    *IS_OLD
+}
+
 /// A step for any subject: what `poll` and `FIONREAD` say of a descriptor.
 pub fn look<Context>(side: &mut Side, _: &Context) -> String {
     let (descriptor, mut unread) = (side.descriptor(), 0i32);
     let events = side.machine.readiness(descriptor);
-    // Linux still counts the bytes in a pipe that has lost its reader. The model drops them.
-    let counted = (events & libc::POLLERR == 0)
-        .then(|| call!(side.machine, ioctl, descriptor, libc::FIONREAD, &raw mut unread));
+    let counted = call!(side.machine, ioctl, descriptor, libc::FIONREAD, &raw mut unread);
     format!("poll {events:#x}, FIONREAD {counted:?} {unread}")
 }
 

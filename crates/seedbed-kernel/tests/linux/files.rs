@@ -8,7 +8,7 @@ use libc::*;
 use seedbed_kernel::Errno;
 use seedbed_kernel::Sysno;
 
-use crate::differential::{Side, Step, compare};
+use crate::differential::{Side, Step, compare, is_linux_old};
 use crate::machine::{Machine, Outcome, call};
 
 /// The names that the steps draw from. The plain ones come up most.
@@ -142,7 +142,9 @@ fn rename(side: &mut Side, (): &()) -> String {
     let renamed = call!(side.machine, renameat2, AT_FDCWD, from.as_ptr(), AT_FDCWD, to.as_ptr(), flags);
     // Releases of Linux differ in whether a file's final slash, or one path lying within the other, is reported first.
     let has_slash = [from, to].iter().any(|path| path.as_bytes().ends_with(b"/"));
-    let is_either = |errno| has_slash && [Errno::ENOTDIR, Errno::EINVAL, Errno::ENOTEMPTY].contains(&errno);
+    let is_either = |errno| {
+        is_linux_old() && has_slash && [Errno::ENOTDIR, Errno::EINVAL, Errno::ENOTEMPTY].contains(&errno)
+    };
     format!("rename {:?}", renamed.map_err(|errno| (!is_either(errno)).then_some(errno)))
 }
 

@@ -57,15 +57,16 @@ impl Places {
     }
 
     /// Linux lets a connected socket change between IPv4 and IPv6, and leaves it half in each. The model does not follow
-    /// that, so a connected socket keeps to the version of its peer.
+    /// that, so a connected socket keeps to the version of its peer, unless `DIFFERENTIAL_OTHER_VERSION` is set.
     fn pick(&self, side: &mut Side, socket: usize) -> SocketAddr {
         let peer = side.machine.name(Sysno::getpeername, socket).ok().flatten();
+        let may_change = std::env::var_os("DIFFERENTIAL_OTHER_VERSION").is_some();
         let is_v4 = |ip: IpAddr| ip.to_canonical().is_ipv4();
         let ips: Vec<_> = self
             .ips
             .iter()
             .copied()
-            .filter(|&ip| peer.is_none_or(|peer| is_v4(peer.ip()) == is_v4(ip)))
+            .filter(|&ip| may_change || peer.is_none_or(|peer| is_v4(peer.ip()) == is_v4(ip)))
             .collect();
         (side.pick(&ips), side.pick(&self.ports)).into()
     }
@@ -96,10 +97,6 @@ fn connect(side: &mut Side, places: &Places) -> String {
 
 fn disconnect(side: &mut Side, _: &Places) -> String {
     let (socket, name) = (side.descriptor(), SockAddrStorage::zeroed());
-    // After that, Linux goes on filtering the socket's IPv6 datagrams by its old peer. The model does not.
-    if matches!(side.machine.name(Sysno::getpeername, socket), Ok(Some(SocketAddr::V6(_)))) {
-        return "skipped".into();
-    }
     format!("disconnect {:?}", call!(side.machine, connect, socket, &raw const name, size_of::<sockaddr>()))
 }
 
@@ -113,10 +110,6 @@ fn names(side: &mut Side, _: &Places) -> String {
 
 fn set_option(side: &mut Side, _: &Places) -> String {
     let (socket, option) = (side.descriptor(), side.pick(&[SWITCHES, SWITCHES, NUMBERS].concat()));
-    // Linux gives zeros for the interface of a datagram that arrived before the option was set. The model knows it.
-    if matches!(option.1, IP_PKTINFO | IPV6_RECVPKTINFO) && side.machine.readiness(socket) & POLLIN != 0 {
-        return "skipped".into();
-    }
     let value: i32 = side.pick(&[0, 1, 2, 200]);
     format!("setsockopt {:?}", side.machine.set_option(socket, option, value))
 }

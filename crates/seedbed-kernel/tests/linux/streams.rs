@@ -2,7 +2,7 @@
 
 use libc::*;
 
-use crate::differential::{Side, Step, compare, look};
+use crate::differential::{Side, Step, compare, is_linux_old, look};
 use crate::machine::call;
 
 /// The slot that holds the epoll instance, so that the others can name it.
@@ -52,7 +52,10 @@ fn flags(side: &mut Side, (): &()) -> String {
 fn write(side: &mut Side, (): &()) -> String {
     let (descriptor, length) = (side.descriptor(), side.pick(&[0, 3, 8, 8]));
     // Releases of Linux differ in whether closing with only an empty sequenced packet unread is a reset.
-    if length == 0 && side.machine.option(descriptor, (SOL_SOCKET, SO_TYPE)) == Ok(SOCK_SEQPACKET) {
+    if is_linux_old()
+        && length == 0
+        && side.machine.option(descriptor, (SOL_SOCKET, SO_TYPE)) == Ok(SOCK_SEQPACKET)
+    {
         return "skipped".into();
     }
     let bytes = side.pick(&[1, 3, u64::MAX - 1]).to_ne_bytes();
@@ -74,7 +77,8 @@ fn control(side: &mut Side, (): &()) -> String {
         (side.slot(), side.pick(&[EPOLL_CTL_ADD, EPOLL_CTL_ADD, EPOLL_CTL_MOD, EPOLL_CTL_DEL]));
     let events = side.pick(&[EPOLLIN, EPOLLIN, EPOLLOUT, EPOLLIN | EPOLLOUT | EPOLLRDHUP]);
     // Releases of Linux differ in how often they repeat that a descriptor is still writable.
-    let events = events | side.pick(&[0, EPOLLONESHOT, if events == EPOLLIN { EPOLLET } else { 0 }]);
+    let events =
+        events | side.pick(&[0, EPOLLONESHOT, if is_linux_old() && events != EPOLLIN { 0 } else { EPOLLET }]);
     let event = epoll_event { events: events as u32, u64: slot as u64 };
     let (epoll, descriptor) = (side.slots[EPOLL_SLOT], side.slots[slot]);
     format!("epoll_ctl {:?}", call!(side.machine, epoll_ctl, epoll, operation, descriptor, &raw const event))

@@ -99,9 +99,7 @@ fn a_later_failure_has_the_schedule_and_log_of_a_run_that_stops_at_it() {
     let mut runner = Runner::start(&build, Options { shrink_budget: 100_000, ..Options::default() }).unwrap();
     let mut later = 0;
     for seed in 0..3 {
-        let mut run =
-            run("first-part-only,challenge-overwritten", "reply-whole,valid-handshake-accepted", seed);
-        run.parameters.insert("duration".into(), "6s".into());
+        let run = run("duplicate-part-counted,challenge-overwritten,reply-at-deadline", "all", seed);
         for Artifact { original, .. } in runner.run(&run).unwrap().trace.artifacts().iter().skip(1) {
             let ending = runner.attempt(&original.attempt(&run, Choices::Strategy), drop).unwrap();
             assert_eq!(LogSummary::from(&ending), original.log);
@@ -109,5 +107,5 @@ fn a_later_failure_has_the_schedule_and_log_of_a_run_that_stops_at_it() {
             later += 1;
         }
     }
-    assert!(later >= 2, "only {later} later failures");
+    assert!(later >= 3, "only {later} later failures");
 }

@@ -13,4 +13,4 @@ a short declared restart does not end a long one. After `allow_any_workload` not
 
 A declared pause or prompt still passes over a node that is down, as the manual says.
 
-**Test.** `a_declared_restart_takes_effect_although_a_strategy_has_its_node_down` in `tests/sim/kept_promises.rs` of `seedbed-sim`. The model of scenarios has the same rule.
+**Test.** `a_declared_restart_takes_effect_although_a_strategy_has_its_node_down` in `tests/sim/kept_promises.rs` of `seedbed-sim`, which fails without the fix. The model of scenarios has the same rule.

@@ -85,6 +85,7 @@ impl Start {
 }
 
 /// A condition that is being followed through the facts, from some position on.
+#[derive(Clone)]
 pub struct Tracker {
     /// How many facts it has read.
     pub position: usize,
@@ -96,6 +97,7 @@ pub struct Tracker {
 }
 
 /// A condition that is not made of others.
+#[derive(Clone)]
 struct Part {
     condition: Condition,
     /// For a part of `each`, the one node that it looks at.
@@ -170,6 +172,14 @@ impl Tracker {
             if self.position >= end {
                 return None;
             }
+            self.parts.iter_mut().for_each(|part| part.read(model, self.position));
+            self.position += 1;
+        }
+    }
+
+    /// Reads `end` facts although the condition has held, since the `lasting` rule of another alternative can still fire.
+    pub fn read_on(&mut self, model: &Model, end: usize) {
+        while self.position < end {
             self.parts.iter_mut().for_each(|part| part.read(model, self.position));
             self.position += 1;
         }

@@ -30,7 +30,7 @@ enum Phase {
         witness: Option<Tracker>,
     },
     /// It has failed, and may fail again with another signature until its end, if it has one.
-    Failed(Option<Nanos>),
+    Failed(Option<Nanos>, Tracker),
 }
 
 impl Guard {
@@ -39,7 +39,7 @@ impl Guard {
         match self.phase {
             Phase::OpensAt(start) => Some(start + self.length?),
             Phase::OpensAfter(_) => None,
-            Phase::Failed(end) => end,
+            Phase::Failed(end, _) => end,
             Phase::Open { since, .. } => Some(since + self.length?),
         }
     }
@@ -47,7 +47,7 @@ impl Guard {
     pub fn alarm(&self) -> Option<Nanos> {
         match &self.phase {
             Phase::OpensAt(time) => Some(*time),
-            Phase::Failed(end) => *end,
+            Phase::Failed(end, violation) => end.iter().copied().chain(violation.alarm()).min(),
             Phase::OpensAfter(opener) => opener.alarm(),
             Phase::Open { violation, witness, .. } => {
                 [self.end(), violation.alarm(), witness.as_ref().and_then(Tracker::alarm)]
@@ -127,8 +127,14 @@ impl Model<'_> {
             return if alarm { self.close(&guard).map(|()| None) } else { Ok(Some(guard)) };
         }
         let opens_at = match &mut guard.phase {
-            Phase::Failed(_) if alarm => return Ok(None),
-            Phase::Failed(_) => None,
+            Phase::Failed(closes, _) if alarm && *closes == Some(self.now) => return Ok(None),
+            Phase::Failed(_, violation) => {
+                if alarm {
+                    violation.sound_alarm(self.now);
+                }
+                violation.read_on(self, end);
+                None
+            }
             Phase::OpensAt(_) => alarm.then_some(end),
             Phase::OpensAfter(opener) => {
                 if alarm {
@@ -149,11 +155,12 @@ impl Model<'_> {
         if let Phase::Open { violation, witness, .. } = &mut guard.phase {
             witness.take_if(|witness| witness.follow(self, end).is_some());
             if violation.follow(self, end).is_some() {
+                let violation = violation.clone();
                 self.fail_and_go_on(guard.failure(None))?;
-                guard.phase = Phase::Failed(guard.end());
+                guard.phase = Phase::Failed(guard.end(), violation);
             }
         }
-        if matches!(guard.phase, Phase::Failed(_)) && guard.end() != Some(self.now) {
+        if matches!(guard.phase, Phase::Failed(..)) && guard.end() != Some(self.now) {
             self.fail_and_go_on(guard.failure(None))?;
         }
         Ok(Some(guard))
@@ -182,7 +189,7 @@ impl Model<'_> {
     }
 
     fn close(&mut self, guard: &Guard) -> Outcome {
-        if matches!(guard.phase, Phase::Failed(_)) {
+        if matches!(guard.phase, Phase::Failed(..)) {
             return Ok(());
         }
         let Phase::Open { since, violation, witness } = &guard.phase else {

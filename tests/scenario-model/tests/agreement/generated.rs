@@ -28,6 +28,16 @@ fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
 }
 
 #[test]
+fn they_agree_on_a_window_whose_other_alternative_fails_it_again_at_an_alarm() {
+    let mut simulator = Simulator::start();
+    for seed in [2023, 2270] {
+        if let Err(case) = compare_seed(&mut simulator, seed, generate(seed)) {
+            panic!("{}", explain(&mut simulator, case));
+        }
+    }
+}
+
+#[test]
 fn the_simulator_agrees_with_the_model() {
     // More scripts reach rarer rules. The default keeps CI short, so raise it after a change to the simulator. See
     // `journal/scenario-model.md`.

@@ -5,7 +5,7 @@
 //! DATA/ledger/log/        The identity, the vote and the log
 //! DATA/ledger/state-*/    The state; the log names the current one
 //! DATA/damaged/           A ledger that failed a check, kept until its replacement has caught up
-//! DATA/ledger-spare-room  Zeros that hold room back while the store is open
+//! DATA/spare-room/zeros   Zeros that hold room back while the store is open
 //! ```
 //!
 //! Anything else in `ledger` or `damaged` may be another ledger, as when the directory above the right one is given.
@@ -20,7 +20,7 @@ use crate::ledger::StoreError;
 
 pub const LEDGER: &str = "ledger";
 pub const LOG: &str = "log";
-pub const SPARE_ROOM: &str = "ledger-spare-room";
+pub const SPARE_ROOM: &str = "spare-room";
 const DAMAGED: &str = "damaged";
 
 pub fn state(root: &Path, generation: u64) -> PathBuf {

@@ -12,6 +12,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use super::DiskSpace;
 use super::inspect::or_empty;
 use super::layout::SPARE_ROOM;
+use crate::durable::{create_directory, sync_directory};
 
 /// Enough to open a small store again, and to write a few deletions.
 const BYTES_MIN: u64 = 2 << 20;
@@ -28,9 +29,13 @@ pub struct SpareRoom {
 impl SpareRoom {
     /// Frees what a process that was killed held back in `data`, since opening the store may need it.
     pub fn new(data: &Path) -> io::Result<SpareRoom> {
-        let path = data.join(SPARE_ROOM);
+        let directory = data.join(SPARE_ROOM);
+        let path = directory.join("zeros");
         or_empty(fs::remove_file(&path))?;
-        Ok(SpareRoom { file: File::create_new(&path)?, path, missing_bytes: AtomicU64::new(0) })
+        create_directory(&directory)?;
+        let file = File::create_new(&path)?;
+        sync_directory(&directory)?;
+        Ok(SpareRoom { path, file, missing_bytes: AtomicU64::new(0) })
     }
 
     /// Follows the `stored` bytes, which bound what a flush or a deletion can write. It never makes the disk low.

@@ -79,7 +79,8 @@ fn a_disk_that_another_program_has_filled_still_applies_deletions() {
 #[test]
 fn the_room_that_is_held_back_shows_in_the_data_directory_and_never_outlasts_its_store() {
     let data = tempfile::tempdir().unwrap();
-    let spare = data.path().join("ledger-spare-room");
+    let spare = data.path().join("spare-room/zeros");
+    fs::create_dir(spare.parent().unwrap()).unwrap();
     fs::write(&spare, "left by a process that was killed").unwrap();
 
     let store =
@@ -124,7 +125,7 @@ async fn delete_on_a_filled_disk() {
     cluster.write(sweeps.iter().map(|&id| submit(id, spec(), 1)).collect()).await;
     cluster.save(0..500).await;
     let free_bytes = || DiskSpace::at(&small).unwrap().free_bytes;
-    let held_back = || cluster.data(1).join("ledger-spare-room").metadata().map_or(0, |it| it.blocks() * 512);
+    let held_back = || cluster.data(1).join("spare-room/zeros").metadata().map_or(0, |it| it.blocks() * 512);
     soon("the spare room", poll_until(|| held_back() > 1 << 20)).await;
 
     let filler = File::create(small.join("filler")).unwrap();

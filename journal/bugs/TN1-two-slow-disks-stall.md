@@ -15,7 +15,7 @@ a new write of its own.
 
 - Every reply says how slow its sender's disk is. A call waits as long as either disk needs, and a leader waits for its quorum as long as the slowest disk that it has heard from lately. A follower
   still waits for its leader only as long as its own disk explains, so sound followers replace a slow leader.
-- After a vote, a coordinator also lets the slowest disk store its own before it campaigns again. The first attempt lacked this. When the leader died, a sound candidate then replaced each of its
+- After a vote, a coordinator also lets a majority store theirs before it campaigns again. The first attempt lacked this. When the leader died, a sound candidate then replaced each of its
   ballots before a slow voter had stored it, 37 times in two minutes.
 - A coordinator tells clients when slow disks draw an election out. While a majority answer, a command then waits up to two minutes instead of 10 s. `cluster backup` still gives up after 10 s, and can be repeated.
 
@@ -30,6 +30,7 @@ A plain `sweep` of 20 runs took these times, with 3 s added to each sync of the 
 | All three | 66 s | 94 s | |
 | Three followers' of four | 29 s | 40 s | |
 
-The cost is in time, and only beside a disk whose last two syncs each took 300 ms. A leader that is cut off then claims to lead for up to 20 s longer, and an election that fails, or closely follows another, is repeated that much later.
+The cost is in time, and only beside a disk whose last two syncs each took 300 ms. A leader that is cut off then claims to lead for up to 20 s longer, and an election that fails is repeated that much later if it needs a slow vote. The first form of this fix had [two gaps](TU1-gives-up-in-a-slow-election.md). The five fault schedules held after it.
 
 **Test.** `a_sound_leader_waits_for_two_slow_followers`, `a_sound_candidate_waits_for_a_slow_voter` and `a_client_outwaits_an_election_only_if_slow_disks_explain_it`.
+The last two fail without the fix. The first passed without it, after a minute, while its syncs took only 2.2 s. They now take 3 s, as in the report.

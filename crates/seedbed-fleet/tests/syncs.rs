@@ -74,6 +74,8 @@ fn path_of(file: BorrowedFd) -> PathBuf {
 
 /// Longer than a call between coordinators usually may take.
 const SLOW_SYNC: Duration = Duration::from_millis(2200);
+/// So much longer that no write slips through before a leader gives up on its quorum.
+const SLOWER_SYNC: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -81,6 +83,8 @@ enum Fault {
     Fail,
     /// It takes [`SLOW_SYNC`].
     Lag,
+    /// It takes [`SLOWER_SYNC`].
+    Crawl,
 }
 
 /// Makes syncs under `directory` suffer `fault`, or ends that.
@@ -99,8 +103,10 @@ fn suffers_no_fault(path: &Path) -> bool {
         hangs
     };
     let suffered = fault(&FAULTS_CHANGED.wait_while(FAULTS.lock().unwrap(), hangs).unwrap());
-    if suffered == Some(Fault::Lag) {
-        std::thread::sleep(SLOW_SYNC);
+    match suffered {
+        Some(Fault::Lag) => std::thread::sleep(SLOW_SYNC),
+        Some(Fault::Crawl) => std::thread::sleep(SLOWER_SYNC),
+        _ => {}
     }
     suffered != Some(Fault::Fail)
 }
@@ -392,7 +398,7 @@ async fn assert_served_despite(faults: [Option<Fault>; 3]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sound_leader_waits_for_two_slow_followers() {
-    assert_served_despite([None, Some(Fault::Lag), Some(Fault::Lag)]).await;
+    assert_served_despite([None, Some(Fault::Crawl), Some(Fault::Crawl)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

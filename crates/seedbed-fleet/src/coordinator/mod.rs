@@ -206,11 +206,12 @@ impl Coordinator {
                 connection.send(&LeaderStatus::Leading { term: term.number }).await?;
                 return Ok(term);
             }
+            let has_slow_disks = self.ledger.has_slow_disks();
             let status = match &*phases.borrow_and_update() {
                 &LedgerPhase::Following { leader } => {
-                    LeaderStatus::Following { leader, addresses: self.endpoint.addresses() }
+                    LeaderStatus::Following { leader, addresses: self.endpoint.addresses(), has_slow_disks }
                 }
-                LedgerPhase::Electing | LedgerPhase::Leading { .. } if self.ledger.has_slow_disks() => {
+                LedgerPhase::Electing | LedgerPhase::Leading { .. } if has_slow_disks => {
                     LeaderStatus::ElectingSlowly
                 }
                 phase => LeaderStatus::Waiting(phase.to_string()),

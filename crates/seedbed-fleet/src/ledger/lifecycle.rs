@@ -233,9 +233,8 @@ impl Replica {
             };
             self.set_phase(phase);
             // It waits for a leader only as long as its own disk explains, so that sound followers replace a slow one.
-            let own_slack = self.peers.pace.slack();
-            let may_campaign = backoff.may_campaign(slack.saturating_sub(own_slack));
-            raft.runtime_config().elect(may_campaign && !was_led_within(own_slack));
+            let may_campaign = backoff.may_campaign(self.peers.election_slack());
+            raft.runtime_config().elect(may_campaign && !was_led_within(self.peers.pace.slack()));
             sleep(PHASE_INTERVAL).await;
         }
     }

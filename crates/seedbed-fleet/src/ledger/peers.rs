@@ -154,6 +154,8 @@ struct Peer {
     answered_at: Mutex<Option<Instant>>,
     /// What its latest reply said of its disk.
     slack: Mutex<Duration>,
+    /// Whether it answered the latest request for its vote.
+    is_voting: AtomicBool,
     serving: RwLock<()>,
 }
 
@@ -190,6 +192,19 @@ impl Peers {
             (answered_at.elapsed() < CALL_LIMIT + slack).then_some(slack)
         };
         self.peers.values().filter_map(of).fold(self.pace.slack(), Duration::max)
+    }
+
+    pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {
+        self.peers[&id].is_voting.store(has_answered, Ordering::Relaxed);
+    }
+
+    /// How much longer than this coordinator the quickest majority of those that vote needs to store a vote.
+    pub fn election_slack(&self) -> Duration {
+        let voting = self.peers.values().filter(|peer| peer.is_voting.load(Ordering::Relaxed));
+        let mut slacks =
+            Vec::from_iter(voting.map(|peer| *peer.slack.lock().unwrap()).chain([Duration::ZERO]));
+        slacks.sort_unstable();
+        slacks.get(self.peers.len() / 2).copied().unwrap_or_default().saturating_sub(self.pace.slack())
     }
 
     /// Asks `id` what is on its disk, and whom it trusts.
@@ -441,12 +456,17 @@ pub async fn within<T>(
     Ok(tokio::time::timeout(limit, work).await.map_err(|_| WireError::Silent(limit))??)
 }
 
+#[cfg(test)]
+fn peers_of_the_first_of(coordinators: usize) -> Peers {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into(); coordinators] };
+    let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
+    Peers::new(1, crate::config::CoordinatorConfig::load(&file).unwrap().1)
+}
+
 #[test]
 fn a_stranger_makes_a_coordinator_rejoin_only_once_even_if_that_skips_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into(); 3] };
-    let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
-    let peers = Peers::new(1, crate::config::CoordinatorConfig::load(&file).unwrap().1);
+    let peers = peers_of_the_first_of(3);
     let rejoin = || peers.settle(|| Ok::<_, ()>(())).unwrap();
     assert!(peers.trust(2, 10, false));
     rejoin();
@@ -456,4 +476,16 @@ fn a_stranger_makes_a_coordinator_rejoin_only_once_even_if_that_skips_it() {
     rejoin();
 
     assert!(peers.trust(2, 11, false));
+}
+
+#[test]
+fn an_election_waits_for_a_slow_disk_only_if_a_majority_needs_it() {
+    let (peers, slow) = (peers_of_the_first_of(5), Duration::from_secs(12));
+    *peers.peers[&2].slack.lock().unwrap() = slow;
+    (2..=4).for_each(|id| peers.note_voting(id, true));
+    assert_eq!(peers.election_slack(), Duration::ZERO);
+
+    peers.note_voting(4, false);
+
+    assert_eq!(peers.election_slack(), slow);
 }

@@ -125,7 +125,8 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
     /// Whether a majority answer, and slow disks explain why none of them leads yet.
     pub fn awaits_slow_election(&self) -> bool {
         let obstacles = || self.coordinators.values().map(|contact| &contact.obstacle);
-        obstacles().any(|it| matches!(it, Obstacle::ElectingSlowly))
+        obstacles()
+            .any(|it| matches!(it, Obstacle::ElectingSlowly | Obstacle::Follows { has_slow_disks: true, .. }))
             && obstacles().filter(|it| !matches!(it, Obstacle::Failed(_))).count()
                 > self.coordinators.len() / 2
     }
@@ -210,7 +211,9 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         }
         // Ties are broken at random, which spreads a fleet over the followers.
         let follower = (self.coordinators.iter_mut())
-            .filter(|(_, contact)| matches!(contact.obstacle, Obstacle::Follows(_)) && !contact.is_forwarding)
+            .filter(|(_, contact)| {
+                matches!(contact.obstacle, Obstacle::Follows { .. }) && !contact.is_forwarding
+            })
             .min_by_key(|(_, contact)| (contact.asked_to_forward_at, fastrand::u8(..)));
         let Some((&id, contact)) = follower else { return };
         contact.is_forwarding = true;

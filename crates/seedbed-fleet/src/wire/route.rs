@@ -33,6 +33,9 @@ pub enum LeaderStatus {
         leader: CoordinatorId,
         /// The addresses by which it reaches each coordinator, from which a caller learns that one has moved.
         addresses: Vec<String>,
+        /// Whether slow disks would make it late in noticing that the leader has gone.
+        #[serde(default)]
+        has_slow_disks: bool,
     },
     /// It is about to say that it leads, and reaches each coordinator by these addresses.
     Addresses(Vec<String>),
@@ -65,7 +68,7 @@ pub(super) struct Session<Out> {
 
 /// Why a coordinator is not serving a link.
 pub(super) enum Obstacle {
-    Follows(CoordinatorId),
+    Follows { leader: CoordinatorId, has_slow_disks: bool },
     ElectingSlowly,
     Failed(WireError),
     Other(String),
@@ -74,7 +77,7 @@ pub(super) enum Obstacle {
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Obstacle::Follows(leader) => write!(f, "following coordinator {leader}"),
+            Obstacle::Follows { leader, .. } => write!(f, "following coordinator {leader}"),
             Obstacle::ElectingSlowly => f.write_str("waiting for an election, with slow disks"),
             Obstacle::Failed(error) => error.fmt(f),
             Obstacle::Other(reason) => f.write_str(reason),
@@ -137,9 +140,9 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
                 LeaderStatus::Leading { term } => break term,
                 LeaderStatus::Waiting(reason) => Obstacle::Other(reason),
                 LeaderStatus::ElectingSlowly => Obstacle::ElectingSlowly,
-                LeaderStatus::Following { leader, addresses } => {
+                LeaderStatus::Following { leader, addresses, has_slow_disks } => {
                     self.hear_addresses(addresses);
-                    Obstacle::Follows(leader)
+                    Obstacle::Follows { leader, has_slow_disks }
                 }
                 LeaderStatus::Addresses(addresses) => {
                     self.hear_addresses(addresses);

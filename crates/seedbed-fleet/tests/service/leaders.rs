@@ -153,7 +153,10 @@ fn a_worker_follows_a_move_that_it_hears_of_across_an_election_and_keeps_an_addr
         let void = TcpListener::bind("127.0.0.1:0").unwrap();
         addresses[2] = void.local_addr().unwrap().to_string();
         let mut following = first.accept().await.connection;
-        following.send(&LeaderStatus::Following { leader: 2, addresses: addresses.clone() }).await.unwrap();
+        following
+            .send(&LeaderStatus::Following { leader: 2, addresses: addresses.clone(), has_slow_disks: false })
+            .await
+            .unwrap();
         while endpoint.addresses() != addresses {
             let _event = timeout(POLL, link.next()).await;
         }
@@ -195,7 +198,10 @@ fn a_client_leaves_a_follower_for_the_leader_only_after_a_whole_reply() {
         let mut link = TestLink::new(&cluster.submitter(), Service::Sweeps);
         let forward = async {
             let mut direct = follower.accept().await.connection;
-            direct.send(&LeaderStatus::Following { leader: 1, addresses: Vec::new() }).await.unwrap();
+            direct
+                .send(&LeaderStatus::Following { leader: 1, addresses: Vec::new(), has_slow_disks: false })
+                .await
+                .unwrap();
             let mut forwarded = follower.accept().await.connection;
             forwarded.send(&LeaderStatus::Leading { term: 1 }).await.unwrap();
             (direct, forwarded)
@@ -247,7 +253,7 @@ fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
 #[test]
 fn a_client_outwaits_an_election_only_if_slow_disks_explain_it() {
     story(async {
-        let (slow, stalled) = (Cluster::configure(1), Cluster::configure(1));
+        let [slow, unaware, stalled] = [1; 3].map(Cluster::configure);
         let say_for_ever = async |cluster: &Cluster, status: LeaderStatus| {
             let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
             let mut listener = endpoint.listen(config.listen).unwrap();
@@ -258,16 +264,21 @@ fn a_client_outwaits_an_election_only_if_slow_disks_explain_it() {
                 }
             }
         };
-        let (mut patient, mut other) = (Client::new(&slow.submitter()), Client::new(&stalled.submitter()));
+        let [mut patient, mut misled, mut other] =
+            [&slow, &unaware, &stalled].map(|it| Client::new(&it.submitter()));
+        let follows_the_dead =
+            LeaderStatus::Following { leader: 1, addresses: Vec::new(), has_slow_disks: true };
 
-        // The patient one asks first, so it would also be the first to give up.
+        // The patient ones ask first, so they would also be the first to give up.
         tokio::select! {
             biased;
             answer = patient.sweeps() => panic!("it gave up: {answer:?}"),
+            answer = misled.sweeps() => panic!("it gave up on a follower: {answer:?}"),
             answer = async { tokio::time::sleep(POLL).await; other.sweeps().await } => {
                 assert!(matches!(answer, Err(ClientError::Unreachable(_))), "{answer:?}");
             }
             _ = say_for_ever(&slow, LeaderStatus::ElectingSlowly) => {}
+            _ = say_for_ever(&unaware, follows_the_dead) => {}
             _ = say_for_ever(&stalled, LeaderStatus::Waiting("stalled".into())) => {}
         }
     });

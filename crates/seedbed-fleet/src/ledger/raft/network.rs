@@ -63,8 +63,13 @@ impl PeerClient {
     }
 
     async fn ask_for_vote(&self, request: PeerRequest) -> Result<VoteResponse, RPCError<Types>> {
-        self.require_voters().await?;
-        match self.network.peers.call(self.to, request).await? {
+        let reply = async {
+            self.require_voters().await?;
+            self.network.peers.call(self.to, request).await
+        };
+        let reply = reply.await;
+        self.network.peers.note_voting(self.to, matches!(reply, Ok(PeerReply::Voted(_))));
+        match reply? {
             PeerReply::Voted(response) => Ok(response),
             _ => Err(PeerError::Unexpected.into()),
         }

@@ -19,4 +19,4 @@ failure can never become a pass.
 While every disk is low, the runs with large files are executed again and again.
 
 **Test.** `on_a_low_disk_files_are_refused_and_hold_up_no_other_result` and
-`a_leader_whose_disk_is_low_makes_way_for_one_that_has_room`.
+`a_leader_whose_disk_is_low_makes_way_for_one_that_has_room`. CI runs both, and each was seen to fail with its half of the fix undone.

@@ -24,4 +24,4 @@ belongs to its job, so a retry cannot replace it either. A drain waits for it. T
 
 `an_alarm_is_kept_through_a_cancellation_and_a_drain_until_it_is_confirmed`. The seeded histories had missed this because their
 driver forgot an alarm on a cancellation too. They now require that every alarm is confirmed and leaves its run not green. The
-mutant `forgotten-alarm` undoes the fix.
+mutant `forgotten-alarm` undoes the fix. That test and the histories were both seen to fail with it, and CI runs both.

@@ -40,6 +40,10 @@ examined, and none was built:
 
 Such a signal takes a hostile submitter, who can waste a worker's time anyway. It cannot make a run pass.
 
+Why a worker does not refuse to start for this, as it does without Landlock: the manual has always said that this one guard needs Linux 6.12 or a root worker, so such a worker does confine a build as the manual says.
+Refusing would stop every worker of an ordinary user on an older kernel, which followed the manual. Its operator's only remedy short of a new kernel is root, and there a run can still signal every other run,
+since all are `nobody`. A user of its own gives a worker nearly that protection without the privilege.
+
 ## Test
 
 `a_build_cannot_read_the_command_lines_of_other_processes`, `nothing_is_confined_without_landlock`,

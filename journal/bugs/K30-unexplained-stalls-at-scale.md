@@ -2,6 +2,8 @@
 
 Status: open
 
+What is open is the cause on those machines. On one machine, nothing of it is left at about the same rate.
+
 **Found by** a reading of the project's own journal and manual.
 
 **How it showed.** Earlier measurements saw five elections with no fault, a leader of 2 GiB under full audit, and followers that
@@ -10,16 +12,17 @@ applied nothing for 25 to 38 s.
 **Cause.** Not known. Each has a likely cause, which was fixed then; see `full-links.md`, `fleet-histories.md` and
 `retirement.md`.
 
-**Fix.** None, since an attempt to see them again failed. The ledger's benchmark gained `--audit`, and saved a million verdicts under full audit on three coordinators, from 200 stand-in
-workers. Halfway the leader was killed and its disk emptied. It ran once, at a load of over 100 on 32 cores, and with verdicts that had no coverage.
+**Fix.** None, since two attempts to see them again failed. The ledger's benchmark gained `--audit`, and saved a million verdicts under full audit on three coordinators, from 200 stand-in
+workers. Halfway the leader was killed and its disk emptied. The first attempt had a busy machine, and reached only 4,900 verdicts a second. The second ran three times on an idle one with 32 cores.
 
-| Seen before | In this attempt |
+| Seen before | In the second attempt |
 | --- | --- |
+| 12,000 to 15,000 verdicts a second | 11,300 to 11,900 |
 | Five elections with no fault | One, for the kill |
-| A leader of 2 GiB | 564 MiB at most |
-| Followers that applied nothing for 25 to 38 s after a copy | The copy took 9 s under load, and nothing went 7 s without a confirmation. The follower's own progress was not recorded |
+| A leader of 2 GiB | 524 to 527 MiB |
+| Followers that applied nothing for 25 to 38 s after a copy | 0.5 s at most, which is how often they were asked. The copy took 1.8 to 2.1 s |
 
-That reached only 4,900 verdicts a second, against the 12,000 to 15,000 at which they were seen, so this stays open.
+This was over loopback, with verdicts that had no coverage. The earlier figures came from many machines, which could not be had.
 
 The attempt first failed because the benchmark could no longer read its own verdicts. It stored them by position, and a verdict now leaves fields out. It uses the verdict's own encoding now.
 

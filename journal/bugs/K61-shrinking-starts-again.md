@@ -23,11 +23,14 @@ such a run from passing meanwhile.
 The situation was played again with real processes. A failure that took 9 s to its verdict got none while its only worker was killed twelve
 times, every 4.5 s. It was saved as `fail` 8 s after the last death, so no try had been used.
 
+Shrinking is deterministic, so a worker could keep each trial's result on its disk and catch up quickly. That would help only where the same machine comes back, and a stored result would then
+stand for an attempt that this try never made. It was not built.
+
 Two cheaper ways were examined. Sending a run that is lost again and again to the back of its sweep lets the others go first, but the schedule would
 stop all the same once only such runs were left. Cutting the shrinking short after some losses would make a run's file depend on the fleet's
 faults, and it must be the same on any machine.
 
-The suite and the patience of `.ci/faults` were never changed for it.
+The suite and the patience of `.ci/faults` were never changed for it: the history of each shows no change since the schedules were first added.
 
 ## Test
 

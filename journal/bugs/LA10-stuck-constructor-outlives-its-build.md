@@ -13,4 +13,4 @@ command that is killed before it gives up. Nothing was changed for that.
 
 **Fix.** Every fork asks to be killed with its parent. It costs one system call.
 
-**Test.** `a_fork_that_is_stuck_ends_with_its_server`.
+**Test.** `a_fork_that_is_stuck_ends_with_its_server`, which fails without the fix.

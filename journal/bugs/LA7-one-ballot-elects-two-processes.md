@@ -20,4 +20,4 @@ would need no memory at all, but a refused pre-vote also passes a ballot on, and
 It costs one more election, of 0.3 to 0.6 s, if a candidate needs the vote of a coordinator that rejoined during its campaign. That can happen when a whole cluster starts.
 
 **Test.** `one_ballot_elects_one_process_whatever_the_files_say`, on a real coordinator whose peers the test plays. `the_walks_that_once_broke_the_rule_need_their_shortcuts` replays the three seeds,
-with each fix and without.
+with each fix and without. The first test fails without the fix.

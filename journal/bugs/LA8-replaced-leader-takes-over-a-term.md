@@ -16,4 +16,4 @@ disk keeps a late answer to its own earlier term from causing that.
 
 The first attempt only removed the mark. openraft then neither led nor campaigned again, and the test hung.
 
-**Test.** `a_replaced_leader_does_not_take_over_the_term_that_its_replacement_won`.
+**Test.** `a_replaced_leader_does_not_take_over_the_term_that_its_replacement_won`, which fails without the fix.

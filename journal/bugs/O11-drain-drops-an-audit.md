@@ -24,4 +24,5 @@ differs.
 ## Test
 
 `a_draining_worker_waits_for_the_confirmation_of_an_early_audit` and
-`an_early_audit_is_confirmed_before_its_run_ends_and_outlives_its_worker_and_its_leader`. The mutant `hasty-drain` undoes the fix.
+`an_early_audit_is_confirmed_before_its_run_ends_and_outlives_its_worker_and_its_leader`. The mutant `hasty-drain` undoes the fix. The first test and the histories
+were both seen to fail with it, and CI runs both.

@@ -13,4 +13,4 @@ machine that had given the verdict.
 
 The first attempt counted only losses, and so cut short the minute that a test of TN3 requires. TN2's clock would not do either, since it does not run for a machine that is lost while it drains. Preferring machines that were there before the first loss was considered. It fails once the author's worker has reconnected.
 
-**Test.** `an_audit_is_not_passed_on_for_ever_among_machines_whose_short_lives_overlap`.
+**Test.** `an_audit_is_not_passed_on_for_ever_among_machines_whose_short_lives_overlap`, which fails without the fix.

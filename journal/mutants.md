@@ -148,10 +148,27 @@ missed unless its excuse is plain. Paths are in `examples/larkspur/src`.
 
 ## After the fixes of 0.3.0
 
-The same command caught 226 of 300, with 4 jobs in about 25 minutes. That is short of the 229 above, but the samples differ: the node now has
-484 mutants, so the same seed shuffles them differently. The run came before the last false alarms were mended (TJ6, TJ7, KL5, KL6, TM11).
+The node now has 484 mutants, so the same seed shuffles them differently, and the figure for a sample cannot show whether a check went blind. The first try caught 226 of 300,
+against the 229 above. So all 484 were tried at a4b9cde2, and each survivor was tried again on 4d099a0, with that release's node and kit.
 
-Of the 74 survivors, 14 are in code that this release added: eight in the filling of far buckets, two in the choice of bootnodes, and four in the
-bound on resending. The rest are mostly in the table above, or are of its kinds. The mutants that send no first datagram, or take a partial reply
-for none, are not among them. Whether any mutant that 0.2.0 caught now survives is not known, since only survivors were recorded then. One that
-deserves a rule drops the request that a handshake carries, which the retry hides.
+| | Mutants |
+| --- | --: |
+| Compile | 447 |
+| Caught | 343, or 77%. The sample's first 300 have 227 |
+| Survive, in lines that this release added or changed | 21 |
+| Survive in both releases | 80. For 18 of these, 4d099a0 used up its 30 core-seconds after 11 to 15 seeds |
+| Survive now, and were caught by 4d099a0 | 3 |
+
+Each of those three only makes a request use up a retry, so it is caught only in a run that needs every retry. The seeds give other runs than they did. Over 64 seeds, both releases catch all three:
+
+| Mutant | 4d099a0 | a4b9cde2 |
+| --- | --: | --: |
+| The first handshake for a challenge is not sent | 2 | 2 |
+| A session is never marked as out of step | 3 | 1 |
+| A retry never starts a new handshake | 3 | 1 |
+
+The last two fail on the same seeds, so they are one comparison, and one this small shows no difference. No check has lost a mutant outright.
+
+The 21 in new code are in the filling of far buckets, the choice of bootnodes and the bound on resending, which no stock rule promises. The mutants that send no first datagram, or take a
+partial reply for none, are now caught. One survivor that deserves a rule drops the request that a handshake carries, which the retry hides. That rule would fail a protocol whose
+handshake carries none, so it needs a new promise in the profile, and was not added.

@@ -12,4 +12,4 @@ second, the leader confirmed it, and the sweep was green.
 **Fix.** It raises the alarm again for each new check or cause, so a cancelled or dead try and a local run's earlier tries are covered too.
 It stops after 65, which no verdict can list. Each costs one write to the ledger.
 
-**Test.** `a_search_raises_the_alarm_for_each_distinct_failure`.
+**Test.** `a_search_and_its_audit_give_each_distinct_failure`.

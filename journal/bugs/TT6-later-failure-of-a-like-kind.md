@@ -14,5 +14,5 @@ failure's first circumstances in the verdict was the other way, but a stored ver
 A search may shrink two such failures into one group, so it counts them only once it has shrunk them. Two copies that each have a different
 one of two such failures still look alike, unless one is an audit.
 
-**Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it` and `a_search_raises_the_alarm_for_each_distinct_failure`, with the
+**Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it` and `a_search_and_its_audit_give_each_distinct_failure`, with the
 scenario `two_circumstances`. The ledger's test gave one failure twice to mean no news, and now expects a mismatch from that.

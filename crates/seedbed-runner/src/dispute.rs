@@ -15,7 +15,9 @@ use std::ops::Range;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Schedule, Strategy, Trace, Until};
+use seedbed_format::{
+    Attempt, Choices, Digest, Divergence, Run, RunOutcome, Schedule, Strategy, Trace, Until,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
@@ -101,20 +103,26 @@ impl Runner {
         Ok(divergence.map(|divergence| Dispute { divergence, until, schedule, next }))
     }
 
-    /// Repeats to its end a failed run that was not cut short, and gives the failures behind its first. An
+    /// Repeats to its end a failed run or search that was not cut short, and gives any failures behind its first. An
     /// [`audit`](Self::audit) stops at the last that is known, and this machine may have more.
     pub fn audit_to_the_end(&mut self, trace: &Trace) -> Result<Vec<LaterFailure>, Error> {
-        if trace.artifact().is_none()
-            || trace.extent.shortfall().is_some()
-            || trace.run.strategy == Strategy::Exhaustive
-        {
+        if trace.artifact().is_none() || trace.extent.shortfall().is_some() {
             return Ok(Vec::new());
         }
         self.adopt(trace)?;
-        let continuation = self.go_on(&trace.run)?;
-        let (later, (verdict, _)) = (continuation.later(), trace.verdict());
-        match continuation.ending {
-            Err(why) if !later.iter().any(|failure| failure.is_hidden_by(&verdict)) => {
+        let (later, shortfall) = if trace.run.strategy == Strategy::Exhaustive {
+            // A schedule ends at its failure, and going on from there need not be one of the search's attempts.
+            let again = self.try_run(&trace.run)?.verdict;
+            let other_outcome =
+                (again.outcome != RunOutcome::Fail).then(|| format!("it ended as `{}`", again.outcome));
+            (LaterFailure::listed_in(&again), again.shortfall().map(String::from).or(other_outcome))
+        } else {
+            let continuation = self.go_on(&trace.run)?;
+            (continuation.later(), continuation.ending.err())
+        };
+        let (verdict, _) = trace.verdict();
+        match shortfall {
+            Some(why) if !later.iter().any(|failure| failure.is_hidden_by(&verdict)) => {
                 Err(Error::Unfinished(format!("it did not finish after its failures: {why}")))
             }
             _ => Ok(later),

@@ -50,7 +50,9 @@ impl LaterFailure {
             let words = format!("{:?} {}", check.as_ref(), cause.as_ref());
             let alike: &mut usize = counts.entry(words.clone()).or_default();
             *alike += 1;
-            Self { check: check.as_ref().into(), kind: Digest::of(format!("{alike} {words}").as_bytes()) }
+            // Ledgers store this hash, and compare it with one that they compute.
+            let text = if *alike == 1 { words } else { format!("{alike} {words}") };
+            Self { check: check.as_ref().into(), kind: Digest::of(text.as_bytes()) }
         };
         failures.into_iter().map(one).collect()
     }
@@ -158,6 +160,13 @@ mod tests {
 
     fn alarm() -> Option<FailureAlarm> {
         Some(FailureAlarm { check: Some("answered-once".into()), log_hash: Digest::default() })
+    }
+
+    #[test]
+    fn the_kinds_that_ledgers_store_never_change() {
+        let kinds =
+            LaterFailure::each([("a", "b"), ("a", "c"), ("a", "b")]).into_iter().map(|each| each.kind);
+        assert!(kinds.eq([r#""a" b"#, r#""a" c"#, r#"2 "a" b"#].map(|text| Digest::of(text.as_bytes()))));
     }
 
     #[test]

@@ -278,10 +278,12 @@ fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
 }
 
 #[test]
-fn a_search_raises_the_alarm_for_each_distinct_failure() {
+fn a_search_and_its_audit_give_each_distinct_failure() {
     for scenario in ["two_branches", "two_circumstances"] {
-        let (judged, later, _) = alarmed(scenario, Strategy::Exhaustive);
+        let (judged, later, mut runner) = alarmed(scenario, Strategy::Exhaustive);
 
-        assert!(later.is_hidden_by(&with_only_the_first(&judged.trace).verdict().0));
+        let other = with_only_the_first(&judged.trace);
+        assert!(later.is_hidden_by(&other.verdict().0));
+        assert!(runner.audit_to_the_end(&other).unwrap().contains(&later));
     }
 }

@@ -492,7 +492,11 @@ fn a_failure_gets_a_mismatch_from_a_later_failure_that_it_does_not_list() {
         };
         let listed = (&*first.check, &*first.cause);
         let with = |extent, later| vec![fail(extent), seen(&[]), seen(&[listed]), seen(&[listed, later])];
-        assert_mismatch_in_any_order(&ledger, vec![fail(Extent::Whole), seen(&[]), seen(&[listed])], None);
+        assert_mismatch_in_any_order(
+            &ledger,
+            vec![fail(Extent::Whole), seen(&[]), seen(&[listed]), seen(&[listed])],
+            None,
+        );
         // This attempt failed in that way under two circumstances.
         assert_mismatch_in_any_order(&ledger, with(Extent::Whole, listed), Some(listed.0));
         assert_mismatch_in_any_order(&ledger, with(Extent::Whole, ("new-bug", listed.1)), Some("new-bug"));

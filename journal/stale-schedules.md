@@ -85,3 +85,4 @@ This is one shrunk schedule of each of the same 15 defects, after the fixes of [
 
 The stale one is again `request-stranded`. Of 0.2.0's, `challenge-overwritten` no longer had its events in their order, and three decisions of `reply-at-deadline` found no event. No new kind of staleness came up.
 A schedule of 0.2.0 costs so much because it has no measurements, and gets up to 2,000 tries of each of three kinds. The machine had over three times as many busy processes as cores.
+That cost stays. The build that could measure is gone, so fewer tries would only let commoner bugs pass. Merging the three kinds into tries under other seeds was considered: it loses the bugs that need a node's value under one shape of the scenario. Keeping the failure again removes the cost.

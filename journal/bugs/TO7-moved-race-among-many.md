@@ -21,4 +21,4 @@ A command's moment in its span is moved like any fault.
 **Cost.** Artifacts gain an optional field. The true fixes of 15 defects of the reference node, one failure each among 20 nodes, were all confirmed before and after. They took 72 processor seconds in all before, and 75 after, on a loaded machine. A file without a measurement gets at least 200 guessed moves, whatever its size, and may still pass: that is in [TR2](TR2-rare-luck-passes.md). A
 true fix that is stale for its size is in [TR3](TR3-true-fix-is-stale.md).
 
-**Test.** `edits::a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt`. It has not been run without the fix. Of the tester's five files, two passed before, and all fail now, in 5 to 17 processor seconds.
+**Test.** `edits::a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt`. It fails with the command of a4b9cde2. Of the tester's five files, two passed before, and all fail now, in 5 to 17 processor seconds. All five confirm the true fix, in 5 to 33.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** Fewer pauses excuse an earlier end if the scenario read its view between them, and the [transcript](TO2-shortened-before-a-wait.md) shows that the nodes did something else first. A window after the poll must keep its length, and
 one around it must last until the run ends. The price is that a shortened loop which reads the view passes if the nodes have changed too, even with no wait after it. That is what is left of TO2. Files of earlier releases have no transcript, and stay stale.
 
-**Test.** `edits::a_fix_may_meet_a_deadline_or_open_a_window_sooner`, with its three polls. It has not been run without the fix.
+**Test.** `edits::a_fix_may_meet_a_deadline_or_open_a_window_sooner`, with its three polls. It fails with the command of a4b9cde2.

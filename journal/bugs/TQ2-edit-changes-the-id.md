@@ -13,4 +13,4 @@ was rejected: `--bisect` would blame the commit that brought a second `unwrap()`
 
 The cost is that `--bisect` skips a commit that has only a like panic, and that `--adapt`, which reads no list, is stale while one is near. A renamed check is covered by [TQ7](TQ7-scenario-edits-count-as-fixes.md), and other words by [TR2](TR2-rare-luck-passes.md).
 
-**Test.** `edits::a_panic_whose_id_an_edit_has_changed_is_not_gone`. It has not been run without the fix.
+**Test.** `edits::a_panic_whose_id_an_edit_has_changed_is_not_gone`. It fails with the command of a4b9cde2.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** They now run it to its end too. If the failure is a missed deadline, the search's attempts go on for ten times its time. Running them all to their end was rejected: an early wait of a long scenario would use the whole budget in one attempt. So a race that has
 moved, under a deadline that has also grown more than tenfold, is still missed.
 
-**Test.** `edits::a_deadline_that_was_raised_and_is_still_missed_is_no_fix`. It has not been run without the fix.
+**Test.** `edits::a_deadline_that_was_raised_and_is_still_missed_is_no_fix`. It fails with the command of a4b9cde2. Its first two versions did not, since some long new schedule of the search found the failure.

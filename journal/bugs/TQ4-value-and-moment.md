@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** If a value of the nodes matters, each try with other values is repeated with the needed faults just after the rare inputs of the sort that [opens their race](TO7-moved-race-among-many.md). The inputs come from a log with those values. It is skipped if the
 nodes do all that they did before the failure, since nothing has then been seen to move. It has 15,000,000 events, and at least doubles the cost of confirming such a fix. Other pairs are in [TR2](TR2-rare-luck-passes.md).
 
-**Test.** `edits::a_race_that_needs_a_value_is_found_after_an_edit_of_both`. It has not been run without the fix.
+**Test.** `edits::a_race_that_needs_a_value_is_found_after_an_edit_of_both`. It fails with the command of a4b9cde2.

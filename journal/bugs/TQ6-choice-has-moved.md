@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The search tries the schedule with each option of each of its last 16 choices: 32 options in any case, and more within 1,500,000 events for each choice. That includes a choice of the first option, which is no decision. A command's moment had the same gap, and is now moved like a fault.
 
-**Test.** `edits::a_bug_that_has_moved_to_another_option_of_a_choice_is_found`. It has not been run without the fix.
+**Test.** `edits::a_bug_that_has_moved_to_another_option_of_a_choice_is_found`. It fails with the command of a4b9cde2.

@@ -24,4 +24,4 @@ that can be passed to another seed. Without those conditions, most failures of a
 - An edit that changes two things of which the tries vary one at a time: a scenario's value and a moment, a node's value and a moment after a frequent input, or an option and a moment.
 - An edit that rewords a panic, or renames a kind of datagram that the group names, and also moves the race.
 
-**Test.** `edits::a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order`. It has not been run without the fix. Expected to fail: `tests/open-bugs/trials/rare-luck-passes.sh`, for the first of the kinds that are left. The others come from reading.
+**Test.** `edits::a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order`. It fails with the command of a4b9cde2. Expected to fail: `tests/open-bugs/trials/rare-luck-passes.sh`, for the first of the kinds that are left. The others come from reading.

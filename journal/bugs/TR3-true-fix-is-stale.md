@@ -23,5 +23,5 @@ A bug that needs both a node's value and a torn write is fixed. The kinds under 
 
 In each of these the harmless edit and the fix look alike, and stale is the true answer to what is known. The cost is a red test.
 
-**Test.** `trials::a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix`. It has not been run without the fix. An older test had demanded that such a fix be stale. It now does so for a pair that is too rare to try.
+**Test.** `trials::a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix`. It fails with the command of a4b9cde2. An older test had demanded that such a fix be stale. It now does so for a pair that is too rare to try.
 Expected to fail: `tests/open-bugs/trials/rare-value-is-stale.sh`.

@@ -143,6 +143,11 @@ fn clerks(sim: &mut Sim<Clerk>) -> Outcome {
             sim.command(ada, Command::OpenAfter(500));
             sim.command(ada, ask);
         }
+        "deadline" => {
+            sim.allow(Faults::DROP);
+            sim.command(ada, ask);
+            return sim.wait(event!(any => any)).within(length).map(drop);
+        }
         "loss" => {
             sim.set_link(&[ada], &[bob], LinkQuality { latency: millis(10)..millis(60), loss: 0.02 });
             sim.command(ada, ask);
@@ -270,10 +275,6 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
             sim.never(UNSPOILT, event!(Job::Spoilt)).during(length / 4)?;
         }
         "later-window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(length - secs(4)..length),
-        "deadline" => {
-            let _begun: Job = sim.wait(event!(job => job)).within(secs(1))?;
-            sim.wait(published("is idle", |it: &bool| *it)).within(length)?;
-        }
         "check" => {
             sim.run_for(length)?;
             sim.check(UNSPOILT, sim.view().published::<bool>(ada, "is spoilt").is_none())?;
@@ -484,12 +485,12 @@ fn a_new_default_confirms_no_fix_while_the_former_one_fails() {
 #[test]
 fn a_deadline_that_was_raised_and_is_still_missed_is_no_fix() {
     let project = Project::new();
-    let file = failure(&project, "one_job --set how=deadline");
+    let file = failure(&project, "clerks --set how=deadline --set length=1s");
     let mut trace = Trace::read(&project.path(&file)).unwrap();
-    // Its search does not end with the run's own seed, which would find the failure too.
-    trace.run.strategy = Strategy::Exhaustive;
+    // The run's own seed would find the failure too.
+    trace.run.strategy = Strategy::Plain;
     fs::write(project.path(&file), trace.encode()).unwrap();
-    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set length=60s")).exits(1);
+    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set length=100000s")).exits(1);
 }
 
 #[test]

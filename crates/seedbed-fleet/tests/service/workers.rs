@@ -239,6 +239,19 @@ fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_
 }
 
 #[test]
+fn an_early_audit_that_fails_alike_does_not_show_that_it_looked_behind_the_failure() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        auditor.report(&audit, failed(&audit)).await;
+        author.report(&run, failed(&run)).await;
+
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.totals.audits_pending, 1);
+        assert!(matches!(auditor.lease().await.audited, Some(AuditStage::Trace(_))));
+    });
+}
+
+#[test]
 fn an_early_audit_stops_when_its_run_fails_or_diverges() {
     story(async {
         let cluster = Cluster::start(1);

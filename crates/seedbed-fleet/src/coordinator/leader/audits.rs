@@ -2,7 +2,7 @@
 //! differs.
 
 use metrics::counter;
-use seedbed_format::Verdict;
+use seedbed_format::{RunOutcome, Verdict};
 use seedbed_runner::{Dispute, DisputeRole};
 
 use super::reports::OpenReport;
@@ -54,10 +54,10 @@ impl Leader {
             }
             None if is_repeatable(saved.verdict.outcome) => {
                 let early = ledger.early_results(sweep, run)?;
-                // One from the machine that gave the verdict after all proves too little. So does any, if the verdict
-                // has failures behind the end of the log that is compared.
+                // One from the machine that gave the verdict after all proves too little. So does any for a
+                // failure, since the logs are compared only up to the first, and its attempt may have died behind that.
                 let proves = |early: &&EarlyResult| {
-                    saved.verdict.unpack().is_ok_and(|verdict| verdict.failures.len() <= 1)
+                    saved.verdict.outcome != RunOutcome::Fail
                         && early.agrees_with(&saved.verdict)
                         && !WorkerLocation::named(&early.worker).shares_machine_with(author)
                 };

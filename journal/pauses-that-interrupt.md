@@ -17,10 +17,10 @@ For a runtime that repeats the call, `EINTR` changes the order in only one case:
 that is stopped just before the call gets the events. So every pause interrupts, and only that case is chosen. A script keeps the order that it had. A strategy's pause takes
 a bit of its own id, which shrinking leaves alone. The discovery kit splits backlogs, and keeps its order too.
 
-The kernel marks the threads in the node's first turn after the pause, and a marked call fails when it is next woken. That can be later than on Linux, by less than the call's
-timeout. A loop that then starts its timeout again waits no longer than it would on Linux after a pause that ended at that later moment.
+The kernel marks the threads in the node's first turn after the pause, and a marked call fails at once if that turn is at the resumption. Otherwise it fails only when its input comes, so that repeating it
+succeeds at once. Failing it at whatever woke it next [doubled a timeout](bugs/TV1-short-pause-doubles-a-timeout.md).
 
-A search places pauses of the shortest length, and does not try both orders for one. It did not before either.
+A search offers each pause of a node with a runtime [twice](bugs/TV2-search-tries-one-order-after-a-pause.md), with an id for each order.
 
 ## What went wrong
 

@@ -80,8 +80,8 @@ pub struct Conditions {
     pub send_error: Option<SendError>,
     /// Whether it has just resumed, and datagrams that arrived during its pause are still to come.
     pub has_backlog: bool,
-    /// Present in its first turn after a pause.
-    pub resumption: Option<Resumption>,
+    /// Present in its first turn after a pause, with the time at which that ended.
+    pub resumption: Option<(Resumption, VirtualTime)>,
 }
 
 /// What a pause does to an `epoll_wait` that has both timed out and got events meanwhile. Linux can do either.

@@ -61,9 +61,9 @@ interpose! {
 
 /// Refuses a call that has stored into a mapping where the disk has no space. Linux would have cut it short.
 #[cold]
-pub(super) fn refuse_unless_stores_fit() {
+pub(super) fn refuse_unless_stores_fit(count: usize) {
     if !with_kernel(|kernel, seal| {
-        mapped_files::all_stored_pages(|&page| kernel.store_fits(page as u64, seal))
+        mapped_files::all_stored_pages(count, |&page| kernel.store_fits(page as u64, seal))
     }) {
         refuse("had a call store into a mapped file on a full disk", String::new)
     }

@@ -162,8 +162,8 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             };
             (answer, kernel.has_traffic(), signal)
         });
-        if mapped_files::HAS_CALL_STORED.replace(false) {
-            exit::refuse_unless_stores_fit();
+        if let count @ 1.. = mapped_files::CALL_STORES.replace(0) {
+            exit::refuse_unless_stores_fit(count);
         }
         if number == Sysno::futex && matches!(answer, Answer::Blocked | Answer::Done(1..)) {
             FUTEX_CALLS.set(FUTEX_CALLS.get() + 1);

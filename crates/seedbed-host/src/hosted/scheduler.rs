@@ -50,8 +50,8 @@ struct Scheduler;
 impl Scheduler {
     fn take(&mut self, input: &Input<'_>) {
         let is_taken = with_port(|kernel, port| {
-            if let Some(resumption) = port.conditions().resumption {
-                kernel.resume(resumption);
+            if let Some((resumption, time)) = port.conditions().resumption {
+                kernel.resume(resumption, time);
             }
             kernel.begin(port.now(), input)
         });

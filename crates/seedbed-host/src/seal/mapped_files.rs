@@ -16,8 +16,8 @@ use super::private::{Allocations, with_running};
 use super::state::{seal_state, unsealed};
 
 seal_state! {
-    /// Whether the call that is being answered has stored into a watched page. The kernel is busy then, and is asked afterwards.
-    pub(crate) static HAS_CALL_STORED: Cell<bool> = Cell::new(false);
+    /// How many watched pages the call that is being answered has stored into. The kernel is busy then, and is asked afterwards.
+    pub(crate) static CALL_STORES: Cell<usize> = Cell::new(0);
 }
 
 /// Whether the running node has a file mapped at any of these addresses.
@@ -114,9 +114,10 @@ pub(crate) fn take_stored_page() -> Option<usize> {
     with_running(|running| running.mappings.borrow_mut().stored_pages.pop())?
 }
 
-/// Whether all such pages meet a condition.
-pub(crate) fn all_stored_pages(condition: impl FnMut(&usize) -> bool) -> bool {
-    with_running(|running| running.mappings.borrow().stored_pages.iter().all(condition)) != Some(false)
+/// Whether the latest `count` such pages all meet a condition.
+pub(crate) fn all_stored_pages(count: usize, condition: impl FnMut(&usize) -> bool) -> bool {
+    with_running(|running| running.mappings.borrow().stored_pages.iter().rev().take(count).all(condition))
+        != Some(false)
 }
 
 /// Unmaps all that a boot has mapped, and the caches of its files.

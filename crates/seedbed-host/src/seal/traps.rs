@@ -156,7 +156,7 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     let address = unsafe { info.si_addr() }.addr();
     if signal == libc::SIGSEGV && mapped_files::let_store(address) {
         if probe::IS_PROBING.get() {
-            mapped_files::HAS_CALL_STORED.set(true);
+            mapped_files::CALL_STORES.update(|count| count + 1);
         } else {
             entry::exit::end_unless_store_fits(address);
         }

@@ -96,8 +96,8 @@ struct Thread {
     call_descriptor: Option<(u64, Option<ObjectId>)>,
     /// The latest call in which it blocked.
     blocked_in: Option<Sysno>,
-    /// Present if a pause has interrupted that call, which has not yet returned.
-    resumption: Option<Resumption>,
+    /// Present if a pause has interrupted that call, with the time at which the pause ended.
+    resumption: Option<(Resumption, VirtualTime)>,
 }
 
 impl Thread {
@@ -218,7 +218,7 @@ impl Kernel {
     /// Forgets what the running thread's call has kept between its repeats.
     pub(crate) fn end_call(&mut self) {
         let thread = self.threads.running();
-        (thread.call_deadline, thread.call_progress) = (None, None);
+        (thread.call_deadline, thread.call_progress, thread.resumption) = (None, None, None);
         thread.signal_mask = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
         if let Some((_, Some(id))) = thread.call_descriptor.take() {
             self.release(id);

@@ -34,7 +34,8 @@ impl Pages {
     /// The bytes of the disk that the file takes up.
     pub fn space(&self) -> u64 {
         let reserved: u64 = self.reserved.iter().map(|pages| pages.end - pages.start).sum();
-        (reserved + self.written.keys().filter(|index| !self.reserved.contains(index)).count() as u64) * PAGE
+        let others = self.reserved.gaps(&(0..u64::MAX)).flat_map(|gap| self.written.range(gap)).count();
+        (reserved + others as u64) * PAGE
     }
 
     /// As much of `range` as lies within the file.

@@ -99,6 +99,28 @@ fn a_pause_interrupts_only_some_calls() {
     }
 }
 
+/// The pause ends at 2 s, and nothing then wakes the node until its timeout.
+#[seedbed::test(seeds = 1)]
+fn a_call_that_times_out_long_after_a_pause_is_not_interrupted(sim: &mut Sim<Blocking<Waiter>>) -> Outcome {
+    let ada = sim.start("ada", "timed-receive".into());
+    sim.run_for(secs(1))?;
+    sim.pause(ada);
+    sim.run_for(secs(1))?;
+    sim.resume(ada);
+    sim.wait(event!(result if result == "WouldBlock")).within(secs(49)).map(drop)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_call_that_gets_a_datagram_long_after_a_pause_is_interrupted(sim: &mut Sim<Blocking<Waiter>>) -> Outcome {
+    let ada = sim.start("ada", "timed-receive".into());
+    sim.run_for(secs(1))?;
+    sim.pause(ada);
+    sim.resume(ada);
+    sim.run_for(secs(1))?;
+    sim.command(ada, ());
+    sim.wait(event!(result if result == "Interrupted")).within(secs(1)).map(drop)
+}
+
 #[test]
 fn linux_interrupts_the_same_calls() {
     for (way, expected) in WAITS {
@@ -173,4 +195,57 @@ fn after_a_faults_pause_a_runtime_may_see_its_timer_or_its_datagram_first() {
     let orders =
         (0..30).flat_map(|seed| events(&mut runner, &Run { seed, ..run("asks_amid_pauses", &[]) }).1);
     assert_eq!(Vec::from_iter(BTreeSet::from_iter(orders)), [r#""answer first""#, r#""timeout first""#]);
+}
+
+/// Asks once at its command, and emits whether it saw the answer first, if it was paused past its timeout.
+struct OnceAsker;
+
+impl TokioNode for OnceAsker {
+    type Config = std::net::SocketAddr;
+    type Command = ();
+    type Event = String;
+
+    async fn run(peer: Self::Config, link: Link<Self>) {
+        let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
+        link.command().await;
+        let start = link.now();
+        socket.send_to(b"Q", peer).await.unwrap();
+        let is_answered = tokio::time::timeout(millis(100), socket.recv(&mut [0])).await.is_ok();
+        let end = link.now();
+        if !is_answered {
+            socket.recv(&mut [0]).await.unwrap();
+        }
+        if end - start > millis(100) && link.now() == end {
+            link.emit(&is_answered.to_string());
+        }
+        std::future::pending().await
+    }
+}
+
+#[seedbed::scenario(faults = [pause], params(forbidden = "true"))]
+fn asks_once(sim: &mut Sim<Tokio<OnceAsker>>) -> Outcome {
+    sim.set_links(seedbed::Links { latency: millis(10)..millis(10), ..Default::default() });
+    let forbidden: String = sim.param("forbidden")?;
+    let bob = sim.start_as::<Tokio<Asker>>("bob", None);
+    let ada = sim.start("ada", sim.view().address(bob));
+    let order = seedbed::Events::matching("that order", move |order: &String| *order == forbidden);
+    sim.never("that order", order.on(ada)).over(..);
+    sim.search_within(|sim| {
+        sim.command(ada, ());
+        sim.run_for(millis(30))
+    })?;
+    sim.calm();
+    sim.run_for(secs(5))
+}
+
+#[test]
+fn a_search_tries_both_orders() {
+    for forbidden in ["true", "false"] {
+        let run = Run {
+            strategy: seedbed_format::Strategy::Exhaustive,
+            ..run("asks_once", &[("forbidden", forbidden)])
+        };
+        let verdict = runner().run(&run).unwrap().verdict;
+        assert_eq!(verdict.outcome, seedbed_format::RunOutcome::Fail, "{forbidden}: {verdict:?}");
+    }
 }

@@ -40,7 +40,7 @@ pub(crate) struct NodeState {
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
     /// What its next turn is told, if it has been paused since its last.
-    resumption: Option<crate::Resumption>,
+    resumption: Option<(crate::Resumption, VirtualTime)>,
     /// The position at which the log ended when the scenario declared it.
     pub declared_at: usize,
     /// Whether time had passed by then, or a command had been given.

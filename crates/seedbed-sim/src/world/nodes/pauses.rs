@@ -22,15 +22,19 @@ pub(crate) enum Waiting {
 }
 
 impl NodeTable {
+    /// How a node resumes from the fault with this id. An id is a hash, so half of all faults have each order. In a split
+    /// backlog, the inputs give the order.
+    pub fn resumption_after(&self, pause: EventId) -> Resumption {
+        let has_timers_first = follow(pause, Branch::End, 0).0.is_multiple_of(2) && !self.splits_backlogs;
+        if has_timers_first { Resumption::TimersFirst } else { Resumption::EventsFirst }
+    }
+
     /// Pauses a running node until `end`, as a fault.
     pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, timeline: &mut Timeline) {
         let resumption = follow(id, Branch::End, 0);
         self.states[node.index()].keep_status(&timeline.log);
         self.states[node.index()].pause = Some(resumption);
-        // An id is a hash, so half of all faults have each order. In a split backlog, the inputs give the order.
-        let has_timers_first = resumption.0.is_multiple_of(2) && !self.splits_backlogs;
-        self.states[node.index()].resumption =
-            Some(if has_timers_first { Resumption::TimersFirst } else { Resumption::EventsFirst });
+        self.states[node.index()].resumption = Some((self.resumption_after(id), end));
         timeline.record(id, None, node, true, RecordKind::Pause);
         timeline.schedule(end, resumption, Task::Resume(node));
     }
@@ -50,7 +54,7 @@ impl NodeTable {
         }
         state.keep_status(&timeline.log);
         state.paused_by_script = true;
-        state.resumption = Some(Resumption::EventsFirst);
+        state.resumption = Some((Resumption::EventsFirst, VirtualTime::NEVER));
         // Replacing the resumption's id cancels the one that a fault has queued.
         if state.up && state.pause.replace(follow(id, Branch::End, 0)).is_none() {
             timeline.record(id, None, node, false, RecordKind::Pause);
@@ -72,6 +76,7 @@ impl NodeTable {
         if state.pause == Some(id) {
             state.keep_status(&timeline.log);
             state.pause = None;
+            state.resumption = state.resumption.map(|(order, _)| (order, timeline.now()));
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
         }
@@ -79,7 +84,7 @@ impl NodeTable {
 
     /// What the node's turn must be told of a pause since its last.
     #[inline]
-    pub fn take_resumption(&mut self, node: NodeId) -> Option<Resumption> {
+    pub fn take_resumption(&mut self, node: NodeId) -> Option<(Resumption, VirtualTime)> {
         self.states[node.index()].resumption.take()
     }
 

@@ -49,7 +49,10 @@ impl Recorder {
                     timing,
                     ..Pending::START
                 };
-                self.track(Described::root(event), Source::Offer, VirtualTime::NEVER);
+                let twin = self.twin_of_pause(&event, world).map(|id| Pending { id, ..event.clone() });
+                for event in [event].into_iter().chain(twin) {
+                    self.track(Described::root(event), Source::Offer, VirtualTime::NEVER);
+                }
             }
         }
         if self.closed_instant == Some(world.now()) {
@@ -59,6 +62,16 @@ impl Recorder {
             let nodes: Vec<_> = timers.filter_map(|tracked| tracked.event.node).collect();
             nodes.into_iter().for_each(|node| self.note_turns_in_a_row(node, world));
         }
+    }
+
+    /// For a pause of a node with a runtime, an id that gives the other [order](crate::Resumption) when it resumes.
+    fn twin_of_pause(&self, offer: &Pending, world: &World) -> Option<EventId> {
+        let Timing::Fault(Action::Pause { node, .. }) = offer.timing else { return None };
+        if !self.rounding_nodes.contains(&node) || world.nodes.splits_backlogs {
+            return None;
+        }
+        let mut ids = (1..).map(|step| EventId(offer.id.0.wrapping_add(step)));
+        ids.find(|&id| world.nodes.resumption_after(id) != world.nodes.resumption_after(offer.id))
     }
 
     /// Notes that the search can place nothing between two turns of this node, as a strategy could.

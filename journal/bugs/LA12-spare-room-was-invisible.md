@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The file had no name, so that it would not be copied, damaged or measured with the data.
 
-**Fix.** It is `spare-room/zeros` in the data directory. Closing the store removes it, and opening the store empties one that a killed process left. So a disk that fills after a crash has that room too. The
+**Fix.** It is `spare-room/zeros` in the data directory. Closing the store empties it, and so does opening it after a kill. So a disk that fills after a crash has that room too. The
 cost is that a copy of a running or killed coordinator's directory has those zeros.
 
 It was first created only when room was taken, which left a name that was not synced, and a test of durability failed. It is now created with the store. It then lay

@@ -120,7 +120,7 @@ impl Store {
         changes: watch::Sender<Position>,
     ) -> Result<Store, StoreError> {
         layout::check(data)?;
-        let (root, spare) = (data.join(LEDGER), SpareRoom::new(data)?);
+        let (root, spare) = (data.join(LEDGER), SpareRoom::new(data));
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;

@@ -2,15 +2,15 @@
 //!
 //! Another program may fill it. So may the store itself: flushes and compactions write long after their rows were let in.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::DiskSpace;
-use super::inspect::or_empty;
 use super::layout::SPARE_ROOM;
 use crate::durable::{create_directory, sync_directory};
 
@@ -21,35 +21,49 @@ const BYTES_MAX: u64 = 128 << 20;
 
 /// A file of zeros. Its space comes back when its store closes, as it does after a write has failed.
 pub struct SpareRoom {
-    path: PathBuf,
-    file: File,
+    directory: PathBuf,
+    file: OnceLock<File>,
     missing_bytes: AtomicU64,
 }
 
 impl SpareRoom {
     /// Frees what a process that was killed held back in `data`, since opening the store may need it.
-    pub fn new(data: &Path) -> io::Result<SpareRoom> {
-        let directory = data.join(SPARE_ROOM);
-        let path = directory.join("zeros");
-        or_empty(fs::remove_file(&path))?;
-        create_directory(&directory)?;
-        let file = File::create_new(&path)?;
-        sync_directory(&directory)?;
-        Ok(SpareRoom { path, file, missing_bytes: AtomicU64::new(0) })
+    pub fn new(data: &Path) -> SpareRoom {
+        let (file, missing_bytes) = Default::default();
+        let spare = SpareRoom { directory: data.join(SPARE_ROOM), file, missing_bytes };
+        // The store can do without, and `adjust` tries again.
+        let _ = spare.file();
+        spare
+    }
+
+    /// The lock keeps a second process on the same data from emptying the first one's file.
+    fn file(&self) -> io::Result<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        create_directory(&self.directory)?;
+        let file =
+            File::options().write(true).create(true).truncate(false).open(self.directory.join("zeros"))?;
+        file.try_lock()?;
+        file.set_len(0)?;
+        file.sync_all()?;
+        sync_directory(&self.directory)?;
+        Ok(self.file.get_or_init(|| file))
     }
 
     /// Follows the `stored` bytes, which bound what a flush or a deletion can write. It never makes the disk low.
     pub fn adjust(&self, stored: u64, space: &DiskSpace) -> io::Result<()> {
         let wanted =
             (BYTES_MIN + stored).next_multiple_of(BYTES_MIN).min(BYTES_MAX).min(space.total_bytes / 8);
-        let held = self.file.metadata()?.len();
+        let file = self.file()?;
+        let held = file.metadata()?.len();
         let left = DiskSpace { free_bytes: (space.free_bytes + held).saturating_sub(wanted), ..*space };
         let is_missing = held == 0 && !left.has_room_for_sweeps();
         self.missing_bytes.store(if is_missing { wanted } else { 0 }, Ordering::Relaxed);
         if wanted < held {
-            self.file.set_len(wanted)?;
+            file.set_len(wanted)?;
         } else if wanted > held && left.has_room_for_sweeps() {
-            fallocate(&self.file, FallocateFlags::empty(), 0, wanted)?;
+            fallocate(file, FallocateFlags::empty(), 0, wanted)?;
         }
         Ok(())
     }
@@ -62,7 +76,7 @@ impl SpareRoom {
 
 impl Drop for SpareRoom {
     fn drop(&mut self) {
-        // If this fails, so does the next opening, which says why.
-        let _ = fs::remove_file(&self.path);
+        // If this fails, the next opening tries again.
+        let _ = self.file.get().map(|file| file.set_len(0));
     }
 }

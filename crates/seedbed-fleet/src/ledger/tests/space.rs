@@ -82,14 +82,26 @@ fn the_room_that_is_held_back_shows_in_the_data_directory_and_never_outlasts_its
     let spare = data.path().join("spare-room/zeros");
     fs::create_dir(spare.parent().unwrap()).unwrap();
     fs::write(&spare, "left by a process that was killed").unwrap();
+    let held_back = || spare.metadata().unwrap().blocks() * 512;
 
-    let store =
-        Store::open(data.path(), &identity("test", 1), Default::default(), Default::default()).unwrap();
-    assert_eq!(spare.metadata().unwrap().len(), 0);
+    let store = open_store(data.path()).unwrap();
+    assert_eq!(held_back(), 0);
     store.keep_spare_room();
-    assert!(spare.metadata().unwrap().blocks() * 512 >= 2 << 20);
+    assert!(open_store(data.path()).is_err(), "the data is in use");
+    assert!(held_back() >= 2 << 20);
     drop(store);
-    assert!(!spare.exists());
+    assert_eq!(held_back(), 0);
+}
+
+#[test]
+fn a_store_opens_although_it_cannot_hold_room_back() {
+    let data = tempfile::tempdir().unwrap();
+    fs::write(data.path().join("spare-room"), "in the way").unwrap();
+    open_store(data.path()).unwrap().keep_spare_room();
+}
+
+fn open_store(data: &Path) -> Result<Store, StoreError> {
+    Store::open(data, &identity("test", 1), Default::default(), Default::default())
 }
 
 #[test]

@@ -489,3 +489,15 @@ fn an_election_waits_for_a_slow_disk_only_if_a_majority_needs_it() {
 
     assert_eq!(peers.election_slack(), slow);
 }
+
+#[test]
+fn a_turn_to_another_process_and_back_is_counted() {
+    let peers = peers_of_the_first_of(3);
+    assert!(peers.trust(2, 10, false));
+    let before = peers.turns();
+    assert!(peers.trust(2, 10, false) && peers.turns() == before);
+
+    assert!(peers.trust(2, 11, false) && peers.trust(2, 10, false));
+
+    assert_eq!(peers.turns(), Turns::from([(2, before[&2] + 2), (3, 0)]));
+}

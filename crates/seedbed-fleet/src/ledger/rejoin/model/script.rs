@@ -73,7 +73,12 @@ impl ClusterModel {
     pub fn check_progress(&mut self) -> Outcome {
         let everyone = Vec::from_iter(0..self.size);
         self.processes.iter_mut().for_each(|process| process.wrong_addresses.clear());
-        for _ in 0..ROUNDS {
+        for round in 0..2 * ROUNDS {
+            if round == ROUNDS {
+                // Attempts that skip different peers wait for each other, until their `SURVEY_PATIENCE` ends.
+                let waiting = Vec::from_iter(everyone.iter().filter(|&&slot| !self.is_running(slot)));
+                waiting.into_iter().for_each(|&slot| self.survey_again(slot));
+            }
             self.rejoin_among(&everyone, &[])?;
             for &slot in &everyone {
                 everyone.iter().try_for_each(|&to| self.step(slot, ModelAction::CallRoll { to }))?;

@@ -193,3 +193,11 @@ fn the_walks_that_once_broke_the_rule_need_their_shortcuts() {
         assert_eq!((checked(None), checked(Some(shortcut))), (Ok(()), Err(broken)), "with seed {seed}");
     }
 }
+
+#[test]
+fn attempts_that_skip_different_peers_get_through_once_they_begin_again() {
+    for seed in [620_101, 867_140, 956_338] {
+        let checked = misled_walk(5, None, seed).and_then(|mut model| model.check_progress());
+        assert_eq!(checked, Ok(()), "with seed {seed}");
+    }
+}

@@ -269,7 +269,7 @@ impl Search {
     fn plan(&self, branch: &Branch, is_wanted: impl Fn(Name) -> bool) -> Plan {
         let (Branch { prefix, input, options, .. }, lessons) = (branch, branch.lessons(&self.doubts));
         let ask = |question, times: Timetable<'_>, aim| match is_wanted(question) {
-            true => Plan::Attempt { question, decisions: times.into_decisions(), aim },
+            true => Plan::Attempt { question, decisions: times.into_decisions(prefix), aim },
             false => Plan::Postpone,
         };
         let rule_out = || match Timetable::hangs_on_rounding(prefix, *input, lessons) {
@@ -446,7 +446,12 @@ impl Search {
                 expected.is_ok_and(|expected| outcome(&expected) != outcome(&transition))
             };
             if is_surprise {
-                self.take(&Rc::new(prefix.clone()), transition.clone(), 0);
+                let mut from = prefix.clone();
+                if is_retimed {
+                    let seen = prefix.transitions.iter().map(|(each, _)| each).chain([&transition]);
+                    from.seen_at = seen.map(|each| (each.input, nanos(each.time.elapsed()))).collect();
+                }
+                self.take(&Rc::new(from), transition.clone(), 0);
             }
             self.known.insert(&prefix, &transition);
             times.insert(transition.input, nanos(transition.time.elapsed()));

@@ -37,6 +37,8 @@ pub(super) struct Prefix {
     /// The sum of its transitions' names, which is the same for all its orders.
     pub name: Name,
     pub faults: u32,
+    /// If only an attempt at other times has shown it, the inputs of that attempt, each with its time in nanoseconds.
+    pub seen_at: Rc<[(EventId, i64)]>,
     /// Whether no attempt that follows it could tell any more about its deadlines.
     pub is_settled: Cell<bool>,
     /// Whether its last transition is known to show no timer that could have been due before it.
@@ -56,6 +58,7 @@ impl Prefix {
             nodes: BTreeMap::new(),
             name: 0,
             faults: 0,
+            seen_at: Rc::default(),
             is_settled: Cell::new(false),
             hides_no_race: Cell::new(false),
         }

@@ -2,11 +2,10 @@
 
 use seedbed::LinkQuality;
 use seedbed::prelude::*;
-use seedbed_runner::Search;
 
 use crate::coverage::letters;
 use crate::node::{Command, Letter, Scribe, history, note};
-use crate::{outcomes, run, runner};
+use crate::searched;
 
 #[seedbed::scenario(params(from = 0, to = 0, latency = 0, spared = false))]
 fn a_command_among_letters(sim: &mut Sim<Scribe>) -> Outcome {
@@ -42,9 +41,7 @@ fn a_command_takes_every_place_that_its_span_allows() {
         (&[("to", "100"), ("latency", "100")], &["cab"]),
         (&[("to", "10"), ("spared", "true")], &["cab"]),
     ] {
-        let (found, summary) =
-            outcomes(&mut runner(), Search::new(run("a_command_among_letters", parameters)));
-        assert!(summary.is_complete(), "{summary}");
+        let found = searched("a_command_among_letters", parameters);
         assert_eq!(Vec::from_iter(found), expected, "{parameters:?}");
     }
 }

@@ -1,6 +1,7 @@
 //! What a search does not order, it tries at other times.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use seedbed::prelude::*;
 use seedbed::{Links, TimerId};
@@ -110,6 +111,63 @@ fn hidden_deadline(sim: &mut Sim<Multiplexer>) -> Outcome {
     let length = sim.wait(event!(10 | 25)).within(secs(1))?.event;
     sim.reached(&format!("{NOTE}{length}"));
     Ok(())
+}
+
+/// Answers a letter, and complains if the answer to its own took over 60 ms. It reports each delay.
+struct Pinger;
+
+impl Node for Pinger {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = Duration;
+
+    fn boot((): &(), _: &mut Context<Duration>) -> Self {
+        Self
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Duration>, peer: SocketAddr) {
+        cx.send(peer, b"?", Letter);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<Duration>, from: SocketAddr, payload: &[u8]) {
+        if payload == b"?" {
+            cx.emit(&cx.now().elapsed());
+            cx.send(from, b"!", Letter);
+        } else if payload == b"!" && cx.now().elapsed() > millis(60) {
+            cx.send(from, b"slow", Letter);
+        }
+    }
+}
+
+/// The complaint can be dropped only in an attempt that is slow enough to have it.
+#[seedbed::scenario(faults = [drop])]
+fn slow_round_trip(sim: &mut Sim<Pinger>) -> Outcome {
+    sim.set_links(Links { latency: millis(10)..millis(50), ..Links::default() });
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn an_order_that_only_other_times_show_is_searched_on_from_at_those_times() {
+    let (_, summary) = outcomes(&mut runner(), Search::new(run("slow_round_trip", &[])));
+    assert!(summary.is_complete(), "{summary}");
+}
+
+#[seedbed::scenario]
+fn one_latency(sim: &mut Sim<Pinger>) -> Outcome {
+    sim.set_links(Links { latency: millis(10)..millis(50), ..Links::default() });
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, sim.view().address(bob));
+    let latency = sim.wait(event!(_)).within(secs(1))?.event;
+    sim.reached(&format!("{NOTE}{}", latency.as_nanos()));
+    Ok(())
+}
+
+#[test]
+fn the_latest_draw_stays_below_the_end_of_a_links_latencies() {
+    let (found, _) = outcomes(&mut runner(), Search::new(run("one_latency", &[])));
+    assert_eq!(found.last().unwrap(), "49999999");
 }
 
 #[test]

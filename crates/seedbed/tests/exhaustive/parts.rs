@@ -154,7 +154,7 @@ fn periodic_timers(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn periodic_timers_do_not_keep_a_search_from_its_end() {
     let (_, summary) = outcomes(&mut runner(), Search::new(run("periodic_timers", &[])));
-    assert!(summary.is_complete() && summary.attempts < 30, "{summary}");
+    assert!(summary.is_complete() && summary.attempts < 30 && summary.retimed < 600, "{summary}");
 }
 
 #[seedbed::scenario(faults = [restart])]

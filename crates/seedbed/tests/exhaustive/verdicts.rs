@@ -29,7 +29,7 @@ fn six_letters(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn six_held_datagrams_give_each_of_their_orders_once() {
     let (orders, summary) = outcomes(&mut runner(), Search::new(run("six_letters", &[])));
-    assert_eq!((orders.len(), summary.attempts, summary.is_complete()), (720, 720, true));
+    assert_eq!((orders.len(), summary.attempts + summary.retimed, summary.is_complete()), (720, 720, true));
 }
 
 #[test]

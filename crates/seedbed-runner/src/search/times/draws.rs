@@ -7,7 +7,7 @@ use fastrand::Rng;
 use seedbed_format::schedule::Decision;
 use seedbed_format::search::Timing;
 
-use super::{Constraint, Timetable};
+use super::{Constraint, Timetable, nanos};
 
 /// Which part of its range each latency, moment and length is taken from.
 #[derive(Clone, Copy)]
@@ -24,8 +24,15 @@ impl Timetable<'_> {
         // Each rule with several cases keeps to the one that holds now.
         let cases =
             self.alternatives.iter().flat_map(|cases| cases.iter().find(|case| case.holds(&self.times)));
-        let mut constraints =
-            self.among_roots(self.constraints.iter().chain(cases)).expect("the table has a solution");
+        // A link's range of latencies leaves out its end, so a draw has that only if the order needs it.
+        let below_ends = self.events.iter().enumerate().filter_map(|(number, event)| {
+            let Timing::Latency { .. } = event.pending.timing else { return None };
+            Some(Constraint { earlier: number, later: event.anchor, gap: 1 - nanos(event.pending.latest?) })
+        });
+        let below_ends: Vec<_> = below_ends.filter(|each| each.holds(&self.times)).collect();
+        let mut constraints = self
+            .among_roots(self.constraints.iter().chain(cases).chain(&below_ends))
+            .expect("the table has a solution");
         let is_free = |&number: &usize| match self.events[number].pending.timing {
             Timing::Fixed => false,
             Timing::Fault(_) => self.taken.contains(&number),

@@ -524,7 +524,12 @@ impl<'a> Timetable<'a> {
     }
 
     /// The decisions that make the events happen at their times, and in their order.
-    pub fn into_decisions(mut self) -> Vec<Decision> {
+    pub fn into_decisions(mut self, prefix: &Prefix) -> Vec<Decision> {
+        for &(input, time) in &*prefix.seen_at {
+            let (event, seen) = (Guess { anchor: input, after: 0 }, Guess { anchor: START.id, after: time });
+            self.impose(event, [seen], 0);
+            self.impose(seen, [event], 0);
+        }
         self.add_margins();
         self.decisions()
     }

@@ -14,9 +14,9 @@ The attribute also registers the names in functions and methods that only this s
 uses by name over the scenario's crate ([TL2](TL2-unrelated-file-drops-a-sometimes.md)), so public helpers and those of `common/mod.rs` count too. That also mends a false alarm: a private function that a
 child module's scenario used as well was taken for this one's own. The crate is parsed once for all its scenarios.
 
-A function that others use too now counts with the checks that every call reaches: those that are statements of its body, before any `return` or `?`. If no run reaches one of those, the branch that was not taken is the scenario's own. Methods are left out, since their names may be another type's.
+A function that others use too now counts with the checks that every call reaches: those that are statements of its body, before any `return` or `?`. If no run reaches one of those, the branch that was not taken is the scenario's own. A type's functions are left out, since their names may be another type's.
 
-**Still open:** a `sometimes` that no run reaches, inside a branch of a function that several scenarios use, in a shared method, or in another crate. For the first, no fix is possible from the source. Take
+**Still open:** a `sometimes` that no run reaches, inside a branch of a function that several scenarios use, in a type's shared function, or in another crate. For the first, no fix is possible from the source. Take
 `if has_restarted { sim.sometimes(…) }` in a shared function. A scenario without restarts rightly never reaches it, and one whose restarts a mistake has turned off
 wrongly never does, and the two can be the same text. Demanding it fails the first. Demanding it of some scenario of the sweep fails any test or suite that runs only the first. The
 attribute's `sometimes = […]` says which is meant.

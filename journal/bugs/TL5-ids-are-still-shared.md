@@ -12,12 +12,13 @@ in one function.
 **Fix.** Any word without a digit continues a stretch of the template, if the executable has the whole stretch. Only words of up to three letters are taken for hexadecimal. An earlier wait for a variable counts as a like one unless the run has shown
 otherwise, so a wait can have two ids where it had shared one.
 
-Two calls of the standard library in one column of one function are now numbered, by the lines that have code in that column. An edit that adds any such line changes their ids.
-
 **Still open:** a panic inside the standard library has no location of the user's. Its place comes from the stack, where the optimiser may have merged the two calls into one instruction. The case's function was compiled by itself: at levels 1 and 3 its two
 subtractions share their calls, so the two panics have the same stack and the same message, and no fix is possible inside the process.
 
 Stopping the merge was tried. `-C llvm-args=-enable-tail-merge=false` does keep the calls apart. But cargo's stable profiles cannot hold that flag, so seedbed could give it only to its own builds, and every such panic would then have another id under `cargo test`, where the two would
 still share one. It was not kept.
+
+Two calls that are not merged share an id too, if they have one column and function. They were numbered for a while, by the lines that have code in that column. But the line tables do not say which lines can panic, so every statement counted: a tester showed that a function's only such panic then had
+one id under `run` and another under `cargo test`, and changed it with any new statement. That was worse than the bug, and was undone.
 
 **Test.** The two tests of `panics::ids` in the canaries have these pairs. Expected to fail: `tests/open-bugs/ids/library-panics.sh`.

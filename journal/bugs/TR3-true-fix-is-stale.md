@@ -19,7 +19,7 @@ A bug that needs both a node's value and a torn write is fixed. The kinds under 
 - Values that come fewer than three times in 15,000,000 events. That is about 1 in 5,000 in a short run, and far less rare in a long one. [TF4](TF4-real-fix-stays-red.md) shows that the logs cannot tell such a fix from one more draw, and
   more events only move the limit.
 - A torn write that also needs a value of the scenario's, if that now draws others.
-- Very rare ties, if the fix changes the ids of events (TR2). A race whose moves would take over 200,000,000 events (TO7). A poll of something that the transcript or the pace does not show (TO2).
+- Very rare ties, if the fix changes the ids of events (TR2). A race whose moves would take over 200,000,000 events (TO7). A poll of something that the transcript or the pace does not show, or one whose scenario has gained a command since (TO2).
 
 In each of these the harmless edit and the fix look alike, and stale is the true answer to what is known. The cost is a red test.
 

@@ -147,22 +147,22 @@ impl Reproduction {
             && (self.rules == 0 || rules == 0 || failure.circumstances == self.failure.circumstances)
     }
 
-    /// Whether a panic may be its own, after an edit that moved the call within its line, added a like one above it or
-    /// renamed its function.
+    /// Whether a panic may be its own after an edit that moved the call: it differs only in its place.
     pub fn is_akin(&self, other: &Failure) -> bool {
-        let without = |failure: &Failure, openings: &[&str]| {
-            let parts = failure.cause.trim_end_matches(']').split(" [").flat_map(|text| text.split(", "));
-            Vec::from_iter(
-                parts.filter(|part| !openings.iter().any(|it| part.starts_with(it))).map(String::from),
-            )
-        };
+        fn words(failure: &Failure) -> Vec<&str> {
+            let cause = failure.cause.trim_end_matches(']');
+            let after_file = cause.strip_prefix("a node panicked in ").and_then(|it| it.split_once(": "));
+            let parts = after_file.map_or(cause, |it| it.1).split(" [").flat_map(|text| text.split(", "));
+            let is_place = |part: &&str| {
+                part.ends_with('/') || ["in `", "at column ", "number "].iter().any(|it| part.starts_with(it))
+            };
+            parts.filter(|part| !is_place(part)).collect()
+        }
         let own = &self.failure;
         [&own.check, &other.check] == [Failure::NO_PANIC; 2]
             && own.cause != other.cause
             && own.circumstances == other.circumstances
-            && [&["at column ", "number "][..], &["in `", "number "]]
-                .iter()
-                .any(|changed| without(own, changed) == without(other, changed))
+            && words(own) == words(other)
     }
 
     /// The [wording](Failure::wording) of its failure.

@@ -16,7 +16,7 @@ use crate::modules::{self, Source, conditions};
 use crate::sometimes::is;
 
 /// How often each name occurs. One that follows a dot is counted with that dot, and one that is surely a function's is
-/// counted once more with `()`.
+/// counted once more with `()`. One that ends a path is also counted after `::`, and after the path's previous name.
 type Mentions = BTreeMap<String, usize>;
 
 struct File {
@@ -142,10 +142,14 @@ fn helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<Helper<
         reached.push((file, &helper.mentions));
         helpers.push(Helper { name: &helper.name, code: &helper.code });
     }
-    // A method's name may well be another type's, and so may a name that two functions of one file have.
-    for (home, function) in functions.filter(|(_, it)| !it.certain_code.is_empty() && !it.is_method) {
-        let calls = |&(file, mentions): &(&File, _)| {
-            file.can_mean(home, function) && function.count(mentions, false) > 0
+    // A name after a path may be any crate's, and one that two functions of a file have may be either's.
+    for (home, function) in functions.filter(|(_, it)| !it.certain_code.is_empty()) {
+        let calls = |&(file, mentions): &(&File, &Mentions)| {
+            let after =
+                |path: &str| mentions.get(&format!("{path}::{}", function.name)).copied().unwrap_or(0);
+            let mut paths = home.module.last().map(String::as_str).into_iter().chain(["crate", "super"]);
+            file.can_mean(home, function)
+                && (function.count(mentions, false) > after("") || paths.any(|path| after(path) > 0))
         };
         if reached.iter().any(calls)
             && helpers.iter().all(|own| own.name != function.name)
@@ -234,13 +238,10 @@ impl File {
                 Item::Impl(block) if block.trait_.is_none() => {
                     for item in &block.items {
                         if let ImplItem::Fn(it) = item {
-                            self.functions.push(function(
-                                &within(&block.attrs),
-                                &it.attrs,
-                                &it.vis,
-                                &it.sig,
-                                &it.block,
-                            ));
+                            let of_type =
+                                function(&within(&block.attrs), &it.attrs, &it.vis, &it.sig, &it.block);
+                            // A name such as `new` may well be another type's.
+                            self.functions.push(Function { certain_code: String::new(), ..of_type });
                         }
                     }
                 }
@@ -295,6 +296,12 @@ fn mentions(code: TokenStream) -> Mentions {
                         matches!(&tokens[..index], [.., one, two] if is(one, ":") && is(two, ":"));
                     *counts.entry(format!("{dot}{word}()")).or_default() +=
                         usize::from(is_called || ends_path);
+                    if ends_path {
+                        let path = tokens[..index - 2].last().filter(|it| matches!(it, TokenTree::Ident(_)));
+                        for path in path.map(ToString::to_string).into_iter().chain([String::new()]) {
+                            *counts.entry(format!("{path}::{word}")).or_default() += 1;
+                        }
+                    }
                 }
                 _ => {}
             }
@@ -377,6 +384,15 @@ mod tests {
         let code = inline(scenario.block.to_token_stream(), &mut super::helpers(&files, 0, &scenario));
         let found = crate::sometimes::names(code);
         assert_eq!(quote!(#(#found),*).to_string(), quote!("always").to_string());
+    }
+
+    #[test]
+    fn another_types_or_crates_function_is_not_a_shared_one_of_that_name() {
+        let common = r#"impl Network { pub fn new() { sim.sometimes("a", true); } } pub fn spawn() { sim.sometimes("b", true); }
+            fn other() { Network::new(); spawn() }"#;
+        assert_eq!(helpers("Vec::new(); thread::spawn(f);", &["", common], false), [""; 0]);
+        assert_eq!(helpers("spawn();", &["", common], false), ["spawn"]);
+        assert_eq!(helpers("crate::spawn();", &["", common], false), ["spawn"]);
     }
 
     #[test]

@@ -190,19 +190,31 @@ enum Job {
 /// Its job takes 100 ms once it is fixed. Until then it takes 3 s, and is spoilt 900 ms later.
 struct Labourer {
     is_fixed: bool,
+    /// Whether it puts off its last word until after the job is spoilt.
+    is_patient: bool,
+    /// Whether it never begins.
+    is_idle: bool,
 }
 
 impl Node for Labourer {
-    type Config = bool;
+    type Config = String;
     type Command = ();
     type Event = Job;
 
-    fn boot(&is_fixed: &bool, _: &mut Context<Job>) -> Self {
-        Self { is_fixed }
+    fn boot(code: &String, _: &mut Context<Job>) -> Self {
+        Self { is_fixed: code.contains("fixed"), is_patient: code == "patient", is_idle: code == "idle" }
     }
 
     fn on_command(&mut self, cx: &mut Context<Job>, (): ()) {
         cx.emit(&Job::Begun);
+        if self.is_idle {
+            return;
+        }
+        if self.is_patient {
+            cx.set_timer(millis(3900), EXPIRE);
+            cx.set_timer(secs(4), CLOSE);
+            return;
+        }
         cx.set_timer(millis(if self.is_fixed { 100 } else { 3000 }), CLOSE);
     }
 
@@ -213,7 +225,7 @@ impl Node for Labourer {
         }
         cx.emit(&Job::Done);
         cx.publish("is done", &true);
-        if !self.is_fixed {
+        if !self.is_fixed && !self.is_patient {
             cx.set_timer(millis(900), EXPIRE);
         }
     }
@@ -243,8 +255,11 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
     const UNSPOILT: &str = "nothing is spoilt";
     let (code, how): (String, String) = (sim.param("code")?, sim.param("how")?);
     let length = sim.duration_param("length")?;
-    let ada = sim.start("ada", code == "fixed");
+    let ada = sim.start("ada", code.clone());
     sim.command(ada, ());
+    if code.contains("idler") {
+        sim.start("idler", code.clone());
+    }
     match how.as_str() {
         "response" => sim.after_each("it is done", event!(Job::Begun), |_| event!(Job::Done)).within(secs(2)),
         "monitor" => sim.monitor(Foreman),
@@ -275,6 +290,17 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
             sim.never(UNSPOILT, event!(Job::Spoilt)).during(length / 4)?;
         }
         "later-window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(length - secs(4)..length),
+        "leak" => {
+            sim.run_for(millis(200))?;
+            if sim.view().pending_timers(ada) > 0 {
+                sim.check("no timer is left", false)?;
+            }
+        }
+        "done-too-soon" => {
+            sim.never("it is spoilt before it is done", event!(Job::Spoilt))
+                .after(event!(Job::Done), secs(1));
+            sim.run_for(secs(6))?;
+        }
         "check" => {
             sim.run_for(length)?;
             sim.check(UNSPOILT, sim.view().published::<bool>(ada, "is spoilt").is_none())?;
@@ -292,7 +318,7 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
                 "at-most" => _ = sim.wait(published("is idle", |it: &bool| *it)).at_most(length)?,
                 _ => [secs(2), length / 2].into_iter().try_for_each(|pause| sim.run_for(pause))?,
             }
-            let bob = sim.start("bob", true);
+            let bob = sim.start("bob", "fixed".into());
             sim.command(bob, ());
             sim.wait(event!(Job::Done).on(bob)).within(secs(60))?;
         }
@@ -339,6 +365,10 @@ fn ticks(sim: &mut Sim<Ticker>) -> Outcome {
 /// Saves in two steps, and cannot boot between them. With `lucky`, it does so for one key in 16.
 struct Saver(Clerk);
 
+fn expect_done(cx: &mut Context<()>) {
+    let _done = cx.read("done").unwrap();
+}
+
 impl Node for Saver {
     type Config = String;
     type Command = SocketAddr;
@@ -349,8 +379,8 @@ impl Node for Saver {
         if cx.read("begun").is_none() {
             cx.set_timer(millis(if clerk.has("later") { 1500 } else { 500 }), OPEN);
         } else if !clerk.has("fixed") {
-            if clerk.has("indented") {
-                let _done = cx.read("done").unwrap();
+            if clerk.has("extracted") {
+                expect_done(cx);
             }
             cx.read("done").unwrap();
         }
@@ -458,6 +488,17 @@ fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
 }
 
 #[test]
+fn a_fix_may_open_a_window_later_or_skip_a_check_and_outlives_one_more_node() {
+    let project = Project::new();
+    for (how, code) in
+        [("done-too-soon", "patient"), ("leak", "idle"), ("in-wait", "fixed,idler"), ("poll", "fixed,idler")]
+    {
+        let file = failure(&project, &format!("one_job --set how={how}"));
+        adapt(&project, &file, &format!("code={code}")).exits(0);
+    }
+}
+
+#[test]
 fn a_window_that_now_opens_after_the_failure_confirms_no_fix() {
     let project = Project::new();
     let file = failure(&project, "one_job --set how=later-window");
@@ -497,9 +538,9 @@ fn a_deadline_that_was_raised_and_is_still_missed_is_no_fix() {
 fn a_panic_whose_id_an_edit_has_changed_is_not_gone() {
     let project = Project::new();
     let file = failure(&project, "saves --strategy dense");
-    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set code=indented")).exits(125);
-    adapt(&project, &file, "code=indented,later").exits(106).says("under another id");
-    adapt(&project, &file, "code=indented,later,fixed").exits(0);
+    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set code=extracted")).exits(125);
+    adapt(&project, &file, "code=extracted,later").exits(106).says("under another id");
+    adapt(&project, &file, "code=extracted,later,fixed").exits(0);
 }
 
 #[test]

@@ -33,11 +33,7 @@ impl Code for Panicked {
     fn caller(&self, location: &Location) -> Option<Site> {
         let find = || {
             let line = self.0.source()?.line()?;
-            let function = self.0.function_at(&line);
-            let mut others = source::lines_in_column(&line);
-            others.retain(|(other, name)| *other != line.line && *name == function);
-            let earlier = others.iter().filter(|(other, _)| *other < line.line).count();
-            Some(Site { function, column: line.column, earlier, later: others.len() - earlier })
+            Some(Site { function: self.0.function_at(&line), column: line.column, earlier: 0, later: 0 })
         };
         let find_once = || remembered(("caller", Vec::from_iter(self.0.addresses())), find);
         source::is_plumbing(location).then(|| outside(|| unsealed(find_once))).flatten()

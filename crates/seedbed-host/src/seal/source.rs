@@ -3,12 +3,11 @@
 //! Only the executable's own debug information is read, so the answer is the same on any machine.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
 use std::sync::Arc;
 
-use addr2line::gimli::{self, AttributeValue, ColumnType, Dwarf, EndianSlice, LittleEndian};
+use addr2line::gimli::{self, AttributeValue, Dwarf, EndianSlice, LittleEndian};
 use elf::ElfBytes;
 use elf::endian::NativeEndian;
 use seedbed_format::Location;
@@ -45,8 +44,8 @@ impl DebugInfo {
         Some(Self { lines: addr2line::Context::from_arc_dwarf(dwarf.clone()).ok()?, dwarf, file })
     }
 
-    /// Addresses of the code at the wanted lines and columns, and of what it calls inline, in the files with this name.
-    fn addresses_of(&self, file_name: &str, is_wanted: impl Fn(u64, u64) -> bool) -> gimli::Result<Vec<u64>> {
+    /// Addresses of the code at these lines, and of what it calls inline, in the files with this name.
+    fn addresses_of(&self, file_name: &str, lines: &[u64]) -> gimli::Result<Vec<u64>> {
         let (mut addresses, mut units) = (Vec::new(), self.dwarf.units());
         while let Some(header) = units.next()? {
             let unit = self.dwarf.unit(header)?;
@@ -62,9 +61,8 @@ impl DebugInfo {
             }
             let mut rows = program.rows();
             while let Some((_, row)) = rows.next_row()? {
-                let column = if let ColumnType::Column(column) = row.column() { column.get() } else { 0 };
                 if files.contains(&row.file_index())
-                    && row.line().is_some_and(|line| is_wanted(line.get(), column))
+                    && row.line().is_some_and(|line| lines.contains(&line.get()))
                 {
                     addresses.push(row.address());
                 }
@@ -74,13 +72,7 @@ impl DebugInfo {
                 if let Some(AttributeValue::FileIndex(file)) = entry.attr_value(gimli::DW_AT_call_file)
                     && let Some(AttributeValue::Udata(line)) = entry.attr_value(gimli::DW_AT_call_line)
                     && files.contains(&file)
-                    && is_wanted(
-                        line,
-                        entry
-                            .attr_value(gimli::DW_AT_call_column)
-                            .and_then(|it| it.udata_value())
-                            .unwrap_or(0),
-                    )
+                    && lines.contains(&line)
                 {
                     addresses.extend(self.dwarf.die_ranges(&unit, entry)?.next()?.map(|range| range.begin));
                 }
@@ -276,28 +268,22 @@ impl Backtrace {
 
 /// The name of the function around each of these places, whose files have one name.
 pub(super) fn functions_around(places: &[Location]) -> Vec<Option<String>> {
-    let is_wanted = |line, _| places.iter().any(|at| u64::from(at.line) == line);
-    let frames = places.first().and_then(|at| frames_in(&at.file, is_wanted)).unwrap_or_default();
+    let frames = || {
+        let (info, name) =
+            (DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?, places.first()?.file.rsplit('/').next()?);
+        let addresses =
+            info.addresses_of(name, &Vec::from_iter(places.iter().map(|at| at.line.into()))).ok()?;
+        Some(Vec::from_iter(
+            addresses.into_iter().flat_map(|address| frames_at(&info.lines, address as usize)),
+        ))
+    };
+    let frames = frames().unwrap_or_default();
     let around = |place: &Location| {
         // A line may hold a closure as well.
         let on_line = frames.iter().filter(|(at, _)| is_on_line(at, place));
         on_line.map(|(at, name)| (at.column.abs_diff(place.column), name)).min()?.1.clone()
     };
     places.iter().map(around).collect()
-}
-
-/// Each line that has code in the file and column of this frame, with its function.
-pub(super) fn lines_in_column(frame: &Location) -> BTreeSet<(u32, Option<String>)> {
-    let frames = frames_in(&frame.file, |_, column| column == u64::from(frame.column)).unwrap_or_default();
-    let alike = frames.into_iter().filter(|(at, _)| (&at.file, at.column) == (&frame.file, frame.column));
-    alike.map(|(at, name)| (at.line, name)).collect()
-}
-
-/// The frames at the code of the wanted lines and columns, in the files that have the name of this one.
-fn frames_in(path: &str, is_wanted: impl Fn(u64, u64) -> bool) -> Option<Vec<(Location, Option<String>)>> {
-    let info = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?;
-    let addresses = info.addresses_of(path.rsplit('/').next()?, is_wanted).ok()?;
-    Some(addresses.into_iter().flat_map(|address| frames_at(&info.lines, address as usize)).collect())
 }
 
 /// Whether a frame, whose path is absolute, is on the line of `place`.

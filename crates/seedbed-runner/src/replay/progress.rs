@@ -85,8 +85,9 @@ impl Tracker {
         let (failed, referents) = (&artifact.shrunk, &artifact.referents);
         let is_missing = match referents.progress.opened_at {
             Some(_) => self.first_opened_at.is_none_or(|at| at > failed.log.time),
+            // A plain `check` may stand in a branch that a fix skips, on the strength of what no transcript has.
             None => {
-                ["it does not hold", "the deadline passed"].contains(&failed.failure.cause.as_str())
+                failed.failure.cause == "the deadline passed"
                     && !self.has_held(artifact)
                     && !ending.coverage.exercised.contains_key(&self.check)
             }
@@ -94,7 +95,14 @@ impl Tracker {
         let new = &self.scribe.transcript;
         let is_same =
             |old: &Transcript| repeats(old, new, failed.log.time) && new.remarks.starts_with(&old.remarks);
-        is_missing && (referents.transcript.as_ref().is_some_and(is_same) || self.has_violation)
+        // A fix may put off what opens the window, so that the same event now rightly comes before it.
+        let opens_by_itself = referents.position.zip(ending.pace.as_ref()).is_some_and(|(was, pace)| {
+            was.legs == 0
+                && was.last_leg.is_some_and(|leg| !leg.may_poll)
+                && !pace.opened_by_condition.contains(&self.check)
+        });
+        let violates = self.has_violation && (self.windows == 0 || opens_by_itself);
+        is_missing && (referents.transcript.as_ref().is_some_and(is_same) || violates)
     }
 
     /// When the check stopped being judged, if that is too soon for the artifact's failure.
@@ -139,7 +147,15 @@ impl Tracker {
             || paces.is_some_and(|(was, pace)| lasts(met_at(pace, 0).unwrap_or_default(), was.met_at))
             || (has_opener && new.opened_at.zip(old.opened_at).is_some_and(|(is, was)| lasts(is, was)))
             || (self.windows == 0 && output.as_ref().is_some_and(is_new) && !pauses_less(|was| was.last_leg));
-        let is_edited = || stored.is_some_and(|old| scenario_departs_first(old, &self.scribe.transcript, at));
+        // The failure came in a wait, which begins as it did and is now met.
+        let meets_its_wait = paces.is_some_and(|(was, pace)| {
+            let leg = leg_at(pace, was.legs).zip(was.last_leg).filter(|_| was.pausing.is_none());
+            leg.is_some_and(|(is, was)| is.met_at.is_some() && is.paused >= was.paused)
+        });
+        let is_edited = || {
+            !meets_its_wait
+                && stored.is_some_and(|old| scenario_departs_first(old, &self.scribe.transcript, at))
+        };
         let is_far_enough = at >= due
             || (is_closed && artifact.shrunk.failure.is_overdue())
             || (nodes_may_be_sooner && !is_edited());

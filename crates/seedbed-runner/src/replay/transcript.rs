@@ -80,12 +80,22 @@ pub(super) fn repeats(old: &Transcript, new: &Transcript, failed_at: VirtualTime
 /// Whether the `new` run, which is judged until `end`, first differs from the `old` one in something that its scenario
 /// does, or by ending.
 pub(super) fn scenario_departs_first(old: &Transcript, new: &Transcript, end: VirtualTime) -> bool {
-    let alike =
-        old.remarks.iter().zip(&new.remarks).take_while(|(was, is)| was == is && is.time <= end).count();
+    // One more node or command at the start shortens nothing.
+    let counts = |it: &&Remark| it.speaker != Speaker::Scenario || it.time > VirtualTime::ZERO;
+    let [mut olds, mut news] = [old, new].map(|it| it.remarks.iter().filter(counts));
+    let (was, is) = loop {
+        match (olds.next(), news.next()) {
+            (Some(was), Some(is)) if was == is && is.time <= end => {}
+            pair => break pair,
+        }
+    };
+    let has_run_out =
+        |next: Option<_>, of: &Transcript| next.is_none() && of.remarks.len() == Transcript::REMARKS_MAX;
     // What was due at the very end may not have had its turn.
-    let was = old.remarks.get(alike).filter(|was| was.time < end);
-    let is = new.remarks.get(alike).filter(|is| is.time <= end);
+    let due = was.filter(|was| was.time < end).into_iter().chain(is.filter(|is| is.time <= end));
     // Of two remarks at one instant, the scenario's may follow from the absence of the other.
-    let first = was.into_iter().chain(is).min_by_key(|it| (it.time, it.speaker == Speaker::Scenario));
-    alike < Transcript::REMARKS_MAX && first.is_none_or(|first| first.speaker == Speaker::Scenario)
+    let first = due.min_by_key(|it| (it.time, it.speaker == Speaker::Scenario));
+    !has_run_out(was, old)
+        && !has_run_out(is, new)
+        && first.is_none_or(|first| first.speaker == Speaker::Scenario)
 }

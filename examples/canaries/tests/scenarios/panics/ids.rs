@@ -12,7 +12,7 @@ use seedbed_format::Run;
 
 use crate::fixture::{attempt, run, runner};
 
-const BUGS: u8 = 24;
+const BUGS: u8 = 22;
 
 #[derive(Default)]
 struct Buggy {
@@ -68,15 +68,6 @@ impl Buggy {
     fn time_left(now: Duration) -> Duration {
         millis(1) - now
     }
-
-    // So do these, in one column, and the optimiser cannot merge their calls.
-    #[inline(never)]
-    fn leases(first: f64, second: f64) {
-        let one = Duration::from_secs_f64(first);
-        black_box(one);
-        let two = Duration::from_secs_f64(second);
-        black_box(two);
-    }
 }
 
 impl Node for Buggy {
@@ -116,8 +107,6 @@ impl Node for Buggy {
             19 => panic!("node {bug} committed > applied"),
             20 => panic!("entry {bug} dead"),
             21 => panic!("entry {bug} added"),
-            22 => Self::leases(black_box(-1.0), black_box(1.0)),
-            23 => Self::leases(black_box(1.0), black_box(-1.0)),
             _ => cx.emit(&bug),
         }
     }

@@ -25,5 +25,17 @@ harmless if every round left the same state, but fjall's moves a job through a q
 at each step. The processor's counter of instructions would do, but most virtual machines withhold it. The run is never a pass, and
 `preempt-in` mends it.
 
+The timer was then tried, in a small C program outside seedbed. After 10 ms of processor time it steps through the thread, and if the registers come round again it stops at the loop's lowest address. Each
+loop was executed 20 times, at two levels of optimisation.
+
+| Loop | Result |
+| --- | --- |
+| It only reads a flag | Stopped in the same state all 40 times |
+| It counts in a register | No cycle, all 40 times, so it would still hang |
+| It counts in memory | Optimised, it was taken for a cycle and stopped with 20 different counts. Unoptimised, that happened in 4 |
+
+So the timer would mend only the first, and without following every store it would make the third's hash depend on the machine's speed, which is worse than no answer. It would also put an asynchronous signal into every
+attempt. It was not built into seedbed.
+
 **Test.** `busy_loops::a_thread_that_spins_lets_the_others_run` and `busy_loops::a_spin_that_nothing_ends_fails` in the canaries. The same
 loop was an expected failure before the fix. The loop with no `pause` is in `tests/open-bugs`.

@@ -10,5 +10,6 @@ Status: fixed
 
 **Fix.** A thread with tokio's name is no heir if `run` has left tasks. If it has not named itself yet, it loses that place when it does. TM7's sleep would have done too, but would have added a timer to
 the log of every adapter that hands over to a thread. With no tasks left, the pool's job may go on, as it does on Linux while the runtime is dropped. Counting the tasks needs tokio 1.39.
+That failed correct nodes, and [TX2](TX2-hand-over-fails-beside-a-task.md) has the rule as it is now.
 
 **Test.** `returns::a_job_of_the_pool_outlives_run_but_keeps_no_task_alive` in the canaries.

@@ -74,8 +74,6 @@ pub(crate) struct Coroutines {
     pub(crate) has_main_thread_ended: bool,
     /// Whether a tokio node's `run` has returned. Its main thread then only idles in the runtime.
     pub(crate) has_run_returned: bool,
-    /// Whether it left tasks in the runtime, which on Linux end with it.
-    pub(crate) has_left_tasks: bool,
     /// The thread that the main thread has started last, unless it has ended.
     pub(crate) latest_of_main: Option<ThreadId>,
     /// The thread that `run` has left as the node's `main`, if it has.

@@ -190,7 +190,6 @@ interpose! {
             return libc::ERANGE;
         }
         with_kernel(|kernel, _| *kernel.thread_name(thread) = name.to_string_lossy().into());
-        super::tokio_node::note_naming(thread);
         0
     }
 

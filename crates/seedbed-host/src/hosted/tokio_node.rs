@@ -104,21 +104,21 @@ fn main<T: TokioNode>(config: &[u8]) {
             poll_fn(poll).await;
             let (may_exit, has_served) =
                 (exit::is_allowed(), with_kernel(|kernel, _| kernel.has_main_opened_socket()));
-            if may_exit && !has_served && with_threads(|all| all.latest_of_main).is_some() {
+            let must_tell_pool = may_exit || Handle::current().metrics().num_alive_tasks() > 0;
+            if must_tell_pool && !has_served && with_threads(|all| all.latest_of_main).is_some() {
                 // A thread names itself once it runs.
                 std::thread::sleep(Duration::from_nanos(1));
             }
-            // A stall can let a thread of the pool finish before `run` has had to wait for it. An exit waits for the pool.
-            let has_left_tasks = Handle::current().metrics().num_alive_tasks() > 0;
-            let latest = with_threads(|all| all.latest_of_main);
-            let heir =
-                latest.filter(|&thread| !(has_served || (may_exit || has_left_tasks) && is_of_pool(thread)));
+            // A stall can let a thread of the pool finish before `run` has had to wait for it.
+            let latest = with_threads(|all| all.latest_of_main).filter(|_| !has_served);
+            let heir = latest.filter(|&thread| !(must_tell_pool && is_of_pool(thread)));
+            // Dropping the runtime ends its tasks, and waits for the pool's jobs.
+            let drops_runtime = heir.is_none() && (may_exit || latest.is_some());
             with_threads(|all| {
-                (all.heir, all.has_left_tasks) = (heir, has_left_tasks);
-                (all.has_run_returned, all.has_returned) = (true, all.heir.is_none() && !may_exit);
+                all.heir = heir;
+                (all.has_run_returned, all.has_returned) = (true, heir.is_none() && !drops_runtime);
             });
-            // An exit drops the runtime's tasks.
-            if heir.is_some() || !may_exit {
+            if !drops_runtime {
                 std::future::pending().await
             }
         })
@@ -126,13 +126,9 @@ fn main<T: TokioNode>(config: &[u8]) {
     runtime().block_on(task::<T>(config))
 }
 
+/// Whether the thread has the name that some release of tokio gives its own, as far as Linux keeps it.
 fn is_of_pool(thread: ThreadId) -> bool {
-    with_kernel(|kernel, _| kernel.thread_name(thread).starts_with("tokio-"))
-}
-
-/// Takes the news that a thread has got its name. If that shows `run`'s heir to be one of tokio's, the tasks have outlived `main`.
-pub(super) fn note_naming(thread: ThreadId) {
-    if with_threads(|all| all.heir == Some(thread) && all.has_left_tasks) && is_of_pool(thread) {
-        with_threads(|all| (all.heir, all.has_returned) = (None, true));
-    }
+    with_kernel(|kernel, _| {
+        ["tokio-rt-worker", "tokio-runtime-w"].contains(&kernel.thread_name(thread).as_str())
+    })
 }

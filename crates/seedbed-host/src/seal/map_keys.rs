@@ -82,13 +82,13 @@ fn counters() -> [*mut u64; HASHERS] {
 }
 
 /// The values of the counters.
-pub(super) fn get() -> Keys {
+pub(crate) fn get() -> Keys {
     // SAFETY: each pointer is null or names a counter.
     counters().map(|counter| unsafe { counter.as_ref() }.map_or(0, |value| *value))
 }
 
 /// Sets the counters.
-pub(super) fn set(keys: Keys) {
+pub(crate) fn set(keys: Keys) {
     for (counter, key) in counters().into_iter().zip(keys) {
         // SAFETY: the pointer is null or names a counter, for which any value is valid.
         if let Some(counter) = unsafe { counter.as_mut() } {

@@ -111,8 +111,13 @@ pub(crate) struct Word {
 impl Word {
     /// Whether it has its first value for whoever is running.
     pub(crate) fn is_pristine(self) -> bool {
+        self.value() == self.first
+    }
+
+    /// Its value for whoever is running.
+    pub(crate) fn value(self) -> u64 {
         // SAFETY: it is a watched word.
-        unsafe { (self.address as *const u64).read_volatile() == self.first }
+        unsafe { (self.address as *const u64).read_volatile() }
     }
 }
 

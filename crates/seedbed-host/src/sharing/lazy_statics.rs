@@ -8,12 +8,33 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hasher};
 
+use foldhash::fast::FixedState;
 use seedbed_format::NodeId;
 
+use crate::entry::with_kernel;
 use crate::seal::heap::Heap;
 use crate::seal::statics::{self, Word};
-use crate::seal::{current, outside};
+use crate::seal::thread_record::Record;
+use crate::seal::{current, map_keys, outside};
+
+/// A boot, unless it is the scenario, and the number of one of its threads.
+type Caller = (Option<(NodeId, u32)>, u64);
+
+fn caller() -> Caller {
+    (current::NODE.get(), with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread())))
+}
+
+/// A digest of these words, and of the running thread's thread-locals.
+fn digest(words: &[Word]) -> u64 {
+    let mut hasher = FixedState::with_seed(0).build_hasher();
+    words.iter().for_each(|word| hasher.write_u64(word.value()));
+    let locals = Record::selected().thread_locals();
+    // SAFETY: they are mapped, and started as initialised bytes.
+    hasher.write(unsafe { std::slice::from_raw_parts(locals.start as *const u8, locals.len()) });
+    hasher.finish()
+}
 
 pub(super) struct LazyStatics(RefCell<Tables>);
 
@@ -34,8 +55,9 @@ struct Tables {
     complete_in: Option<u64>,
     /// The latest turn with a real call, and how many of its changed words have a standing.
     examined: (u64, usize),
-    /// The boots that have called the real function since a call first kept memory, in which there may be further lazy entries.
-    callers: BTreeSet<Option<(NodeId, u32)>>,
+    /// The threads that have called the real function since a call first kept memory, in which there may be further lazy entries, or
+    /// a table of one thread's own.
+    callers: BTreeSet<Caller>,
     /// Whether a call has filled such an entry. No static shows which boots have it, so none can be spared any more.
     has_entries_on_heap: bool,
 }
@@ -60,24 +82,32 @@ impl LazyStatics {
         }
         tables.complete_in == turn
             && !tables.has_entries_on_heap
-            && (tables.callers.is_empty() || tables.callers.contains(&current::NODE.get()))
+            && (tables.callers.is_empty() || tables.callers.contains(&caller()))
     }
 
     /// Calls the function. `is_repeat` says that its result is known, and that the caller only lacks some of the tables.
     pub(super) fn note<R>(&self, is_repeat: bool, function: impl FnOnce() -> R) -> R {
         // The scenario's calls run on the simulator's heap, where the hooks keep memory too.
         let live = || Heap::current().filter(|&heap| heap != Heap::SIMULATOR).map(Heap::live);
-        let changed_before = statics::with_changed_words(|changed| {
+        // Only a function that has kept memory can have a buffer to enlarge, so only it pays for watching all words.
+        let has_memory = !self.0.borrow().callers.is_empty();
+        let digest = |changed: &[Word]| digest(if has_memory { changed } else { &[] });
+        let (changed_before, digest_before) = statics::with_changed_words(|changed| {
             self.0.borrow_mut().suspect(changed, is_repeat);
-            changed.len()
+            (changed.len(), digest(changed))
         });
-        let (traces, live_before) = (outside::traces(), live());
+        let (traces, live_before, keys) = (outside::traces(), live(), map_keys::get());
         let result = function();
         // If it has used up nothing, its statics cost nothing to fill.
         if outside::traces() != traces {
             let has_kept_memory = live() > live_before;
+            map_keys::set(keys);
             statics::with_changed_words(|changed| {
-                self.0.borrow_mut().fill(&changed[changed_before..], has_kept_memory)
+                let (old, new) = changed.split_at(changed_before);
+                let tables = &mut *self.0.borrow_mut();
+                tables.has_entries_on_heap |=
+                    has_kept_memory && new.is_empty() && digest(old) == digest_before;
+                tables.fill(new, has_kept_memory);
             });
         }
         result
@@ -108,7 +138,7 @@ impl Tables {
             }
         }
         if !self.callers.is_empty() {
-            self.callers.insert(current::NODE.get());
+            self.callers.insert(caller());
         }
     }
 
@@ -121,7 +151,6 @@ impl Tables {
                 self.needed.push(word);
             }
         }
-        self.has_entries_on_heap |= has_kept_memory && words.is_empty();
-        self.callers.extend(has_kept_memory.then(|| current::NODE.get()));
+        self.callers.extend(has_kept_memory.then(caller));
     }
 }

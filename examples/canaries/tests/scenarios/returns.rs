@@ -9,7 +9,7 @@ use seedbed::{Blocking, BlockingNode, Exit, Link, Signal, Tokio, TokioNode, exit
 use seedbed_format::Conclusion;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::fixture::{attempt, run, runner};
+use crate::fixture::{attempt, events, run, runner};
 
 /// Returns at once. A thread does later what the configuration names.
 struct Leaver;
@@ -187,7 +187,7 @@ fn a_thread_that_is_not_joined_races_with_the_exit(sim: &mut Sim<Blocking<Leaver
     Ok(())
 }
 
-/// Returns straight after giving the blocking pool a job. Either a task emits a second later, or that job does.
+/// Leaves a task that would emit a second later, and returns straight after starting a job or a thread, which may emit too.
 struct Forgetter;
 
 impl TokioNode for Forgetter {
@@ -196,11 +196,13 @@ impl TokioNode for Forgetter {
     type Event = ();
 
     async fn run(way: String, link: Link<Self>) {
-        if way == "job" {
-            return drop(tokio::task::spawn_blocking(move || (thread::sleep(secs(1)), link.emit(&()))));
-        }
+        let emit_later = move || (thread::sleep(millis(1500)), link.emit(&()));
         tokio::spawn(async move { (tokio::time::sleep(secs(1)).await, link.emit(&())) });
-        drop(tokio::task::spawn_blocking(|| ()));
+        match way.as_str() {
+            "job" => drop(tokio::task::spawn_blocking(emit_later)),
+            "thread" => drop(thread::Builder::new().name("tokio-main".into()).spawn(emit_later)),
+            _ => drop(tokio::task::spawn_blocking(|| ())),
+        }
         if way == "task-after-the-job" {
             thread::sleep(millis(1));
         }
@@ -211,18 +213,20 @@ impl TokioNode for Forgetter {
 fn forgets(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
     let way = sim.param("way")?;
     sim.start("ada", way);
-    sim.wait(event!(())).within(secs(2)).map(drop)
+    sim.run_for(secs(2))
 }
 
 #[test]
 fn a_job_of_the_pool_outlives_run_but_keeps_no_task_alive() {
     let mut runner = runner();
-    let mut conclusion = |way| attempt(&mut runner, &run("forgets", &[("way", way)])).conclusion;
-    assert_eq!(conclusion("job"), Conclusion::Passed);
-    for way in ["task", "task-after-the-job"] {
-        assert_eq!(
-            conclusion(way).failure().expect(way).cause,
-            "a node went on after its `main` had returned"
-        );
+    for (way, emitted) in [("job", 1), ("task", 0), ("task-after-the-job", 0)] {
+        let (ending, events) = events(&mut runner, &run("forgets", &[("way", way)]));
+        assert_eq!((ending.conclusion, events.len()), (Conclusion::Passed, emitted), "{way}");
     }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_thread_is_the_main_even_if_its_name_is_like_tokios(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
+    sim.start("ada", "thread".into());
+    sim.wait(event!(()).times(2)).within(secs(2)).map(drop)
 }

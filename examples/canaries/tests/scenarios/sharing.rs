@@ -1,13 +1,16 @@
 //! Functions that are declared pure are computed once for all nodes, and nobody can tell.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::hint::black_box;
 use std::mem::transmute;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock};
 
 use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Link};
 use seedbed_format::RunOutcome::{Diverged, Fail, Inconclusive, Pass};
 use seedbed_format::{Conclusion, Evidence, Plan, Seeds, Series, Which};
 use seedbed_runner::{Build, Jobs, Options};
@@ -189,6 +192,7 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("slow_counter", &[]));
     events(&mut runner, &run("readers", &[]));
     events(&mut runner, &run("fillers", &[("steps", "ce")]));
+    events(&mut runner, &run("keepers", &[]));
     let warnings = uncalled.warnings();
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
 }
@@ -327,4 +331,67 @@ fn sharing_does_not_show_whoever_fills_a_table_and_wherever_its_entries_lie() {
     };
     let cases = ["Ccc cC", "dd Cc cC", "eff efF", "ee -eE", "-ee -eE"];
     assert_eq!(Vec::from_iter(cases.into_iter().filter(shows)), [""; 0]);
+}
+
+thread_local! {
+    static CONTEXT: Vec<u8> = vec![1; 100];
+    static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Keeps memory in the way that its first argument names, and makes a map.
+#[inline(never)]
+fn keep(way: u8, size: usize) -> usize {
+    static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+    println!("keeping");
+    black_box(HashSet::from([size]));
+    match way {
+        0 => _ = black_box(COSTS[0]),
+        1 => _ = black_box(CONTEXT.with(|context| context[0])),
+        2 => SCRATCH.with_borrow_mut(|scratch| scratch.resize(size, 0)),
+        3 => BUFFER.lock().unwrap().resize(size, 0),
+        _ => _ = black_box(vec![0u8; size].leak()),
+    }
+    size
+}
+
+seedbed::share!(keep => fn(way: u8, size: usize) -> usize);
+
+/// Makes ten calls on each of two threads. Each thread then reads its own table, and reports its addresses.
+struct Keeper;
+
+impl BlockingNode for Keeper {
+    type Config = u8;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn main(way: u8, link: Link<Blocking<Self>>) {
+        let work = move || {
+            (1..=10).for_each(|size| _ = black_box(keep(black_box(way), black_box(8 << size))));
+            link.emit(&vec![format!(
+                "{:p}",
+                black_box(vec![CONTEXT.with(|context| context[0]); 100].leak())
+            )]);
+        };
+        (0..2).for_each(|_| std::thread::spawn(work).join().unwrap());
+    }
+}
+
+#[seedbed::scenario(params(way = 0))]
+fn keepers(sim: &mut Sim<Blocking<Keeper>>) -> Outcome {
+    let way = sim.param("way")?;
+    sim.start_many(3, way);
+    sim.run_for(secs(1))
+}
+
+/// Of the 60 calls, ten have new inputs, five more are the first of their threads, and two check the hook.
+#[test]
+fn a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_leaks_is_not() {
+    let mut runner = runner();
+    for (way, calls) in [("0", 17..25), ("1", 17..25), ("2", 17..25), ("3", 17..25), ("4", 60..61)] {
+        let [on, off] = ["true", "false"].map(|is_on| run("keepers", &[("way", way), ("sharing", is_on)]));
+        assert_eq!(events(&mut runner, &on).1, events(&mut runner, &off).1, "{way}");
+        let trace = runner.run(&on).unwrap().trace;
+        let count = runner.replay(&trace, Which::Original).unwrap().output.matches("keeping").count();
+        assert!(calls.contains(&count), "{way}: {count}");
+    }
 }

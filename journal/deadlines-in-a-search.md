@@ -49,7 +49,7 @@ An earlier run had three complete searches that lacked one, and the test was cha
 event within the 2 ms that the search cannot tell apart, so the test's timers now keep off that grid. In the third, an event could move to after the searched part, which the test now leaves longer.
 
 After [TG1](bugs/TG1-search-stops-at-its-horizon.md) and the rest of K2, tokio's timers are on the grid again, and a ninth of the scripts have a part of 1 ms. 1,852 of the 2,000 searches
-are now complete, and none of those lacks an outcome. Of the other 148, 65 reach the test's limit, 59 cannot bring about some order, 49 hang on a runtime's rounding and 45 on two timers of one node; many have several gaps. The scripts differ from those of the 1,888. Of the 1,852, 365 have tokio nodes.
+are now complete, and none of those lacks an outcome. Of the other 148, 65 reach the test's limit, 59 cannot bring about some order, 49 hang on a runtime's rounding and 45 on two timers of one node; many have several gaps. The scripts differ from those of the 1,888. Since [SL4](bugs/SL4-alarm-of-a-finished-wait.md) 1,853 are complete, with other times or without, and 365 of those have tokio nodes.
 
 The first such run had nine complete searches that lacked an outcome. In each of the six that were read, a node sent two datagrams at once after the part, on a link that may reorder. A search keeps those in order, and the sampler
 let their ids decide. The test now has links keep order after the part, the manual says that a search does, and all nine agree.

@@ -100,6 +100,15 @@ fn part_that_was_reset<T: Message>(original: &T, copy: &T) -> Option<String> {
 /// How `Debug` shows the default of a plain type.
 const DEFAULTS: [&str; 8] = ["0", "0.0", "0ns", "false", "None", "\"\"", "[]", "{}"];
 
+/// Whether the text is in camel case, as a variant's name is and an id in hex or base 58 is not.
+fn is_variant(text: &str) -> bool {
+    let letters = text.trim_end_matches(|last: char| last.is_ascii_digit()).as_bytes();
+    text.len() - letters.len() <= 2
+        && letters.first().is_some_and(u8::is_ascii_uppercase)
+        && letters.iter().all(u8::is_ascii_alphabetic)
+        && !letters.windows(2).any(|pair| pair.iter().all(u8::is_ascii_uppercase))
+}
+
 /// A struct or a variant, as `{:#?}` shows it.
 struct Part<'a> {
     name: &'a str,
@@ -132,7 +141,7 @@ fn parts(text: &str) -> Vec<Part<'_>> {
         } else {
             let is_empty = line == ".." || line.ends_with("(),") || line.contains("PhantomData");
             let is_set = !DEFAULTS.contains(&value.trim_end_matches(','));
-            let is_plain = !is_set || value.starts_with(char::is_uppercase);
+            let is_plain = !is_set || is_variant(value.trim_end_matches(','));
             (!is_empty && bracket.is_none()).then_some((is_set, is_plain))
         };
         if let (Some((is_set, is_plain)), Some(&outer)) = (field, open.last()) {
@@ -245,6 +254,12 @@ mod tests {
             part_with_skipped_field(&Status::<(u8, [Health; 2])>::default()),
         ];
         assert_eq!(parts.each_ref().map(Option::as_deref), [Some("Status"); 3]);
+    }
+
+    #[test]
+    fn an_id_that_begins_with_a_capital_is_no_variant() {
+        assert!(["Sound", "NotJoined", "V4", "Ipv6", "A"].into_iter().all(is_variant));
+        assert!(!["BEEF0001", "B0000001", "QmYwAPJzv5CZsnA", "Ab3/x==", "sound"].into_iter().any(is_variant));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use super::{Lasts, World};
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use crate::{Faults, Loss, Program};
-use seedbed_format::schedule::{Action, Prompt, Trigger};
+use seedbed_format::schedule::{Action, Prompt, Redeployment, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::VecDeque;
 
@@ -92,6 +92,13 @@ impl World {
         }
     }
 
+    /// Whether a step can restart the node now. One that the scenario relies on also replaces a strategy's outage.
+    pub(super) fn can_restart(&self, node: NodeId, is_relied_on: bool) -> bool {
+        self.nodes
+            .get(node.index())
+            .is_some_and(|node| (node.up || is_relied_on && node.down_by_strategy) && !node.paused_by_script)
+    }
+
     /// Carries out the step with this number and records it as a decision, unless it would do nothing.
     pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
         let Some(mut admitted) = self.scheduler.admit_step(number, &self.timeline) else { return };
@@ -108,7 +115,6 @@ impl World {
         }
         let (id, now) = (step.id, self.now());
         let is_declared = matches!(admitted.source, StepSource::Declared | StepSource::Unlisted);
-        // A strategy's outage does not cancel a restart on which the scenario's checks may rely.
         let is_relied_on = is_declared && !self.scheduler.any_workload;
         match step.action {
             Action::Prompt(ref mut prompt) if self.nodes.is_running(prompt.node) => {
@@ -128,11 +134,7 @@ impl World {
                 self.scheduler.record_step(admitted);
                 return self.give_command(node, id, cause, &command, true);
             }
-            Action::Restart { node, downtime, wiped, moved }
-                if self.nodes.get(node.index()).is_some_and(|node| {
-                    (node.up || is_relied_on && node.down_by_strategy) && !node.paused_by_script
-                }) =>
-            {
+            Action::Restart { node, downtime, wiped, moved } if self.can_restart(node, is_relied_on) => {
                 if !wiped && self.scheduler.choose_kill(node, id) {
                     self.kill(node, id, true);
                 } else {
@@ -181,10 +183,13 @@ impl World {
             Action::Rebind(node) if self.impairments.is_behind_nat(node) => {
                 self.impairments.rebind(node, id, true, &mut self.timeline);
             }
-            Action::Redeploy { node, downtime, how } if self.can_redeploy(node, how) => {
+            Action::Redeploy { node, downtime, how } if self.can_redeploy(node, how, is_relied_on) => {
                 self.redeploy(node, id, how, Some(downtime));
-                if !is_declared && !self.nodes[node.index()].up {
+                if !is_declared {
                     self.nodes.note_down_by_strategy(node);
+                    if let Redeployment::SwapAddresses(other) = how {
+                        self.nodes.note_down_by_strategy(other);
+                    }
                 }
             }
             // A replay must have the same ties, so it needs even a step that does nothing.

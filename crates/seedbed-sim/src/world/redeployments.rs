@@ -10,9 +10,8 @@ use std::time::Duration;
 
 impl World {
     /// Whether a step can redeploy the node now, and would change something by doing so.
-    pub(super) fn can_redeploy(&self, node: NodeId, how: Redeployment) -> bool {
-        let can_restart =
-            |node: NodeId| self.nodes.get(node.index()).is_some_and(|node| node.up && !node.paused_by_script);
+    pub(super) fn can_redeploy(&self, node: NodeId, how: Redeployment, is_relied_on: bool) -> bool {
+        let can_restart = |node| self.can_restart(node, is_relied_on);
         can_restart(node)
             && match how {
                 Redeployment::SwapAddresses(other) => other != node && can_restart(other),

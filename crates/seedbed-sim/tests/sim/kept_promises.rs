@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use seedbed_format::log::{Loss, What};
-use seedbed_format::schedule::Action;
+use seedbed_format::schedule::{Action, Redeployment};
 use seedbed_format::{Choices, Conclusion, Signal, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{
@@ -86,6 +86,40 @@ fn a_declared_restart_takes_effect_although_a_strategy_has_its_node_down() {
     }
     always_passes(script::<true>);
     always_passes(script::<false>);
+}
+
+#[test]
+fn so_does_a_departure_during_a_strategys_swap_and_a_swap_during_its_restart() {
+    /// Declares the action at the next instant in which a strategy has Bob down.
+    fn while_bob_is_down(sim: &mut Sim<Puppet>, faults: Faults, action: Action) -> Outcome {
+        sim.allow(faults);
+        for _ in 0..20_000 {
+            sim.run_for(millis(1))?;
+            if !sim.view().is_up(NodeId(1)) {
+                break;
+            }
+        }
+        sim.calm();
+        let is_down = !sim.view().is_up(NodeId(1));
+        HITS.set(HITS.get() + u32::from(is_down));
+        sim.declare(sim.now(), action);
+        sim.run_for(secs(5))
+    }
+    thread_local!(static HITS: Cell<u32> = const { Cell::new(0) });
+    always_passes(|sim| {
+        let (_, node) = pair(sim);
+        let departure = Action::Restart { node, downtime: None, wiped: false, moved: false };
+        while_bob_is_down(sim, Faults::SWAP_ADDRESSES, departure)?;
+        sim.check("bob has left", !sim.view().is_up(node))
+    });
+    assert!(HITS.replace(0) > 0);
+    always_passes(|sim| {
+        let (node, bob) = pair(sim);
+        let (how, address) = (Redeployment::SwapAddresses(bob), sim.view().address(bob));
+        while_bob_is_down(sim, Faults::RESTART, Action::Redeploy { node, downtime: millis(1), how })?;
+        sim.check("ada has bob's address", sim.view().address(node) == address)
+    });
+    assert!(HITS.get() > 0);
 }
 
 #[test]

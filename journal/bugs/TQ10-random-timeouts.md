@@ -14,3 +14,5 @@ a generator of the node's own leaves no trace.
 **Cost.** Up to 15,000,000 more events to measure. If two bugs share the group and the stored one is far rarer, the tries are as few as the common one needs. A fix that also changes the conversation is still stale for its unmatched decisions, as the manual says.
 
 **Test.** `trials::a_common_bug_whose_schedule_suits_few_values_is_tried_with_new_schedules`. It fails with the command of a4b9cde2. An older test made a failure too rare by writing its measurement, and now writes this one too.
+
+A review found that this test and TR3's never reached the new tries with the bug there, since the search's other seeds found it first. Both now turn those off, and demand the tries' own message.

@@ -7,6 +7,7 @@ use seedbed_format::log::What;
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
+use crate::trials::{adapt, failure};
 
 /// Its shrunk schedule duplicates one datagram.
 const DUPLICATE: &[u8] = include_bytes!("../../../seedbed-format/tests/samples/fail.seedbed");
@@ -52,6 +53,17 @@ fn a_schedule_of_other_rules_confirms_a_fix_only_if_its_events_come_as_they_did(
     let events = &mut trace.artifact_mut().unwrap().last_events;
     events.iter_mut().rfind(|entry| matches!(entry.what, What::Deliver(_))).unwrap().time.0 += 1;
     adapt(&trace).exits(106).says("another release");
+}
+
+#[test]
+fn a_schedule_of_other_rules_confirms_a_fix_that_shortens_a_timer() {
+    let project = Project::new();
+    let file = failure(&project, "one_job --set how=in-wait");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    let artifact = trace.artifact_mut().unwrap();
+    (artifact.shrunk.rules, artifact.original.rules) = (1, 1);
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "code=fixed").exits(0);
 }
 
 #[test]

@@ -389,8 +389,16 @@ fn a_common_bug_whose_schedule_suits_few_values_is_tried_with_new_schedules() {
     let mut trace = Trace::read(&project.path(&file)).unwrap();
     trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
     fs::write(project.path(&file), trace.encode()).unwrap();
-    assert_eq!(bisect(&project, &file, "mishandles-small-id,draws-more"), 1);
     adapt(&project, &file, "code=draws-more").exits(0);
+
+    // Without other seeds in the search, only these tries can find it.
+    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
+    trace.artifact_mut().unwrap().fresh_luck = Some(seedbed_format::Luck { failures: 5, tries: 320 });
+    fs::write(project.path("alone"), trace.encode()).unwrap();
+    edit_build(&project);
+    let line =
+        "seedbed replay alone --adapt --shrunk --build ./edited --set code=mishandles-small-id,draws-more";
+    project.sh(line).exits(106).says("other random values");
 }
 
 #[test]
@@ -483,7 +491,13 @@ fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_t
 fn a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix() {
     let project = Project::new();
     let file = failure(&project, "steps --set how=crash --set code=spares-large-ids");
-    assert_eq!(bisect(&project, &file, "spares-large-ids,counts-saves,draws-more"), 1);
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    // Its search tries no other seeds, which find so common a bug too.
+    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "code=spares-large-ids,counts-saves,draws-more")
+        .exits(106)
+        .says("other random values");
     adapt(&project, &file, "code=spares-large-ids,indexes-after-sync").exits(0);
 }
 

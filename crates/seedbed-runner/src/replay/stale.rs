@@ -293,7 +293,12 @@ fn agree_until_a_node_differs(old: &[Entry], new: &[Entry]) -> bool {
     let is_own_doing = |entry: &Entry| {
         matches!(
             entry.what,
-            What::Send(..) | What::Timer(..) | What::Event(_) | What::Publish(..) | What::CheckFailed(_)
+            What::Send(..)
+                | What::Timer(..)
+                | What::Synced
+                | What::Event(_)
+                | What::Publish(..)
+                | What::CheckFailed(_)
         )
     };
     let is_same =
@@ -303,8 +308,10 @@ fn agree_until_a_node_differs(old: &[Entry], new: &[Entry]) -> bool {
     let Some(first) = old.iter().position(|was| !agrees(was)) else { return false };
     let follows_agreement = first > 0 && old[first - 1].index + 1 == old[first].index;
     let end = old.iter().rposition(|entry| entry.decided).map_or(first, |last| last.max(first));
-    let mut common =
-        old[first..=end].iter().filter(|was| !is_own_doing(was) || matches!(was.what, What::Timer(..)));
+    // A timer of another length is what the node does differently.
+    let start = first + usize::from(matches!(old[first].what, What::Timer(..)));
+    let is_ordered = |was: &&Entry| !is_own_doing(was) || matches!(was.what, What::Timer(..) | What::Synced);
+    let mut common = old[start..=end].iter().filter(is_ordered);
     let mut index = old[first].index;
     let keeps_order = common.all(|was| {
         new.iter()

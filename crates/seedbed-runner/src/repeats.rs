@@ -19,7 +19,7 @@ use crate::{Error, JudgedRun, Runner, Tries};
 const REPEAT_EVERY: u64 = 20;
 
 /// Every run is repeated until the plan has used this much processor time, which covers most tests in full.
-const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
+pub(crate) const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
 /// So is each of a search's first attempts, up to this many.
 const REPEAT_FIRST_ATTEMPTS: u64 = 32;
@@ -108,12 +108,14 @@ impl Runner {
     pub(crate) fn check_searched_pass(
         &mut self,
         index: u64,
+        can_afford: bool,
         attempt: &Attempt,
         ending: &Ending,
         on_difference: impl FnOnce(),
     ) -> Result<Option<Box<Divergence>>, Error> {
         let has_leaked = ending.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY);
-        if !(has_leaked || index.is_multiple_of(REPEAT_EVERY) || index < REPEAT_FIRST_ATTEMPTS) {
+        let is_chosen = index.is_multiple_of(REPEAT_EVERY) || index < REPEAT_FIRST_ATTEMPTS;
+        if !(has_leaked || is_chosen && can_afford) {
             return self.repeat_if_unguarded(attempt, ending, on_difference);
         }
         let first = Execution::new("the run", attempt, ending);

@@ -17,6 +17,7 @@ use super::Search;
 use super::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::later_failures::extent_of;
+use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
 use crate::shrink::Separation;
 use crate::{Error, FailureAlarm, JudgedRun, LaterFailure, Runner};
@@ -109,6 +110,8 @@ struct TimeAllowance {
     /// What this thread and the runner's attempts had used when the search began.
     own_before: Duration,
     attempts_before: Duration,
+    /// What the repeats of its attempts have used, which does not count.
+    repeats: Duration,
 }
 
 fn own_time() -> Duration {
@@ -119,12 +122,26 @@ impl TimeAllowance {
     fn new(runner: &Runner) -> Self {
         let (limit, cores) =
             (runner.options.wall_limit.unwrap_or(Duration::MAX), runner.options.cores.get() as u32);
-        Self { limit, cores, own_before: own_time(), attempts_before: runner.usage.cpu }
+        Self {
+            limit,
+            cores,
+            own_before: own_time(),
+            attempts_before: runner.usage.cpu,
+            repeats: Duration::ZERO,
+        }
     }
 
     fn left(&self, attempts: Duration) -> Duration {
-        self.limit
-            .saturating_sub(own_time() - self.own_before + (attempts - self.attempts_before) / self.cores)
+        self.limit.saturating_sub(own_time() - self.own_before + self.counted(attempts) / self.cores)
+    }
+
+    fn counted(&self, attempts: Duration) -> Duration {
+        attempts - self.attempts_before - self.repeats
+    }
+
+    /// Without sharing a repeat can take a hundred times as long, so repeats get about as much time as the attempts.
+    fn can_afford_repeat(&self, runner: &Runner) -> bool {
+        self.repeats <= self.counted(runner.usage.cpu) + REPEAT_ALL_FOR
     }
 
     fn check(&self, runner: &Runner) -> Result<(), Error> {
@@ -144,7 +161,7 @@ impl Runner {
         run: &Run,
         mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
     ) -> Result<JudgedRun, Error> {
-        let (allowance, mut alarms) = (TimeAllowance::new(self), Alarms::default());
+        let (mut allowance, mut alarms) = (TimeAllowance::new(self), Alarms::default());
         let (mut search, mut findings, mut helpers) = (
             Search::new(run.clone()).with_memory_limit(self.options.memory_limit),
             Findings::default(),
@@ -158,11 +175,14 @@ impl Runner {
             for ((attempt, ending), index) in batch.iter().zip(&endings).zip(&mut indices) {
                 let Ok(ending) = ending else { continue };
                 let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
+                let (before, can_afford) = (self.usage.cpu, allowance.can_afford_repeat(self));
                 if ending.conclusion == Conclusion::Passed
-                    && let Some(divergence) = self.check_searched_pass(index, attempt, ending, raise)?
+                    && let Some(divergence) =
+                        self.check_searched_pass(index, can_afford, attempt, ending, raise)?
                 {
                     return Ok(self.trace(run, Evidence::Diverged(divergence)).into());
                 }
+                allowance.repeats += self.usage.cpu - before;
                 findings.add(attempt, ending);
                 alarms.raise_for(ending, &mut on_alarm);
             }

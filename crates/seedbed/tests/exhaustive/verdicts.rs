@@ -225,6 +225,39 @@ fn a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass() {
     assert_eq!(verdict.outcome, RunOutcome::Diverged);
 }
 
+/// Asks a thousand times at its boot for one result, which takes about a millisecond.
+struct ReliesOnSharing;
+
+impl Node for ReliesOnSharing {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot((): &(), cx: &mut Context<()>) -> Self {
+        let compute =
+            || (0..1_000_000_u64).fold(0, |sum, each| std::hint::black_box(sum ^ each)).to_le_bytes();
+        (0..1000).for_each(|_| _ = cx.shared("sum", &[], compute));
+        Self
+    }
+
+    fn on_command(&mut self, _: &mut Context<()>, (): ()) {}
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn slow_without_sharing(sim: &mut Sim<ReliesOnSharing>) -> Outcome {
+    sim.start("ada", ());
+    sim.choose("the attempt", 0..40);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn repeats_without_sharing_use_none_of_a_searchs_time() {
+    let mut runner = runner_with(Options { wall_limit: Some(secs(5)), ..Options::default() });
+    assert_eq!(runner.try_run(&run("slow_without_sharing", &[])).unwrap().verdict.outcome, RunOutcome::Pass);
+}
+
 /// Makes a map at each event that it is shown, as a condition does that decodes one. That moves the order of later maps.
 struct MakesMaps;
 

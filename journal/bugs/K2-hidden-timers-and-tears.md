@@ -40,4 +40,4 @@ The search of two `discv5` nodes is still complete, after 426 attempts where it 
 `deadlines::a_timer_that_a_runtime_hid_counts_from_the_turn_that_set_it`, `a_timer_that_is_cancelled_while_it_is_hidden_is_brought_to_light`, the cases `hidden race` and `rounding` of `gaps.rs`, and
 `parts::a_crash_tears_an_append_at_every_byte`, in `crates/seedbed/tests/exhaustive`.
 
-The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. Expected to fail, with 10,000 orders: `tests/open-bugs/searches/hidden-deadline.sh`.
+The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. Expected to fail, with 6,400 orders: `tests/open-bugs/searches/hidden-deadline.sh`.

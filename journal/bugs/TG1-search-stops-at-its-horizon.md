@@ -36,4 +36,4 @@ first been visited. That could rule out an order, and is mended. No scenario was
 
 **Test.** `parts::whatever_moves_with_the_part_is_followed_from_step_to_step` and `periodic_timers_do_not_keep_a_search_from_its_end` in
 `crates/seedbed/tests/exhaustive`. The generated scripts there now also have brief parts. The first test fails with the later horizons switched off.
-`other_times::what_moves_long_after_a_part_is_tried_even_in_a_narrow_window` has the three cases beyond the bounds. Expected to fail, with 10,000 orders: `tests/open-bugs/searches/after-the-part.sh`.
+`other_times::what_moves_long_after_a_part_is_tried_even_in_a_narrow_window` has the three cases beyond the bounds. Expected to fail, with 6,400 orders: `tests/open-bugs/searches/after-the-part.sh`.

@@ -4,6 +4,6 @@
 source "$(dirname "$0")/common.sh"
 binary=$(build after_the_part) || exit 2
 search=(long_timer --build "$binary" --strategy exhaustive)
-[ "$(run "${search[@]}" --set options=1000)" = 100 ] || broken "a search of fewer orders misses it too"
-[ "$(run "${search[@]}" --set options=10000)" != 0 ] || wrong "the search is complete, and passes"
+[ "$(run "${search[@]}" --set options=30)" = 100 ] || broken "a search of fewer orders misses it too"
+[ "$(run "${search[@]}" --set options=80)" != 0 ] || wrong "the search is complete, and passes"
 finish

@@ -42,11 +42,11 @@ impl Node for Multiplexer {
 #[seedbed::scenario(params(options = 1))]
 fn t(sim: &mut Sim<Multiplexer>) -> Outcome {
     let options: u32 = sim.param("options")?;
-    let option = sim.choose("the option", 0..options);
+    let option = [sim.choose("one option", 0..options), sim.choose("another", 0..options)];
     sim.set_links(Links { latency: millis(10)..millis(30), ..Links::default() });
     let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
     sim.command(ada, Some(sim.view().address(bob)));
     sim.run_for(millis(32))?;
     sim.command(bob, None);
-    sim.never("the short deadline passes", event!(10 if option == 500)).during(secs(1))
+    sim.never("the short deadline passes", event!(10 if option == [20, 20])).during(secs(1))
 }

@@ -143,3 +143,23 @@ Reading `fleet-faults` showed what it would let through. The script covered the 
 - In a history with one sweep, a wrong hash shows only if its run is in the sample.
 
 Damaged files, two bad disks at once, revoked keys and the sandbox were not tried.
+
+## After the fixes of 0.3.0
+
+A tester who wrote none of the code recorded clients at a4b9cde2, on one overloaded machine and fresh seeds: three recordings on three coordinators, and one on five. They had 61
+episodes, about 12,000 calls and 65,036 runs. No verdict was lost, doubled, changed or invented. The checker caught all 47 lies that were planted in a record of each size.
+
+| Promise | Result |
+| --- | --- |
+| One seed gives one result, and every failure replays | Held: 223,041 verdicts as `seedbed run` gives them, and 872 distinct replays |
+| Each run has one verdict, which never changes and has its trace | Held: 4,134 reads, and 95,597 traces |
+| An unfinished run is `inconclusive` | Held. Three recordings said otherwise, because the recorder counted only user time and a spin now spends its time in the kernel. The fourth counted both |
+| Keys, cancelling, deleting, `--stop-after`, known lists and exit statuses | Held: 2,691 keys with one id each, and 370 reads of sweeps at their limit |
+| A majority serves, a minority answers nothing, and bad disks are repaired | Held: 63 episodes after which the cluster was whole, and 13 recoveries of disks |
+| Retirement, backups, restores and revoked keys | Held: 8 retirements, and 151,641 verdicts from 12 backups |
+| Upgrades from 0.1.0, from 0.2.0 and through both, killed under load | Held: 36,322 runs with one verdict and a trace |
+| Mismatches are found and never made up | Held in the records, whose runs never differ only behind a known failure. Broken in scripts: [TT1](bugs/TT1-audit-stops-at-a-missed-wait.md), [TT2](bugs/TT2-search-drops-a-later-failure.md), [TT3](bugs/TT3-long-name-is-a-mismatch.md) and [TT6](bugs/TT6-later-failure-of-a-like-kind.md) |
+| Every job gets done while a sound worker remains | Held in the records. Broken in a script: TT4 |
+| Power cuts, the expiry of sweeps, the sandbox and the table of limits | No evidence |
+
+The checker had to learn that `--stop-after` counts passes that diverge in audits. An earlier mend of it let any mismatch excuse a sweep that stopped short, and was replaced by a strict one.

@@ -24,6 +24,8 @@ change that can affect a node without a tap. The times are from an overloaded ma
 After that change, 208 runs of 4 to 14 nodes passed with each of these added to `all`: `failed_send`; `nat,rebind`; `swap_addresses,map_address`;
 `kill`; `damage,spoof,misdeliver,skew`; and `mtu`. No storm was run.
 
+At a4b9cde2, 1,260 more passed on seeds from 2,000,000. They were 1,200 in a night's proportions, with three storms, and 60 of the shape that C1 needed.
+
 The 10,000 runs in a night's proportions remain. With 500 of the shape that C1 needed, they cost about 15 core-hours at those times, taking 115 s
 for a storm. Save this as `fresh.toml`, and run `seedbed sweep fresh.toml --audit 0 --out fresh`.
 

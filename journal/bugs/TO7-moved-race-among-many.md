@@ -18,7 +18,10 @@ Changed code must then pass a move into every such stretch that it has, up to tw
 If the moves that are due would take over 200,000,000 events, or measuring does, a pass is stale. The guessed moves still go first, since they find most races at once, and they now take steps before datagrams.
 A command's moment in its span is moved like any fault.
 
-**Cost.** Artifacts gain an optional field. The true fixes of 15 defects of the reference node, one failure each among 20 nodes, were all confirmed before and after. They took 72 processor seconds in all before, and 75 after, on a loaded machine. A file without a measurement gets at least 200 guessed moves, whatever its size, and may still pass: that is in [TR2](TR2-rare-luck-passes.md). A
+**Cost.** Artifacts gain an optional field. The true fixes of 15 defects of the reference node, one failure each among 20 nodes, were all confirmed before and after. They took 72 processor seconds in all before, and 75 after, on a loaded machine. A file without a measurement gets 200 guessed moves, within 50,000,000 events, and may still pass: that is in [TR2](TR2-rare-luck-passes.md). A
 true fix that is stale for its size is in [TR3](TR3-true-fix-is-stale.md).
+
+At first every `--adapt` measured before it tried the schedule, and a stalled one of 20,000 decisions spent the whole budget: CI hung in `size::a_shrink_that_stalls_still_gives_a_small_artifact`. Now nothing is measured while the stored schedule still fails, and
+a schedule whose faults times its events exceed 50,000,000 counts as unmeasured at once.
 
 **Test.** `edits::a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt`. It fails with the command of a4b9cde2. Of the tester's five files, two passed before, and all fail now, in 5 to 17 processor seconds. All five confirm the true fix, in 5 to 33.

@@ -20,7 +20,7 @@ that can be passed to another seed. Without those conditions, most failures of a
 
 - A rare value from a generator of the scenario's own, which it seeds from `sim.seed()` and hands to a node in its configuration. No fix is possible from the runs: one more draw and the true fix give the same log. Calling both stale would refuse every fix under a scenario that draws its shape so.
 - Rare ties or latencies in a run of over 2,400 events, or together with a value, a kept write or a stall.
-- A file without a measurement, such as one that 0.2.0 kept, gets a fixed number of tries and of moves.
+- A file without a measurement, such as one that 0.2.0 kept, gets a fixed number of tries and of moves. A large schedule that shrinking left with very many faults gets that number of moves too.
 - An edit that changes two things of which the tries vary one at a time: a scenario's value and a moment, a node's value and a moment after a frequent input, or an option and a moment.
 - An edit that rewords a panic, or renames a kind of datagram that the group names, and also moves the race.
 

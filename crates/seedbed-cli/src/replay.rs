@@ -143,11 +143,13 @@ impl Args {
         let mut trace = Trace::read(file)?;
         spare_input(file, self.out.as_deref(), "--out")?;
         let Changed { build: changed, recipe, is_guessed } = self.changed_build(&trace)?;
-        self.consult_own_build(&mut trace, &changed, self.stored.which())?;
+        let own = self.own_runner(&mut trace, &changed, self.stored.which())?;
         let (mut runner, which, changes) =
             (limits.start(&changed)?, self.stored.which(), self.changes(&trace));
         let adapted = if self.without.is_empty() {
-            runner.adapt(&trace, which, &changes)?
+            runner.adapt_and_measure(&mut trace, which, &changes, |trace| {
+                own.map_or(Ok(()), |mut own| own.measure_luck(trace))
+            })?
         } else {
             runner.adapt_without(&trace, which, &changes, &self.without)?
         };
@@ -210,9 +212,20 @@ impl Args {
         ensure!(trace.outcome() == RunOutcome::Fail, BadInput("only a failure can be bisected".into()));
         let mut has_bug = || {
             let Changed { build, is_guessed, .. } = self.changed_build(&trace)?;
-            self.consult_own_build(&mut trace, &build, Which::Shrunk)?;
-            trace.run.parameters.extend(self.changes(&trace));
-            let has_bug = self.stored.limits.start(&build)?.can_reproduce(&trace)?;
+            let own = self.own_runner(&mut trace, &build, Which::Shrunk)?;
+            let changed = |trace: &Trace| {
+                let mut changed = trace.clone();
+                changed.run.parameters.extend(self.changes(trace));
+                changed
+            };
+            let mut runner = self.stored.limits.start(&build)?;
+            if runner.fails_as_stored(&changed(&trace))? {
+                return Ok(true);
+            }
+            if let Some(mut own) = own {
+                own.measure_luck(&mut trace)?;
+            }
+            let has_bug = runner.can_reproduce(&changed(&trace))?;
             ensure!(has_bug || !is_guessed, UNKNOWN_FEATURES);
             Ok(has_bug)
         };
@@ -231,16 +244,15 @@ impl Args {
         settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect()
     }
 
-    /// Asks the failure's own build for what changed code cannot tell: how much luck the failure needs, and a schedule
-    /// that is stored as its digest.
-    fn consult_own_build(&self, trace: &mut Trace, changed: &Build, which: Which) -> anyhow::Result<()> {
+    /// Starts the failure's own build, which can measure its luck, and has it restore a schedule that is stored as its digest.
+    fn own_runner(&self, trace: &mut Trace, changed: &Build, which: Which) -> anyhow::Result<Option<Runner>> {
         let TraceArgs { file, limits, shrunk, .. } = &self.stored;
         let own =
             if changed.digest() == trace.build { Some(changed.clone()) } else { Build::beside(file, trace)? };
         if let Some(own) = own {
             let mut runner = Runner::start(&own, limits.options())?;
             runner.restore(trace, which)?;
-            return Ok(runner.measure_luck(trace)?);
+            return Ok(Some(runner));
         }
         if trace.digested(which).is_some() && !self.bisect {
             let or = if *shrunk { "" } else { ", or add --shrunk" };
@@ -252,7 +264,7 @@ impl Args {
             ))
             .into());
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.

@@ -45,10 +45,29 @@ impl Runner {
         which: Which,
         changes: &BTreeMap<String, String>,
     ) -> Result<Adapted, Error> {
+        self.adapt_and_measure(&mut trace.clone(), which, changes, |_| Ok(()))
+    }
+
+    /// The same, but it first lets `measure` add the measurements, unless the schedule still has its failure.
+    pub fn adapt_and_measure(
+        &mut self,
+        trace: &mut Trace,
+        which: Which,
+        changes: &BTreeMap<String, String>,
+        measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
+    ) -> Result<Adapted, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
         let run = self.changed_run(trace, changes)?;
+        let applied = self.apply(trace, artifact, which, &run)?;
+        if let Adapted::Fail(_, failing) = &applied
+            && failing.artifact().is_none_or(|it| it.shrunk.fails_like(artifact.get(which)))
+        {
+            return Ok(applied);
+        }
+        measure(trace)?;
+        let artifact = trace.artifact().expect("measuring keeps the artifact");
         let wanted = Wanted::new(&run, artifact);
-        let (applied, has_other_writes) = match self.apply(trace, artifact, which, &run)? {
+        let (applied, has_other_writes) = match applied {
             Adapted::Stale(ending, why) if why.is_left_to_search(artifact, &ending) => {
                 (Adapted::Pass(ending), true)
             }
@@ -63,13 +82,7 @@ impl Runner {
         };
         let reach = match &applied {
             Adapted::Pass(_) if !has_other_writes => Reach::Brief,
-            Adapted::Pass(_) | Adapted::Stale(..) => Reach::Full,
-            Adapted::Fail(_, failing)
-                if failing.artifact().is_some_and(|it| !it.shrunk.fails_like(artifact.get(which))) =>
-            {
-                Reach::Full
-            }
-            Adapted::Fail(..) | Adapted::FailNearby(..) => return Ok(applied),
+            _ => Reach::Full,
         };
         let found = match (self.search_around(&wanted, reach), applied) {
             (Ok(Some(found)), _) => found,
@@ -215,7 +228,15 @@ impl Runner {
         self.fails_within(trace, Reach::Full)
     }
 
-    /// The same under its shrunk schedule, with at most the timing changed.
+    /// Whether its shrunk schedule has that bug as it is, which takes no measurements.
+    pub fn fails_as_stored(&mut self, trace: &Trace) -> Result<bool, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::new(&run, artifact);
+        Ok(self.first_failing(&wanted, [wanted.itself()], 0)?.is_some())
+    }
+
+    /// The same, with at most the timing changed.
     pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
         self.fails_within(trace, Reach::Moved)
     }

@@ -17,6 +17,8 @@ use crate::{Error, Runner};
 
 /// The events for measuring, and as many for the moves that a fix must pass.
 const EVENTS_MAX: u64 = 200_000_000;
+/// A schedule is left unmeasured if one attempt without each of its faults would take more events.
+const SORTING_EVENTS_MAX: u64 = 50_000_000;
 /// Within this many events, a fault is tried after inputs of every sort, and not only of its openers'.
 const EVERY_SORT_EVENTS: u64 = 1_000_000;
 
@@ -24,7 +26,7 @@ const EVERY_SORT_EVENTS: u64 = 1_000_000;
 const VALUES_AND_MOVES_EVENTS: u64 = 15_000_000;
 
 impl Runner {
-    /// The stored timing, or else a measurement, if this build has the failure.
+    /// The stored timing, or else a measurement, if this build has the failure and its faults are not too many.
     pub(super) fn timing(&mut self, trace: &Trace) -> Result<Option<Timing>, Error> {
         let Some(artifact) = trace.artifact() else { return Ok(None) };
         let (wanted, mut spent) = (Wanted::new(&trace.run, artifact), 0);
@@ -34,8 +36,11 @@ impl Runner {
         {
             return Ok(artifact.timing.clone());
         }
-        let mut timing = Timing::default();
-        for place in movable_faults(&wanted) {
+        let (faults, mut timing) = (movable_faults(&wanted), Timing::default());
+        if faults.len() as u64 * spent > SORTING_EVENTS_MAX {
+            return Ok(None);
+        }
+        for place in faults {
             if spent >= EVENTS_MAX {
                 return Ok(Some(Timing { is_cut_short: true, ..timing }));
             }

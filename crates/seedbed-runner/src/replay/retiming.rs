@@ -17,8 +17,9 @@ use crate::runner::On;
 use crate::{Error, Runner};
 
 const RETIMING_EVENTS: u64 = 400_000;
-/// Where the [moves that are due](super::leeway) are unknown, this many are tried, however large the run.
+/// Where the [moves that are due](super::leeway) are unknown, this many are tried, within far more events.
 const UNMEASURED_MOVES_MIN: usize = 200;
+const UNMEASURED_EVENTS: u64 = 50_000_000;
 /// Only this many of the schedule's faults are moved by guess.
 const FAULTS_MAX: usize = 8;
 /// A sort of input that a node has at most this often is rare.
@@ -56,7 +57,7 @@ impl Runner {
         ranked.sort_by_key(|&(rank, _)| rank);
         let mut attempts = ranked.into_iter().map(|(_, (moves, to))| moves.attempt(wanted, to));
         let least = if wanted.artifact.timing.is_none() { UNMEASURED_MOVES_MIN } else { 0 };
-        match self.first_failing(wanted, attempts.by_ref().take(least), u64::MAX)? {
+        match self.first_failing(wanted, attempts.by_ref().take(least), UNMEASURED_EVENTS)? {
             None => self.first_failing(wanted, attempts, RETIMING_EVENTS),
             found => Ok(found),
         }

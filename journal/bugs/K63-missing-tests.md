@@ -16,7 +16,7 @@ They were never written.
 ## Fix
 
 In part. The model now has kills, exits by a signal, swapped addresses, a scripted MTU, NAT and skew, and responses that are values or exits. Of 300 seeds it disagrees on 36 with S3's fix undone, on 20 with N4's, and on 16 with N14's.
-It found [SL1](SL1-declared-step-taken-twice.md), and on seed 6931 a mistake of its own: it took another datagram's loss for that of a lossy link. Of the first 35,000 seeds, that was the only disagreement, and it agrees now. The 100,000 that were planned did not fit on a crowded machine.
+It found [SL1](SL1-declared-step-taken-twice.md), and on seed 6931 a mistake of its own: it took another datagram's loss for that of a lossy link. Of the first 35,000 seeds, that was the only disagreement, and it agrees now. A later run of all 100,000 found [SL5](SL5-two-seeds-of-the-model.md).
 
 After [TO3](TO3-standing-value-hides-an-event.md) it disagreed on seeds 2023 and 2270, by its own mistake: a window that had failed no longer heard the `lasting` rule of its other alternative. Both seeds are now a test.
 

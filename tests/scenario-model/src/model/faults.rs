@@ -248,6 +248,7 @@ impl<'a> Model<'a> {
             Declared::Restart { node, downtime, wiped, moved } => {
                 self.crash(node, Some(step.id))?;
                 self.node_mut(node).was_crashed_by_strategy = is_strategys;
+                self.node_mut(node).crashed_at = Some(self.now);
                 if wiped {
                     self.wipe(node, true)?;
                 }

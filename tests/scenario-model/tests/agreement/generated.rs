@@ -28,9 +28,10 @@ fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
 }
 
 #[test]
-fn they_agree_on_a_window_whose_other_alternative_fails_it_again_at_an_alarm() {
+fn they_agree_on_rare_seeds_of_the_whole_generator() {
+    // In two, a window fails again at an alarm. In two, a declared restart of no length replaces a strategy's outage.
     let mut simulator = Simulator::start();
-    for seed in [2023, 2270] {
+    for seed in [2023, 2270, 66499, 80683] {
         if let Err(case) = compare_seed(&mut simulator, seed, generate(seed)) {
             panic!("{}", explain(&mut simulator, case));
         }

@@ -229,7 +229,11 @@ impl NodeTable {
         state.keep_status(&timeline.log);
         state.next_boot = None;
         state.pause = None;
-        (state.paused_by_script, state.down_by_strategy) = (false, false);
+        state.paused_by_script = false;
+        // A step that takes the place of a strategy's outage keeps its node down as long as any other.
+        if std::mem::take(&mut state.down_by_strategy) && decided {
+            state.earliest_boot = timeline.now() + RESTART_TIME;
+        }
         if !std::mem::take(&mut state.up) {
             return None;
         }

@@ -12,4 +12,4 @@ times over: twice as it is, and once with `--set sharing=false`. The machine was
 
 No two seeds of a stack had the same hash. Only `discv5` has shared functions, so for the other three the last column is a third execution. Its other checks were left out because its known defects fail them.
 
-The fixes of [TX1](bugs/TX1-scratch-buffer-ends-sharing.md), [TX2](bugs/TX2-hand-over-fails-beside-a-task.md) and [TX5](bugs/TX5-thread-local-table-diverges.md) came afterwards, and these runs were not repeated with them.
+The fixes of TX1, TX2, TX5, TY1 and TY3 came afterwards, and these runs were not repeated with them.

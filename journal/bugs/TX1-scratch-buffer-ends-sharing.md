@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** A digest of the running thread's thread-locals is compared too, without the counters of hash maps. Once a function has kept memory, the digest also covers the statics that had changed already, so other
 functions do not pay for that. A buffer that is reached only through the heap still looks like an entry, and ends sharing with no warning. The manual says so.
 
-**Test.** `sharing::a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_leaks_is_not` in the canaries counts the real calls, as the reviewer asked. It was not run without the fix; two of its rows are the tester's cases.
+**Test.** `sharing::a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_keeps_more_blocks_is_not` in the canaries counts the real calls, as the reviewer asked. It was not run without the fix; two of its rows are the tester's cases.

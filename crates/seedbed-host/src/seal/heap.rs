@@ -40,6 +40,7 @@ struct HeapState {
     reserve: Range<usize>,
     /// The bytes of the blocks that are in use.
     live: usize,
+    blocks: usize,
     /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
     /// still counts.
     charged: usize,
@@ -74,7 +75,15 @@ impl Heap {
         let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
         // SAFETY: the caller's promise.
         unsafe {
-            heap.0.write(HeapState { unused, stripes, reserve, live: 0, charged: 0, free: [0; CLASSES] })
+            heap.0.write(HeapState {
+                unused,
+                stripes,
+                reserve,
+                live: 0,
+                blocks: 0,
+                charged: 0,
+                free: [0; CLASSES],
+            })
         };
         heap
     }
@@ -121,6 +130,12 @@ impl Heap {
         unsafe { self.0.as_ref() }.live
     }
 
+    /// How many blocks are in use.
+    pub(crate) fn blocks(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.blocks
+    }
+
     /// Prefetches the count that [`live`](Self::live) reads.
     pub(super) fn prefetch(self) {
         // SAFETY: see the module's invariants.
@@ -140,6 +155,7 @@ impl Heap {
                 // SAFETY: a free block starts with the address of the next.
                 state.free[class] = unsafe { *(block as *const usize) };
                 state.live += size_of_class(class);
+                state.blocks += 1;
                 if size_of_class(class) >= LARGE {
                     state.charged += charge(size_of_class(class));
                 }
@@ -157,6 +173,7 @@ impl Heap {
         let size = size_of_class(class);
         state.charged += charge(size);
         state.live += size;
+        state.blocks += 1;
         // A larger block would waste too much of a stripe.
         if size > state.unused.len()
             && size <= layout::STRIPE / 4
@@ -284,6 +301,7 @@ impl Block {
         let state = unsafe { self.heap.0.as_mut() };
         let size = size_of_class(self.class);
         state.live -= size;
+        state.blocks -= 1;
         if size >= LARGE {
             state.charged -= refund(size);
             // SAFETY: the block is dead, and the range excludes both neighbouring headers.

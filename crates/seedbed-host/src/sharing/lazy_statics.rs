@@ -19,21 +19,17 @@ use crate::seal::statics::{self, Word};
 use crate::seal::thread_record::Record;
 use crate::seal::{current, map_keys, outside};
 
-/// A boot, unless it is the scenario, and the number of one of its threads.
-type Caller = (Option<(NodeId, u32)>, u64);
+/// A boot, unless it is the scenario, and the number of one of its threads if those are told apart.
+type Caller = (Option<(NodeId, u32)>, Option<u64>);
 
-fn caller() -> Caller {
-    (current::NODE.get(), with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread())))
-}
-
-/// A digest of these words, and of the running thread's thread-locals.
-fn digest(words: &[Word]) -> u64 {
+/// Digests of these words, and of the running thread's thread-locals.
+fn digests(words: &[Word]) -> (u64, u64) {
     let mut hasher = FixedState::with_seed(0).build_hasher();
     words.iter().for_each(|word| hasher.write_u64(word.value()));
     let locals = Record::selected().thread_locals();
     // SAFETY: they are mapped, and started as initialised bytes.
-    hasher.write(unsafe { std::slice::from_raw_parts(locals.start as *const u8, locals.len()) });
-    hasher.finish()
+    let locals = unsafe { std::slice::from_raw_parts(locals.start as *const u8, locals.len()) };
+    (hasher.finish(), FixedState::with_seed(0).hash_one(locals))
 }
 
 pub(super) struct LazyStatics(RefCell<Tables>);
@@ -55,11 +51,13 @@ struct Tables {
     complete_in: Option<u64>,
     /// The latest turn with a real call, and how many of its changed words have a standing.
     examined: (u64, usize),
-    /// The threads that have called the real function since a call first kept memory, in which there may be further lazy entries, or
+    /// The boots or threads that have called the real function since a call first kept memory, in which there may be further lazy entries, or
     /// a table of one thread's own.
     callers: BTreeSet<Caller>,
     /// Whether a call has filled such an entry. No static shows which boots have it, so none can be spared any more.
     has_entries_on_heap: bool,
+    /// Whether a call has kept memory in a thread-local.
+    is_per_thread: bool,
 }
 
 impl LazyStatics {
@@ -71,6 +69,7 @@ impl LazyStatics {
             examined: (0, 0),
             callers: BTreeSet::new(),
             has_entries_on_heap: false,
+            is_per_thread: false,
         }))
     }
 
@@ -82,31 +81,38 @@ impl LazyStatics {
         }
         tables.complete_in == turn
             && !tables.has_entries_on_heap
-            && (tables.callers.is_empty() || tables.callers.contains(&caller()))
+            && (tables.callers.is_empty() || tables.callers.contains(&tables.caller()))
     }
 
     /// Calls the function. `is_repeat` says that its result is known, and that the caller only lacks some of the tables.
     pub(super) fn note<R>(&self, is_repeat: bool, function: impl FnOnce() -> R) -> R {
         // The scenario's calls run on the simulator's heap, where the hooks keep memory too.
-        let live = || Heap::current().filter(|&heap| heap != Heap::SIMULATOR).map(Heap::live);
+        let heap = Heap::current().filter(|&heap| heap != Heap::SIMULATOR);
+        let usage = || heap.map_or((0, 0), |heap| (heap.live(), heap.blocks()));
+        let (has_memory, has_called) = {
+            let tables = self.0.borrow();
+            let has_memory = !tables.callers.is_empty();
+            (has_memory, has_memory && tables.callers.contains(&tables.caller()))
+        };
         // Only a function that has kept memory can have a buffer to enlarge, so only it pays for watching all words.
-        let has_memory = !self.0.borrow().callers.is_empty();
-        let digest = |changed: &[Word]| digest(if has_memory { changed } else { &[] });
-        let (changed_before, digest_before) = statics::with_changed_words(|changed| {
+        let digests = |changed: &[Word]| digests(if has_memory { changed } else { &[] });
+        let (changed_before, digests_before) = statics::with_changed_words(|changed| {
             self.0.borrow_mut().suspect(changed, is_repeat);
-            (changed.len(), digest(changed))
+            (changed.len(), digests(changed))
         });
-        let (traces, live_before, keys) = (outside::traces(), live(), map_keys::get());
+        let (traces, (bytes, blocks), keys) = (outside::traces(), usage(), map_keys::get());
         let result = function();
         // If it has used up nothing, its statics cost nothing to fill.
         if outside::traces() != traces {
-            let has_kept_memory = live() > live_before;
+            // A buffer that grows frees its old block, and an entry that is added does not.
+            let (has_kept_memory, has_added_entry) = (usage().0 > bytes, has_called && usage().1 > blocks);
             map_keys::set(keys);
             statics::with_changed_words(|changed| {
                 let (old, new) = changed.split_at(changed_before);
-                let tables = &mut *self.0.borrow_mut();
+                let (tables, digests) = (&mut *self.0.borrow_mut(), digests(old));
                 tables.has_entries_on_heap |=
-                    has_kept_memory && new.is_empty() && digest(old) == digest_before;
+                    has_kept_memory && new.is_empty() && (has_added_entry || digests == digests_before);
+                tables.is_per_thread |= has_kept_memory && digests.1 != digests_before.1;
                 tables.fill(new, has_kept_memory);
             });
         }
@@ -115,6 +121,11 @@ impl LazyStatics {
 }
 
 impl Tables {
+    fn caller(&self) -> Caller {
+        let thread = || with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread()));
+        (current::NODE.get(), self.is_per_thread.then(thread))
+    }
+
     fn standing(&mut self, word: Word) -> &mut Standing {
         self.standings.resize(self.standings.len().max(word.index + 1), Standing::Unseen);
         &mut self.standings[word.index]
@@ -138,7 +149,7 @@ impl Tables {
             }
         }
         if !self.callers.is_empty() {
-            self.callers.insert(caller());
+            self.callers.insert(self.caller());
         }
     }
 
@@ -151,6 +162,6 @@ impl Tables {
                 self.needed.push(word);
             }
         }
-        self.callers.extend(has_kept_memory.then(caller));
+        self.callers.extend(has_kept_memory.then(|| self.caller()));
     }
 }

@@ -1,7 +1,7 @@
 //! Functions that are declared pure are computed once for all nodes, and nobody can tell.
 
 use std::cell::RefCell;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::hint::black_box;
 use std::mem::transmute;
 use std::net::SocketAddr;
@@ -342,6 +342,7 @@ thread_local! {
 #[inline(never)]
 fn keep(way: u8, size: usize) -> usize {
     static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+    static ROWS: Mutex<BTreeMap<usize, Vec<u8>>> = Mutex::new(BTreeMap::new());
     println!("keeping");
     black_box(HashSet::from([size]));
     match way {
@@ -349,6 +350,7 @@ fn keep(way: u8, size: usize) -> usize {
         1 => _ = black_box(CONTEXT.with(|context| context[0])),
         2 => SCRATCH.with_borrow_mut(|scratch| scratch.resize(size, 0)),
         3 => BUFFER.lock().unwrap().resize(size, 0),
+        5 => _ = ROWS.lock().unwrap().entry(size).or_insert_with(|| vec![0; 100]),
         _ => _ = black_box(vec![0u8; size].leak()),
     }
     size
@@ -383,11 +385,13 @@ fn keepers(sim: &mut Sim<Blocking<Keeper>>) -> Outcome {
     sim.run_for(secs(1))
 }
 
-/// Of the 60 calls, ten have new inputs, five more are the first of their threads, and two check the hook.
+/// Of the 60 calls, ten have new inputs, two more are the first of their boots or five of their threads, and two check the hook.
 #[test]
-fn a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_leaks_is_not() {
+fn a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_keeps_more_blocks_is_not() {
     let mut runner = runner();
-    for (way, calls) in [("0", 17..25), ("1", 17..25), ("2", 17..25), ("3", 17..25), ("4", 60..61)] {
+    for (way, calls) in
+        [("0", 14..17), ("1", 17..25), ("2", 17..25), ("3", 14..17), ("4", 60..61), ("5", 60..61)]
+    {
         let [on, off] = ["true", "false"].map(|is_on| run("keepers", &[("way", way), ("sharing", is_on)]));
         assert_eq!(events(&mut runner, &on).1, events(&mut runner, &off).1, "{way}");
         let trace = runner.run(&on).unwrap().trace;

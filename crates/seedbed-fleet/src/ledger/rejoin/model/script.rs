@@ -76,7 +76,7 @@ impl ClusterModel {
         for round in 0..2 * ROUNDS {
             if round == ROUNDS {
                 // Attempts that skip different peers wait for each other, until their `SURVEY_PATIENCE` ends.
-                let waiting = Vec::from_iter(everyone.iter().filter(|&&slot| !self.is_running(slot)));
+                let waiting = Vec::from_iter(everyone.iter().filter(|&&slot| self.awaits_a_survey(slot)));
                 waiting.into_iter().for_each(|&slot| self.survey_again(slot));
             }
             self.rejoin_among(&everyone, &[])?;

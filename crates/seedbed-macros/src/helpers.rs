@@ -26,6 +26,8 @@ struct File {
     other_crate: Option<Vec<PathBuf>>,
     mentions: Mentions,
     functions: Vec<Function>,
+    /// The names of the modules that it declares.
+    modules: Vec<String>,
 }
 
 struct Function {
@@ -147,7 +149,8 @@ fn helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<Helper<
         let calls = |&(file, mentions): &(&File, &Mentions)| {
             let after =
                 |path: &str| mentions.get(&format!("{path}::{}", function.name)).copied().unwrap_or(0);
-            let mut paths = home.module.last().map(String::as_str).into_iter().chain(["crate", "super"]);
+            let modules = files.iter().flat_map(|file| &file.modules).map(String::as_str);
+            let mut paths = modules.chain(["crate", "self", "super"]);
             file.can_mean(home, function)
                 && (function.count(mentions, false) > after("") || paths.any(|path| after(path) > 0))
         };
@@ -204,6 +207,7 @@ impl File {
             other_crate,
             mentions: mentions(code.to_token_stream()),
             functions: Vec::new(),
+            modules: Vec::new(),
         };
         new.add_functions(&code.items, &conditions, exports);
         new
@@ -246,6 +250,7 @@ impl File {
                     }
                 }
                 Item::Mod(module) => {
+                    self.modules.push(module.ident.to_string());
                     module
                         .content
                         .iter()
@@ -393,6 +398,7 @@ mod tests {
         assert_eq!(helpers("Vec::new(); thread::spawn(f);", &["", common], false), [""; 0]);
         assert_eq!(helpers("spawn();", &["", common], false), ["spawn"]);
         assert_eq!(helpers("crate::spawn();", &["", common], false), ["spawn"]);
+        assert_eq!(helpers("all::spawn();", &["mod all { pub use crate::*; }", common], false), ["spawn"]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ It is fixed for ids. A skipped unit struct is still refused.
 
 **Cause.** Any text with a capital at its start counted as a variant.
 
-**Fix.** Only a name in camel case counts, with at most two digits at its end. So a skipped variant that is written in capitals is missed, and an id as short as `A1` is still refused.
+**Fix.** Only a name in camel case counts, or an acronym of up to four letters that is not hex, with at most two digits at its end. So a longer skipped variant that is written in capitals is missed, and an id as short as `A1` is still refused.
 
 `Debug` shows a unit struct exactly as it shows a variant, and serde shows neither, so nothing tells the two apart. Passing both would be TQ5 again, which is the worse bug. The error says how to mend the type.
 

@@ -100,13 +100,14 @@ fn part_that_was_reset<T: Message>(original: &T, copy: &T) -> Option<String> {
 /// How `Debug` shows the default of a plain type.
 const DEFAULTS: [&str; 8] = ["0", "0.0", "0ns", "false", "None", "\"\"", "[]", "{}"];
 
-/// Whether the text is in camel case, as a variant's name is and an id in hex or base 58 is not.
+/// Whether the text is in camel case or a short acronym, as a variant's name is and an id in hex or base 58 is not.
 fn is_variant(text: &str) -> bool {
     let letters = text.trim_end_matches(|last: char| last.is_ascii_digit()).as_bytes();
+    let is_acronym = letters.len() <= 4 && !letters.iter().all(u8::is_ascii_hexdigit);
     text.len() - letters.len() <= 2
         && letters.first().is_some_and(u8::is_ascii_uppercase)
         && letters.iter().all(u8::is_ascii_alphabetic)
-        && !letters.windows(2).any(|pair| pair.iter().all(u8::is_ascii_uppercase))
+        && (is_acronym || !letters.windows(2).any(|pair| pair.iter().all(u8::is_ascii_uppercase)))
 }
 
 /// A struct or a variant, as `{:#?}` shows it.
@@ -258,8 +259,12 @@ mod tests {
 
     #[test]
     fn an_id_that_begins_with_a_capital_is_no_variant() {
-        assert!(["Sound", "NotJoined", "V4", "Ipv6", "A"].into_iter().all(is_variant));
-        assert!(!["BEEF0001", "B0000001", "QmYwAPJzv5CZsnA", "Ab3/x==", "sound"].into_iter().any(is_variant));
+        assert!(["Sound", "NotJoined", "V4", "Ipv6", "A", "OK", "NAT", "IPv4"].into_iter().all(is_variant));
+        assert!(
+            !["BEEF", "BEEF0001", "B0000001", "QmYwAPJzv5CZsnA", "Ab3/x==", "sound"]
+                .into_iter()
+                .any(is_variant)
+        );
     }
 
     #[test]

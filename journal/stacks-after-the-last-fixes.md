@@ -1,7 +1,7 @@
 # The stacks after the last fixes of hosting
 
-At c829b41e, which has the fixes for pauses, thread-locals and lazy tables, the tests of `examples/stacks` passed: 10 of 10. Then each stack that the README lists in CI was run with `seedbed run`, three
-times over: twice as it is, and once with `--set sharing=false`. The machine was busy, with a load of about 100 on 32 cores.
+At 63299916, which has the last fix to hosting, the tests of `examples/stacks` passed: 10 of 10. Then each stack that the README lists in CI was run with `seedbed run`, three
+times over: twice as it is, and once with `--set sharing=false`. The machine was busy, with a load of up to 85 on 32 cores.
 
 | Stack | Scenario and settings | Seeds | Passed | Same hash again | Same hash without sharing |
 | --- | --- | --- | --- | --- | --- |
@@ -12,4 +12,4 @@ times over: twice as it is, and once with `--set sharing=false`. The machine was
 
 No two seeds of a stack had the same hash. Only `discv5` has shared functions, so for the other three the last column is a third execution. Its other checks were left out because its known defects fail them.
 
-The fixes of TX1, TX2, TX5, TY1 and TY3 came afterwards, and these runs were not repeated with them.
+The same runs at c829b41e had the same counts.

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed while the nodes do what they did, except for [fewer commands before a wait](TY2-fewer-commands-count-as-a-fix.md). It is open if they have changed as well, and the scenario looks at them in the loop that was cut.
+It is fixed while the nodes do what they did. It is open if they have changed as well, and the scenario looks at them in the loop that was cut.
 
 **Found by** a tester of the fix of TI6.
 

@@ -1,6 +1,6 @@
-# TY2. A scenario that gives fewer commands before a wait counts as a fix
+# TY2. A scenario that gives fewer commands before a wait counted as a fix
 
-Status: open
+Status: fixed
 
 **Found by** a tester of TW4's fix, which caused it. Before TO2's transcript it passed too.
 
@@ -8,7 +8,6 @@ Status: open
 
 **Cause.** [TW4](TW4-one-more-node.md) stopped comparing what the scenario does at time zero, and stopped asking the transcript when the failure's wait is now met. Both excuse fewer commands as well as more.
 
-**Fix.** None. The first form of the transcript's rule caught this, but made a true fix stale once its scenario gained a node. The next thing to try is to excuse only added remarks: the scenario's old remarks up to the new end must be a subsequence of its new ones. That was not built, since
-it was found too late to test.
+**Fix.** Only added remarks are excused. If the scenario leaves out something that it did before the new end, and its nodes have done nothing else until then, it was edited, whatever wait is met.
 
-**Test.** Expected to fail: `tests/open-bugs/trials/smaller-batch.sh`. It is the tester's script, and has not been run from there.
+**Test.** `edits::a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it`, with its batch. The command passed that file before the fix. The tester's script was not rerun, and no tester has tried this fix.

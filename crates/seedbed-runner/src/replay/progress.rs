@@ -12,7 +12,7 @@ use seedbed_format::{
 };
 
 use super::Staleness;
-use super::transcript::{Scribe, repeats, scenario_departs_first};
+use super::transcript::{Scribe, repeats, scenario_departs_first, scenario_omits};
 use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
@@ -153,8 +153,10 @@ impl Tracker {
             leg.is_some_and(|(is, was)| is.met_at.is_some() && is.paused >= was.paused)
         });
         let is_edited = || {
-            !meets_its_wait
-                && stored.is_some_and(|old| scenario_departs_first(old, &self.scribe.transcript, at))
+            let new = &self.scribe.transcript;
+            stored.is_some_and(|old| {
+                scenario_omits(old, new, at) || (!meets_its_wait && scenario_departs_first(old, new, at))
+            })
         };
         let is_far_enough = at >= due
             || (is_closed && artifact.shrunk.failure.is_overdue())

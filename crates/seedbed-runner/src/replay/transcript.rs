@@ -99,3 +99,17 @@ pub(super) fn scenario_departs_first(old: &Transcript, new: &Transcript, end: Vi
         && !has_run_out(is, new)
         && first.is_none_or(|first| first.speaker == Speaker::Scenario)
 }
+
+/// Whether the `new` run's scenario leaves out something that it did by `end`, before its nodes do anything else.
+pub(super) fn scenario_omits(old: &Transcript, new: &Transcript, end: VirtualTime) -> bool {
+    let mut news = new.remarks.iter();
+    for was in old.remarks.iter().take_while(|was| was.time <= end) {
+        let is_added = |is: &Remark| is != was && is.speaker == Speaker::Scenario && is.time <= was.time;
+        match news.find(|is| !is_added(is)) {
+            Some(is) if is == was => {}
+            None if new.remarks.len() == Transcript::REMARKS_MAX => return false,
+            is => return was.speaker == Speaker::Scenario && is.is_none_or(|is| is.time > was.time),
+        }
+    }
+    false
+}

@@ -1,6 +1,6 @@
 # K62. The comparison with Linux skipped some answers
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -24,7 +24,8 @@ The streams and the UDP subject then agreed on 10,000 seeds each, and the files 
 
 The test of later failures has its first workload, its three defects and its bound of three again. It keeps the smaller budget for shrinking, which it does not test, and takes 17 s on a loaded machine.
 
-**What is left.** A connected IPv6 socket that turns to a peer of the other version stays half in each on Linux: it can report `::1` as its own address and an IPv4 peer. Following that needs two addresses at each end of every socket,
-for a state that needs a peer at `::1`, since nodes have no other IPv6 address. The steps still avoid it, and the manual lists it.
+The last corner was a connected IPv6 socket that turns to a peer of the other version. Linux leaves it half in each: it reports `::1` as its own address and an IPv4 peer, sends from an
+IPv4 address, and hears no reply. The model moved it wholly to IPv4. Following Linux was first thought to need two addresses at each end of every socket. It needs one field, the source that the second
+`connect` chose. A refusal was considered, but the comparison would then still have had to avoid the call. The steps now avoid nothing, and a second mix of them connects about six times as often. Both agreed on 3,000 seeds.
 
-**Test.** `cargo test --package seedbed-kernel --test linux`. The rows for `EPOLLOUT`, `IP_PKTINFO` and the disconnected socket were seen to fail it here before their fixes, and the first two in the earlier attempt. The remainder is `tests/open-bugs/linux/other-version`.
+**Test.** `cargo test --package seedbed-kernel --test linux`. The rows for `EPOLLOUT`, `IP_PKTINFO` and the disconnected socket, and the change of version, were seen to fail it here before their fixes, and the first two rows in the earlier attempt.

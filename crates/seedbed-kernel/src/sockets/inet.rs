@@ -19,6 +19,8 @@ pub(crate) struct InetSocket {
     pub(super) local: Endpoint,
     /// What `bind` was asked for. Dissolving a connection goes back to it.
     pub(super) asked: Endpoint,
+    /// The source for IPv4, if `connect` chose one after it had chosen an IPv6 address. That stays the socket's name.
+    pub(super) source_v4: Option<Ip>,
     pub(super) peer: Option<Endpoint>,
     /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
     pub(super) latest_peer: Option<Ip>,
@@ -48,6 +50,7 @@ impl InetSocket {
             is_v6,
             local: unbound,
             asked: unbound,
+            source_v4: None,
             peer: None,
             latest_peer: None,
             options: Options::new(domain, kind),

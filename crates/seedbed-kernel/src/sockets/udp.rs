@@ -144,7 +144,11 @@ impl InetSocket {
     /// The address that it is bound to, as far as a datagram for `to` is concerned. An IPv6 address that `connect` chose
     /// does not keep it from using IPv4.
     fn bound_for(&self, to: Ip) -> Ip {
-        if to.is_v4() && !self.local.ip.is_v4() { self.asked.ip } else { self.local.ip }
+        if to.is_v4() && !self.local.ip.is_v4() {
+            self.source_v4.unwrap_or(self.asked.ip)
+        } else {
+            self.local.ip
+        }
     }
 
     fn check_broadcast(&self, to: Ip) -> Result<(), Errno> {
@@ -182,8 +186,10 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     socket.check_broadcast(ip)?;
     let socket = kernel.inet_mut(id);
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
-    if socket.bound_for(ip).is_wildcard() {
+    if socket.local.ip.is_wildcard() {
         socket.local.ip = source;
+    } else if socket.bound_for(ip).is_wildcard() {
+        socket.source_v4 = Some(source);
     }
     Ok(())
 }
@@ -191,7 +197,7 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
 /// Dissolves the connection, and gives up whatever part of the socket's name the kernel chose.
 fn disconnect(kernel: &mut Kernel, id: ObjectId) {
     let socket = kernel.inet_mut(id);
-    (socket.peer, socket.local) = (None, socket.asked);
+    (socket.peer, socket.source_v4, socket.local) = (None, None, socket.asked);
     if socket.local.port == 0 {
         kernel.ports.release(id);
     }

@@ -56,19 +56,8 @@ impl Places {
         }
     }
 
-    /// Linux lets a connected socket change between IPv4 and IPv6, and leaves it half in each. The model does not follow
-    /// that, so a connected socket keeps to the version of its peer, unless `DIFFERENTIAL_OTHER_VERSION` is set.
-    fn pick(&self, side: &mut Side, socket: usize) -> SocketAddr {
-        let peer = side.machine.name(Sysno::getpeername, socket).ok().flatten();
-        let may_change = std::env::var_os("DIFFERENTIAL_OTHER_VERSION").is_some();
-        let is_v4 = |ip: IpAddr| ip.to_canonical().is_ipv4();
-        let ips: Vec<_> = self
-            .ips
-            .iter()
-            .copied()
-            .filter(|&ip| may_change || peer.is_none_or(|peer| is_v4(peer.ip()) == is_v4(ip)))
-            .collect();
-        (side.pick(&ips), side.pick(&self.ports)).into()
+    fn pick(&self, side: &mut Side) -> SocketAddr {
+        (side.pick(&self.ips), side.pick(&self.ports)).into()
     }
 }
 
@@ -85,13 +74,13 @@ fn open(side: &mut Side, places: &Places) -> String {
 
 fn bind(side: &mut Side, places: &Places) -> String {
     let socket = side.descriptor();
-    let address = places.pick(side, socket);
+    let address = places.pick(side);
     format!("bind {:?}", side.machine.with_name(Sysno::bind, socket, address))
 }
 
 fn connect(side: &mut Side, places: &Places) -> String {
     let socket = side.descriptor();
-    let address = places.pick(side, socket);
+    let address = places.pick(side);
     format!("connect {:?}", side.machine.with_name(Sysno::connect, socket, address))
 }
 
@@ -126,7 +115,7 @@ fn control_message((level, kind, length): (i32, i32, u64), value: u64) -> [u64; 
 
 fn send(side: &mut Side, places: &Places) -> String {
     let (socket, length) = (side.descriptor(), side.pick(&[0, 1, 7, 30, 30, 1200, 70_000]));
-    let name = side.pick(&[true, true, false]).then(|| SockAddr::from(places.pick(side, socket)));
+    let name = side.pick(&[true, true, false]).then(|| SockAddr::from(places.pick(side)));
     let kinds = [(SOL_IP, IP_TOS, 4), (SOL_IPV6, IPV6_TCLASS, 4), (SOL_UDP, UDP_SEGMENT, 2)];
     let kind = side.pick(&[true, false]).then(|| side.pick(&kinds));
     let mut control = kind.map(|kind| control_message(kind, if length == 1200 { 250 } else { 12 }));
@@ -198,6 +187,23 @@ fn udp_answers_as_linux_does() {
         (2, get_option),
         (12, send),
         (8, receive),
+        (2, look),
+    ];
+    compare(300, Places::find, steps);
+}
+
+/// Linux lets a connected socket change between IPv4 and IPv6, and leaves it half in each. The mix above seldom gets there.
+#[test]
+fn udp_sockets_that_often_change_peers_answer_as_linux_does() {
+    let steps: &[Step<Places>] = &[
+        (2, open),
+        (4, bind),
+        (10, connect),
+        (1, disconnect),
+        (4, names),
+        (1, set_option),
+        (10, send),
+        (6, receive),
         (2, look),
     ];
     compare(300, Places::find, steps);

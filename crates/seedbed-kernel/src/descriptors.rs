@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use seedbed_format::VirtualTime;
 use seedbed_sim::prefetch::prefetch;
 use slab::Slab;
 use syscalls::Errno;
@@ -34,7 +35,8 @@ pub(crate) enum Object {
     Channel(Channel),
     Counter(Counter),
     Timer(Timer),
-    Epoll,
+    /// An epoll instance, and when it was created.
+    Epoll(VirtualTime),
     Link,
 }
 

@@ -89,7 +89,7 @@ impl Kernel {
         let id = self.descriptors.id(descriptor)?;
         // Only an epoll instance has interests. They are in the processor's cache, and its description is not.
         let is_epoll = self.interests.iter().any(|each| each.epoll == id)
-            || matches!(self.descriptors[id].object, Object::Epoll);
+            || matches!(self.descriptors[id].object, Object::Epoll(_));
         if is_epoll { Ok(id) } else { Err(Errno::EINVAL) }
     }
 }
@@ -100,7 +100,7 @@ fn create(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (Sysno::epoll_create1, flags @ (0 | libc::EPOLL_CLOEXEC)) => flags,
         _ => return Err(Errno::EINVAL.into()),
     };
-    Ok(kernel.descriptors.open(Object::Epoll, libc::O_RDWR | flags)?)
+    Ok(kernel.descriptors.open(Object::Epoll(kernel.now), libc::O_RDWR | flags)?)
 }
 
 fn control(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -186,6 +186,9 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
             kernel.interests.remove(place);
             kernel.interests.push(interest);
         }
+    }
+    if let (0, Object::Epoll(created)) = (count, &kernel.descriptors[epoll].object) {
+        kernel.threads.count_milliseconds_from(*created);
     }
     kernel.count_or_wait(count, timeout)
 }

@@ -46,7 +46,7 @@ fn read(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome
         Object::Random => return fill_random(call, buffers),
         Object::Counter(_) | Object::Timer(_) => return counters::read(kernel, call, id, buffers),
         Object::Link => return link::read(kernel, call, id, buffers),
-        Object::Epoll => return Err(Errno::EINVAL.into()),
+        Object::Epoll(_) => return Err(Errno::EINVAL.into()),
         Object::Null | Object::Output => 0,
         _ if room == 0 => 0,
         Object::Channel(_) => channels::read(kernel, call, id, buffers, 0)?,
@@ -78,7 +78,7 @@ fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcom
         Object::Counter(_) => counters::write(kernel, call, id, buffers),
         Object::Channel(_) => Ok(channels::write(kernel, call, id, buffers, 0)? as u64),
         Object::Inet(_) | Object::Netlink(_) => sockets::send(kernel, call, buffers, &Envelope::default()),
-        Object::Epoll | Object::Timer(_) | Object::Link => Err(Errno::EINVAL.into()),
+        Object::Epoll(_) | Object::Timer(_) | Object::Link => Err(Errno::EINVAL.into()),
     }
 }
 
@@ -128,7 +128,7 @@ impl Kernel {
             Object::Netlink(socket) => Ok(socket.readable_bytes()),
             Object::Channel(_) => Ok(channels::unread_bytes(self, id)),
             Object::Link => Ok(self.link.commands.front().map_or(0, Vec::len)),
-            Object::Epoll => Err(Errno::EINVAL),
+            Object::Epoll(_) => Err(Errno::EINVAL),
             _ => Err(Errno::ENOTTY),
         }
     }

@@ -42,7 +42,7 @@ impl Kernel {
             Object::Channel(_) => channels::readiness(self, id),
             Object::Counter(counter) => counter.readiness(),
             Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),
-            Object::Epoll => when(self.has_events(id), EPOLLIN),
+            Object::Epoll(_) => when(self.has_events(id), EPOLLIN),
             Object::Link => EPOLLOUT | when(!self.link.commands.is_empty(), EPOLLIN),
             _ => EPOLLIN | EPOLLOUT,
         })

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # shellcheck source-path=SCRIPTDIR
-# K63. Repeating the trace of a search elsewhere, as an audit does, must show a difference in any of its attempts.
+# K63. Repeating the trace of a search that passed elsewhere, as an audit does, must show a difference in any of its attempts.
 source "$(dirname "$0")/common.sh"
 binary=$(build audited) || exit 2
 replay_elsewhere() {

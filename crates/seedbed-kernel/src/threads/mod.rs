@@ -96,6 +96,8 @@ struct Thread {
     call_descriptor: Option<(u64, Option<ObjectId>)>,
     /// The latest call in which it blocked.
     blocked_in: Option<Sysno>,
+    /// When the epoll instance on which it last waited was created.
+    epoll_created: VirtualTime,
     /// Present if a pause has interrupted that call, with the time at which the pause ended.
     resumption: Option<(Resumption, VirtualTime)>,
 }

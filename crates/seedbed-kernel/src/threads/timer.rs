@@ -20,11 +20,28 @@ impl Thread {
     /// The earliest and the latest time at which its wait may time out.
     fn timeout(&self) -> Option<(VirtualTime, VirtualTime)> {
         let (wait, deadline) = self.wait.zip(self.wakes_at)?;
-        Some((deadline, if wait == Wait::Descriptors { deadline + SLACK } else { deadline }))
+        let slack = match wait {
+            // A runtime counts its milliseconds from when it made its epoll instance. A timer in the next of those was
+            // set for a later deadline, and to wait for that would make this one up to 3 ms late.
+            Wait::Descriptors if self.is_in_epoll() => {
+                SLACK
+                    - Duration::from_nanos(
+                        ((deadline - self.epoll_created).subsec_nanos() % 1_000_000).into(),
+                    )
+            }
+            Wait::Descriptors => SLACK,
+            _ => Duration::ZERO,
+        };
+        Some((deadline, deadline + slack))
     }
 }
 
 impl Threads {
+    /// Notes when the epoll instance on which the running thread is about to wait was created.
+    pub fn count_milliseconds_from(&mut self, created: VirtualTime) {
+        self.running().epoll_created = created;
+    }
+
     /// Takes the expiry of the timer.
     pub fn timer_expired(&mut self) {
         self.timer = None;

@@ -9,6 +9,7 @@ mod generated;
 mod node;
 mod other_times;
 mod parts;
+mod rounding;
 mod scripts;
 mod verdicts;
 

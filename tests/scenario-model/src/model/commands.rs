@@ -26,6 +26,7 @@ pub struct Moment {
     line: usize,
     node: Node,
     acts: Vec<Act>,
+    time: Nanos,
     /// The id of its decision, unless it comes at the start of its span.
     decision: Option<EventId>,
 }
@@ -35,10 +36,17 @@ impl Moment {
     pub fn is_logged_by(&self, real: &Entry) -> bool {
         match self.decision {
             Some(id) => real.id == id && matches!(real.what, What::Choice(_)),
-            None => {
-                real.node == Some(NodeId(self.node)) && real.what == What::Command(format!("{:?}", self.acts))
-            }
+            None => self.is_given_by(real),
         }
+    }
+
+    fn is_given_by(&self, real: &Entry) -> bool {
+        real.node == Some(NodeId(self.node)) && real.what == What::Command(format!("{:?}", self.acts))
+    }
+
+    /// Whether the two came in one nanosecond, and no entries show which was first.
+    fn ties_unseen_with(&self, other: &Self) -> bool {
+        self.time == other.time && (self.decision.is_none() || other.decision.is_none())
     }
 }
 
@@ -57,7 +65,8 @@ impl Model<'_> {
         let time = earliest + recorded.map_or(0, |(.., delay)| delay.as_nanos() as Nanos);
         self.require(time <= latest, "a command's moment should lie in its span")?;
         let decision = recorded.map(|(_, id, _)| id);
-        self.queue.add_at(time, Due::Moment(Moment { line: self.line, node, acts: acts.to_vec(), decision }));
+        self.queue
+            .add_at(time, Due::Moment(Moment { line: self.line, node, acts: acts.to_vec(), time, decision }));
         Ok(())
     }
 
@@ -122,10 +131,14 @@ impl Model<'_> {
     }
 
     /// Gives the oldest command whose moment has come and whose node is running, and says whether there was one.
+    /// If several may be the oldest, it takes the one that the real log names.
     pub(super) fn give_overdue_command(&mut self) -> Outcome<bool> {
-        let Some(place) = self.commands.overdue.iter().position(|moment| self.is_running(moment.node)) else {
-            return Ok(false);
-        };
+        let ready = || self.commands.overdue.iter().enumerate().filter(|(_, one)| self.is_running(one.node));
+        let named = ready().find(|&(place, moment)| {
+            self.peek().is_some_and(|real| moment.is_given_by(real))
+                && ready().all(|(earlier, other)| earlier >= place || other.ties_unseen_with(moment))
+        });
+        let Some((place, _)) = named.or_else(|| ready().next()) else { return Ok(false) };
         let Moment { node, acts, .. } = self.commands.overdue.remove(place);
         self.handle(node, Input::Command { acts, prompt: None }).map(|()| true)
     }

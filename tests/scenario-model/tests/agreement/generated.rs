@@ -30,8 +30,9 @@ fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
 #[test]
 fn they_agree_on_rare_seeds_of_the_whole_generator() {
     // In two, a window fails again at an alarm. In two, a declared restart of no length replaces a strategy's outage.
+    // In one, a tokio timer is due a millisecond before another. In one, two overdue commands have the same moment.
     let mut simulator = Simulator::start();
-    for seed in [2023, 2270, 66499, 80683] {
+    for seed in [2023, 2270, 66499, 80683, 48151, 91459] {
         if let Err(case) = compare_seed(&mut simulator, seed, generate(seed)) {
             panic!("{}", explain(&mut simulator, case));
         }

@@ -31,8 +31,17 @@ const SAMPLES_2: [&[u8]; 4] = [
 ];
 const LONG_2: &[u8] = include_bytes!("samples/long-2.seedbed");
 
-fn both_versions() -> Vec<&'static [u8]> {
-    [SAMPLES, SAMPLES_2].concat()
+/// The same runs in version 3.
+const SAMPLES_3: [&[u8]; 4] = [
+    include_bytes!("samples/pass-3.seedbed"),
+    include_bytes!("samples/fail-3.seedbed"),
+    include_bytes!("samples/diverged-3.seedbed"),
+    include_bytes!("samples/inconclusive-3.seedbed"),
+];
+const LONG_3: &[u8] = include_bytes!("samples/long-3.seedbed");
+
+fn every_version() -> Vec<&'static [u8]> {
+    [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
 }
 
 /// `file` after `edit`, with its checksum made right again.
@@ -63,9 +72,17 @@ fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
 }
 
 #[test]
+fn each_sample_of_version_3_is_written_back_unchanged() {
+    for file in SAMPLES_3.into_iter().chain([LONG_3]) {
+        assert_eq!(Trace::decode(file).unwrap().encode(), file);
+    }
+}
+
+#[test]
 fn the_samples_still_mean_what_they_meant() {
     assert_meaning(SAMPLES);
     assert_meaning(SAMPLES_2);
+    assert_meaning(SAMPLES_3);
 }
 
 fn assert_meaning(samples: [&[u8]; 4]) {
@@ -92,7 +109,7 @@ fn assert_meaning(samples: [&[u8]; 4]) {
 
 #[test]
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
-    for file in [LONG, LONG_2] {
+    for file in [LONG, LONG_2, LONG_3] {
         let trace = Trace::decode(file).unwrap();
         let artifact = trace.artifact().unwrap();
         assert_eq!(
@@ -113,7 +130,7 @@ fn a_stored_plan_still_lists_the_same_runs() {
 
 #[test]
 fn a_file_cut_short_anywhere_is_truncated() {
-    for file in both_versions() {
+    for file in every_version() {
         for found in 0..file.len() {
             assert_eq!(Trace::decode(&file[..found]), Err(DecodeError::Truncated { found }));
         }
@@ -122,7 +139,7 @@ fn a_file_cut_short_anywhere_is_truncated() {
 
 #[test]
 fn every_flipped_bit_is_noticed() {
-    for file in both_versions() {
+    for file in every_version() {
         for bit in 0..file.len() * 8 {
             let mut damaged = file.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
@@ -155,7 +172,7 @@ proptest! {
     /// Anyone can compute a checksum, so the decoder behind it must stand any body too.
     #[test]
     fn a_forged_body_is_refused_or_is_a_trace_like_any_other(
-        file in select(both_versions()),
+        file in select(every_version()),
         edits in prop::collection::vec((any::<Index>(), 0..4usize, prop::collection::vec(prop_oneof![Just(0xff), any::<u8>()], 0..10)), 1..4),
     ) {
         let forged = resealed(file, |file| {

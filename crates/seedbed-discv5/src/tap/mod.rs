@@ -17,7 +17,7 @@ use crate::message::{Body, Message};
 use crate::packet::{Auth, Packet};
 pub use keyring::Keyring;
 use replies::{Replies, ReplyId};
-use sessions::{Direction, Sessions};
+use sessions::{Decrypted, Direction, Sessions};
 
 /// How many challenges are kept: of those sent to each peer, and of those received from it.
 const CHALLENGES_MAX: usize = 32;
@@ -59,6 +59,10 @@ impl Peer {
         let (addrs, challenges_sent, challenges_received) = Default::default();
         Peer { addrs, challenges_sent, challenges_received, sessions }
     }
+
+    fn was_asked_at(&self, address: SocketAddr) -> bool {
+        self.addrs.iter().any(|addr| canonical(addr) == canonical(&address))
+    }
 }
 
 impl Tap {
@@ -87,7 +91,7 @@ impl Tap {
     /// passed over, since a session is bound to an address.
     pub fn received_from(&mut self, from: SocketAddr, datagram: &[u8]) {
         let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) else { return };
-        let was_asked_there = |peer: &Peer| peer.addrs.iter().any(|addr| canonical(addr) == canonical(&from));
+        let was_asked_there = |peer: &Peer| peer.was_asked_at(from);
         match packet.header.auth {
             Auth::Message { source } if !self.peers.get(&source).is_some_and(was_asked_there) => {}
             Auth::Challenge { .. } if self.peers.values().any(was_asked_there) => {
@@ -107,25 +111,30 @@ impl Tap {
     }
 
     fn read_received(&mut self, packet: Packet, from: Option<SocketAddr>) {
+        let arrived = self
+            .open_received(&packet, from)
+            .and_then(|(source, decrypted)| self.read_reply(source, &packet, &decrypted));
+        self.events.extend(arrived.map(Event::Wire));
+    }
+
+    /// Takes in a packet's challenge or keys. Returns its sender and its message, if the node can read one.
+    fn open_received(&mut self, packet: &Packet, from: Option<SocketAddr>) -> Option<(Id, Decrypted)> {
+        let direction = Direction::Received(from);
         match &packet.header.auth {
             Auth::Challenge { .. } => {
                 let limit = CHALLENGES_MAX + 2 * self.peers.len();
-                push_once(&mut self.stray_challenges, packet.header_bytes, limit);
+                push_once(&mut self.stray_challenges, packet.header_bytes.clone(), limit);
+                None
             }
             Auth::Handshake(handshake) => {
-                if let Some(Peer { sessions, challenges_sent, .. }) = self.peers.get_mut(&handshake.source) {
-                    sessions.add_handshake(
-                        Direction::Received(from),
-                        &packet,
-                        handshake,
-                        &self.key,
-                        challenges_sent.iter().rev(),
-                    );
-                }
+                let peer = self.peers.get_mut(&handshake.source)?;
+                let challenges = peer.challenges_sent.iter().rev();
+                let decrypted =
+                    peer.sessions.add_handshake(direction, packet, handshake, &self.key, challenges)?;
+                from.is_none_or(|from| peer.was_asked_at(from)).then_some((handshake.source, decrypted))
             }
             &Auth::Message { source } => {
-                let arrived = self.read_reply(source, &packet, from);
-                self.events.extend(arrived.map(Event::Wire));
+                Some((source, self.peers.get_mut(&source)?.sessions.decrypt(direction, packet)?))
             }
         }
     }
@@ -136,8 +145,7 @@ impl Tap {
     }
 
     /// Returns an event if the packet completes a reply to the node.
-    fn read_reply(&mut self, source: Id, packet: &Packet, from: Option<SocketAddr>) -> Option<WireEvent> {
-        let decrypted = self.peers.get_mut(&source)?.sessions.decrypt(Direction::Received(from), packet)?;
+    fn read_reply(&mut self, source: Id, packet: &Packet, decrypted: &Decrypted) -> Option<WireEvent> {
         let Message { request_id, body } = Message::decode(&decrypted.plaintext).ok()?;
         let (peer, wire_id) = (source.tag(), Digest::of(request_id));
         let records = match body {
@@ -256,7 +264,8 @@ fn push_once<T: PartialEq>(items: &mut VecDeque<T>, item: T, limit: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::packet::Header;
+    use crate::cipher::derive_keys;
+    use crate::packet::{Handshake, Header};
 
     #[test]
     fn copies_of_one_challenge_do_not_push_out_another() {
@@ -273,6 +282,41 @@ mod tests {
         }
         let Peer { challenges_sent, challenges_received, .. } = &tap.peers[&bob];
         assert_eq!([challenges_sent, challenges_received, &tap.stray_challenges].map(VecDeque::len), [2; 3]);
+    }
+
+    #[test]
+    fn a_reply_inside_a_handshake_arrives_once_and_only_from_where_the_node_asked() {
+        let [bob, ephemeral] = [2, 3].map(|byte| KeyPair::new([byte; 32]));
+        let asked = SocketAddr::from(([127, 0, 0, 1], 9000));
+        for (from, arrivals) in [(asked, 1), (SocketAddr::new(asked.ip(), 9001), 0)] {
+            let mut tap =
+                Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, [[2; 32]].into_iter().collect());
+            let header = |auth| Header { iv: [0; 16], nonce: [0; 12], auth };
+            let challenge =
+                Packet::new(header(Auth::Challenge { id_nonce: [0; 16], known_seq: 0 }), Vec::new());
+            tap.sent(asked, &challenge.encode(&bob.id()));
+            tap.events();
+            let shared = ephemeral.agree(&tap.key.public()).unwrap();
+            let [key, _] = derive_keys(&shared, &challenge.header_bytes, &bob.id(), &tap.id);
+            let handshake = Handshake {
+                source: bob.id(),
+                signature: [0; 64],
+                ephemeral: ephemeral.public(),
+                record: Vec::new(),
+            };
+            let reply = Message { request_id: &[7], body: Body::TalkResponse(b"") };
+            let datagram = Packet::encrypt(header(Auth::Handshake(handshake)), &key, &reply).encode(&tap.id);
+
+            tap.received_from(from, &datagram);
+            tap.received_from(from, &datagram);
+
+            let arrived = WireEvent::ReplyArrived {
+                peer: bob.id().tag(),
+                wire_id: Digest::of(&[7]),
+                records: RecordTags::default(),
+            };
+            assert_eq!(tap.events(), vec![Event::Wire(arrived); arrivals]);
+        }
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Sessions {
     }
 
     /// Adds the keys of a handshake, if it answers one of these challenges. `recipient` is the key of its recipient.
+    /// Returns its message, unless it is a copy.
     pub fn add_handshake<'a>(
         &mut self,
         direction: Direction,
@@ -109,7 +110,7 @@ impl Sessions {
         handshake: &Handshake,
         recipient: &KeyPair,
         challenges: impl Iterator<Item = &'a Vec<u8>>,
-    ) {
+    ) -> Option<Decrypted> {
         if let Some(known) =
             self.recent.iter_mut().find(|session| packet.decrypt(&session.key(direction)).is_some())
         {
@@ -117,24 +118,22 @@ impl Sessions {
             if let Direction::Received(Some(from)) = direction {
                 push_once(&mut known.addrs, canonical(&from), ADDRESSES_MAX);
             }
-            return;
+            return None;
         }
-        let Some(shared) = recipient.agree(&handshake.ephemeral) else { return };
+        let shared = recipient.agree(&handshake.ephemeral)?;
         let id = recipient.id();
         let mut candidates = challenges.map(|data| derive_keys(&shared, data, &handshake.source, &id));
-        if let Some(([initiator, responder], plaintext)) =
-            candidates.find_map(|keys| Some((keys, packet.decrypt(&keys[0])?)))
-        {
-            let session = match direction {
-                Direction::Sent(_) => Session::new(initiator, responder),
-                Direction::Received(from) => {
-                    let (request, addrs) =
-                        (self.note_request(&plaintext), from.iter().map(canonical).collect());
-                    Session { offered: true, request, addrs, ..Session::new(responder, initiator) }
-                }
-            };
-            self.add(session);
-        }
+        let ([initiator, responder], plaintext) =
+            candidates.find_map(|keys| Some((keys, packet.decrypt(&keys[0])?)))?;
+        let session = match direction {
+            Direction::Sent(_) => Session::new(initiator, responder),
+            Direction::Received(from) => {
+                let (request, addrs) = (self.note_request(&plaintext), from.iter().map(canonical).collect());
+                Session { offered: true, request, addrs, ..Session::new(responder, initiator) }
+            }
+        };
+        self.add(session);
+        Some(Decrypted { plaintext, key: initiator, accepts_handshake: false })
     }
 
     /// Takes in a message from the peer. Returns its id if it is a request that has not come before.

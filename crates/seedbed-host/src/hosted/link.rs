@@ -195,7 +195,7 @@ impl<T: Linked> Link<T> {
         logging::overhear(logging::Listener { wants: Box::new(wants), hear: Box::new(hear) });
     }
 
-    /// Has `classifier` label what the node sends from now on.
+    /// Has `classifier` label what the node sends from now on, in place of any earlier one.
     pub fn classify_with(self, classifier: impl Classifier) {
         classifier::install(classifier);
     }

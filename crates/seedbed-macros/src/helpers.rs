@@ -26,12 +26,14 @@ struct File {
     other_crate: Option<Vec<PathBuf>>,
     mentions: Mentions,
     functions: Vec<Function>,
-    /// The names of the modules that it declares.
-    modules: Vec<String>,
+    /// Each of its modules that re-exports something, with the names in that `use`. A glob has none.
+    re_exports: Vec<(String, Option<Mentions>)>,
 }
 
 struct Function {
     name: String,
+    /// The name of the innermost module around it.
+    module: String,
     is_method: bool,
     is_private: bool,
     /// Whether it can be used without a mention here, as a test or a library's export can.
@@ -127,7 +129,7 @@ fn read(root: &Path) -> Vec<File> {
 fn helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<Helper<'a>> {
     let body = mentions(scenario.block.to_token_stream());
     let own = files.iter().filter(|file| file.other_crate.is_none());
-    let functions = own.flat_map(|file| file.functions.iter().map(move |function| (file, function)));
+    let functions = own.clone().flat_map(|file| file.functions.iter().map(move |function| (file, function)));
     let mut candidates = Vec::from_iter(functions.clone().filter(|(_, function)| !function.has_unseen_users));
     let (mut reached, mut helpers) = (vec![(&files[home], &body)], Vec::new());
     while let Some(place) = candidates.iter().position(|&(home, function)| {
@@ -149,8 +151,11 @@ fn helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<Helper<
         let calls = |&(file, mentions): &(&File, &Mentions)| {
             let after =
                 |path: &str| mentions.get(&format!("{path}::{}", function.name)).copied().unwrap_or(0);
-            let modules = files.iter().flat_map(|file| &file.modules).map(String::as_str);
-            let mut paths = modules.chain(["crate", "self", "super"]);
+            let re_exports = own.clone().flat_map(|file| &file.re_exports);
+            let mut paths = re_exports
+                .filter(|(_, names)| names.as_ref().is_none_or(|names| names.contains_key(&function.name)))
+                .map(|(module, _)| module.as_str())
+                .chain([&function.module, "crate", "self", "super"]);
             file.can_mean(home, function)
                 && (function.count(mentions, false) > after("") || paths.any(|path| after(path) > 0))
         };
@@ -201,19 +206,20 @@ impl File {
         other_crate: Option<Vec<PathBuf>>,
         exports: bool,
     ) -> Self {
+        let name = module.last().cloned().unwrap_or_default();
         let mut new = Self {
             path,
             module,
             other_crate,
             mentions: mentions(code.to_token_stream()),
             functions: Vec::new(),
-            modules: Vec::new(),
+            re_exports: Vec::new(),
         };
-        new.add_functions(&code.items, &conditions, exports);
+        new.add_functions(&code.items, &name, &conditions, exports);
         new
     }
 
-    fn add_functions(&mut self, items: &[Item], outer: &TokenStream, exports: bool) {
+    fn add_functions(&mut self, items: &[Item], module: &str, outer: &TokenStream, exports: bool) {
         let function = |outer: &TokenStream,
                         attributes: &[Attribute],
                         visibility: &Visibility,
@@ -223,6 +229,7 @@ impl File {
                 (attributes.iter().filter_map(|it| it.path().segments.last()), conditions(attributes));
             Function {
                 name: signature.ident.to_string(),
+                module: module.into(),
                 is_method: signature.receiver().is_some(),
                 is_private: matches!(visibility, Visibility::Inherited),
                 has_unseen_users: names.any(|name| name.ident == "test" || name.ident == "scenario")
@@ -249,12 +256,15 @@ impl File {
                         }
                     }
                 }
-                Item::Mod(module) => {
-                    self.modules.push(module.ident.to_string());
-                    module
-                        .content
-                        .iter()
-                        .for_each(|(_, items)| self.add_functions(items, &within(&module.attrs), exports));
+                Item::Mod(inner) => {
+                    if let Some((_, items)) = &inner.content {
+                        self.add_functions(items, &inner.ident.to_string(), &within(&inner.attrs), exports);
+                    }
+                }
+                Item::Use(it) if !matches!(it.vis, Visibility::Inherited) => {
+                    let tree = it.tree.to_token_stream();
+                    let names = (!tree.to_string().contains('*')).then(|| mentions(tree));
+                    self.re_exports.push((module.into(), names));
                 }
                 _ => {}
             }
@@ -399,6 +409,14 @@ mod tests {
         assert_eq!(helpers("spawn();", &["", common], false), ["spawn"]);
         assert_eq!(helpers("crate::spawn();", &["", common], false), ["spawn"]);
         assert_eq!(helpers("all::spawn();", &["mod all { pub use crate::*; }", common], false), ["spawn"]);
+        for (module, count) in
+            [("", 0), ("pub use x::y;", 0), ("use x::spawn;", 0), ("pub use x::{y, spawn};", 1)]
+        {
+            let root = format!("mod codec {{ {module} }}");
+            assert_eq!(helpers("library::codec::spawn();", &[&root, common], false).len(), count, "{module}");
+        }
+        let inline = format!("pub mod own {{ {common} }}");
+        assert_eq!(helpers("own::spawn();", &["", &inline], false), ["spawn"]);
     }
 
     #[test]

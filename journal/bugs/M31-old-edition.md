@@ -18,4 +18,4 @@ It refuses, and changes nothing. Cargo has deprecated giving one target another 
 
 ## Test
 
-`a_package_of_the_2015_edition_is_left_alone`.
+`a_package_in_which_the_sample_cannot_work_is_left_alone`.

@@ -14,7 +14,7 @@ use anyhow::Context;
 use seedbed_format::write_whole;
 use seedbed_report::say;
 use seedbed_runner::Package;
-use toml_edit::{DocumentMut, InlineTable, Table, Value};
+use toml_edit::{ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 
 use crate::exit::BadInput;
 
@@ -23,6 +23,8 @@ const FILES: [(&str, &str); 3] = [
     ("tests/scenarios/node.rs", include_str!("../templates/node.rs")),
     ("suites/smoke.toml", include_str!("../templates/smoke.toml")),
 ];
+
+const TARGET: &str = "scenarios";
 
 /// Cargo would refuse two test targets of one name.
 const RIVAL: &str = "tests/scenarios.rs";
@@ -55,18 +57,8 @@ pub struct Args {
 impl Args {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         let package = Package::find(self.package.as_deref())?;
-        let root = package.directory();
-        if let Some(taken) =
-            FILES.iter().map(|(name, _)| *name).chain([RIVAL]).find(|name| root.join(name).exists())
-        {
-            return Err(BadInput(format!(
-                "{taken} exists already, so nothing was changed; move it to start afresh"
-            ))
-            .into());
-        }
-        if package.edition == "2015" {
-            let advice = "the sample needs the edition of 2018 or a later one, so nothing was changed; set `edition` in Cargo.toml";
-            return Err(BadInput(advice.into()).into());
+        if let Some((obstacle, remedy)) = obstacle(&package) {
+            return Err(BadInput(format!("{obstacle}, so nothing was changed; {remedy}")).into());
         }
         let source = match (self.git, self.path) {
             (Some(url), _) => Source::Git { url, commit: None },
@@ -76,7 +68,11 @@ impl Args {
         let (library, node) = (source.arguments("seedbed")?, source.arguments("seedbed-node")?);
         let manifests = [package.manifest_path.clone(), package.workspace_root.join("Cargo.toml")];
         let texts = [fs::read_to_string(&manifests[0])?, fs::read_to_string(&manifests[1])?];
-        add_dependencies(&package, &texts[0].parse()?, library, node)?;
+        if let Err(error) = add_dependencies(&package, &texts[0].parse()?, library, node) {
+            fs::write(&manifests[0], &texts[0])?;
+            return Err(error);
+        }
+        declare_target(&manifests[0])?;
         optimise_tests(&manifests[1])?;
         for (path, before) in manifests.iter().zip(texts) {
             if before.contains("\r\n") {
@@ -90,6 +86,42 @@ impl Args {
         say(NEXT);
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// What keeps the sample from working in this package, and what to do about it.
+fn obstacle(package: &Package) -> Option<(String, &'static str)> {
+    let mut names = FILES.iter().map(|(name, _)| *name).chain([RIVAL]);
+    if let Some(taken) = names.find(|name| package.directory().join(name).exists()) {
+        return Some((format!("{taken} exists already"), "move it to start afresh"));
+    }
+    if package.has_test(TARGET) {
+        return Some((format!("a test target is called `{TARGET}` already"), "rename it"));
+    }
+    if package.edition == "2015" {
+        let obstacle = "the sample needs the edition of 2018 or a later one";
+        return Some((obstacle.into(), "set `edition` in Cargo.toml"));
+    }
+    let renamed = ["seedbed", "seedbed-node", "serde"].into_iter().find(|name| package.renames(name))?;
+    Some((
+        format!("the sample needs {renamed} under its own name"),
+        "undo its renaming, or use a new package",
+    ))
+}
+
+/// Names the sample in a manifest that keeps cargo from looking for tests.
+fn declare_target(path: &Path) -> anyhow::Result<()> {
+    let mut manifest: DocumentMut = fs::read_to_string(path)?.parse()?;
+    if manifest["package"].get("autotests").and_then(Item::as_bool) != Some(false) {
+        return Ok(());
+    }
+    let target = Table::from_iter([("name", TARGET), ("path", FILES[0].0)]);
+    match manifest["test"].or_insert(ArrayOfTables::new().into()) {
+        Item::ArrayOfTables(targets) => targets.push(target),
+        inline => inline.as_array_mut().context("`test` is not a list")?.push(target.into_inline_table()),
+    }
+    fs::write(path, manifest.to_string())?;
+    say(&format!("Added the test target `{TARGET}`, since `autotests` is off"));
+    Ok(())
 }
 
 fn create(package: &Package, name: &str, template: &str) -> anyhow::Result<()> {
@@ -106,8 +138,7 @@ fn link_without_pie(package: &Package) -> anyhow::Result<()> {
     let manifest: DocumentMut = fs::read_to_string(&package.manifest_path)?.parse()?;
     let has_script =
         manifest["package"].get("build").is_some() || package.directory().join("build.rs").exists();
-    // With `autotests = false` there may be no test target, and cargo would refuse the argument.
-    if has_script || !Package::find(Some(&package.name))?.has_crate("scenarios") {
+    if has_script {
         say(OWN_SCRIPT);
         return Ok(());
     }
@@ -207,8 +238,9 @@ fn add_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Result<(
     if cargo.status().context("cannot start cargo")?.success() {
         return Ok(());
     }
-    Err(BadInput("cargo could not add the dependency; say where seedbed is with --git or --path".into())
-        .into())
+    let advice = "cargo could not add a dependency, for the reason above, so Cargo.toml was put back; \
+                  if it did not find seedbed, say where that is with --git or --path";
+    Err(BadInput(advice.into()).into())
 }
 
 /// Where seedbed's crates come from.

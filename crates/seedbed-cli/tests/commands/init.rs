@@ -25,7 +25,7 @@ fn tests_that_arrive_after_a_first_compilation_are_linked_without_pie() {
 fn a_build_script_is_added_only_where_it_can_do_no_harm() {
     assert!(build_script_after("true").unwrap().contains("-no-pie"));
     assert_eq!(build_script_after("echo 'fn main() {}' > build.rs").unwrap(), "fn main() {}\n");
-    for setting in ["build = false", "build = \"lib.rs\"", "autotests = false"] {
+    for setting in ["build = false", "build = \"lib.rs\""] {
         assert_eq!(build_script_after(&format!("sed -i '1a {setting}' Cargo.toml")), None);
     }
 }
@@ -52,11 +52,30 @@ fn the_manifest_keeps_its_sources_and_its_line_ends_and_tests_get_what_is_option
 }
 
 #[test]
-fn a_package_of_the_2015_edition_is_left_alone() {
+fn cargo_sees_the_sample_although_it_does_not_look_for_tests() {
     let project = Project::new();
-    project
-        .sh("sed -i '/^edition/d' Cargo.toml && cp Cargo.toml before && CARGO_NET_OFFLINE=true seedbed init")
-        .exits(2)
-        .says("edition");
-    project.sh("cmp before Cargo.toml && ! test -e tests").exits(0);
+    project.sh("sed -i '1a autotests = false' Cargo.toml && CARGO_NET_OFFLINE=true seedbed init").exits(0);
+    project.sh("cargo metadata --no-deps --format-version 1 | grep -q tests/scenarios/main.rs").exits(0);
+    assert!(project.path("build.rs").exists());
+}
+
+#[test]
+fn a_package_in_which_the_sample_cannot_work_is_left_alone() {
+    let append = |text: &str| format!("printf '{text}' >> Cargo.toml");
+    for (setup, reason) in [
+        ("sed -i '/^edition/d' Cargo.toml".into(), "edition"),
+        (append(r#"[[test]]\nname = "scenarios"\npath = "lib.rs"\n"#), "called `scenarios`"),
+        (
+            append(r#"[dependencies]\nother = { package = "serde", version = "1" }\n"#),
+            "serde under its own name",
+        ),
+        (append(r#"[dependencies]\nserde = "=1.0.0"\n"#), "put back"),
+    ] {
+        let project = Project::new();
+        project
+            .sh(&format!("{setup} && cp Cargo.toml before && CARGO_NET_OFFLINE=true seedbed init"))
+            .exits(2)
+            .says(reason);
+        project.sh("cmp before Cargo.toml && ! test -e tests").exits(0);
+    }
 }

@@ -75,6 +75,8 @@ pub struct Package {
     /// Its features, and what each activates.
     pub features: BTreeMap<String, Vec<String>>,
     targets: Vec<CargoTarget>,
+    #[serde(default)]
+    dependencies: Vec<CargoDependency>,
     /// Its table `[package.metadata]`.
     metadata: serde_json::Value,
     /// Where its workspace is compiled to.
@@ -83,6 +85,12 @@ pub struct Package {
     /// Whether any member of its workspace has features.
     #[serde(skip)]
     pub has_features_around: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct CargoDependency {
+    name: String,
+    rename: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -165,6 +173,18 @@ impl Package {
     /// Whether one of its targets is a crate of this name.
     pub fn has_crate(&self, name: &str) -> bool {
         self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
+    /// Whether it has a test target of this name.
+    pub fn has_test(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target.name == name && target.kind == ["test"])
+    }
+
+    /// Whether it depends on this package under another name.
+    pub fn renames(&self, name: &str) -> bool {
+        self.dependencies
+            .iter()
+            .any(|it| it.name == name && it.rename.as_ref().is_some_and(|new| new != name))
     }
 
     /// Whether plain `cargo test` leaves out every target whose crate has this name, as it does one with `test = false`.

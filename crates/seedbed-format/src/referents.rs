@@ -55,7 +55,7 @@ pub struct Remark {
     pub time: VirtualTime,
     /// Whose doing it is.
     pub speaker: Speaker,
-    /// A digest of its node and its contents.
+    /// A digest of its node and its contents. For a command or a fault, the first byte is of its kind alone.
     pub digest: [u8; 2],
 }
 

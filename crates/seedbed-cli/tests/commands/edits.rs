@@ -290,11 +290,15 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
             sim.never(UNSPOILT, event!(Job::Spoilt)).during(length / 4)?;
         }
         "later-window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(length - secs(4)..length),
-        "batch" => {
+        "batch" | "batch-and-more" => {
             sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
             let bob = sim.start("bob", "fixed".into());
             let jobs = length.as_secs() as usize;
             (0..jobs).for_each(|_| sim.command(bob, ()));
+            if how == "batch-and-more" {
+                let cy = sim.start("cy", "fixed".into());
+                sim.command(cy, ());
+            }
             let done = published("is done", |it: &bool| *it).on(bob);
             sim.wait(done.lasting(length)).within(secs(60))?;
         }
@@ -489,9 +493,17 @@ fn a_fix_may_end_a_busy_loop_that_had_prolonged_the_run() {
 #[test]
 fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
     let project = Project::new();
-    for how in
-        ["pause-and-wait", "loop", "batch", "at-most", "poll-and-window", "window", "opener", "lasting"]
-    {
+    for how in [
+        "pause-and-wait",
+        "loop",
+        "batch",
+        "batch-and-more",
+        "at-most",
+        "poll-and-window",
+        "window",
+        "opener",
+        "lasting",
+    ] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, "length=1s").exits(106).says("judged only until");
     }

@@ -58,13 +58,20 @@ impl Scribe {
     }
 }
 
-/// It leaves out ids, which any edit changes, and the words of commands and checks, which no scenario reacts to.
+/// It leaves out ids, which any edit changes, and the arguments of commands and the words of checks, which no scenario
+/// reacts to. For an action, the first byte stands for its kind alone.
 fn digest(entry: &Entry) -> [u8; 2] {
     let node = entry.node.map(|node| node.0);
+    let action = |kind: &str| [kind, &format!("{node:?}")].map(|text| Digest::of(text.as_bytes()).0[0]);
     let text = match &entry.what {
         What::Event(text) => format!("{node:?} {text}"),
         What::Publish(name, bytes, _) => format!("{node:?} {name} {bytes:?}"),
         What::Send(it, _) => format!("{node:?} {} {} {}", it.destination, it.label.kind.name(), it.length),
+        What::Command(text) => {
+            return action(text.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default());
+        }
+        What::Boot(_) => return action("a boot"),
+        What::Signal(_) | What::Crash | What::Pause | What::Partition { .. } => return action("a fault"),
         _ => format!("{node:?}"),
     };
     let [first, second, ..] = Digest::of(text.as_bytes()).0;
@@ -102,14 +109,62 @@ pub(super) fn scenario_departs_first(old: &Transcript, new: &Transcript, end: Vi
 
 /// Whether the `new` run's scenario leaves out something that it did by `end`, before its nodes do anything else.
 pub(super) fn scenario_omits(old: &Transcript, new: &Transcript, end: VirtualTime) -> bool {
-    let mut news = new.remarks.iter();
+    let mut rest = &new.remarks[..];
     for was in old.remarks.iter().take_while(|was| was.time <= end) {
-        let is_added = |is: &Remark| is != was && is.speaker == Speaker::Scenario && is.time <= was.time;
-        match news.find(|is| !is_added(is)) {
-            Some(is) if is == was => {}
-            None if new.remarks.len() == Transcript::REMARKS_MAX => return false,
-            is => return was.speaker == Speaker::Scenario && is.is_none_or(|is| is.time > was.time),
+        let is_added = |is: &&Remark| *is != was && is.speaker == Speaker::Scenario && is.time <= was.time;
+        let added = rest.iter().take_while(is_added).count();
+        match &rest[added..] {
+            [is, later @ ..] if is == was => rest = later,
+            // A node's remark is no excuse if it only answers what the scenario did in place of this.
+            [is, ..] if is.time < was.time || (is.time == was.time && added == 0) => return false,
+            _ => return was.speaker == Speaker::Scenario && has_fewer(old, new, was),
         }
     }
     false
+}
+
+/// Whether the `new` run is known to have fewer actions of this one's kind by its time, at whichever nodes.
+fn has_fewer(old: &Transcript, new: &Transcript, action: &Remark) -> bool {
+    let is_alike = |it: &&Remark| {
+        it.speaker == Speaker::Scenario && it.digest[0] == action.digest[0] && it.time <= action.time
+    };
+    let [were, are] = [old, new].map(|it| it.remarks.iter().filter(is_alike).count());
+    are < were && new.remarks.get(Transcript::REMARKS_MAX - 1).is_none_or(|last| last.time > action.time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each word is a remark. Its first letter is its kind, which is a capital for the scenario's, and its digits are its
+    /// node and its time.
+    fn transcript(words: &str) -> Transcript {
+        let remark = |word: &str| {
+            let &[kind, node, time] = word.as_bytes() else { panic!("{word} is no remark") };
+            let speaker = if kind.is_ascii_uppercase() { Speaker::Scenario } else { Speaker::Node };
+            Remark { time: VirtualTime(u64::from(time - b'0')), speaker, digest: [kind, node] }
+        };
+        Transcript { remarks: words.split(' ').map(remark).collect(), lacks_traffic: false }
+    }
+
+    fn omits(old: &str, new: &str) -> bool {
+        scenario_omits(&transcript(old), &transcript(new), VirtualTime(5))
+    }
+
+    #[test]
+    fn fewer_actions_are_seen_whatever_follows_them_at_their_instant() {
+        assert!(omits("J01 J01 d02", "J01 d02"));
+        assert!(omits("J01 J01 G01 s01 d02", "J01 G01 s01 d02"));
+        assert!(omits("J00 J00 B10 p10", "J00 B10 p10"));
+        assert!(omits("J00 d01 J01 d02", "J00 d01 G01 s01"));
+        assert!(omits("J01 b01 J01 b01 J11 b11", "J01 b01 J11 b11"));
+    }
+
+    #[test]
+    fn more_actions_another_order_or_a_nodes_new_answer_is_no_omission() {
+        assert!(!omits("B00 J00 d05", "B00 B10 J10 d11"));
+        assert!(!omits("J00 J10 d05", "J10 J00 d01"));
+        assert!(!omits("J01 J01 d02", "J01 r01 d02"));
+        assert!(!omits("J00 J02", "J00 B10 r11"));
+    }
 }

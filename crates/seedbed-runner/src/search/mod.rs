@@ -37,7 +37,7 @@ use doubts::Doubts;
 use known::Known;
 use other_times::OtherTimes;
 use prefix::{Name, Prefix, faults_among, name_of, outcome};
-use times::{Corrections, Inquiry, Lessons, Tie, Timetable, nanos, tie};
+use times::{Corrections, Inquiry, Lessons, NANOS_MAX, Tie, Timetable, nanos, tie};
 
 /// A batch grows with the search, since its attempts cannot learn from each other.
 const BATCH_SIZES: (u64, u64) = (4, 256);
@@ -171,6 +171,8 @@ pub struct Search {
     other_times: Option<OtherTimes>,
     /// How many orders no attempt could bring about.
     unreached: u64,
+    /// Whether it has followed any order to the end of the run.
+    has_reached_an_end: bool,
     is_cut_short: bool,
     summary: SearchSummary,
 }
@@ -192,6 +194,7 @@ impl Search {
             open: BTreeMap::from([(0, vec![start])]),
             running: Vec::new(),
             unreached: 0,
+            has_reached_an_end: false,
             is_cut_short: false,
             summary: SearchSummary::default(),
         }
@@ -375,6 +378,7 @@ impl Search {
                 self.push_branch(branch);
             }
         }
+        self.has_reached_an_end |= transition.is_last;
         let mut longer = Prefix::clone(prefix);
         longer.push(transition.clone());
         if self.visited.insert(longer.name) {
@@ -414,6 +418,9 @@ impl Search {
         self.summary.kinds.append(&mut path.faults);
         self.summary.gaps.append(&mut path.gaps);
         self.summary.until = self.summary.until.max(path.searched_until);
+        if nanos(path.searched_until.elapsed()) == NANOS_MAX {
+            self.summary.gaps.insert("it cannot order events after 146 years of virtual time".into());
+        }
         Ok(path)
     }
 
@@ -494,8 +501,13 @@ impl Search {
         if self.unreached > 0 {
             let count = self.unreached;
             self.summary.gaps.insert(format!(
-                "it could not bring about {count} of its orders, because the nodes or the scenario depend on exact times"
+                "it could not bring about {count} of its orders, because the nodes or the scenario depend on exact times, or only some choices lead to `search_within`"
             ));
+        }
+        if self.summary.is_complete() && !self.has_reached_an_end {
+            self.summary
+                .gaps
+                .insert("it found no times at which any order reaches the end of the run".into());
         }
         self.summary
     }

@@ -4,6 +4,7 @@
 mod commands;
 mod coverage;
 mod deadlines;
+mod endless;
 mod gaps;
 mod generated;
 mod node;

@@ -66,7 +66,23 @@ fn disturb(sim: &mut Sim<Scribe>, dice: &mut Dice, nodes: &[NodeId]) -> Outcome 
     Ok(())
 }
 
-#[seedbed::scenario(params(number = 0))]
+/// Cuts a link for a while, or for good.
+fn cut(sim: &mut Sim<Scribe>, dice: &mut Dice, nodes: &[NodeId]) -> Outcome {
+    let place = dice.below(nodes.len() as u64) as usize;
+    let (from, to) = ([nodes[place]], [nodes[(place + 1) % nodes.len()]]);
+    if dice.chance(1, 2) {
+        sim.partition(&from, &to)
+    } else {
+        sim.partition_one_way(&from, &to)
+    };
+    if dice.chance(2, 3) {
+        pass_time(sim, dice, nodes)?;
+        sim.heal();
+    }
+    Ok(())
+}
+
+#[seedbed::scenario(params(number = 0, cuts = false))]
 fn script(sim: &mut Sim<Scribe>) -> Outcome {
     let dice = &mut Dice::new(sim.param("number")?, "script");
     sim.limit_search(SearchLimits { faults: 1, attempts: ATTEMPTS_MAX });
@@ -105,7 +121,7 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     let is_brief = is_confined && dice.chance(1, 3);
     for _ in (0..=dice.below(2)).filter(|_| !is_brief) {
         pass_time(sim, dice, &nodes)?;
-        disturb(sim, dice, &nodes)?;
+        if sim.param("cuts")? { cut(sim, dice, &nodes)? } else { disturb(sim, dice, &nodes)? }
     }
     gate.into_iter().for_each(|gate| sim.release(gate));
     if is_brief {
@@ -132,12 +148,12 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
 }
 
 /// Compares the scripts with these numbers. Returns how many of their searches are complete, and how many of those have tokio.
-fn compare_all(numbers: Range<u64>, threads: u64) -> (usize, usize) {
+fn compare_all(numbers: Range<u64>, cuts: bool, threads: u64) -> (usize, usize) {
     let count = numbers.end - numbers.start;
     let share = |first| {
         let runner = &mut runner();
         let compare = |number: u64| {
-            let run = run("script", &[("number", &number.to_string())]);
+            let run = run("script", &[("number", &number.to_string()), ("cuts", &cuts.to_string())]);
             let by_orders = |seed| Search::new(Run { seed, ..run.clone() }).without_other_times();
             let (found, summary) = outcomes(runner, by_orders(run.seed));
             if !summary.is_complete() {
@@ -170,13 +186,18 @@ fn compare_all(numbers: Range<u64>, threads: u64) -> (usize, usize) {
 
 #[test]
 fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
-    let (complete, on_tokio) = compare_all(0..40, 2);
+    let (complete, on_tokio) = compare_all(0..40, false, 2);
     assert!(complete >= 30 && on_tokio >= 5);
 }
 
 #[test]
+fn the_same_holds_of_scripts_that_cut_links() {
+    assert!(compare_all(0..12, true, 2).0 >= 9);
+}
+
+#[test]
 fn a_lasting_rule_that_has_held_leaves_no_alarm_for_other_times_to_find() {
-    assert_eq!(compare_all(385..386, 1).0, 1);
+    assert_eq!(compare_all(385..386, false, 1).0, 1);
 }
 
 // This compares many more searches. It is off for its length, so run it after a change to the search. See
@@ -184,6 +205,12 @@ fn a_lasting_rule_that_has_held_leaves_no_alarm_for_other_times_to_find() {
 #[test]
 #[ignore = "takes several core-minutes"]
 fn the_same_holds_of_two_thousand_scripts() {
-    let (complete, on_tokio) = compare_all(0..2000, 4);
+    let (complete, on_tokio) = compare_all(0..2000, false, 4);
     assert!(complete >= 1500 && on_tokio >= 300);
+}
+
+#[test]
+#[ignore = "takes several core-minutes"]
+fn the_same_holds_of_five_hundred_scripts_that_cut_links() {
+    assert!(compare_all(0..500, true, 4).0 >= 375);
 }

@@ -133,8 +133,12 @@ pub(super) struct Timetable<'a> {
     times: Vec<i64>,
 }
 
+/// Anything longer than these 146 years counts as this long, so that a time plus a length is exact. A sum that saturated
+/// would contradict the length, and so rule out every order.
+pub(super) const NANOS_MAX: i64 = i64::MAX / 2;
+
 pub(super) fn nanos(duration: Duration) -> i64 {
-    i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
+    duration.as_nanos().min(NANOS_MAX as u128) as i64
 }
 
 impl<'a> Timetable<'a> {

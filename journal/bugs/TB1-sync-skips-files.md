@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of the clients, during the last round.
+**Found by** a tester of the clients.
 
 **How it showed.** An entry that the simulator kept in 100 of 100 seeds was gone after a real power cut.
 

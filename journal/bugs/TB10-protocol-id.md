@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of the clients, during the last round.
+**Found by** a tester of the clients.
 
 **How it showed.** With the id `d5waku`, a sound node failed `reply-matches-request`.
 

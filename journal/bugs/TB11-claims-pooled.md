@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of the clients, during the last round.
+**Found by** a tester of the clients.
 
 **How it showed.** A type of node claimed `Encrypted` and never emitted it. Beside a type that did, or with `shape=small_caches`, the exit
 status was 0.

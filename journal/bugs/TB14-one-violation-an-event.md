@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of the clients, during the last round.
+**Found by** a tester of the clients.
 
 **How it showed.** A reply with a stray record and a missing one was reported only as the first, so a known list made it green.
 

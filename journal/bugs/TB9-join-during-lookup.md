@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of the clients, during the last round.
+**Found by** a tester of the clients.
 
 **How it showed.** With `joining=60s` and no fault, the correct node failed.
 

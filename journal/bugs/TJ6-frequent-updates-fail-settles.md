@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of hosted nodes and the discovery kit, during the last round.
+**Found by** a tester of hosted nodes and the discovery kit.
 
 **How it showed.** With `update_interval=200ms` and `request_interval=20ms`, 3 of 67 small runs failed with "n0 sent more than 204 requests
 within a minute, with no command".

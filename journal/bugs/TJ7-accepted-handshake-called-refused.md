@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a tester of hosted nodes and the discovery kit, during the last round.
+**Found by** a tester of hosted nodes and the discovery kit.
 
 **How it showed.** 2 of 949 runs of the tapped reference node with `swap_addresses` failed `valid-handshake-accepted`, and named a peer that had
 sent no handshake.

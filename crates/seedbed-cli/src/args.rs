@@ -97,7 +97,8 @@ impl BuildArgs {
             (chosen.all_features, chosen.no_default_features) =
                 (suite.all_features, suite.no_default_features);
         }
-        chosen.resolve_or(Target { package: suite.package.clone(), test: suite.test.clone(), debug: false })
+        let package = suite.package.clone().or(self.package.clone());
+        chosen.resolve_or(Target { package, test: suite.test.clone(), debug: false })
     }
 
     /// The build that was named, or else the one kept beside `file`, or else this project's.

@@ -1,6 +1,6 @@
 //! `seedbed run`.
 
-use std::num::NonZeroUsize;
+use std::num::NonZeroU16;
 use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -66,7 +66,7 @@ pub struct Args {
     strategy: Strategy,
     /// How many runs execute at once [default: the number of cores]
     #[arg(long, short, value_name = "N")]
-    jobs: Option<NonZeroUsize>,
+    jobs: Option<NonZeroU16>,
     /// Stop at the lowest seed that does not pass, unless its failures are known
     #[arg(long)]
     fail_fast: bool,
@@ -109,7 +109,7 @@ impl Args {
         let tally = tally.with_known(known.clone());
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let tally = if self.seed.is_some() { tally.excusing_sometimes() } else { tally };
-        let count = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
+        let count = self.jobs.map_or_else(thread::available_parallelism, |jobs| Ok(jobs.into()))?;
         let jobs = Jobs { fail_fast: self.fail_fast, known, time_limit: self.time_limit, ..Jobs::new(count) };
         let options = self.limits.options();
         let limits = RaisedLimits::new(options.wall_limit, options.memory_limit);

@@ -75,6 +75,10 @@ fn a_sometimes_that_no_run_reaches_is_unmet() {
 fn a_bad_variable_is_red_and_a_misspelt_one_draws_a_warning() {
     let project = Project::new();
     project.test("SEEDBED_SEED=twelve", "lucky").exits(RED).says("SEEDBED_SEED: `twelve` is not a seed");
+    project
+        .test("SEEDBED_JOBS=18446744073709551615", "lucky")
+        .exits(RED)
+        .says("SEEDBED_JOBS: number too large");
     project.test("SEEDBED_JOB=2", "lucky").exits(0).says("did you mean `SEEDBED_JOBS`?");
 }
 

@@ -25,6 +25,14 @@ fn a_bad_value_is_bad_input_and_not_a_verdict() {
     project.run("duplicate --seed 0..9").exits(2).says("--seeds");
     project.run("duplicate --seeds 9..3").exits(2).says("is empty");
     project.run("duplicate --seeds 0..99999999999").exits(2).says("at most");
+    project.run("duplicate --jobs 18446744073709551615").exits(2).says("too large");
+}
+
+#[test]
+fn a_suite_that_names_no_package_keeps_its_test_target_beside_any() {
+    let project = Project::new();
+    fs::write(project.path("suite.toml"), "test = 'absent'\n[[runs]]\nscenario = 'any'\nseeds = 1").unwrap();
+    project.sh("seedbed sweep suite.toml --package seedbed-cli").exits(2).says("`absent`");
 }
 
 #[test]

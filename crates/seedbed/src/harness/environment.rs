@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::env;
 use std::fmt::Display;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::thread;
@@ -80,7 +80,7 @@ impl Environment {
             kept: Kept::read(&runner, compiled_in)?,
             seed: variable(SEED, Seeds::parse_one)?,
             seeds: variable(SEEDS, str::parse)?,
-            jobs: variable(JOBS, str::parse)?.unwrap_or(cores.min(JOBS_DEFAULT_MAX)),
+            jobs: variable(JOBS, str::parse::<NonZeroU16>)?.map_or(cores.min(JOBS_DEFAULT_MAX), Into::into),
             shrinks: variable(SHRINK, str::parse)?.unwrap_or(true),
         })
     }

@@ -25,3 +25,4 @@ the answer, so a coordinator that answered a stranger and stopped voting a momen
 The first call must now go unanswered again, unless 3 has called the impostor by itself. The impostor's first request tells which: it is `Identify` only if the test's
 call caused it, and it is noted before any reply. The later assertions stay. The reviewer has not read this change.
 The restored assertion fails if a stranger's first call is answered. The test passed 80 times in 80 on a busy machine.
+A developer who did not write that change has read it since, and found it as strict as the first form wherever that was right.

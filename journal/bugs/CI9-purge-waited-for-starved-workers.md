@@ -20,3 +20,6 @@ one verdict each 59 s kept it waiting for 67 hours, so a collapse of throughput 
 
 The wait now also fails once 3 verdicts a second would have filled the log twice, which is about 23 minutes at 512 KiB. The machine at a load of 280 made over 6 a second.
 The limit was not seen to be reached, and the reviewer has not read this change.
+
+A developer who did not write that change has read it since. It is as strict as the first form about stalls and purges. It is not as strict about time: that allowed 60 s, and so also required a throughput, which no
+promise gives.

@@ -23,3 +23,9 @@ be on no disk that anybody reaches, which is [K41](K41-every-copy-is-old.md).
 
 **Test.** `the_rule_holds_for_three_coordinators`, `the_rule_holds_for_five_coordinators`,
 `the_rule_holds_when_files_lead_to_replaced_processes` and `the_walks_catch_shortcuts_in_whom_to_trust`.
+
+**Review.** A developer who wrote none of this checked it against the history. The exclusion is gone, and the first family has the weights, lengths and seeds that it had when retirement was added. A backup from a
+lost history is still left to a story, as before. The story of `TrustSkipper`, which was changed twice, fails when the gate's own rule is removed.
+
+The check of progress had since been doubled to 32 rounds, with a new beginning, for three stuck walks of the second family. That matches the product's `SURVEY_PATIENCE`, but it had been granted to every walk and story.
+The first family and the stories have their 16 rounds again, and pass.

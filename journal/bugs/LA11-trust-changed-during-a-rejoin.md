@@ -12,4 +12,5 @@ so saw no disagreement. They ended with different processes, each in a majority 
 **Fix.** It begins again if it has turned to another process since it asked. Of two that rejoin, the one that asked later then heard the other's final choice. Turns are counted, since comparing the
 processes would miss a turn there and back. It costs one more survey when a peer restarts during one.
 
-**Test.** That seed, in `the_walks_that_once_broke_the_rule_need_their_shortcuts`. The model uses the product's own comparison, and `a_turn_to_another_process_and_back_is_counted` covers the count. It was not staged on real coordinators.
+**Test.** That seed, in `the_walks_that_once_broke_the_rule_need_their_shortcuts`. The model uses the product's own comparison, and `a_turn_to_another_process_and_back_is_counted` covers the count.
+`a_coordinator_that_turns_to_another_process_while_it_rejoins_asks_its_peers_again` stages it on a real coordinator whose peers the test plays. With the comparison taken out of the rejoin, that coordinator rejoins and the test fails.

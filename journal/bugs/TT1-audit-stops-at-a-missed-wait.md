@@ -14,3 +14,4 @@ windows, and its verdict also claims to list every failure.
 for each audit of such a failure.
 
 **Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it`, with the scenario `waits_in_vain`.
+It fails with the fix undone.

@@ -13,3 +13,5 @@ second, the leader confirmed it, and the sweep was green.
 It stops after 65, which no verdict can list. Each costs one write to the ledger.
 
 **Test.** `a_search_and_its_audit_give_each_distinct_failure`.
+That passed with the fix undone, because [TT6](TT6-later-failure-of-a-like-kind.md) raises a search's failures once more with its verdict. A try that is lost never gets so far.
+`a_search_that_is_cancelled_before_its_verdict_has_raised_each_failure` covers that, and fails with the fix undone.

@@ -13,3 +13,4 @@ exited 100.
 for one.
 
 **Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it`, whose window has a name of 12,000 bytes.
+It fails with the fix undone.

@@ -16,3 +16,4 @@ one of two such failures still look alike, unless one is an audit.
 
 **Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it` and `a_search_and_its_audit_give_each_distinct_failure`, with the
 scenario `two_circumstances`. The ledger's test gave one failure twice to mean no news, and now expects a mismatch from that.
+Both tests fail without the count, and the second also without the search's alarm after shrinking.

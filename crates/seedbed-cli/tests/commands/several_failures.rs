@@ -287,3 +287,25 @@ fn a_search_and_its_audit_give_each_distinct_failure() {
         assert!(runner.audit_to_the_end(&other).unwrap().contains(&later));
     }
 }
+
+#[test]
+fn a_search_that_is_cancelled_before_its_verdict_has_raised_each_failure() {
+    let (build, options) = (Build::open(&std::env::current_exe().unwrap()).unwrap(), Options::default());
+    let (cancel, mut raised) = (options.cancel.clone(), Vec::new());
+    let run = Run {
+        scenario: "two_branches".into(),
+        parameters: [].into(),
+        strategy: Strategy::Exhaustive,
+        seed: 1,
+    };
+
+    let tried = Runner::start(&build, options).unwrap().try_run_with_alarms(&run, |_, later| {
+        if !later.is_empty() {
+            cancel.cancel();
+        }
+        raised.extend(later.into_iter().map(|failure| failure.check));
+    });
+
+    assert!(matches!(tried, Err(seedbed_runner::Error::Cancelled)), "the alarm came only with the verdict");
+    assert_eq!(raised, ["rare"]);
+}

@@ -73,7 +73,8 @@ impl ClusterModel {
     pub fn check_progress(&mut self) -> Outcome {
         let everyone = Vec::from_iter(0..self.size);
         self.processes.iter_mut().for_each(|process| process.wrong_addresses.clear());
-        for round in 0..2 * ROUNDS {
+        let rounds = if self.has_wrong_addresses { 2 * ROUNDS } else { ROUNDS };
+        for round in 0..rounds {
             if round == ROUNDS {
                 // Attempts that skip different peers wait for each other, until their `SURVEY_PATIENCE` ends.
                 let waiting = Vec::from_iter(everyone.iter().filter(|&&slot| self.awaits_a_survey(slot)));

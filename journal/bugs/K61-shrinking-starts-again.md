@@ -23,14 +23,24 @@ such a run from passing meanwhile.
 The situation was played again with real processes. A failure that took 9 s to its verdict got none while its only worker was killed twelve
 times, every 4.5 s. It was saved as `fail` 8 s after the last death, so no try had been used.
 
-Shrinking is deterministic, so a worker could keep each trial's result on its disk and catch up quickly. That would help only where the same machine comes back, and a stored result would then
-stand for an attempt that this try never made. It was not built.
+Shrinking is deterministic, so a worker can keep each trial's result on its disk and catch up quickly. That was built: each ending went to a file named by the build and the attempt, which the next try read in
+place of executing it. Files came out the same, and the bug stayed. These are single trials, with the gaps counted in the worker's processor time:
+
+| Run | Running, then confirming | With every trial stored | The worker is killed |
+| --- | --- | --- | --- |
+| The case below | 8.2 s and 0.04 s | No quicker | Every 4.5 s: no verdict after 12 deaths, and no trial reached |
+| `network`, seed 1, 40 nodes, `part-cap-too-low` | 3.0 s and 17.6 s | 2.6 s and 7.7 s | Every 10 s: no verdict after 8 deaths, with 647 of 941 trials stored |
+
+So the case below hardly shrinks at all. Its time is one attempt, which goes on past the failure, and nothing short of saving a running process lets that outlive its worker. In the second run, half of the time is left.
+That half is the run and the replays that confirm its failures, and a replay that is read from a disk confirms nothing. The store would thus help only gaps between half of a try and all of it, on a machine that comes back. It
+would also need a bound on its size, and would put [a disk that may hang](UC4-hung-disk-takes-a-workers-slot.md) into every trial. It was taken out again.
 
 Two cheaper ways were examined. Sending a run that is lost again and again to the back of its sweep lets the others go first, but the schedule would
 stop all the same once only such runs were left. Cutting the shrinking short after some losses would make a run's file depend on the fleet's
 faults, and it must be the same on any machine.
 
-The suite and the patience of `.ci/faults` were never changed for it: the history of each shows no change since the schedules were first added.
+The suite and the patience of `.ci/faults` were never changed for it: the history of each shows no change since the schedules were first added. A developer who wrote neither
+checked that again. The schedule that stopped was a single trial with a suite of its own, which the history does not hold, so it cannot be run in its first form.
 
 ## Test
 

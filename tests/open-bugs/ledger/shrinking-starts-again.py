@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K61. The only worker dies more often than a failure can be shrunk. The run should still get its verdict.
+"""K61. The only worker dies more often than a failed run can be judged. The run should still get its verdict.
 
 In the control the worker lives. LARKSPUR may name a ready build of that package.
 """

@@ -89,20 +89,32 @@ impl Fleet {
             });
         }
         fs::write(files.worker(), worker_config).unwrap();
-        let worker = Self::start_worker(&files.worker());
+        let worker = Self::worker_command(&files.worker()).spawn().unwrap();
         Self { directory, calls, coordinators, term: 0, worker }
     }
 
-    fn start_worker(file: &Path) -> Child {
+    fn worker_command(file: &Path) -> Command {
         let mut worker = Command::new(env!("CARGO_BIN_EXE_seedbed"));
         worker.arg("worker").arg(file).arg("--slots=1").env("SEEDBED_LOG", "off");
-        worker.process_group(0).kill_on_drop(true).spawn().unwrap()
+        worker.process_group(0).kill_on_drop(true);
+        worker
     }
 
     /// Kills the worker, and starts another on its disk.
     async fn restart_worker(&mut self) {
         self.worker.kill().await.unwrap();
-        self.worker = Self::start_worker(&self.directory.path().join("worker.toml"));
+        self.worker = Self::worker_command(&self.directory.path().join("worker.toml")).spawn().unwrap();
+    }
+
+    /// Kills the worker, and starts another whose syncs never return.
+    async fn restart_worker_on_a_hung_disk(&mut self) {
+        let [source, library, file] =
+            ["hang.c", "hang.so", "worker.toml"].map(|it| self.directory.path().join(it));
+        fs::write(&source, "#include <unistd.h>\nint fsync(int file) { for (;;) pause(); }").unwrap();
+        let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+        assert!(compiled.await.unwrap().success());
+        self.worker.kill().await.unwrap();
+        self.worker = Self::worker_command(&file).env("LD_PRELOAD", library).spawn().unwrap();
     }
 
     fn pid(&self) -> Pid {
@@ -126,6 +138,7 @@ impl Fleet {
                     port: join.port,
                     reports: Vec::new(),
                     alarms: Vec::new(),
+                    saves_alarms: false,
                     kept: None,
                     downloads: 0,
                 };
@@ -156,6 +169,8 @@ struct Leader {
     port: u16,
     reports: Vec<JobReport>,
     alarms: Vec<Alarm>,
+    /// Whether it confirms each alarm as it comes.
+    saves_alarms: bool,
     /// What the worker said that it kept, if it is draining.
     kept: Option<Vec<Job>>,
     downloads: u32,
@@ -182,7 +197,12 @@ impl Leader {
                     let (manifest, source) = (CANARIES.manifest().clone(), BuildSource::Coordinator(1));
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
-                Ok(FromWorker::Alarm(alarm)) => self.alarms.push(alarm),
+                Ok(FromWorker::Alarm(alarm)) => {
+                    if self.saves_alarms {
+                        self.tell(ToWorker::AlarmSaved(alarm.id)).await;
+                    }
+                    self.alarms.push(alarm);
+                }
                 Ok(FromWorker::Drain(kept)) => self.kept = Some(kept),
                 Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
                 Err(_) => self.connection.sender.beat().await.unwrap(),
@@ -374,6 +394,19 @@ async fn an_alarm_outlives_its_worker_until_it_is_confirmed() {
     assert_eq!(last.report().await.job, job(2));
     passed(last.have_done(canary(3, "map-order")).await);
     assert_eq!(last.alarms, []);
+}
+
+#[tokio::test]
+async fn a_hung_disk_holds_up_no_slot_whose_alarm_the_leader_has_saved() {
+    let mut fleet = Fleet::new();
+    fleet.restart_worker_on_a_hung_disk().await;
+    let mut leader = Leader { saves_alarms: true, ..fleet.elect().await };
+
+    for run in 0..2 {
+        assert!(matches!(leader.have_done(canary(run, "abort")).await, JobResult::Verdict { .. }));
+    }
+
+    assert_eq!(leader.alarms.len(), 2);
 }
 
 #[tokio::test]

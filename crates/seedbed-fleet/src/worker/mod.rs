@@ -17,7 +17,8 @@ mod slot;
 mod tests;
 
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -81,7 +82,12 @@ pub async fn run(
     let alarm_files = AlarmFiles::new(&config.data, &config.cluster.id.to_string());
     let mut worker = Worker::new(identity, Instant::now());
     alarm_files.recall().into_iter().for_each(|alarm| worker.handle_alarm(alarm));
-    let shared = Arc::new(Shared { worker: Mutex::new(worker), alarm_files, changed: Notify::new() });
+    let shared = Arc::new(Shared {
+        worker: Mutex::new(worker),
+        alarm_files,
+        changed: Notify::new(),
+        alarm_safe: Condvar::new(),
+    });
     let driver = Driver {
         endpoint: endpoint.clone(),
         link: LeaderLink::new(endpoint, Service::Work),
@@ -103,6 +109,8 @@ struct Shared {
     alarm_files: AlarmFiles,
     /// Notified when a slot has left the driver something to do.
     changed: Notify,
+    /// Notified when an alarm has been written or confirmed.
+    alarm_safe: Condvar,
 }
 
 impl Shared {
@@ -110,20 +118,42 @@ impl Shared {
         self.worker.lock().expect("the state machine does not panic")
     }
 
-    /// Sends an alarm before it is written, so that a slow disk does not hold it up.
-    fn raise(&self, alarm: &Alarm) {
+    /// Sends an alarm, and returns once the disk or the leader has it, so that a disk that hangs holds up no slot. A
+    /// slot has one write under way at most, during which `is_writing` is set.
+    fn raise(self: &Arc<Self>, alarm: Alarm, is_writing: &Arc<AtomicBool>) {
+        let id = alarm.id;
         self.worker().handle_alarm(alarm.clone());
         self.changed.notify_one();
-        self.alarm_files.keep(alarm);
-        if !self.worker().holds_alarm(alarm.id) {
-            self.alarm_files.forget(alarm.id);
+        let wait = || {
+            let waits = |worker: &mut Worker| is_writing.load(Ordering::Relaxed) && worker.holds_alarm(id);
+            self.alarm_safe.wait_while(self.worker(), waits).expect("the state machine does not panic")
+        };
+        if !wait().holds_alarm(id) {
+            return;
         }
+        is_writing.store(true, Ordering::Relaxed);
+        let write = {
+            let (shared, is_writing) = (self.clone(), is_writing.clone());
+            move || {
+                shared.alarm_files.keep(&alarm);
+                if !shared.worker().holds_alarm(id) {
+                    shared.alarm_files.forget(id);
+                }
+                let _no_waiter_is_about_to_sleep = shared.worker();
+                is_writing.store(false, Ordering::Relaxed);
+                shared.alarm_safe.notify_all();
+            }
+        };
+        if std::thread::Builder::new().spawn(write.clone()).is_err() {
+            write();
+        }
+        drop(wait());
     }
 }
 
 fn start_slot(id: SlotId, shared: &Arc<Shared>, sandbox: &Sandbox) -> Slot {
-    let [for_alarms, shared] = [shared.clone(), shared.clone()];
-    let on_alarm = move |alarm| for_alarms.raise(&alarm);
+    let ([for_alarms, shared], is_writing) = ([shared.clone(), shared.clone()], Arc::default());
+    let on_alarm = move |alarm| for_alarms.raise(alarm, &is_writing);
     Slot::new(sandbox.prefix(), on_alarm, move |result| {
         let mut worker = shared.worker();
         let wake_at = worker.wake_at();
@@ -185,6 +215,7 @@ impl Driver {
                 WorkerEffect::Send(message) => self.link.send(message),
                 WorkerEffect::Interrupt(slot) => self.slots[slot].interrupt(),
                 WorkerEffect::Forget(alarm) => {
+                    self.shared.alarm_safe.notify_all();
                     let files = self.shared.alarm_files.clone();
                     tokio::task::spawn_blocking(move || files.forget(alarm));
                 }

@@ -17,7 +17,7 @@ a new write of its own.
   still waits for its leader only as long as its own disk explains, so sound followers replace a slow leader.
 - After a vote, a coordinator also lets a majority store theirs before it campaigns again. The first attempt lacked this. When the leader died, a sound candidate then replaced each of its
   ballots before a slow voter had stored it, 37 times in two minutes.
-- A coordinator tells clients when slow disks draw an election out. While a majority answer, a command then waits up to two minutes instead of 10 s. `cluster backup` still gives up after 10 s, and can be repeated.
+- A coordinator tells clients when slow disks draw an election out. While a majority answer, a command then waits up to two minutes instead of 10 s. `cluster backup` came to do so [later](LA13-backup-gives-up-in-a-slow-election.md).
 
 A plain `sweep` of 20 runs took these times, with 3 s added to each sync of the slow disks. Each is one trial, on a machine with three times as much work as cores.
 

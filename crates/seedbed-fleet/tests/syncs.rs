@@ -15,9 +15,11 @@ use std::time::Duration;
 use seedbed_fleet::client::ClientError::Rejected;
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, LedgerPhase};
-use seedbed_fleet::wire::Endpoint;
+use seedbed_fleet::wire::{CoordinatorId, Endpoint, Role};
 use seedbed_fleet::{client, coordinator};
+use seedbed_format::{Plan, Series};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use walkdir::WalkDir;
 
 /// Each path that was synced, with the entries that it has had at those times if it is a directory.
@@ -76,6 +78,10 @@ fn path_of(file: BorrowedFd) -> PathBuf {
 const SLOW_SYNC: Duration = Duration::from_millis(2200);
 /// So much longer that no write slips through before a leader gives up on its quorum.
 const SLOWER_SYNC: Duration = Duration::from_secs(3);
+/// Making room for a snapshot then takes twice as long as its sender waits for a silent peer.
+const DRAGGING_SYNC: Duration = Duration::from_millis(400);
+/// Longer than Raft's lease.
+const DAWDLING_SYNC: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -85,6 +91,12 @@ enum Fault {
     Lag,
     /// It takes [`SLOWER_SYNC`].
     Crawl,
+    /// It takes [`DRAGGING_SYNC`].
+    Drag,
+    /// It takes [`DAWDLING_SYNC`].
+    Dawdle,
+    /// It suffers that fault only while the directory's coordinator receives a snapshot.
+    InSnapshot(&'static Fault),
 }
 
 /// Makes syncs under `directory` suffer `fault`, or ends that.
@@ -95,8 +107,14 @@ fn set_fault(directory: &Path, fault: Option<Fault>) {
 
 /// Waits while `path` hangs, and returns whether its sync is to succeed.
 fn suffers_no_fault(path: &Path) -> bool {
-    let fault =
-        |faults: &BTreeMap<PathBuf, Option<Fault>>| path.ancestors().find_map(|it| *faults.get(it)?);
+    let fault = |faults: &BTreeMap<PathBuf, Option<Fault>>| {
+        path.ancestors().find_map(|directory| match (*faults.get(directory)?)? {
+            // A write of the log that hung would give it away.
+            Fault::InSnapshot(Fault::Hang) if path.starts_with(directory.join("ledger/log")) => None,
+            Fault::InSnapshot(fault) => (states_in(directory) > 1).then_some(*fault),
+            fault => Some(fault),
+        })
+    };
     let hangs = |faults: &mut _| {
         let hangs = fault(faults) == Some(Fault::Hang);
         HUNG.lock().unwrap().extend(hangs.then(|| path.to_owned()));
@@ -106,9 +124,17 @@ fn suffers_no_fault(path: &Path) -> bool {
     match suffered {
         Some(Fault::Lag) => std::thread::sleep(SLOW_SYNC),
         Some(Fault::Crawl) => std::thread::sleep(SLOWER_SYNC),
+        Some(Fault::Drag) => std::thread::sleep(DRAGGING_SYNC),
+        Some(Fault::Dawdle) => std::thread::sleep(DAWDLING_SYNC),
         _ => {}
     }
     suffered != Some(Fault::Fail)
+}
+
+/// How many generations of the state a data directory holds.
+fn states_in(data: &Path) -> usize {
+    let entries = fs::read_dir(data.join("ledger")).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"state-")).count()
 }
 
 fn note_sync(path: PathBuf) {
@@ -333,12 +359,22 @@ async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it
     ledger.shut_down().await;
 }
 
-fn start_three(retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) {
+fn configure(coordinators: usize) -> (tempfile::TempDir, ClusterFiles) {
     let directory = tempfile::tempdir().unwrap();
     let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-    let layout = Layout { coordinators: (17411..17414).map(|port| format!("{host}:{port}")).collect() };
+    let layout =
+        Layout { coordinators: (17411..).take(coordinators).map(|port| format!("{host}:{port}")).collect() };
     let files = config::init(&directory.path().canonicalize().unwrap(), &layout).unwrap();
-    for id in 1..=3 {
+    (directory, files)
+}
+
+fn start_three(retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) {
+    start(3, retire_seconds)
+}
+
+fn start(coordinators: usize, retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) {
+    let (directory, files) = configure(coordinators);
+    for id in (1..).take(coordinators) {
         let (mut config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
         config.ledger.retire_seconds = retire_seconds;
         tokio::spawn(coordinator::run(config, endpoint, std::future::pending()));
@@ -360,6 +396,28 @@ async fn a_cluster_whose_disks_are_all_slow_still_writes() {
     }
     soon(client.sweeps()).await.unwrap();
     set_fault(&files.0, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_whose_disks_are_all_slow_takes_a_new_build() {
+    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let mut client = client::Client::new(&ClientConfig::load(&files.client()).unwrap());
+    client.never_give_up(drop);
+    soon(client.sweeps()).await.unwrap();
+    let plan = Plan::new(vec![Series::new("scenario", "0..1".parse().unwrap())]).unwrap();
+
+    set_fault(&files.0, Some(Fault::Dawdle));
+    let build = noise(4 << 20);
+    let submit = client.submit(ledger::SweepId(1), ledger::SweepSpec::default(), plan, &build);
+
+    soon(submit).await.unwrap();
+    set_fault(&files.0, None);
+}
+
+/// Bytes that cannot be compressed.
+fn noise(length: usize) -> Vec<u8> {
+    let mut random = fastrand::Rng::with_seed(0);
+    Vec::from_iter(std::iter::repeat_with(|| random.u8(..)).take(length))
 }
 
 /// Gives the leader's disk and the two followers' these faults, and requires that an ordinary client is served.
@@ -428,4 +486,184 @@ async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
     soon(find(&|status| status.retired == Some(hung))).await;
     set_fault(&data, None);
     soon(find(&|status| status.id == hung && matches!(status.phase, LedgerPhase::Following { .. }))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_coordinator_is_taken_back_beside_a_slow_voter() {
+    let (_directory, files) = start(5, NonZeroU32::MIN);
+    let endpoint = ClientConfig::load(&files.client()).unwrap();
+    let mut client = client::Client::new(&endpoint);
+    client.never_give_up(drop);
+    let all = async |wanted: &dyn Fn(&ledger::LedgerStatus) -> bool, count| loop {
+        let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());
+        let ids = Vec::from_iter(statuses.map(|status| status.ledger).filter(wanted).map(|it| it.id));
+        if ids.len() >= count {
+            break ids;
+        }
+        tokio::time::sleep(POLL).await;
+    };
+    let followers = soon(all(&|status| matches!(status.phase, LedgerPhase::Following { .. }), 4)).await;
+    let [absent, slow] = [0, 1].map(|index| files.coordinator(followers[index]).with_extension(""));
+    set_fault(&absent, Some(Fault::Hang));
+    soon(client.cancel(ledger::SweepId(1))).await.unwrap_err();
+    soon(all(&|status| status.retired == Some(followers[0]), 4)).await;
+    set_fault(&slow, Some(Fault::Dawdle));
+
+    set_fault(&absent, None);
+
+    soon(all(&|status| status.retired.is_none(), 5)).await;
+    set_fault(&slow, None);
+}
+
+const POLL: Duration = Duration::from_millis(5);
+
+/// Three ledgers with short logs, of which one needs a snapshot that is too large for a socket's buffers.
+struct LeftBehind {
+    ledgers: BTreeMap<CoordinatorId, (Ledger, JoinSet<()>)>,
+    follower: CoordinatorId,
+    files: ClusterFiles,
+    _directory: tempfile::TempDir,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    /// It gets the snapshot from the leader, as a voter.
+    Lag,
+    /// It fetches the snapshot before it rejoins.
+    Restart,
+}
+
+impl LeftBehind {
+    /// The follower's disk suffers `fault` while it receives the snapshot.
+    async fn new(reason: Reason, fault: &'static Fault) -> LeftBehind {
+        let (_directory, files) = configure(3);
+        let mut it = LeftBehind { ledgers: BTreeMap::new(), follower: 0, files, _directory };
+        (1..=3).for_each(|id| it.start(id));
+        let follows = |phase: &LedgerPhase| matches!(phase, LedgerPhase::Following { .. });
+        it.until("two followers", || it.ledgers.keys().filter(|&&id| follows(&it.phase(id))).count() == 2)
+            .await;
+        it.follower = (1..=3).find(|&id| follows(&it.phase(id))).unwrap();
+        match reason {
+            Reason::Lag => set_fault(&it.data(), Some(Fault::Hang)),
+            Reason::Restart => it.ledgers[&it.follower].0.shut_down().await,
+        }
+        for command in ledger::Command::upload(noise(24 << 20).into()) {
+            it.write(vec![command]).await;
+        }
+        let others = Vec::from_iter((1..=3).filter(|&id| id != it.follower));
+        let end = others.iter().map(|id| it.ledgers[id].0.status().applied).max().unwrap();
+        it.until("a purge", || others.iter().all(|id| it.ledgers[id].0.status().purged > end / 2)).await;
+        set_fault(&it.data(), Some(Fault::InSnapshot(fault)));
+        if reason == Reason::Restart {
+            it.stop(it.follower).await;
+            it.start(it.follower);
+        }
+        it.until("the snapshot", || states_in(&it.data()) > 1).await;
+        it
+    }
+
+    fn start(&mut self, id: CoordinatorId) {
+        let (config, endpoint) = CoordinatorConfig::load(&self.files.coordinator(id)).unwrap();
+        let mut listener = endpoint.listen(config.listen).unwrap();
+        let settings = ledger::LedgerSettings { log_kib: 256, ..config.ledger };
+        let config = LedgerConfig { cluster: config.cluster.id, id, data: config.data, settings };
+        let (ledger, mut listening) = (Ledger::start(config, endpoint), JoinSet::new());
+        let served = ledger.clone();
+        listening.spawn(async move {
+            loop {
+                let (accepted, ledger) = (listener.accept().await, served.clone());
+                let Role::Coordinator(from) = accepted.caller.role else { continue };
+                tokio::spawn(async move { ledger.serve_peer(from, accepted.connection).await });
+            }
+        });
+        self.ledgers.insert(id, (ledger, listening));
+    }
+
+    async fn stop(&mut self, id: CoordinatorId) {
+        let (ledger, mut listening) = self.ledgers.remove(&id).unwrap();
+        ledger.shut_down().await;
+        listening.shutdown().await;
+    }
+
+    async fn write(&self, commands: Vec<ledger::Command>) {
+        let retry = async {
+            for (ledger, _) in self.ledgers.values().cycle() {
+                if ledger.write(commands.clone()).await.is_ok() {
+                    return;
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        };
+        soon(retry).await;
+    }
+
+    fn data(&self) -> PathBuf {
+        self.files.coordinator(self.follower).with_extension("")
+    }
+
+    fn phase(&self, id: CoordinatorId) -> LedgerPhase {
+        self.ledgers[&id].0.status().phase
+    }
+
+    async fn until(&self, what: &str, is_reached: impl Fn() -> bool) {
+        let poll = async {
+            while !is_reached() {
+                tokio::time::sleep(POLL).await;
+            }
+        };
+        assert!(
+            tokio::time::timeout(Duration::from_secs(120), poll).await.is_ok(),
+            "gave up waiting for {what}"
+        );
+    }
+
+    async fn until_caught_up(&self) {
+        let status = |id| self.ledgers[&id].0.status();
+        let goal = (1..=3).map(|id| status(id).applied).max().unwrap();
+        self.until("it to catch up", || status(self.follower).applied >= goal).await;
+    }
+}
+
+/// The runtime cannot end while a sync hangs.
+impl Drop for LeftBehind {
+    fn drop(&mut self) {
+        set_fault(&self.data(), None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_disk_takes_a_snapshot_from_the_leader() {
+    LeftBehind::new(Reason::Lag, &Fault::Drag).await.until_caught_up().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_disk_takes_a_snapshot_before_it_rejoins() {
+    LeftBehind::new(Reason::Restart, &Fault::Drag).await.until_caught_up().await;
+}
+
+async fn assert_hang_is_noticed(reason: Reason) {
+    let mut cluster = LeftBehind::new(reason, &Fault::Hang).await;
+    let hung = cluster.follower;
+    let says_so = || matches!(cluster.phase(hung), LedgerPhase::DiskFailed { .. });
+    cluster.until("the end of any earlier hang", || !says_so()).await;
+    cluster.until("it to say so", says_so).await;
+    let others = || cluster.ledgers.iter().filter(|(id, _)| **id != hung).map(|(_, (it, _))| it.status());
+    cluster.until("its retirement", || others().all(|status| status.retired == Some(hung))).await;
+    let restarted = others().find(|it| !matches!(it.phase, LedgerPhase::Following { .. })).unwrap().id;
+    cluster.stop(restarted).await;
+    cluster.start(restarted);
+    cluster.write(Vec::new()).await;
+
+    set_fault(&cluster.data(), None);
+    cluster.until_caught_up().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_hangs_in_a_snapshot_from_the_leader_says_so_and_is_retired() {
+    assert_hang_is_noticed(Reason::Lag).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_hangs_in_a_snapshot_before_it_rejoins_says_so_and_is_retired() {
+    assert_hang_is_noticed(Reason::Restart).await;
 }

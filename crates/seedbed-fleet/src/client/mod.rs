@@ -21,12 +21,12 @@ use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec, W
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, CoordinatorStatus, Rejection, RequestEnvelope, Response,
 };
-use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, WireError, encoded_size};
+use crate::wire::{
+    CoordinatorId, Endpoint, LeaderEvent, LeaderLink, SLOW_ELECTION_WAIT, Service, WireError, encoded_size,
+};
 
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
 const LEADER_WAIT: Duration = Duration::from_secs(10);
-/// An election takes several syncs in a row, and each may take 5 s.
-const SLOW_ELECTION_WAIT: Duration = Duration::from_secs(120);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// Each request of an upload is one entry of the log, and verdicts wait behind those that are under way. Together
 /// these are 2 MiB.

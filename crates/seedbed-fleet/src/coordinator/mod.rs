@@ -97,7 +97,9 @@ pub async fn run(
 /// Keeps the gauges that describe this coordinator's ledger up to date.
 async fn publish_ledger(coordinator: &Coordinator) {
     loop {
-        let status = coordinator.status().ledger;
+        // A disk that has begun to hang never answers, but soon it is no longer asked.
+        let Ok(Ok(status)) = timeout(Duration::from_secs(5), coordinator.status()).await else { continue };
+        let status = status.ledger;
         gauge!("seedbed_leading").set(u8::from(matches!(status.phase, LedgerPhase::Leading { .. })));
         // A coordinator that is cut off cannot know that it has been retired, but it hears no leader.
         let takes_part = matches!(status.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. });
@@ -153,7 +155,7 @@ impl Coordinator {
             Service::Backup => {
                 forwarding::serve_backup(&self.ledger, &self.endpoint, caller, connection).await?
             }
-            Service::Status => connection.send(&self.status()).await?,
+            Service::Status => connection.send(&self.status().await?).await?,
             Service::Work | Service::Sweeps => self.serve_as_leader(caller, connection).await?,
             Service::Forward => forwarding::forward(&self.ledger, &self.endpoint, caller, connection).await?,
             Service::Forwarded => {
@@ -183,8 +185,9 @@ impl Coordinator {
 
     /// This coordinator's status. The winner of an election counts as leading only once it has read the open
     /// sweeps.
-    fn status(&self) -> CoordinatorStatus {
-        let mut ledger = self.ledger.status();
+    async fn status(&self) -> anyhow::Result<CoordinatorStatus> {
+        let ledger = self.ledger.clone();
+        let mut ledger = tokio::task::spawn_blocking(move || ledger.status()).await?;
         let term = self
             .term
             .borrow()
@@ -193,7 +196,7 @@ impl Coordinator {
         if term.is_none() && matches!(ledger.phase, LedgerPhase::Leading { .. }) {
             ledger.phase = LedgerPhase::Electing;
         }
-        CoordinatorStatus { ledger, load: term.map(|term| term.load()), revoked: self.endpoint.revoked() }
+        Ok(CoordinatorStatus { ledger, load: term.map(|term| term.load()), revoked: self.endpoint.revoked() })
     }
 
     /// Tells a caller why this coordinator does not lead, until it does.

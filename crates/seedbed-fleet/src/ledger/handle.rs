@@ -17,6 +17,7 @@ use super::raft::timing::ELECTION_MS_MAX;
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
 use super::snapshot::{self, Snapshot};
+use super::stalls::STALL;
 use super::store::{self, DiskSpace, Store};
 use super::{
     Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, LedgerStatus, LedgerView, Position,
@@ -96,7 +97,18 @@ impl Ledger {
 
     /// Fails if the disk is too low for a new sweep, a file or a verdict among `commands`.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
-        let Some(space) = self.space().filter(|it| !it.has_room_for_sweeps()) else {
+        let incarnation = self.incarnation()?;
+        // If the disk hangs, so does this write, and a leader is then replaced at once.
+        let try_the_disk = async {
+            tokio::time::sleep(STALL).await;
+            let _ = propose(&self.0, &incarnation, Vec::new()).await;
+            std::future::pending().await
+        };
+        let space = tokio::select! {
+            space = incarnation.store.ask_for_space() => space,
+            never = try_the_disk => never,
+        };
+        let Some(space) = space.filter(|it| !it.has_room_for_sweeps()) else {
             return Ok(());
         };
         for command in commands {
@@ -158,11 +170,13 @@ impl Ledger {
         self.0.changes.subscribe()
     }
 
-    /// This coordinator's account of itself.
+    /// This coordinator's account of itself. It blocks while it measures the disk, unless that is known to hang.
     pub fn status(&self) -> LedgerStatus {
         let phase = self.0.phase.borrow().clone();
-        let disk_bytes = space_taken_by(&self.0.config.data);
-        let space = self.space();
+        let (disk_bytes, space) = match self.0.incarnation().is_some_and(|it| it.disk_hangs()) {
+            true => (0, None),
+            false => (space_taken_by(&self.0.config.data), self.space()),
+        };
         let mut status = LedgerStatus {
             id: self.0.config.id,
             phase,

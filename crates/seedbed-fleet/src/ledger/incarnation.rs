@@ -1,6 +1,5 @@
 //! One period of a coordinator's service, from opening its store until it closes it again.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use tokio::sync::SetOnce;
@@ -41,7 +40,7 @@ impl Incarnation {
     }
 
     pub fn disk_hangs(&self) -> bool {
-        self.store.hangs.load(Ordering::Relaxed)
+        self.store.hangs.any()
     }
 
     /// What a survey learns about this disk.

@@ -5,6 +5,7 @@
 //! rejoining then copies sound data from a peer.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,10 @@ thread_local! {
 /// Whether this thread is opening a store. A panic there means damaged data, and must unwind so that a repair begins.
 pub fn is_opening_store() -> bool {
     IS_OPENING.get()
+}
+
+fn hanging() -> LedgerPhase {
+    LedgerPhase::DiskFailed { reason: "a write hangs".into() }
 }
 
 impl Replica {
@@ -155,10 +160,16 @@ impl Replica {
     }
 
     async fn rejoin_and_serve(&self, incarnation: &Incarnation) -> StoreError {
-        rejoin(incarnation, &self.peers, self.config.settings.accept_loss, &|phase| self.set_phase(phase))
-            .await;
-        let backoff = Arc::default();
-        let raft = match self.start_raft(incarnation, &backoff).await {
+        let (backoff, accept_loss) = (Arc::default(), self.config.settings.accept_loss);
+        let start = async {
+            rejoin(incarnation, &self.peers, accept_loss, &|phase| self.set_phase(phase)).await;
+            self.start_raft(incarnation, &backoff).await
+        };
+        let started = tokio::select! {
+            started = start => started,
+            never = self.show_hangs(incarnation) => match never {},
+        };
+        let raft = match started {
             Ok(raft) => raft,
             Err(error) => return error,
         };
@@ -170,6 +181,23 @@ impl Replica {
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},
             never = upkeep::probe_disk(incarnation, raft) => match never {},
             never = stalls::watch_processor() => match never {},
+        }
+    }
+
+    /// Puts a disk that hangs in place of the phase, while rejoining is held up by it.
+    async fn show_hangs(&self, incarnation: &Incarnation) -> Infallible {
+        let mut held_up = LedgerPhase::Opening;
+        loop {
+            sleep(PHASE_INTERVAL).await;
+            let phase = self.phase.borrow().clone();
+            match (incarnation.disk_hangs(), phase == hanging()) {
+                (true, false) => {
+                    held_up = phase;
+                    self.set_phase(hanging());
+                }
+                (false, true) => self.set_phase(held_up.clone()),
+                _ => {}
+            }
         }
     }
 
@@ -219,9 +247,7 @@ impl Replica {
                 // Raft keeps its last leader for as long as no other can be elected.
                 let is_led = was_led_within(QUORUM_SILENCE_MAX + slack);
                 match (metrics.state, metrics.current_leader) {
-                    _ if incarnation.disk_hangs() => {
-                        LedgerPhase::DiskFailed { reason: "a write hangs".into() }
-                    }
+                    _ if incarnation.disk_hangs() => hanging(),
                     (ServerState::Leader, _) if has_quorum => {
                         LedgerPhase::Leading { term: metrics.current_term }
                     }

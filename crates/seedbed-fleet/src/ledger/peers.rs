@@ -34,7 +34,7 @@ use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
-/// A copy's reply may carry entries, and an install's follows a sync of the whole state.
+/// A copy's reply may carry entries. For an install's reply, this limits the silence.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
@@ -417,10 +417,10 @@ impl PeerCall<'_> {
         self.check(reply).await
     }
 
-    /// Waits for the reply that follows pages.
+    /// Waits for the reply that follows pages, for as long as the peer sends heartbeats.
     pub async fn reply(&mut self) -> Result<PeerReply, PeerError> {
-        let reply = within(TRANSFER_LIMIT, self.connection.recv()).await;
-        self.check(reply).await
+        let reply = self.connection.receiver.recv_unless_silent(TRANSFER_LIMIT).await;
+        self.check(reply.map_err(PeerError::from)).await
     }
 
     /// Keeps the connection for another call.

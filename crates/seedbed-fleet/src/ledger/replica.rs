@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Mutex};
 
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -48,7 +50,11 @@ impl Replica {
     }
 
     /// This coordinator's answer to a roll call.
-    pub fn attendance(&self) -> Attendance {
+    pub async fn attendance(&self) -> Attendance {
+        let has_room = match self.incarnation() {
+            Some(it) => it.store.ask_for_space().await.is_none_or(|space| space.has_room_for_sweeps()),
+            None => false,
+        };
         let is_following = matches!(*self.phase.borrow(), LedgerPhase::Following { .. });
         Attendance {
             unsurveyed: self.peers.unsurveyed(),
@@ -56,7 +62,7 @@ impl Replica {
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
             revoked: self.peers.endpoint.revoked(),
-            could_lead: is_following && self.incarnation().is_some_and(|it| it.store.has_room_for_sweeps()),
+            could_lead: is_following && has_room,
         }
     }
 
@@ -98,7 +104,22 @@ pub(super) async fn propose(
     }
     let written = while_leading(replica, incarnation, async |raft| {
         let _room = replica.bytes_in_flight.acquire_many(commands.len() as u32).await;
-        raft.client_write(Proposal { incarnation: incarnation.id, commands }).await.ok()
+        let (proposal, mut metrics) = (Proposal { incarnation: incarnation.id, commands }, raft.metrics());
+        loop {
+            let answered_at = metrics.borrow_watched().last_quorum_acked;
+            match raft.client_write(proposal.clone()).await {
+                // Raft takes no write unless a majority has answered just now, and a slow disk answers nothing during a
+                // sync. All who wait try again at the next answer, so that they share the next sync.
+                Err(RaftError::APIError(ClientWriteError::ForwardToLeader(refusal)))
+                    if refusal.reason == ForwardReason::LeaseExpired =>
+                {
+                    while metrics.borrow_watched().last_quorum_acked == answered_at {
+                        metrics.changed().await.ok()?;
+                    }
+                }
+                written => break written.ok(),
+            }
+        }
     });
     let written = written.await?;
     Ok((written.data, Position { index: written.log_id.index, incarnation: incarnation.id }))

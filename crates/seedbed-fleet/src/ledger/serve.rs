@@ -75,7 +75,7 @@ impl Caller<'_> {
                     self.replica.peers.endpoint.revoked(),
                 )
             }
-            PeerRequest::RollCall => PeerReply::Present(self.replica.attendance()),
+            PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request) => {
                 self.check_history(raft().await?, &request)?;
@@ -164,9 +164,13 @@ impl Caller<'_> {
 
     async fn install(&mut self, store: &Arc<Store>, raft: &Raft, vote: Vote) -> Result<Vote, PeerError> {
         self.reply(PeerReply::Ready).await?;
-        let snapshot = Snapshot::of(snapshot::receive(&mut self.connection, store).await?);
+        let Connection { sender, receiver } = &mut self.connection;
+        // The survey of a restarted leader waits for this request, which must therefore end soon after its sender.
+        let state = snapshot::while_awaited(sender, store, snapshot::receive(receiver, store)).await??;
+        let snapshot = Snapshot::of(state);
         let snapshot = SnapshotOf::<Types, _> { meta: snapshot.view.meta()?, snapshot };
-        Ok(raft.install_full_snapshot(vote, snapshot).await.map_err(unavailable)?.vote)
+        let installed = snapshot::to_the_end(sender, store, raft.install_full_snapshot(vote, snapshot)).await;
+        Ok(installed.map_err(unavailable)?.vote)
     }
 
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {

@@ -1,23 +1,26 @@
 //! Streaming the state from one coordinator to another, a page at a time.
 //!
 //! Neither side holds more than a few pages. The receiver fills a new generation beside its current one, so
-//! a transfer that is cut short changes nothing.
+//! a transfer that is cut short changes nothing. That takes dozens of syncs, during which it reads nothing, so it sends
+//! heartbeats to show that its disk is only slow.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use super::StoreError;
-use super::peers::PeerError;
+use super::peers::{PeerError, within};
 use super::store::{StateStore, StateView, Store};
-use crate::wire::Connection;
+use crate::wire::{BEAT_INTERVAL, Connection, Receiver, Sender};
 
 const PAGE_BYTES: usize = 1 << 20;
 const PAGES_QUEUED: usize = 2;
-/// How long either end may make no progress. A page may take any time on a slow link.
+/// How long either end may show no sign of life. A page may take any time on a slow link.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// One instant of a generation, which stays on disk while this exists.
@@ -66,7 +69,7 @@ pub async fn send(
     });
     let write = async move {
         while let Some(page) = queue.recv().await {
-            connection.sender.send_unless_stalled(&page, STALL_LIMIT).await?;
+            connection.send_unless_stalled(&page, STALL_LIMIT).await?;
             store.note_copy();
         }
         Ok(())
@@ -76,15 +79,15 @@ pub async fn send(
 }
 
 /// Receives the next page's rows, or `None` after the last.
-pub async fn receive_rows(connection: &mut Connection) -> Result<Option<Vec<(Bytes, Bytes)>>, PeerError> {
-    Ok(match connection.receiver.recv_unless_silent(STALL_LIMIT).await? {
+pub async fn receive_rows(receiver: &mut Receiver) -> Result<Option<Vec<(Bytes, Bytes)>>, PeerError> {
+    Ok(match receiver.recv_unless_silent(STALL_LIMIT).await? {
         SnapshotPage::Rows(rows) => Some(rows),
         SnapshotPage::End => None,
     })
 }
 
 /// Receives a whole state into a new generation of `store`, synced but not installed.
-pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
+pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
     let fill = store.run(move |store| {
         let rows = std::iter::from_fn(|| queue.blocking_recv()).flatten();
@@ -93,7 +96,7 @@ pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<
         filled.map_err(|error| StoreError::Failed(format!("cannot store a snapshot: {error}")))
     });
     let read = async move {
-        while let Some(rows) = receive_rows(connection).await? {
+        while let Some(rows) = receive_rows(receiver).await? {
             pages.send(rows).await.map_err(|_| PeerError::Unexpected)?;
         }
         Ok::<_, PeerError>(())
@@ -101,4 +104,30 @@ pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<
     let (state, read) = tokio::join!(fill, read);
     read?;
     state?.map(Arc::new).ok_or(PeerError::Unexpected)
+}
+
+/// Does `work` on `store`, and keeps the other end waiting for as long as the disk does not hang. Gives up if that end
+/// has gone.
+pub async fn while_awaited<T>(
+    sender: &mut Sender,
+    store: &Store,
+    work: impl Future<Output = T>,
+) -> Result<T, PeerError> {
+    let mut work = pin!(work);
+    loop {
+        match timeout(BEAT_INTERVAL, &mut work).await {
+            Ok(done) => return Ok(done),
+            Err(_) if store.hangs.any() => {}
+            Err(_) => within(STALL_LIMIT, sender.beat()).await?,
+        }
+    }
+}
+
+/// Like [`while_awaited`], but finishes `work` even if the other end has gone.
+pub async fn to_the_end<T>(sender: &mut Sender, store: &Store, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    match while_awaited(sender, store, &mut work).await {
+        Ok(done) => done,
+        Err(_) => work.await,
+    }
 }

@@ -4,15 +4,19 @@
 //! network and the others may be to blame, and each has a warning.
 
 use std::convert::Infallible;
+use std::io::Write;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::store::DiskSpace;
+
 /// A third of the silence after which a leader may be replaced.
-const STALL: Duration = Duration::from_millis(300);
+pub const STALL: Duration = Duration::from_millis(300);
 /// A write that never returns must be reported too.
 const HANG: Duration = Duration::from_secs(5);
 const PULSE: Duration = Duration::from_millis(50);
@@ -43,25 +47,61 @@ impl DiskPace {
     }
 }
 
-/// Does a synced write of the log, during which Raft sends and answers nothing, and warns if it is slow.
-/// `hangs` is set while it seems that the write will never return.
-pub async fn watch_disk<T>(
-    hangs: &AtomicBool,
-    pace: &DiskPace,
-    what: &str,
-    write: impl Future<Output = T>,
-) -> T {
-    let (start, mut write) = (Instant::now(), pin!(write));
-    let written = match timeout(HANG, &mut write).await {
-        Ok(written) => written,
-        Err(_) => {
-            tracing::warn!("slow disk: {what} has not finished after {} ms", HANG.as_millis());
-            hangs.store(true, Ordering::Relaxed);
-            let written = write.await;
-            hangs.store(false, Ordering::Relaxed);
-            written
+/// Counts the writes that seem never to return.
+#[derive(Default)]
+pub struct Hangs(AtomicUsize);
+
+/// One of them, until this is dropped.
+struct Hang<'a>(&'a Hangs);
+
+impl Drop for Hang<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Hangs {
+    pub fn any(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > 0
+    }
+
+    /// Does a single synced `write`, and counts it while it is overdue.
+    async fn watch<T>(&self, what: &str, write: impl Future<Output = T>) -> T {
+        let mut write = pin!(write);
+        if let Ok(written) = timeout(HANG, &mut write).await {
+            return written;
         }
-    };
+        tracing::warn!("slow disk: {what} has not finished after {} ms", HANG.as_millis());
+        self.0.fetch_add(1, Ordering::Relaxed);
+        let _hang = Hang(self);
+        write.await
+    }
+
+    /// Runs beside work in `directory` that may be long because it has many syncs, or because one of them hangs. Now
+    /// and then it times one write of its own, which tells the two apart.
+    pub async fn probe(&self, directory: &Path) -> Infallible {
+        loop {
+            sleep(HANG).await;
+            if self.any() {
+                continue;
+            }
+            let directory = directory.to_owned();
+            let write = tokio::task::spawn_blocking(move || {
+                DiskSpace::at(&directory);
+                let mut file = tempfile::tempfile_in(directory)?;
+                file.write_all(&[0])?;
+                file.sync_data()
+            });
+            // A disk that fails does not hang, and the work will report the error.
+            let _ = self.watch("a trial write", write).await;
+        }
+    }
+}
+
+/// Does a synced write of the log, during which Raft sends and answers nothing, and warns if it is slow.
+pub async fn watch_disk<T>(hangs: &Hangs, pace: &DiskPace, what: &str, write: impl Future<Output = T>) -> T {
+    let start = Instant::now();
+    let written = hangs.watch(what, write).await;
     let took = start.elapsed();
     pace.note(took);
     if took >= STALL {

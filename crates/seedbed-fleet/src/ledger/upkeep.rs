@@ -33,19 +33,19 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
 /// up to where the state was synced the time before, and syncs it again.
-pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible {
+pub async fn purge_log(store: &Arc<Store>, raft: &Raft, log_bytes: u64) -> Infallible {
     let mut backlog = Backlog::default();
     loop {
         sleep(PURGE_INTERVAL).await;
         let synced = raft.metrics().borrow_watched().snapshot.map(|id| id.index);
         let applied_bytes = store.applied_bytes.load(Ordering::Relaxed);
         // A peer that cannot store its copy asks again for ever. A longer log than the state would not help one.
-        let is_put_off = || {
-            store.copied_within(COPY_GRACE)
+        let is_put_off = move |store: &Store| {
+            Ok(store.copied_within(COPY_GRACE)
                 && applied_bytes < COPY_LOG_BYTES.max(log_bytes).max(store.state().disk_bytes())
-                && store.has_room_for_sweeps()
+                && store.has_room_for_sweeps())
         };
-        if !backlog.is_due(applied_bytes, synced, log_bytes) || is_put_off() {
+        if !backlog.is_due(applied_bytes, synced, log_bytes) || store.run(is_put_off).await.unwrap_or(true) {
             continue;
         }
         backlog.purge(store.applied_bytes.swap(0, Ordering::Relaxed), synced);

@@ -67,6 +67,20 @@ impl Connection {
         self.sender.send(message).await
     }
 
+    /// Like [`send`](Self::send), but fails once the other end has taken nothing and sent no heartbeat for `limit`.
+    pub async fn send_unless_stalled<T: Serialize>(
+        &mut self,
+        message: &T,
+        limit: Duration,
+    ) -> Result<(), WireError> {
+        let Connection { sender, receiver } = self;
+        sender.append(message)?;
+        for piece in std::mem::take(&mut sender.buffer).chunks(READ_BYTES * 4) {
+            receiver.while_beating(limit, sender.stream.write_all(piece)).await??;
+        }
+        receiver.while_beating(limit, sender.flush()).await?
+    }
+
     /// See [`Receiver::recv`].
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
         self.receiver.recv().await
@@ -101,20 +115,6 @@ impl Sender {
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), WireError> {
         self.append(message)?;
         self.flush().await
-    }
-
-    /// Like [`send`](Self::send), but fails once the other end has taken nothing for `limit`.
-    pub async fn send_unless_stalled<T: Serialize>(
-        &mut self,
-        message: &T,
-        limit: Duration,
-    ) -> Result<(), WireError> {
-        self.append(message)?;
-        let stalled = |_| WireError::Silent(limit);
-        for piece in std::mem::take(&mut self.buffer).chunks(READ_BYTES * 4) {
-            timeout(limit, self.stream.write_all(piece)).await.map_err(stalled)??;
-        }
-        timeout(limit, self.flush()).await.map_err(stalled)?
     }
 
     /// Sends a heartbeat.
@@ -213,6 +213,37 @@ impl Receiver {
         let message = self.recv().await;
         self.silence_max = usual;
         message
+    }
+
+    /// Does `work`, unless `limit` passes without a heartbeat first. A message is left for [`recv`](Self::recv).
+    async fn while_beating<T>(
+        &mut self,
+        limit: Duration,
+        work: impl Future<Output = T>,
+    ) -> Result<T, WireError> {
+        let listen = async {
+            loop {
+                timeout(limit, self.next_heartbeat()).await.map_err(|_| WireError::Silent(limit))??;
+            }
+        };
+        let done = tokio::select! {
+            biased;
+            done = work => Ok(done),
+            failed = listen => failed,
+        };
+        self.silence.end();
+        done
+    }
+
+    async fn next_heartbeat(&mut self) -> Result<(), WireError> {
+        while self.buffer.len() < LENGTH_BYTES {
+            self.fill().await?;
+        }
+        if !self.buffer.starts_with(&HEARTBEAT) {
+            return std::future::pending().await;
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        Ok(())
     }
 
     pub(super) fn silence(&self) -> Silence {

@@ -9,6 +9,7 @@
 //! unheard when the session is ready, and moves back once a direct connection works again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,9 @@ use super::{BEAT_INTERVAL, CoordinatorId, Endpoint, QUIET_AFTER, Service};
 
 /// Messages read ahead of the caller. Beyond this the leader is held back by TCP.
 const READ_AHEAD: usize = 16;
+
+/// How long a command waits for a slow election. That takes several syncs in a row, and each may take 5 s.
+pub(crate) const SLOW_ELECTION_WAIT: Duration = Duration::from_secs(120);
 
 /// What happened on a [`LeaderLink`].
 #[derive(Debug)]

@@ -21,6 +21,7 @@ pub(crate) use frame::encoded_size;
 pub use frame::{BEAT_INTERVAL, Connection, FRAME_BYTES_MAX, QUIET_AFTER, Receiver, Sender, WireError};
 pub use identity::{ClusterIdentity, Disagreement};
 pub use key_id::KeyId;
+pub(crate) use leader::SLOW_ELECTION_WAIT;
 pub use leader::{LeaderEvent, LeaderLink};
 pub(crate) use membership::authority_name;
 pub use membership::{Credentials, Membership};

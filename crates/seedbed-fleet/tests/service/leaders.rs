@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use seedbed_fleet::client::{Client, ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
-use seedbed_fleet::ledger::{Position, Refusal, SweepId, SweepSpec};
+use seedbed_fleet::ledger::{self, Position, Refusal, SweepId, SweepSpec};
 use seedbed_fleet::protocol::sweeps::{ClientReply, ClientRequest, RequestEnvelope, Response};
 use seedbed_fleet::wire::{
-    Connection, CoordinatorId, LeaderEvent, LeaderLink, LeaderStatus, Service, WireError,
+    Accepted, Connection, CoordinatorId, LeaderEvent, LeaderLink, LeaderStatus, Service, WireError,
 };
 use tokio::time::timeout;
 
@@ -250,20 +250,49 @@ fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
     });
 }
 
+/// Gives every caller of coordinator 1 this status, and hangs up on a backup.
+async fn say_for_ever(cluster: &Cluster, status: LeaderStatus) {
+    let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
+    let mut listener = endpoint.listen(config.listen).unwrap();
+    loop {
+        let (Accepted { mut connection, service, .. }, status) = (listener.accept().await, status.clone());
+        if service == Service::Backup {
+            continue;
+        }
+        tokio::spawn(async move {
+            while connection.send(&status).await.is_ok() {
+                tokio::time::sleep(POLL).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_backup_outwaits_an_election_only_if_slow_disks_explain_it() {
+    story(async {
+        let [slow, stalled] = [1; 2].map(Cluster::configure);
+        let directory = tempfile::tempdir().unwrap();
+        let back_up = async |cluster: &Cluster| {
+            ledger::back_up(&cluster.submitter(), &directory.path().join("backup")).await
+        };
+
+        // The patient one asks first, so it would also be the first to give up.
+        tokio::select! {
+            biased;
+            answer = back_up(&slow) => panic!("it gave up: {answer:?}"),
+            answer = async { tokio::time::sleep(Duration::from_secs(1)).await; back_up(&stalled).await } => {
+                assert!(answer.unwrap_err().to_string().contains(": stalled"));
+            }
+            () = say_for_ever(&slow, LeaderStatus::ElectingSlowly) => {}
+            () = say_for_ever(&stalled, LeaderStatus::Waiting("stalled".into())) => {}
+        }
+    });
+}
+
 #[test]
 fn a_client_outwaits_an_election_only_if_slow_disks_explain_it() {
     story(async {
         let [slow, unaware, stalled] = [1; 3].map(Cluster::configure);
-        let say_for_ever = async |cluster: &Cluster, status: LeaderStatus| {
-            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
-            let mut listener = endpoint.listen(config.listen).unwrap();
-            loop {
-                let mut connection = listener.accept().await.connection;
-                while connection.send(&status).await.is_ok() {
-                    tokio::time::sleep(POLL).await;
-                }
-            }
-        };
         let [mut patient, mut misled, mut other] =
             [&slow, &unaware, &stalled].map(|it| Client::new(&it.submitter()));
         let follows_the_dead =

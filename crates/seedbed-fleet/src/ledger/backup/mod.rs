@@ -12,14 +12,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use futures_util::future::select_ok;
+use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::select_all;
 use openraft::{EntryPayload, LogIdOptionExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::file::{BackupReader, BackupWriter, parent_of};
 use super::config::DAY;
-use super::peers::{PeerError, within};
+use super::peers::within;
 use super::raft_types::{Proposal, RaftEntry, founding_entry};
 use super::snapshot::receive_rows;
 use super::store::{StateStore, Store};
@@ -27,11 +27,12 @@ use super::stored::Storable;
 use super::{Command, LedgerSettings, LedgerView, Retention, Sweep, SweepState};
 use crate::config::{self, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
 use crate::durable::{create_directory, sync_directory};
-use crate::wire::{ClusterIdentity, Connection, Endpoint, Service};
+use crate::wire::{ClusterIdentity, Connection, Endpoint, LeaderLink, SLOW_ELECTION_WAIT, Service};
 
-/// How long a backup looks for a leader.
+/// How long a backup looks for a leader, unless slow disks explain the wait.
 const LEADER_WAIT: Duration = Duration::from_secs(30);
-const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// A leader first has its majority confirm it, which may take four syncs of 5 s.
+const ANSWER_LIMIT: Duration = Duration::from_secs(25);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A backup begins again if its leader is lost, up to this many attempts in all.
 const ATTEMPTS: u32 = 5;
@@ -48,7 +49,7 @@ pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
         let mut writer = BackupWriter::beside(path).with_context(cannot_write)?;
         let mut connection = find_leader(endpoint).await?;
         loop {
-            match receive_rows(&mut connection).await {
+            match receive_rows(&mut connection.receiver).await {
                 Ok(Some(rows)) => writer.write(&rows).with_context(cannot_write)?,
                 Ok(None) => return writer.finish(path).with_context(cannot_write),
                 Err(error) => break tracing::warn!("the backup lost its coordinator: {error}"),
@@ -59,22 +60,38 @@ pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
 }
 
 async fn find_leader(endpoint: &Endpoint) -> anyhow::Result<Connection> {
-    let ask = async |id| {
+    // Each is asked at its own pace, so that a silent one delays no other.
+    let keep_asking = async |id| loop {
         let offered = within(ANSWER_LIMIT, async {
             let mut connection = endpoint.connect(id, Service::Backup).await?;
             Ok(connection.recv::<BackupOffer>().await?.map(|()| connection))
         });
-        let offered = offered.await.unwrap_or_else(|error: PeerError| Err(error.to_string()));
-        offered.map_err(|why| format!("coordinator {id}: {why}"))
+        match offered.await {
+            Ok(Ok(connection)) => break connection,
+            _ => sleep(RETRY_INTERVAL).await,
+        }
     };
-    let deadline = Instant::now() + LEADER_WAIT;
+    tokio::select! {
+        (connection, ..) = select_all(endpoint.coordinators().map(|id| Box::pin(keep_asking(id)))) => Ok(connection),
+        error = give_up(endpoint) => Err(error),
+    }
+}
+
+/// Completes once a leader is no longer worth waiting for. It hears of slow disks as other commands do.
+async fn give_up(endpoint: &Endpoint) -> anyhow::Error {
+    let (mut link, began) = (LeaderLink::<(), ()>::new(endpoint, Service::Sweeps), Instant::now());
     loop {
-        match select_ok(endpoint.coordinators().map(|id| Box::pin(ask(id)))).await {
-            Ok((connection, _)) => return Ok(connection),
-            Err(why) if Instant::now() > deadline => {
-                bail!("no coordinator has led for {LEADER_WAIT:?} ({why}); see `seedbed cluster status`")
+        let listen = async {
+            loop {
+                link.next().await;
             }
-            Err(_) => sleep(RETRY_INTERVAL).await,
+        };
+        let _always_late = timeout(LEADER_WAIT, listen).await;
+        if began.elapsed() >= SLOW_ELECTION_WAIT || !(link.is_connected() || link.awaits_slow_election()) {
+            let (waited, obstacles) = (began.elapsed().as_secs(), link.obstacles());
+            return anyhow!(
+                "no coordinator has led for {waited}s:\n{obstacles}\nSee `seedbed cluster status`."
+            );
         }
     }
 }

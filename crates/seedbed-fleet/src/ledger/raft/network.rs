@@ -7,6 +7,7 @@ use openraft::network::RPCOption;
 use openraft::raft::{AppendError, AppendResult, ConflictHint, SnapshotResponse};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::sleep;
 
 use super::reachability::Reachability;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
@@ -16,7 +17,7 @@ use crate::ledger::raft_types::{
 use crate::ledger::roster::Voters;
 use crate::ledger::snapshot::{self, Snapshot};
 use crate::ledger::store::Store;
-use crate::wire::CoordinatorId;
+use crate::wire::{BEAT_INTERVAL, CoordinatorId};
 
 #[derive(Clone)]
 pub struct PeerNetwork {
@@ -43,7 +44,12 @@ impl PeerClient {
     /// The voters in this coordinator's log, if both ends are among them. openraft would send entries to a learner,
     /// and let a removed voter campaign, but the rejoin rule skips a retired coordinator only because it gains
     /// nothing that the others could need.
+    ///
+    /// A coordinator whose disk hangs calls nobody, so that it is replaced if it leads.
     async fn require_voters(&self) -> Result<Voters, PeerError> {
+        if self.network.store.hangs.any() {
+            return Err(PeerError::Unexpected);
+        }
         let voters = self.network.store.run(|store| store.roster(&store.log.view()?)).await?.voters;
         let both_vote = voters.includes(self.network.peers.own_id) && voters.includes(self.to);
         if both_vote { Ok(voters) } else { Err(PeerError::Retired) }
@@ -82,8 +88,23 @@ impl PeerClient {
         let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {
             return Err(PeerError::Unexpected);
         };
-        snapshot::send(&mut exchange.connection, &self.network.store, snapshot).await?;
-        match exchange.reply().await? {
+        let store = &self.network.store;
+        let transfer = async {
+            snapshot::send(&mut exchange.connection, store, snapshot).await?;
+            exchange.reply().await
+        };
+        // The peer will need the entries that follow, however long its disk keeps the next page waiting.
+        let keep_entries = async {
+            loop {
+                store.note_copy();
+                sleep(BEAT_INTERVAL).await;
+            }
+        };
+        let reply = tokio::select! {
+            reply = transfer => reply?,
+            never = keep_entries => never,
+        };
+        match reply {
             PeerReply::Installed(vote) => self.check_vote(vote).await,
             _ => Err(PeerError::Unexpected),
         }

@@ -22,7 +22,7 @@ use super::status::LedgerPhase;
 use super::store::Store;
 use super::survey::{Boots, DiskReport, Turns};
 use super::{StoreError, snapshot};
-use crate::wire::{CoordinatorId, WireError};
+use crate::wire::{Connection, CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
@@ -208,7 +208,9 @@ impl RejoinAttempt<'_> {
             }
             PeerReply::Snapshot { source } => {
                 self.accept_source(source, own).await?;
-                let state = snapshot::receive(&mut exchange.connection, self.store).await?;
+                let Connection { sender, receiver } = &mut exchange.connection;
+                let receive = snapshot::receive(receiver, self.store);
+                let state = snapshot::to_the_end(sender, self.store, receive).await?;
                 let install = |store: &Store| {
                     store.install(state)?;
                     store.log.continue_from(store.applied()?)?;

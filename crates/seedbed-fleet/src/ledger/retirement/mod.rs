@@ -45,16 +45,17 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
             latest_since = Instant::now();
         }
         if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && roster.voters.includes(**id))
-            && incarnation.store.space().is_some_and(|space| !space.has_room_for_files())
+            && incarnation.store.ask_for_space().await.is_some_and(|space| !space.has_room_for_files())
         {
             tracing::warn!("this disk has too little space left to lead; making way for coordinator {to}");
             // This fails only when Raft has stopped, which ends this task too.
             let _ = raft.trigger().transfer_leader(to).await;
             continue;
         }
-        answers.insert(peers.own_id, replica.attendance());
+        answers.insert(peers.own_id, replica.attendance().await);
         let coordinators = peers.ids().count() + 1;
-        let is_overdue = latest_since.elapsed() > interval * ROLL_CALLS_PER_RECALL;
+        // Every voter must store the recall, even the slowest.
+        let is_overdue = latest_since.elapsed() > interval * ROLL_CALLS_PER_RECALL + peers.slack();
         let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };
         let Some(voters) = call.next_voters() else { continue };
         // The decision holds only for the term and the roster in which the roll call began.

@@ -17,7 +17,7 @@ mod state;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -35,6 +35,7 @@ use super::history::HistorySummary;
 use super::machine::LedgerView;
 use super::raft_types::{LogId, MESSAGE_BYTES, founding_entry, position_of};
 use super::roster::{Roster, cluster_size};
+use super::stalls::Hangs;
 use super::stored::FORMAT;
 use super::survey::DiskReport;
 use super::{Position, StoreError};
@@ -77,8 +78,13 @@ impl DiskSpace {
         RESERVE_BYTES.min(self.total_bytes / 20)
     }
 
-    /// `None` if the disk cannot even be asked. The next write will then find out why.
+    /// `None` if the disk cannot even be asked. The next write will then find out why. This blocks while a
+    /// network file system hangs, so it is not for async threads.
     pub fn at(path: &Path) -> Option<DiskSpace> {
+        #[cfg(test)]
+        while super::tests::HUNG_DISKS.lock().unwrap().contains(path) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         #[cfg(test)]
         if let Some(&free_bytes) = super::tests::LOW_DISKS.lock().unwrap().get(path) {
             return Some(DiskSpace { total_bytes: u64::MAX, free_bytes });
@@ -101,8 +107,7 @@ pub struct Store {
     pub applied_bytes: AtomicU64,
     /// The first error, after which the store must be closed.
     pub failure: SetOnce<StoreError>,
-    /// Whether a write of the log has been under way for so long that the disk seems to hang.
-    pub hangs: AtomicBool,
+    pub hangs: Hangs,
     /// When history was last sent to a peer that is catching up.
     copied_at: Mutex<Option<Instant>>,
     data: PathBuf,
@@ -134,7 +139,7 @@ impl Store {
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
             failure: SetOnce::new(),
-            hangs: AtomicBool::new(false),
+            hangs: Hangs::default(),
             copied_at: Mutex::new(None),
             data: data.to_owned(),
             open,
@@ -193,13 +198,18 @@ impl Store {
         })
     }
 
-    /// Does blocking work off the async threads. An error or a panic is also recorded as the store's failure.
+    /// Does blocking work off the async threads. An error or a panic is also recorded as the store's failure, and
+    /// a disk that hangs under it is counted in `hangs`.
     pub async fn run<T: Send + 'static>(
         self: &Arc<Store>,
         work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let store = self.clone();
-        let result = tokio::task::spawn_blocking(move || work(&store)).await;
+        let result = tokio::select! {
+            biased;
+            result = tokio::task::spawn_blocking(move || work(&store)) => result,
+            never = self.hangs.probe(&self.data) => match never {},
+        };
         let result = result.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
         result.inspect_err(|error| drop(self.failure.set(error.clone())))
     }
@@ -286,6 +296,11 @@ impl Store {
     pub fn space(&self) -> Option<DiskSpace> {
         let space = DiskSpace::at(&self.data)?;
         Some(DiskSpace { free_bytes: space.free_bytes.saturating_sub(self.spare.missing_bytes()), ..space })
+    }
+
+    /// [`space`](Self::space), for async threads.
+    pub async fn ask_for_space(self: &Arc<Store>) -> Option<DiskSpace> {
+        self.run(|store| Ok(store.space())).await.ok()?
     }
 
     pub fn has_room_for_sweeps(&self) -> bool {

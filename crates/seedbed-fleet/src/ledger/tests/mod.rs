@@ -12,7 +12,7 @@ mod retirement;
 mod samples;
 mod space;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
@@ -26,6 +26,8 @@ pub const BUILD: &[u8] = b"a build";
 
 /// The data directories whose disks are to seem large and nearly full, with their free bytes.
 pub static LOW_DISKS: Mutex<BTreeMap<PathBuf, u64>> = Mutex::new(BTreeMap::new());
+/// The data directories whose file systems do not say how full they are.
+pub static HUNG_DISKS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// Bytes that depend on `seed` and do not compress.
 pub fn noise(seed: u64, length: usize) -> Bytes {

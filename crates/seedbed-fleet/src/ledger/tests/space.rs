@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use seedbed_format::{Digest, RunOutcome};
 
 use super::cluster::{Cluster, RUNS, identity, soon};
-use super::{BUILD, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
+use super::{BUILD, HUNG_DISKS, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::store::{DiskSpace, Store};
 use crate::ledger::*;
@@ -294,4 +294,26 @@ async fn verdicts_leave_the_last_of_a_disk_for_deletions() {
 
     assert_eq!(refused, Err(LedgerError::DiskFull { free_bytes: 60 << 20 }));
     assert_eq!(cluster.write(vec![Command::Delete(SWEEP)]).await.0, [Ok(CommandEffect::New)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_file_system_does_not_answer_says_so_and_is_replaced() {
+    /// The runtime cannot end while a call hangs.
+    struct Mend(std::path::PathBuf);
+    impl Drop for Mend {
+        fn drop(&mut self) {
+            HUNG_DISKS.lock().unwrap().remove(&self.0);
+        }
+    }
+    let cluster = Cluster::new(3).await;
+    let [hung, other, _] = cluster.roles().await;
+
+    let mend = Mend(cluster.data(hung));
+    HUNG_DISKS.lock().unwrap().insert(cluster.data(hung));
+
+    cluster.until(hung, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })).await;
+    cluster.save(0..10).await;
+    cluster.assert_saved(other, 10).await;
+    drop(mend);
+    cluster.assert_saved(hung, 10).await;
 }

@@ -123,7 +123,7 @@ fn write_to(
     if offset.is_none() {
         kernel.file(id).offset = start + length;
     }
-    kernel.end_write(&mut disk, flags, inode, start, length)
+    kernel.end_write(&mut disk, call.memory, flags, id, start, length)
 }
 
 impl Kernel {
@@ -147,15 +147,18 @@ impl Kernel {
     fn end_write(
         &mut self,
         disk: &mut Disk<'_>,
+        memory: &mut dyn Memory,
         flags: i32,
-        file: InodeId,
+        id: ObjectId,
         start: u64,
         length: u64,
     ) -> Outcome {
         if flags & libc::O_DSYNC == 0 {
             return Ok(length);
         }
-        self.start_file_sync(disk, &[SyncScope::Bytes { file, start, end: start + length }], length)
+        self.files.mappings.collect_all(disk, memory)?;
+        let scope = SyncScope::Bytes { file: self.file(id).inode, start, end: start + length };
+        self.start_file_sync(disk, &[(scope, Some(id))], length)
     }
 
     /// Changes an attribute. What a truncation cuts off also leaves the file's mappings.
@@ -290,7 +293,7 @@ pub(super) fn copy(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     for (id, given, offset) in [(from, from_offset, start + copied), (to, to_offset, destination + copied)] {
         if given == 0 { kernel.file(id).offset = offset } else { call.memory.put(given, &offset)? }
     }
-    kernel.end_write(&mut disk, kernel.descriptors[to].flags, target, destination, copied)
+    kernel.end_write(&mut disk, call.memory, kernel.descriptors[to].flags, to, destination, copied)
 }
 
 /// The calls that only affect speed.

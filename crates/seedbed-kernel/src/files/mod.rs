@@ -14,6 +14,7 @@ mod status;
 mod syncs;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use seedbed_sim::disk::{Files as Disk, InodeId};
 use syscalls::{Errno, Sysno};
@@ -174,6 +175,8 @@ pub(crate) struct OpenFile {
     offset: u64,
     /// A directory's names, as they were when it was read from its start.
     listing: Vec<Vec<u8>>,
+    /// A sync that is under way shares it, since the file may be closed meanwhile.
+    reported: Rc<syncs::Reported>,
 }
 
 impl Kernel {

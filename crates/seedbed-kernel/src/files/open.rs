@@ -56,7 +56,8 @@ fn open_on_disk(
     mode: u32,
 ) -> Outcome<Object> {
     let has = |wanted| flags & wanted == wanted;
-    let as_file = |inode| Object::File(OpenFile { inode, offset: 0, listing: Vec::new() });
+    let reported = kernel.files.syncs.reported_so_far();
+    let as_file = |inode| Object::File(OpenFile { inode, offset: 0, listing: Vec::new(), reported });
     if has(O_CREAT | O_DIRECTORY) || has(O_TMPFILE) && flags & libc::O_ACCMODE == O_RDONLY {
         return Err(Errno::EINVAL.into());
     }

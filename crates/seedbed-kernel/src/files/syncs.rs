@@ -1,11 +1,17 @@
 //! Syncs, which suspend their thread until the simulator says that they have finished.
+//!
+//! As on Linux since 4.13, a failure is reported once through each open file that the inode had then, whichever of them
+//! was being synced. `syncfs` reports the failures of all inodes in the same way.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use seedbed_sim::disk::{Content, Files as Disk, SyncScope};
+use seedbed_sim::disk::{Content, Files as Disk, InodeId, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use crate::calls::{Call, Outcome, refuse};
+use crate::descriptors::ObjectId;
 use crate::threads::Wait;
 use crate::{Kernel, Memory, Role};
 
@@ -17,6 +23,32 @@ pub(super) struct Syncs {
     started: u64,
     /// By token, until the thread that waits has had its answer.
     awaited: BTreeMap<u64, Sync>,
+    /// How many syncs of regular files have failed.
+    failures: u64,
+    /// What that count was after each file's latest failure.
+    latest_failures: BTreeMap<InodeId, u64>,
+}
+
+/// Up to which count of failures an open file has no more to report.
+pub(super) struct Reported {
+    of_inode: Cell<u64>,
+    of_disk: Cell<u64>,
+}
+
+impl Syncs {
+    /// For a file that is opened now.
+    pub(super) fn reported_so_far(&self) -> Rc<Reported> {
+        Rc::new(Reported { of_inode: self.failures.into(), of_disk: self.failures.into() })
+    }
+
+    /// Whether an open file has yet to report a failure of this inode, or else of any. It then counts as reported.
+    fn take_failure(&self, inode: Option<InodeId>, reported: &Reported) -> bool {
+        let (latest, reported) = match inode {
+            Some(inode) => (self.latest_failures.get(&inode).copied().unwrap_or(0), &reported.of_inode),
+            None => (self.failures, &reported.of_disk),
+        };
+        reported.replace(self.failures) < latest
+    }
 }
 
 struct Sync {
@@ -24,15 +56,17 @@ struct Sync {
     result: Result<u64, Errno>,
     /// How many of its parts are still under way.
     parts: usize,
+    /// The open files through which it was asked for, each with its inode unless the whole disk is synced.
+    reporters: Vec<(Option<InodeId>, Rc<Reported>)>,
 }
 
 impl Kernel {
-    /// Starts a sync of each scope, and suspends the thread. The call's handler must begin with
+    /// Starts a sync of each scope, through the open file beside it, and suspends the thread. The call's handler must begin with
     /// [`resume_sync`](Self::resume_sync), which gives `result` if the sync succeeds.
     pub(super) fn start_file_sync(
         &mut self,
         disk: &mut Disk<'_>,
-        scopes: &[SyncScope],
+        scopes: &[(SyncScope, Option<ObjectId>)],
         result: u64,
     ) -> Outcome {
         if self.setup.role == Role::Handlers {
@@ -41,8 +75,15 @@ impl Kernel {
         }
         let token = FIRST_TOKEN + self.files.syncs.started;
         self.files.syncs.started += 1;
-        self.files.syncs.awaited.insert(token, Sync { result: Ok(result), parts: scopes.len() });
-        scopes.iter().for_each(|&scope| disk.sync(scope, token));
+        let reporter = |&(scope, id): &(SyncScope, Option<ObjectId>)| {
+            let file = self.file(id?);
+            let inode = (scope != SyncScope::Disk).then_some(file.inode);
+            // A directory has no pages to give up on.
+            inode.is_none_or(|inode| disk[inode].pages().is_some()).then(|| (inode, file.reported.clone()))
+        };
+        let reporters = scopes.iter().filter_map(reporter).collect();
+        self.files.syncs.awaited.insert(token, Sync { result: Ok(result), parts: scopes.len(), reporters });
+        scopes.iter().for_each(|&(scope, _)| disk.sync(scope, token));
         *self.threads.progress() = Some(token);
         Err(self.threads.block(Wait::Sync, None))
     }
@@ -53,16 +94,26 @@ impl Kernel {
         if awaited.get(&token)?.parts > 0 {
             return Some(Err(self.threads.block(Wait::Sync, None)));
         }
-        let result = awaited.remove(&token)?.result;
+        let Sync { mut result, reporters, .. } = awaited.remove(&token)?;
+        for (inode, reported) in reporters {
+            if self.files.syncs.take_failure(inode, &reported) {
+                result = Err(Errno::EIO);
+            }
+        }
         Some(result.or_else(|errno| self.files.mappings.watch(memory).and(Err(errno))).map_err(Into::into))
     }
 
     /// Takes the end of a sync, and says whether it was one of a file call's.
     pub(crate) fn end_file_sync(&mut self, token: u64, has_failed: bool) -> bool {
-        let Some(sync) = self.files.syncs.awaited.get_mut(&token) else { return false };
+        let Syncs { awaited, failures, latest_failures, .. } = &mut self.files.syncs;
+        let Some(sync) = awaited.get_mut(&token) else { return false };
         sync.parts -= 1;
         if has_failed {
             sync.result = Err(Errno::EIO);
+            for inode in sync.reporters.iter().filter_map(|(inode, _)| *inode) {
+                *failures += 1;
+                latest_failures.insert(inode, *failures);
+            }
         }
         self.threads.wake_all(Wait::Sync);
         true
@@ -83,5 +134,6 @@ pub(super) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         return Err(Errno::EINVAL.into());
     }
     kernel.files.mappings.collect_all(&mut disk, call.memory)?;
-    kernel.start_file_sync(&mut disk, &[inode.map_or(SyncScope::Disk, SyncScope::Inode)], 0)
+    let scope = inode.map_or(SyncScope::Disk, SyncScope::Inode);
+    kernel.start_file_sync(&mut disk, &[(scope, file.map(|(id, _)| id))], 0)
 }

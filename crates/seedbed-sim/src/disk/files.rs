@@ -56,6 +56,11 @@ impl Disk {
 }
 
 impl Files<'_> {
+    /// Whether a failed sync may have left bytes that are visible and will never be durable. They outlive the process.
+    pub fn has_unwritten_bytes(&self) -> bool {
+        self.disk.has_unwritten_bytes
+    }
+
     /// Whether changes that need more space fail.
     pub fn is_full(&self) -> bool {
         self.now < self.disk.full_until

@@ -203,7 +203,7 @@ impl DiskLog {
             }
             SyncScope::Inode(file) | SyncScope::Bytes { file, .. } if has_failed => {
                 let is_given_up = |it: &Operation| sync.covers(it) && matches!(it.reach, Reach::Data { .. });
-                DiskUpdate::Abandoned(self.take([Some(file)], |list| list.iter().map(is_given_up).collect()))
+                DiskUpdate::Unwritten(self.take([Some(file)], |list| list.iter().map(is_given_up).collect()))
             }
             SyncScope::Inode(inode) | SyncScope::Bytes { file: inode, .. } => {
                 DiskUpdate::Durable(self.take([None, Some(inode)], |list| sync.saves(list)))

@@ -38,8 +38,10 @@ use tree::Change;
 pub(crate) enum DiskUpdate {
     /// These operations are durable.
     Durable(Vec<u64>),
-    /// These operations will never be durable, since they are obsolete or a sync has failed to write them.
+    /// These operations will never be durable, since they are obsolete.
     Abandoned(Vec<u64>),
+    /// These operations will never be durable, since a sync has failed to write them.
+    Unwritten(Vec<u64>),
     /// Nothing gets more space before this time.
     FullUntil(VirtualTime),
     /// The process has ended after this many operations. Any later ones were in the part of its turn that never happened.
@@ -67,6 +69,8 @@ pub(crate) struct Disk {
     /// The number of operations at which those are next looked through.
     next_freeing: u64,
     full_until: VirtualTime,
+    /// Whether a sync has given up on any bytes since the power came on.
+    has_unwritten_bytes: bool,
 }
 
 impl Disk {
@@ -88,6 +92,10 @@ impl Disk {
             }
             DiskUpdate::Abandoned(numbers) => {
                 numbers.iter().for_each(|number| _ = self.unsynced.remove(number))
+            }
+            DiskUpdate::Unwritten(numbers) => {
+                self.has_unwritten_bytes |= !numbers.is_empty();
+                return self.update(DiskUpdate::Abandoned(numbers));
             }
             DiskUpdate::FullUntil(time) => self.full_until = self.full_until.max(time),
             DiskUpdate::Killed(operations) => self.end_process(operations),
@@ -122,7 +130,7 @@ impl Disk {
         self.visible = self.durable.clone();
         self.unsynced.clear();
         self.released.clear();
-        (self.operations, self.next_freeing) = (0, 0);
+        (self.operations, self.next_freeing, self.has_unwritten_bytes) = (0, 0, false);
     }
 
     /// Frees those that have no durable name, and that no unsynced operation concerns.

@@ -40,6 +40,7 @@ impl Default for Disk {
             released: Vec::new(),
             next_freeing: 0,
             full_until: VirtualTime::ZERO,
+            has_unwritten_bytes: false,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use memmap2::MmapMut;
@@ -39,11 +40,21 @@ impl BlockingNode for Saver {
                     break;
                 }
             },
+            "stored-by-the-next-process" => {
+                mapping[DATA] = 1;
+                if mapping.flush().is_err() {
+                    std::process::exit(1);
+                }
+            }
             "flushed-again" => {
                 mapping[DATA] = 1;
                 while mapping.flush().is_err() {}
             }
             "written-through" => open(libc::O_DSYNC).write_all_at(&[1], DATA as u64).unwrap(),
+            "stored-beside-a-write" => {
+                mapping[DATA] = 1;
+                open(libc::O_DSYNC).write_all_at(&[1], DATA as u64 + 1).unwrap();
+            }
             "copied" => {
                 fs::write("/draft", [1]).unwrap();
                 let mut store = open(libc::O_SYNC);
@@ -85,6 +96,11 @@ fn a_write_that_syncs_itself_syncs_no_other(sim: &mut Sim<Blocking<Saver>>) -> O
 }
 
 #[seedbed::test(seeds = 20)]
+fn a_write_that_syncs_itself_syncs_the_stores_into_its_page(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    keeps_only_the_data_for_certain(sim, "stored-beside-a-write").map(drop)
+}
+
+#[seedbed::test(seeds = 20)]
 fn a_copy_into_a_file_that_syncs_its_writes_is_durable(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
     keeps_only_the_data_for_certain(sim, "copied").map(drop)
 }
@@ -99,7 +115,8 @@ fn later_writes_make_no_earlier_one_durable(sim: &mut Sim<Blocking<Saver>>) -> O
 /// Linux gives up on a page whose sync has failed, until it is stored into again.
 #[seedbed::test(seeds = 3)]
 fn after_a_failed_sync_only_a_new_store_is_saved(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
-    for (way, data) in [("stored-again", 1), ("flushed-again", 0)] {
+    sim.allow_exits(Some(millis(100)));
+    for (way, data) in [("stored-again", 1), ("stored-by-the-next-process", 1), ("flushed-again", 0)] {
         let node = sim.start_with(way, way.into(), Setup::new().file("/store", [0; DATA + 1]));
         sim.fail_syncs(node, millis(12));
         sim.wait(event!(()).on(node)).within(secs(1))?;
@@ -107,4 +124,46 @@ fn after_a_failed_sync_only_a_new_store_is_saved(sim: &mut Sim<Blocking<Saver>>)
         sim.check_eq("the data is as Linux leaves it", sim.read_file(node, "/store").unwrap()[DATA], data)?;
     }
     Ok(())
+}
+
+/// Fails one sync of `/store`. Once the disk is sound again, it syncs twice in each other way, and names the ways that fail.
+struct Bystander;
+
+impl BlockingNode for Bystander {
+    type Config = ();
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let (flusher, writer, through, other) =
+            (open(0), open(0), open(libc::O_DSYNC), File::create("/other").unwrap());
+        // SAFETY: nothing else changes the file's length.
+        let (mapping, duplicate) =
+            (unsafe { MmapMut::map_mut(&open(0)) }.unwrap(), flusher.try_clone().unwrap());
+        writer.write_all_at(&[1], 0).unwrap();
+        flusher.sync_all().unwrap_err();
+        std::thread::sleep(secs(1));
+        let later = open(0);
+        let ways: [(&str, &dyn Fn() -> bool); _] = [
+            ("flusher", &|| flusher.sync_all().is_ok()),
+            ("duplicate", &|| duplicate.sync_all().is_ok()),
+            ("later", &|| later.sync_all().is_ok()),
+            ("other", &|| other.sync_all().is_ok()),
+            ("writer", &|| writer.sync_data().is_ok()),
+            ("through", &|| through.write_all_at(&[1], 1).is_ok()),
+            ("mapping", &|| mapping.flush().is_ok()),
+            // SAFETY: the descriptor is open.
+            ("syncfs", &|| unsafe { libc::syncfs(other.as_raw_fd()) } == 0),
+        ];
+        let failures = ways.repeat(2).into_iter().filter(|(_, succeeds)| !succeeds());
+        link.emit(&failures.map(|(way, _)| way.into()).collect());
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn every_open_file_reports_a_failed_sync_once(sim: &mut Sim<Blocking<Bystander>>) -> Outcome {
+    let ada = sim.start_with("ada", (), Setup::new().file("/store", [0; 2]));
+    sim.fail_syncs(ada, millis(100));
+    let failures = sim.wait(event!(_)).within(secs(2))?.event;
+    sim.check_eq("those that were open fail", failures, ["writer", "through", "mapping", "syncfs"])
 }

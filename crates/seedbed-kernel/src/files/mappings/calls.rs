@@ -115,7 +115,8 @@ pub(in crate::files) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcom
             mapping.offset
                 + (address.clamp(mapping.addresses.start, mapping.addresses.end) - mapping.addresses.start)
         };
-        SyncScope::Bytes { file: mapping.inode, start: offset(addresses.start), end: offset(addresses.end) }
+        let (start, end) = (offset(addresses.start), offset(addresses.end));
+        (SyncScope::Bytes { file: mapping.inode, start, end }, Some(mapping.file))
     };
     let scopes: Vec<_> =
         kernel.files.mappings.within(addresses.clone()).filter(is_shared).map(scope).collect();

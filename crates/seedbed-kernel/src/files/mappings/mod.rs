@@ -139,7 +139,6 @@ fn fill(
 pub(super) struct Mappings {
     list: Vec<Mapping>,
     caches: BTreeMap<InodeId, Cache>,
-    has_sync_failed: bool,
 }
 
 impl Mappings {
@@ -187,7 +186,9 @@ impl Mappings {
             let is_zero =
                 || memory.array(page, PAGE).is_ok_and(|bytes: Vec<u8>| bytes.iter().all(|&byte| byte == 0));
             for mapping in self.within(page..page + PAGE) {
-                if self.has_sync_failed || disk.is_hole(mapping.inode, mapping.offset_of(page)) && is_zero() {
+                if disk.has_unwritten_bytes()
+                    || disk.is_hole(mapping.inode, mapping.offset_of(page)) && is_zero()
+                {
                     mapping.rewrite(disk, page);
                 }
             }
@@ -195,8 +196,7 @@ impl Mappings {
     }
 
     /// Watches every writable page again, because a sync has failed.
-    pub fn watch(&mut self, memory: &mut dyn Memory) -> Result<(), Errno> {
-        self.has_sync_failed = true;
+    pub fn watch(&self, memory: &mut dyn Memory) -> Result<(), Errno> {
         self.protect(memory, 0..u64::MAX)
     }
 

@@ -32,6 +32,10 @@ fn digests(words: &[Word]) -> (u64, u64) {
     (hasher.finish(), FixedState::with_seed(0).hash_one(locals))
 }
 
+fn is_worker() -> bool {
+    Record::selected() != Record::home()
+}
+
 pub(super) struct LazyStatics(RefCell<Tables>);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,13 +55,16 @@ struct Tables {
     complete_in: Option<u64>,
     /// The latest turn with a real call, and how many of its changed words have a standing.
     examined: (u64, usize),
-    /// The boots or threads that have called the real function since a call first kept memory, in which there may be further lazy entries, or
+    /// The boots or threads that have called the real function since a call first kept memory, in which there may be further lazy entries, or filled
     /// a table of one thread's own.
     callers: BTreeSet<Caller>,
     /// Whether a call has filled such an entry. No static shows which boots have it, so none can be spared any more.
     has_entries_on_heap: bool,
-    /// Whether a call has kept memory in a thread-local.
+    /// Whether a call has filled a thread-local.
     is_per_thread: bool,
+    /// Whether a thread other than a main one has called the real function. Only such a call shows whether its own
+    /// thread-locals are tables, since they are not among the words that can be suspected.
+    has_worker_called: bool,
 }
 
 impl LazyStatics {
@@ -70,6 +77,7 @@ impl LazyStatics {
             callers: BTreeSet::new(),
             has_entries_on_heap: false,
             is_per_thread: false,
+            has_worker_called: false,
         }))
     }
 
@@ -81,6 +89,7 @@ impl LazyStatics {
         }
         tables.complete_in == turn
             && !tables.has_entries_on_heap
+            && (tables.has_worker_called || !is_worker())
             && (tables.callers.is_empty() || tables.callers.contains(&tables.caller()))
     }
 
@@ -110,10 +119,13 @@ impl LazyStatics {
             statics::with_changed_words(|changed| {
                 let (old, new) = changed.split_at(changed_before);
                 let (tables, digests) = (&mut *self.0.borrow_mut(), digests(old));
+                let has_filled_local = digests.1 != digests_before.1;
+                // If threads were not told apart yet, the earlier call may have been another's.
+                let has_added_entry = has_added_entry && (tables.is_per_thread || !has_filled_local);
                 tables.has_entries_on_heap |=
                     has_kept_memory && new.is_empty() && (has_added_entry || digests == digests_before);
-                tables.is_per_thread |= has_kept_memory && digests.1 != digests_before.1;
-                tables.fill(new, has_kept_memory);
+                tables.is_per_thread |= has_filled_local;
+                tables.fill(new, has_kept_memory || has_filled_local);
             });
         }
         result
@@ -148,13 +160,14 @@ impl Tables {
                 *self.standing(word) = Standing::Cleared;
             }
         }
+        self.has_worker_called |= is_worker();
         if !self.callers.is_empty() {
             self.callers.insert(self.caller());
         }
     }
 
-    /// Takes the words that a real call has changed.
-    fn fill(&mut self, words: &[Word], has_kept_memory: bool) {
+    /// Takes the words that a real call has changed, and whether it has kept anything else.
+    fn fill(&mut self, words: &[Word], has_kept_more: bool) {
         for &word in words {
             if let Standing::Unseen | Standing::Cleared =
                 std::mem::replace(self.standing(word), Standing::Filled)
@@ -162,6 +175,6 @@ impl Tables {
                 self.needed.push(word);
             }
         }
-        self.callers.extend(has_kept_memory.then(|| self.caller()));
+        self.callers.extend(has_kept_more.then(|| self.caller()));
     }
 }

@@ -193,6 +193,7 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("readers", &[]));
     events(&mut runner, &run("fillers", &[("steps", "ce")]));
     events(&mut runner, &run("keepers", &[]));
+    events(&mut runner, &run("early_readers", &[]));
     let warnings = uncalled.warnings();
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
 }
@@ -397,5 +398,61 @@ fn a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_keeps_more_b
         let trace = runner.run(&on).unwrap().trace;
         let count = runner.replay(&trace, Which::Original).unwrap().output.matches("keeping").count();
         assert!(calls.contains(&count), "{way}: {count}");
+    }
+}
+
+thread_local! {
+    static ON_HEAP: Vec<usize> = vec![black_box(HashSet::from([0])).len()];
+    static INLINE: usize = black_box(HashSet::from([0])).len();
+}
+
+/// Makes a map the first time that a thread reads it.
+fn own_table(is_on_heap: bool) -> usize {
+    if is_on_heap { ON_HEAP.with(|table| table[0]) } else { INLINE.with(|&table| table) }
+}
+
+#[inline(never)]
+fn read_own_table(is_on_heap: bool) -> usize {
+    black_box(own_table(is_on_heap))
+}
+
+seedbed::share!(read_own_table => fn(is_on_heap: bool) -> usize);
+
+/// Its main thread reads its own table before its calls, and each worker after.
+struct EarlyReader;
+
+impl BlockingNode for EarlyReader {
+    type Config = bool;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn main(is_on_heap: bool, link: Link<Blocking<Self>>) {
+        let call = move || _ = black_box(read_own_table(black_box(is_on_heap)));
+        black_box(own_table(is_on_heap));
+        (0..2).for_each(|_| call());
+        let work = move || {
+            call();
+            black_box(own_table(is_on_heap));
+            link.emit(&HashSet::<u8>::from_iter(0..12).iter().map(u8::to_string).collect());
+        };
+        (0..2).for_each(|_| std::thread::spawn(work).join().unwrap());
+    }
+}
+
+#[seedbed::scenario(params(is_on_heap = true))]
+fn early_readers(sim: &mut Sim<Blocking<EarlyReader>>) -> Outcome {
+    let is_on_heap = sim.param("is_on_heap")?;
+    sim.start_many(3, is_on_heap);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_worker_fills_its_own_table_though_no_call_of_the_main_thread_had_to() {
+    let mut runner = runner();
+    for is_on_heap in ["true", "false"] {
+        let [on, off] = ["true", "false"].map(|is_on| {
+            events(&mut runner, &run("early_readers", &[("is_on_heap", is_on_heap), ("sharing", is_on)]))
+        });
+        assert_eq!((on.0.conclusion, on.1), (Conclusion::Passed, off.1), "{is_on_heap}");
     }
 }

@@ -14,4 +14,5 @@ and the kit took it for proof of life.
 not bind sessions to addresses is still followed. Excusing any reply that the node challenges was the other way, and would have hidden a
 node that loses its keys.
 
-**Test.** `a_session_is_read_only_from_the_addresses_at_which_the_node_has_it`. The tester's script was wrong before and is right now.
+**Test.** `a_session_is_read_only_from_the_addresses_at_which_the_node_has_it`. It fails without the rule, or without the addresses that the node has sent to. It still passed if the tap withheld a datagram's
+source, or ignored a handshake's copy from another address, so `a_reply_counts_only_from_where_its_handshake_has_come` was added, which fails in both. The tester's script was wrong before and is right now.

@@ -11,4 +11,4 @@ datagrams, as the specification says, while the answer to another was on its way
 
 **Fix.** An equal challenge only moves to the end of its list, in all three lists. It costs nothing.
 
-**Test.** `copies_of_one_challenge_do_not_push_out_another`. The tester's script was wrong before and is right now.
+**Test.** `copies_of_one_challenge_do_not_push_out_another`. It fails if the fix is undone in any one of the three lists. The tester's script was wrong before and is right now.

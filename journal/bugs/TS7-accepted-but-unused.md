@@ -15,4 +15,5 @@ nothing, or a refusal would be hidden and `sessions-sound/stale` could fail a co
 tapped node that challenges the peer after a stall is not judged on that handshake. A stall alone, or a challenge alone, is still no excuse.
 
 **Test.** `an_answer_under_older_keys_accepts_the_handshake_that_alone_carried_its_request` and
-`a_tapped_node_may_have_dropped_the_session_during_a_stall`. The tester's script was wrong before and is right now.
+`a_tapped_node_may_have_dropped_the_session_during_a_stall`. The first fails without the rule about answers, or either of its two conditions, and the second without the excuse or its stall. No test
+fails if the excuse is given to nodes without a tap too. The tester's script was wrong before and is right now.

@@ -320,6 +320,38 @@ mod tests {
     }
 
     #[test]
+    fn a_reply_counts_only_from_where_its_handshake_has_come() {
+        let (bob, ephemeral) = (KeyPair::new([2; 32]).id(), KeyPair::new([3; 32]));
+        let mut tap =
+            Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, [[2; 32]].into_iter().collect());
+        let [nat, own] = [9000, 9001].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let header = |auth| Header { iv: [0; 16], nonce: [0; 12], auth };
+        let challenge = Packet::new(header(Auth::Challenge { id_nonce: [0; 16], known_seq: 0 }), Vec::new());
+        let shared = ephemeral.agree(&tap.key.public()).unwrap();
+        let [key, _] = derive_keys(&shared, &challenge.header_bytes, &bob, &tap.id);
+        let from_bob = |auth, body| {
+            Packet::encrypt(header(auth), &key, &Message { request_id: &[1], body }).encode(&tap.id)
+        };
+        let handshake =
+            Handshake { source: bob, signature: [0; 64], ephemeral: ephemeral.public(), record: Vec::new() };
+        let handshake = from_bob(Auth::Handshake(handshake), Body::Ping { seq: 1 });
+        let reply = from_bob(Auth::Message { source: bob }, Body::TalkResponse(b""));
+        let counts_from = |tap: &mut Tap, from| {
+            tap.events.clear();
+            tap.received_from(from, &reply);
+            matches!(tap.events[..], [Event::Wire(WireEvent::ReplyArrived { .. })])
+        };
+        tap.sent(own, &challenge.encode(&bob));
+        tap.sent(nat, &challenge.encode(&bob));
+
+        tap.received_from(nat, &handshake);
+        assert!(counts_from(&mut tap, nat) && !counts_from(&mut tap, own));
+
+        tap.received_from(own, &handshake);
+        assert!(counts_from(&mut tap, own));
+    }
+
+    #[test]
     fn the_tap_reads_a_network_with_its_own_protocol_id() {
         let [ada, bob] = [1, 2].map(|byte| KeyPair::new([byte; 32]).id());
         let mut opener = Packet::new(

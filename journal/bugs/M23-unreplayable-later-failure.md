@@ -12,4 +12,5 @@ Status: fixed
 another log is a divergence. It costs nothing.
 
 **Test.** `a_later_failure_whose_replay_dies_is_named`, and `no_failure_is_reported_without_a_replay_or_dropped_because_it_does_not_recur`. The tester's case was
-right after this fix. [K43](K43-replay-needs-memory.md) then let its replay finish, which broke a control that expects it not to; a copy accepts either.
+right after this fix. [K43](K43-replay-needs-memory.md) then let its replay finish, so the run of one control failed where it had been `inconclusive`, and no longer printed the words that it looks for. The story of a run that was cut short
+now names the check in those words, as 0.2.0 did at such a limit, and the unchanged case is right again.

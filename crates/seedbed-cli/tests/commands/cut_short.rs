@@ -132,6 +132,8 @@ fn a_known_failure_does_not_excuse_a_run_that_later_dies() {
         // The failures that came before the death count too.
         run("--set mib=3000 --set failures=2").exits(100).says("says 1");
     }
+    run(&Project::new(), "--set mib=3000")
+        .says("the check `says 0` failed, the run was not judged to its end");
 }
 
 #[test]

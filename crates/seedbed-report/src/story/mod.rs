@@ -31,7 +31,10 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
         Evidence::Failed(artifacts) => {
             text += &(failure(artifacts.first()) + &later_failures(artifacts, file));
             if let Extent::CutShort(why) = &trace.extent {
-                text += &format!("\nThe run was not judged to its end: {}\n", printable(why));
+                let (check, why) = (printable(&artifacts.first().original.failure.check), printable(why));
+                text += &format!(
+                    "\nAfter the check `{check}` failed, the run was not judged to its end: {why}\n"
+                );
             }
         }
         Evidence::Diverged(divergence) => text += &difference(divergence),

@@ -40,12 +40,15 @@ impl<L: Launch> Sim<L> {
     /// The start of [`search_within`](Self::search_within), for code that cannot be put in a closure. Says whether a part
     /// had begun already.
     pub fn begin_searched_part(&mut self) -> bool {
-        self.inside(|sim| sim.world.begin_searched_part())
+        self.inside(|sim| sim.world.scheduler.set_in_searched_part(true) | sim.world.begin_searched_part())
     }
 
     /// Ends the part that [`begin_searched_part`](Self::begin_searched_part) began.
     pub fn end_searched_part(&mut self) {
-        self.inside(|sim| sim.world.end_searched_part());
+        self.inside(|sim| {
+            sim.world.scheduler.set_in_searched_part(false);
+            sim.world.end_searched_part();
+        });
     }
 
     /// Tells the recorder that the scenario is about to let time pass.

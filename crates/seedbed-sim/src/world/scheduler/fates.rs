@@ -82,7 +82,9 @@ impl Scheduler {
         let (latencies, spared) = (network.latencies(slot), network.spared(slot));
         // The shrinker may ask what a loss would do, even where the scenario allows none.
         let asked = (fate == Fate::Drop && self.is_control()).then_some(Duration::ZERO);
-        let Some(longest) = asked.or(self.allowance.flight_limit(fate, latencies.end, spared)) else {
+        let is_unsearched = self.is_past_searched_part() && !matches!(fate, Fate::Arrive(_));
+        let limit = self.allowance.flight_limit(fate, latencies.end, spared).filter(|_| !is_unsearched);
+        let Some(longest) = asked.or(limit) else {
             return false;
         };
         let flight = network.flight(slot);

@@ -5,7 +5,7 @@ use super::{Scheduler, StepSource};
 use crate::world::timeline::Timeline;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Decision, KeptWrite, Stall, Step, Trigger};
-use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Varied, VirtualTime};
+use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Strategy, Varied, VirtualTime};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -36,6 +36,10 @@ pub(super) struct Replay {
     pub(super) moments: FxHashMap<EventId, Duration>,
     /// The events that go first at their instant, each with its rank among them.
     pub(super) firsts: FxHashMap<EventId, usize>,
+    /// Whether the schedule is of an exhaustive search.
+    is_of_search: bool,
+    /// If so, and the scenario has named a part to search, whether the run is in one.
+    is_in_part: Option<bool>,
 }
 
 pub(super) struct ListedWrite {
@@ -70,6 +74,7 @@ impl Scheduler {
         let crash_salt = Varied::Crashes.salt_in(attempt);
         let mut replay =
             Replay { decisions: schedule.decisions.len(), horizon, control, crash_salt, ..Replay::default() };
+        replay.is_of_search = attempt.run.strategy == Strategy::Exhaustive;
         for decision in schedule.decisions.stream() {
             match decision {
                 Decision::Datagram { .. } => {}
@@ -97,6 +102,17 @@ impl Scheduler {
             }
         }
         self.replay = Some(replay);
+    }
+
+    /// Notes that a searched part begins or ends, and says whether the run of a search was in one.
+    pub fn set_in_searched_part(&mut self, is_inside: bool) -> bool {
+        let replay = self.replay.as_mut().filter(|replay| replay.is_of_search);
+        replay.is_some_and(|replay| replay.is_in_part.replace(is_inside) == Some(true))
+    }
+
+    /// Whether the run of a search has left its searched part, so that its test has no fault now.
+    pub(super) fn is_past_searched_part(&self) -> bool {
+        self.replay.as_ref().is_some_and(|replay| replay.is_in_part == Some(false))
     }
 
     /// The stalls that the schedule has for an event. It is `None` if this attempt is not a replay.

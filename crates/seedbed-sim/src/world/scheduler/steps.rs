@@ -116,6 +116,7 @@ impl Scheduler {
             StepSource::Declared | StepSource::Unlisted => true,
             _ if is_copy => false,
             StepSource::Replayed if self.awaits_declaration(&step, timeline.root()) => false,
+            StepSource::Replayed if self.is_past_searched_part() => false,
             StepSource::Replayed if self.any_workload && matches!(step.action, Action::Prompt(_)) => true,
             StepSource::LongOutage => self.allows_long_outage(now) && self.allowance.admit(&mut step.action),
             StepSource::Chosen | StepSource::Invented(_) | StepSource::Replayed => {

@@ -179,7 +179,7 @@ fn as_allowed<E>(
         AllowedChanges::AnythingThatSilenceCannotFail(standard) => {
             let whole_budget = trials.budget;
             let small = every_pass(trials, original.clone(), suspects, separation, rng)?;
-            let lacks_nodes = small.case.schedule.absent != original.schedule.absent;
+            let lacks_nodes = !small.case.schedule.absent.is_empty();
             if lacks_nodes
                 && (silence::fails_from_losses(trials, &small.case, standard)?
                     || trials.apart(1, |trials| silence::fails_with_faults(trials, &small.case, standard))?)
@@ -242,9 +242,13 @@ fn every_pass<E>(
     smallest(trials, case, suspects, &mut Search::default(), rng).map(Reduced::from)
 }
 
-/// Gives `small` the original's nodes again. If it then no longer fails, starts over from the original.
+/// Gives `small` every node again. It starts over from the original if `small` then no longer fails, or if that lacks
+/// nodes itself, as an earlier round's result may.
 fn with_every_node<E>(trials: &mut Trials<'_, E>, small: Case, original: Case) -> Result<Case, E> {
-    let whole = Schedule { absent: original.schedule.absent.clone(), ..small.schedule.clone() };
+    if !original.schedule.absent.is_empty() {
+        return delete_only(trials, original);
+    }
+    let whole = Schedule { absent: Vec::new(), ..small.schedule.clone() };
     let case = trials.replay(&small, whole)?.unwrap_or(original);
     delete_only(trials, case)
 }

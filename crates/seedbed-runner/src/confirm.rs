@@ -99,7 +99,11 @@ impl Runner {
 
     /// Lets the recorded schedule decide, when the shrunk one no longer fails as it did for the shrinker. The node is
     /// then not deterministic, so another try of the run might pass and hide the failure.
-    fn confirm_unshrunk(&mut self, execution: &Execution, replay: Attempt) -> Result<Confirmed, Error> {
+    pub(crate) fn confirm_unshrunk(
+        &mut self,
+        execution: &Execution,
+        replay: Attempt,
+    ) -> Result<Confirmed, Error> {
         let (ending, evidence) = self.execute_twice(&replay, "the recorded schedule")?;
         match (self.compare(execution, &Execution::new("its replay", &replay, &ending))?, evidence) {
             (Some(divergence), _) | (None, Evidence::Diverged(divergence)) => {

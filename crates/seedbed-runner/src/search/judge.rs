@@ -9,13 +9,14 @@ use rustix::time::{ClockId, clock_gettime};
 
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Conclusion, Coverage, Ending, Evidence, Extent, Failure, LogSummary, Measurement, Run,
-    Trace, Until, Vec1, Verdict,
+    Artifact, Attempt, Choices, Conclusion, Coverage, Ending, Evidence, Extent, Failure, LogSummary,
+    Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
 };
 
 use super::Search;
 use super::alarms::Alarms;
 use crate::confirm::Confirmed;
+use crate::divergence::Execution;
 use crate::later_failures::extent_of;
 use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
@@ -27,6 +28,9 @@ const REPORTED_MAX: usize = 32;
 
 /// How many wordings of one failure are shrunk for each set of needs.
 const WORDINGS_MAX: usize = 4;
+
+/// How many further attempts are kept for each of those, in case its own fails for another reason than its faults.
+const ALTERNATIVES_MAX: usize = 10_000;
 
 /// An attempt's ending, or why it could not have finished on any machine.
 type Finished = Result<Ending, String>;
@@ -51,6 +55,8 @@ struct Example {
     /// The kinds of fault that the attempt had and the failure's wording, if its group depends on the fault that it needs.
     needs: BTreeSet<&'static str>,
     wording: BTreeSet<String>,
+    /// Later attempts that are like it in all of these.
+    alternatives: Vec<Attempt>,
 }
 
 impl Findings {
@@ -80,7 +86,17 @@ impl Findings {
                     is_first,
                     needs,
                     wording,
+                    alternatives: Vec::new(),
                 });
+            } else if is_first && !needs.is_empty() {
+                let is_like = |kept: &&mut Example| {
+                    (&kept.needs, &kept.wording) == (&needs, &wording)
+                        && kept.failure.signature() == signature
+                };
+                let like = self.examples.iter_mut().find(is_like);
+                if let Some(kept) = like.filter(|kept| kept.alternatives.len() < ALTERNATIVES_MAX) {
+                    kept.alternatives.push(attempt.clone());
+                }
             }
         }
     }
@@ -293,7 +309,7 @@ impl Runner {
         // A failure that only ever follows another may be its damage, so it comes last.
         examples.sort_by_key(|example| !example.is_first);
         let mut artifacts: Vec<Artifact> = Vec::new();
-        for Example { failure, attempt, is_first, .. } in examples {
+        for Example { failure, attempt, is_first, needs, alternatives, .. } in examples {
             let attempt =
                 Attempt { wants_path: false, until: Until::reaching(&failure, !is_first), ..attempt };
             let ending = self.attempt(&attempt, drop)?;
@@ -308,15 +324,60 @@ impl Runner {
                 is_thorough: true,
                 shrinks_followers: false,
             };
-            match self.confirm(&attempt, &ending, Some(&mut separation))? {
-                Confirmed::Failure(artifact)
-                    if artifacts.iter().any(|each| {
-                        (each.group(), each.is_follower) == (artifact.group(), artifact.is_follower)
-                    }) => {}
-                Confirmed::Failure(artifact) => artifacts.push(*artifact),
-                Confirmed::Diverged(divergence) => return Ok(Evidence::Diverged(divergence)),
+            let own = self.confirm(&attempt, &ending, Some(&mut separation))?;
+            let needy = match &own {
+                Confirmed::Failure(it) if !needs.is_empty() && it.shrunk.needed_fault().is_none() => {
+                    self.confirm_needy(&failure, [attempt].into_iter().chain(alternatives), &mut separation)?
+                }
+                _ => None,
+            };
+            for confirmed in [own].into_iter().chain(needy) {
+                match confirmed {
+                    Confirmed::Failure(artifact)
+                        if artifacts.iter().any(|each| {
+                            (each.group(), each.is_follower) == (artifact.group(), artifact.is_follower)
+                        }) => {}
+                    Confirmed::Failure(artifact) => artifacts.push(*artifact),
+                    Confirmed::Diverged(divergence) => return Ok(Evidence::Diverged(divergence)),
+                }
             }
         }
         Ok(Evidence::Failed(Vec1::try_from_vec(artifacts).expect("some failure comes first in its attempt")))
+    }
+
+    /// Confirms the first of these attempts that has `failure` with its faults, and not without them. It may be of
+    /// another bug than those that need no fault.
+    fn confirm_needy(
+        &mut self,
+        failure: &Failure,
+        attempts: impl Iterator<Item = Attempt>,
+        separation: &mut Separation,
+    ) -> Result<Option<Confirmed>, Error> {
+        for attempt in attempts {
+            let Some(schedule) = attempt.choices.schedule() else { continue };
+            let decisions = schedule.decisions.stream().filter(|each| each.need().is_none()).collect();
+            let choices = Choices::Recorded(Schedule { decisions, ..schedule.clone() });
+            let attempt =
+                Attempt { wants_path: false, until: Until::Failure(failure.signature()), ..attempt };
+            let without = self.execute(On::First, &Attempt { choices, ..attempt.clone() }, &mut drop);
+            if self.unless_hopeless(without)?.is_none_or(|ending| ending.has_reached(&attempt.until)) {
+                continue;
+            }
+            let attempt = Attempt { until: Until::FirstFailure, ..attempt };
+            let ending = self.attempt(&attempt, drop)?;
+            let Some(schedule) = ending.schedule.clone().filter(|_| ending.has_reached(&attempt.until))
+            else {
+                continue;
+            };
+            return Ok(Some(match self.confirm(&attempt, &ending, Some(separation))? {
+                // The plainest order has the failure too, so shrinking has gone there.
+                Confirmed::Failure(it) if it.shrunk.needed_fault().is_none() => {
+                    let replay = Attempt { choices: Choices::Recorded(schedule), ..attempt.clone() };
+                    self.confirm_unshrunk(&Execution::new("the run", &attempt, &ending), replay)?
+                }
+                confirmed => confirmed,
+            }));
+        }
+        Ok(None)
     }
 }

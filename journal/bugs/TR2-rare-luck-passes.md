@@ -22,6 +22,7 @@ that can be passed to another seed. Without those conditions, most failures of a
 - Rare ties or latencies in a run of over 2,400 events, or together with a value, a kept write or a stall.
 - A file without a measurement, such as one that 0.2.0 kept, gets a fixed number of tries and of moves. A large schedule that shrinking left with very many faults gets that number of moves too.
 - An edit that changes two things of which the tries vary one at a time: a scenario's value and a moment, a node's value and a moment after a frequent input, or an option and a moment.
+- A race that an edit has moved, if it is rare under a strategy of one's own (UA2), is with a `sim.crash` at a drawn time (UA3), or needs a duplicate or a delay of another datagram (UA5). So it is with a declared fault if the edit also changes how many inputs of that sort its node has. No attempt was made at these.
 - An edit that rewords a panic, or renames a kind of datagram that the group names, and also moves the race.
 
 **Test.** `edits::a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order`. It fails with the command of a4b9cde2. Expected to fail: `tests/open-bugs/trials/rare-luck-passes.sh`, for the first of the kinds that are left. The others come from reading.

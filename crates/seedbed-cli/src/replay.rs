@@ -8,7 +8,7 @@ use anyhow::ensure;
 use seedbed_format::{Ending, Evidence, Recipe, RunOutcome, Trace, Which};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
-use seedbed_runner::{Adapted, Build, FailureAlarm, Package, Runner, Target};
+use seedbed_runner::{Adapted, Build, FailureAlarm, Package, Runner, Staleness, Target};
 
 use crate::args::{SetArgs, TraceArgs, origin};
 use crate::exit::{self, BadInput};
@@ -185,6 +185,10 @@ impl Args {
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");
                 ("pass".into(), Status::Passed, ending)
+            }
+            Adapted::Stale(ending, why @ Staleness::OutsideSearch(_)) => {
+                say(&format!("STALE the schedule no longer suits its test: {why}."));
+                ("stale".into(), Status::Inconclusive, ending)
             }
             Adapted::Stale(ending, why) if !self.without.is_empty() => {
                 say(&format!("STALE nothing failed, but the rest of the schedule has changed too: {why}."));

@@ -56,6 +56,9 @@ pub struct Artifact {
     /// When its faults must come. It is measured with its luck.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<Timing>,
+    /// Those of the declared faults that it needs, if other dice seldom have it. Such faults cannot be moved.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aims: Vec<crate::Aim>,
     /// What the shrunk schedule's ids stood for.
     #[serde(default, skip_serializing_if = "is_default")]
     pub referents: Referents,
@@ -184,6 +187,7 @@ impl Artifact {
             seed_luck: None,
             fresh_luck: None,
             timing: None,
+            aims: Vec::new(),
             referents: Referents::default(),
         }
     }

@@ -1,6 +1,6 @@
 //! When the faults of a failure's schedule must come.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,15 @@ pub struct Timing {
     pub leeways: Vec<Leeway>,
     /// Whether the schedule has too many faults to measure them all.
     pub is_cut_short: bool,
+}
+
+/// Where a declared fault falls among the inputs that its node has without it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aim {
+    /// The fault's place among the decisions.
+    pub place: usize,
+    /// For each sort of input, how many come before the fault's time, and how many after it.
+    pub inputs: BTreeMap<String, (u64, u64)>,
 }
 
 /// The stretch of time in which one fault brings its failure about.

@@ -51,7 +51,7 @@ pub use duration::parse_duration;
 pub use extent::Extent;
 pub use file::{DecodeError, ReadError, write_whole};
 pub use group::{BadGroupId, Former, GroupId, Signature};
-pub use leeway::{Leeway, Moved, Timing};
+pub use leeway::{Aim, Leeway, Moved, Timing};
 pub use log::{EventId, NodeId};
 pub use measurement::{Measurement, Unit};
 pub use pace::{Leg, Pace, Position};

@@ -4,6 +4,7 @@
 //! stored as its digest is first regenerated from the run's strategy, and then replayed like any other.
 
 mod adapt;
+mod aims;
 mod diff;
 mod excuse;
 mod leeway;
@@ -13,6 +14,7 @@ mod options;
 mod printing;
 mod progress;
 mod retiming;
+mod searched;
 mod stale;
 mod transcript;
 mod wanted;

@@ -26,6 +26,7 @@ mod repeats;
 mod replay;
 mod run;
 mod samples;
+mod searched;
 mod several_failures;
 mod shrink;
 mod size;

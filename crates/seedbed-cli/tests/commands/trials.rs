@@ -303,7 +303,7 @@ pub fn adapt(project: &Project, file: &str, set: &str) -> Said {
     project.sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build --set {set}"))
 }
 
-fn bisect(project: &Project, file: &str, code: &str) -> i32 {
+pub fn bisect(project: &Project, file: &str, code: &str) -> i32 {
     project
         .sh(&format!("seedbed replay {file} --bisect --wall-limit 2s --build ./build --set code={code}"))
         .status

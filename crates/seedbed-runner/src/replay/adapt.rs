@@ -29,7 +29,7 @@ pub enum Adapted {
     /// Every decision took effect, and every check held, or does with the nodes and steps that were left out. A crash
     /// may have found other writes, if its other outcomes pass too.
     Pass(Ending),
-    /// Nothing was seen to fail, but that does not show a fix.
+    /// Nothing that counts was seen to fail, but that does not show a fix.
     Stale(Ending, Staleness),
 }
 
@@ -56,9 +56,26 @@ impl Runner {
         changes: &BTreeMap<String, String>,
         measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
     ) -> Result<Adapted, Error> {
-        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
         let run = self.changed_run(trace, changes)?;
-        let applied = self.apply(trace, artifact, which, &run)?;
+        let adapted = self.apply_and_search(trace, which, &run, measure)?;
+        if let (Adapted::Fail(ending, _) | Adapted::FailNearby(ending, _), Some(artifact)) =
+            (&adapted, trace.artifact())
+            && let Some(why) = self.doubt_about_part(&run, artifact.get(which), ending)?
+        {
+            return Ok(Adapted::Stale(ending.clone(), why));
+        }
+        Ok(adapted)
+    }
+
+    fn apply_and_search(
+        &mut self,
+        trace: &mut Trace,
+        which: Which,
+        run: &Run,
+        measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
+    ) -> Result<Adapted, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
+        let applied = self.apply(trace, artifact, which, run)?;
         if let Adapted::Fail(_, failing) = &applied
             && failing.artifact().is_none_or(|it| it.shrunk.fails_like(artifact.get(which)))
         {
@@ -66,7 +83,7 @@ impl Runner {
         }
         measure(trace)?;
         let artifact = trace.artifact().expect("measuring keeps the artifact");
-        let wanted = Wanted::new(&run, artifact);
+        let wanted = Wanted::new(run, artifact);
         let (applied, has_other_writes) = match applied {
             Adapted::Stale(ending, why) if why.is_left_to_search(artifact, &ending) => {
                 (Adapted::Pass(ending), true)
@@ -233,7 +250,8 @@ impl Runner {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::new(&run, artifact);
-        Ok(self.first_failing(&wanted, [wanted.itself()], 0)?.is_some())
+        let found = self.first_failing(&wanted, [wanted.itself()], 0)?;
+        found.map_or(Ok(false), |found| self.demand_within_search(&wanted, &found).map(|()| true))
     }
 
     /// The same, with at most the timing changed.
@@ -248,10 +266,12 @@ impl Runner {
         let mut fails = || {
             // The search gives up soon after the time of the failure, which may now come much later.
             let whole = Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() };
-            if self.search_around(&wanted, reach)?.is_some()
-                || self.first_failing(&wanted, [whole], 0)?.is_some()
-            {
-                return Ok(true);
+            let found = match self.search_around(&wanted, reach)? {
+                None => self.first_failing(&wanted, [whole], 0)?,
+                found => found,
+            };
+            if let Some(found) = found {
+                return self.demand_within_search(&wanted, &found).map(|()| true);
             }
             let doubt = match self.hindrance(&wanted)? {
                 None if reach == Reach::Full => self.doubt_about_chance(trace, &wanted)?,

@@ -11,7 +11,7 @@ use super::Staleness;
 use crate::{Error, Runner};
 
 /// The checks that correct code passes whatever is left out.
-const UNCONDITIONAL: [&str; 3] = [Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
+pub(super) const UNCONDITIONAL: [&str; 3] = [Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
 
 /// What to make of a failure under an adapted schedule. An ending is the pass of the schedule with everything put back.
 #[derive(PartialEq)]

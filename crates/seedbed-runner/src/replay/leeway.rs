@@ -11,14 +11,14 @@ use seedbed_format::{Attempt, Leeway, Timing, Trace, Varied, VirtualTime};
 use super::Staleness;
 use super::luck::Tries;
 use super::nearby::cost;
-use super::retiming::{Moves, Opening, movable_faults};
+use super::retiming::{Moves, Opening, movable_faults, movable_if_needed};
 use super::wanted::Wanted;
 use crate::{Error, Runner};
 
 /// The events for measuring, and as many for the moves that a fix must pass.
 const EVENTS_MAX: u64 = 200_000_000;
 /// A schedule is left unmeasured if one attempt without each of its faults would take more events.
-const SORTING_EVENTS_MAX: u64 = 50_000_000;
+pub(super) const SORTING_EVENTS_MAX: u64 = 50_000_000;
 /// Within this many events, a fault is tried after inputs of every sort, and not only of its openers'.
 const EVERY_SORT_EVENTS: u64 = 1_000_000;
 
@@ -36,10 +36,12 @@ impl Runner {
         {
             return Ok(artifact.timing.clone());
         }
-        let (faults, mut timing) = (movable_faults(&wanted), Timing::default());
-        if faults.len() as u64 * spent > SORTING_EVENTS_MAX {
+        let (mut faults, mut timing) = (movable_faults(&wanted), Timing::default());
+        let affordable = (SORTING_EVENTS_MAX / spent) as usize;
+        if faults.len() > affordable {
             return Ok(None);
         }
+        faults.extend(movable_if_needed(&wanted).take(affordable - faults.len()));
         for place in faults {
             if spent >= EVENTS_MAX {
                 return Ok(Some(Timing { is_cut_short: true, ..timing }));
@@ -77,7 +79,7 @@ impl Runner {
         Ok(None)
     }
 
-    fn has_signature(
+    pub(super) fn has_signature(
         &mut self,
         wanted: &Wanted<'_>,
         attempt: &Attempt,

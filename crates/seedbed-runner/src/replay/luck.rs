@@ -10,6 +10,7 @@ use seedbed_format::{Artifact, Luck, Strategy, Trace, Varied};
 
 use super::Staleness;
 use super::nearby::cost;
+use super::retiming::has_timed_fault;
 use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
@@ -54,6 +55,11 @@ impl Tries {
     }
 }
 
+/// Whether only new schedules can follow a race that has moved. A user's strategy may have limits on the times of faults.
+fn has_unmovable_fault(wanted: &Wanted<'_>) -> bool {
+    matches!(wanted.run.strategy, Strategy::Custom(_)) && has_timed_fault(wanted)
+}
+
 impl Runner {
     /// Records in a failure's artifact how much it owes to random values and to timing, so that other builds can use that. It does
     /// nothing unless the shrunk schedule has its failure on this build.
@@ -65,9 +71,16 @@ impl Runner {
         let needs_both = can_be_lucky(crashes) && can_be_lucky(nodes.filter(|luck| !luck.is_needless()));
         let joint = if needs_both { self.luck(trace, Varied::NodesAndCrashes)? } else { None };
         let is_stuck = nodes.is_some_and(Luck::is_too_rare) && trace.run.strategy != Strategy::Exhaustive;
-        let fresh = if is_stuck { self.luck(trace, Varied::Everything)? } else { None };
+        let is_unmovable =
+            trace.artifact().is_some_and(|it| has_unmovable_fault(&Wanted::new(&trace.run, it)));
+        let fresh = if is_stuck || is_unmovable { self.luck(trace, Varied::Everything)? } else { None };
         let timing = self.timing(trace)?;
+        let aims = match trace.artifact().filter(|_| scenario.is_some_and(Luck::is_too_rare)) {
+            Some(artifact) => self.aims(&Wanted::new(&trace.run, artifact))?,
+            None => Vec::new(),
+        };
         if let Some(artifact) = trace.artifact_mut() {
+            artifact.aims = aims;
             (artifact.joint_luck, artifact.fresh_luck, artifact.timing) = (joint, fresh, timing);
             (artifact.luck, artifact.scenario_luck) = (nodes, scenario);
             (artifact.crash_luck, artifact.seed_luck) = (crashes, seed);
@@ -132,12 +145,20 @@ impl Runner {
             if is_untestable && varied == Varied::Scenario && draws_others {
                 return Ok(Some(Staleness::OtherDraws));
             }
+            if is_untestable && varied == Varied::Scenario && self.misses_an_aim(wanted)? {
+                return Ok(Some(Staleness::OtherInputs));
+            }
             if is_untestable || !knows_salts {
                 continue;
             }
             if self.fails_with_other_values(wanted, varied, luck.or(wanted.artifact.luck))? {
                 return Ok(Some(Staleness::OtherValues));
             }
+        }
+        let fresh =
+            wanted.artifact.fresh_luck.filter(|luck| !luck.is_too_rare() && has_unmovable_fault(wanted));
+        if fresh.is_some() && self.fails_with_other_values(wanted, Varied::Everything, fresh)? {
+            return Ok(Some(Staleness::OtherValues));
         }
         Ok(self.fails_with_values_and_moves(wanted)?.then_some(Staleness::OtherValues))
     }

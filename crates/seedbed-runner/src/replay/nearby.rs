@@ -11,6 +11,8 @@
 //! 5. the same under other seeds;
 //! 6. the run's seed, with all its nodes.
 //!
+//! For a failure that an exhaustive search found, [that search](super::searched) takes the place of the last three.
+//!
 //! Only a failure of the same group counts. The budget is counted in events, so the result is the same on every machine.
 //! An attempt that hangs or dies ends the search with [`Error::Unfinished`].
 
@@ -32,7 +34,7 @@ use crate::confirm::replay_of;
 use crate::later_failures::extent_of;
 use crate::runner::On;
 use crate::stored_events::is_input;
-use crate::{Error, Runner, Search};
+use crate::{Error, Runner};
 
 /// How many events may be spent on moving the schedule.
 const MOVING_EVENTS: u64 = 50_000;
@@ -78,10 +80,10 @@ impl Runner {
         if let found @ Some(_) = self.search_options(wanted)? {
             return Ok(found);
         }
-        let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
         if wanted.run.strategy == Strategy::Exhaustive {
-            return self.search_again(wanted, budget);
+            return self.search_again(wanted);
         }
+        let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
         found = self.first_failing(wanted, (1..).map(|salt| wanted.new_schedule(salt)), budget)?;
         // A schedule that no strategy had a part in owes everything to its seed.
         let is_of_strategy =
@@ -190,32 +192,9 @@ impl Runner {
         self.same_group(wanted, attempt, ending, spent)
     }
 
-    /// Repeats the start of an exhaustive search, which knows the test's limits.
-    fn search_again(&mut self, wanted: &Wanted<'_>, budget: u64) -> Result<Option<Attempt>, Error> {
-        let (mut search, mut spent) = (Search::new(wanted.run.clone()), 0);
-        while let batch = search.next_batch()
-            && !batch.is_empty()
-            && spent < budget
-        {
-            let mut endings = Vec::new();
-            for attempt in &batch {
-                let ending = self.try_near(attempt)?;
-                spent += cost(&ending);
-                if wanted.failure_in(&ending).is_some()
-                    && let found @ Some(_) = self.same_group(wanted, attempt, ending.clone(), &mut spent)?
-                {
-                    return Ok(found);
-                }
-                endings.push(Ok(ending));
-            }
-            search.learn(endings);
-        }
-        Ok(None)
-    }
-
     /// The replay of a new schedule, if its failure is of the wanted group. Such a schedule has stray faults, so where the
     /// group names a needed fault, it must fail without the other kinds, and not in the same words without that one.
-    fn same_group(
+    pub(super) fn same_group(
         &mut self,
         wanted: &Wanted<'_>,
         attempt: &Attempt,

@@ -2,7 +2,8 @@
 //!
 //! A step at a plain time, or a latency, takes effect whatever the node is doing. If a timer has become longer or
 //! shorter, the fault falls between other inputs of the node, and the bug is missed. But a race opens at an input. So
-//! each fault is tried just after the inputs that its nodes now have, the rare ones and the nearest first.
+//! each fault is tried just after the inputs that its nodes now have, the rare ones and the nearest first. A loss has
+//! no time, so it is given to the other datagrams of its link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,6 +45,8 @@ pub(super) struct Moves {
     pub was: VirtualTime,
     /// In the order of time.
     pub openings: Vec<Opening>,
+    /// For a fault that is [passed on](is_passed_on), the datagram of each opening.
+    datagrams: BTreeMap<VirtualTime, EventId>,
 }
 
 impl Runner {
@@ -96,8 +99,29 @@ pub(super) fn movable_faults(wanted: &Wanted<'_>) -> Vec<usize> {
     faults.into_iter().rev().map(|(place, _)| place).collect()
 }
 
+/// The places of the losses, damage, forgeries and prompts, the latest first. A schedule has many of these, and correct
+/// code may rely on a prompt, so one is moved only if the failure has been seen to need it.
+pub(super) fn movable_if_needed(wanted: &Wanted<'_>) -> impl Iterator<Item = usize> {
+    let is_such = |decision: &Decision| {
+        matches!(decision, Decision::Step(Step { action: Action::Prompt(_), .. })) || is_passed_on(decision)
+    };
+    let decisions = wanted.schedule.decisions.iter().enumerate();
+    let such = decisions.filter(|(_, it)| Strategy::ALL.contains(&wanted.run.strategy) && is_such(it));
+    Vec::from_iter(such.map(|(place, _)| place)).into_iter().rev()
+}
+
+/// Whether it is a fault that has no time of its own, and is moved by giving it to another datagram.
+fn is_passed_on(decision: &Decision) -> bool {
+    matches!(decision, Decision::Datagram { fate: Fate::Drop | Fate::Damage(_) | Fate::Forge(..), .. })
+}
+
+/// Whether one of the schedule's faults has a time, and so can miss a race that has moved.
+pub(super) fn has_timed_fault(wanted: &Wanted<'_>) -> bool {
+    wanted.schedule.decisions.iter().any(|decision| node_of(decision).is_some())
+}
+
 /// The node that a fault is aimed at, if the fault has a time that can be moved.
-fn node_of(decision: &Decision) -> Option<NodeId> {
+pub(super) fn node_of(decision: &Decision) -> Option<NodeId> {
     match decision {
         Decision::Datagram { to, fate: Fate::Arrive(_) | Fate::Duplicate(_), .. } => Some(*to),
         Decision::Moment { node, .. } => Some(*node),
@@ -118,11 +142,16 @@ fn node_of(decision: &Decision) -> Option<NodeId> {
 }
 
 fn nodes_of(wanted: &Wanted<'_>, decision: &Decision) -> Vec<NodeId> {
-    node_of(decision).into_iter().chain(wanted.stored.failure.nodes.iter().copied()).collect()
+    let others = match decision {
+        &Decision::Datagram { from, to, .. } if is_passed_on(decision) => vec![from, to],
+        Decision::Step(Step { action: Action::Prompt(prompt), .. }) => vec![prompt.node],
+        _ => Vec::new(),
+    };
+    node_of(decision).into_iter().chain(others).chain(wanted.stored.failure.nodes.iter().copied()).collect()
 }
 
 /// Its sort, if a race can open at this entry.
-fn sort_of_input(entry: &Entry) -> Option<String> {
+pub(super) fn sort_of_input(entry: &Entry) -> Option<String> {
     Some(match &entry.what {
         What::Deliver(datagram) => format!("datagram {}", datagram.label.kind.name()),
         What::Timer(..) => "timer".into(),
@@ -152,12 +181,36 @@ fn stored_arrival(wanted: &Wanted<'_>, id: EventId, fate: &Fate) -> Option<Virtu
     events.iter().find(|it| it.id == id && matches!(it.what, What::Deliver(_))).map(|it| it.time)
 }
 
+/// The move of a fault from the datagram `id` to the others of its link and kind, each at the time of its send.
+fn to_like_datagrams(place: usize, id: EventId, log: &[Entry]) -> Option<Moves> {
+    let key = |entry: &Entry| match &entry.what {
+        What::Send(it, _) => Some((it.from, it.to, it.label.kind, it.label.part)),
+        _ => None,
+    };
+    let own = log.iter().find(|entry| entry.id == id && key(entry).is_some())?;
+    let mut datagrams = BTreeMap::new();
+    for entry in log.iter().filter(|entry| key(entry) == key(own)) {
+        // Those of one instant are told apart by a nanosecond each.
+        let time = datagrams.last_key_value().map_or(entry.time, |(last, _): (&VirtualTime, _)| {
+            entry.time.max(*last + Duration::from_nanos(1))
+        });
+        datagrams.insert(time, entry.id);
+    }
+    let was = *datagrams.iter().find(|(_, each)| **each == id)?.0;
+    let is_rare = datagrams.len() <= RARE;
+    let openings = datagrams.keys().map(|&time| Opening { time, sort: "send".into(), is_rare }).collect();
+    Some(Moves { place, moved: Moved::Start, origin: was, was, openings, datagrams })
+}
+
 fn ways_to_move(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[Entry]) -> Vec<Moves> {
     let time_of = |id| log.iter().find(|entry| entry.id == id).map(|entry| entry.time);
     let is_timed =
         |decision: &Decision| matches!(decision, Decision::Step(Step { when: Trigger::At(_), .. }));
     // Each way has the time from which the input's distance counts, and the earliest time that it can be moved to.
     let (origin, ways) = match decision {
+        &Decision::Datagram { id, .. } if is_passed_on(decision) => {
+            return Vec::from_iter(to_like_datagrams(place, id, log));
+        }
         Decision::Datagram { id, fate, .. } => {
             let Some(sent) = time_of(*id) else { return Vec::new() };
             let arrival = match fate {
@@ -203,7 +256,7 @@ fn ways_to_move(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[E
             sort: key.0.clone(),
             is_rare: counts[key] <= RARE,
         });
-        Moves { place, moved, origin, was, openings: openings.collect() }
+        Moves { place, moved, origin, was, openings: openings.collect(), datagrams: BTreeMap::new() }
     };
     ways.into_iter().map(moves).collect()
 }
@@ -229,6 +282,7 @@ impl Moves {
             Decision::Datagram { fate: Fate::Arrive(arrival) | Fate::Duplicate(arrival), .. } => {
                 *arrival = Arrival::After(to - origin);
             }
+            Decision::Datagram { id, .. } => *id = self.datagrams[&to],
             Decision::Moment { delay, .. } => *delay = to - origin,
             Decision::Step(Step { when, action, .. }) => {
                 match length_of(action).filter(|_| moved == Moved::End) {

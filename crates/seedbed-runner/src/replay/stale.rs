@@ -82,6 +82,11 @@ pub enum Staleness {
     /// The scenario draws other values from its dice, and few of those have the failure.
     #[error("its failure needs the values that the scenario drew from its dice, and it now draws others")]
     OtherDraws,
+    /// A fault that the scenario declares may now miss its race, and few other dice have the failure.
+    #[error(
+        "a declared fault that it needs now falls between other inputs of its node, and few other seeds have the failure"
+    )]
+    OtherInputs,
     /// A datagram that its link lost now arrives, and few seeds have the failure.
     #[error("its failure may need a link's loss that is rare, and that no longer happens")]
     OtherLosses,
@@ -105,6 +110,14 @@ pub enum Staleness {
         "its race may have moved, and the run is too large to try its faults at every time that they could have"
     )]
     TooManyMoves,
+    /// The same, because its exhaustive search gives up before it has tried every order.
+    #[error("its race may have moved, and its search is cut short before it has tried every order")]
+    SearchCutShort,
+    /// This check fails, but only with a fault that the test's exhaustive search does not place.
+    #[error(
+        "`{0}` fails under it but in no attempt of its search, so one of its faults may now fall outside the searched part"
+    )]
+    OutsideSearch(String),
 }
 
 impl Staleness {
@@ -133,6 +146,7 @@ impl Staleness {
             }
             Self::OtherDefaults(_) => "If the new default is the fix, delete the file.",
             Self::TooManyMoves => "Keep a failure of a smaller or shorter run in its place.",
+            Self::SearchCutShort => "Confine the search with `search_within`, or raise its limits.",
             Self::OtherValues | Self::Alike(_) => {
                 "Its bug seems to be there still. Run the scenario over many seeds to find it again."
             }

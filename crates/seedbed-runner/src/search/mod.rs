@@ -496,6 +496,11 @@ impl Search {
         self.push_branch(branch);
     }
 
+    /// Whether it has given up orders that it knew of, as it does at its limit of attempts.
+    pub(crate) fn is_cut_short(&self) -> bool {
+        self.is_cut_short
+    }
+
     /// What the search has covered, once it has ended.
     pub fn summary(mut self) -> SearchSummary {
         if self.unreached > 0 {

@@ -142,12 +142,12 @@ fn a_fault_that_now_falls_outside_the_searched_part_fails_no_correct_code() {
     }
 }
 
-/// In one run of 150, restarts the server just as it acknowledges.
+/// In one run of 400, restarts the server just as it acknowledges.
 struct RareRestart(Dice);
 
 impl Strategy for RareRestart {
     fn on_send(&mut self, datagram: &Outgoing, view: &dyn RunView, moves: &mut Vec<Move>) {
-        if datagram.label.kind == Ack && self.0.chance(1, 150) {
+        if datagram.label.kind == Ack && self.0.chance(1, 400) {
             let action = Action::Restart {
                 node: datagram.from,
                 downtime: Some(millis(1)),

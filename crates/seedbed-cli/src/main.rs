@@ -83,7 +83,13 @@ fn main() -> ExitCode {
     keep_exit_statuses();
     let Cli { command, json } = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() {
-            out::remove_reports_named_in(&Vec::from_iter(std::env::args_os()));
+            let arguments = Vec::from_iter(std::env::args_os());
+            out::remove_reports_named_in(&arguments);
+            // Git would take the usual status for a bad commit.
+            if arguments.iter().any(|it| it == "--bisect") {
+                _ = error.print();
+                std::process::exit(replay::ABORT.into());
+            }
         }
         error.exit()
     });

@@ -27,7 +27,7 @@ Examples:
 const GOOD: u8 = 0;
 const BAD: u8 = 1;
 const SKIP: u8 = 125;
-const ABORT: u8 = 128;
+pub const ABORT: u8 = 128;
 
 const UNKNOWN_FEATURES: &str = "the file does not say which features its build had, and the default ones may hide its bug; \
     give --features, or --package to confirm the default ones";

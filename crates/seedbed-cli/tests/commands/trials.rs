@@ -549,6 +549,7 @@ fn code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it() {
     let codes = ["", "takes-late-note", "takes-late-note,hangs", "takes-late-note,stays-silent"];
     assert_eq!(codes.map(|code| bisect(&project, &file, code)), [0, 1, 125, 125]);
     assert_eq!(bisect(&project, "mistyped", ""), 128);
+    project.sh(&format!("seedbed replay {file} --bisect --pakage it")).exits(128).says("--package");
     project.sh(&format!("cd / && seedbed replay $OLDPWD/{file} --bisect --set code=")).exits(125);
 
     project.run("steps --seed 0 --set code=takes-late-note,hangs --wall-limit 500ms --out new").exits(106);

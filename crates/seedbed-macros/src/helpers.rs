@@ -206,7 +206,7 @@ impl File {
         other_crate: Option<Vec<PathBuf>>,
         exports: bool,
     ) -> Self {
-        let name = module.last().cloned().unwrap_or_default();
+        let name = module.last().map_or("crate", String::as_str).to_owned();
         let mut new = Self {
             path,
             module,
@@ -414,6 +414,9 @@ mod tests {
         {
             let root = format!("mod codec {{ {module} }}");
             assert_eq!(helpers("library::codec::spawn();", &[&root, common], false).len(), count, "{module}");
+        }
+        for sources in [&[common][..], &["pub use seedbed::prelude::*;", common]] {
+            assert_eq!(helpers("thread::spawn(f);", sources, false), [""; 0]);
         }
         let inline = format!("pub mod own {{ {common} }}");
         assert_eq!(helpers("own::spawn();", &["", &inline], false), ["spawn"]);

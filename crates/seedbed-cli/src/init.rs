@@ -68,8 +68,11 @@ impl Args {
         let (library, node) = (source.arguments("seedbed")?, source.arguments("seedbed-node")?);
         let manifests = [package.manifest_path.clone(), package.workspace_root.join("Cargo.toml")];
         let texts = [fs::read_to_string(&manifests[0])?, fs::read_to_string(&manifests[1])?];
+        let lock = package.workspace_root.join("Cargo.lock");
+        let locked = fs::read(&lock).ok();
         if let Err(error) = add_dependencies(&package, &texts[0].parse()?, library, node) {
             fs::write(&manifests[0], &texts[0])?;
+            locked.map(|before| fs::write(lock, before)).transpose()?;
             return Err(error);
         }
         declare_target(&manifests[0])?;

@@ -79,3 +79,15 @@ fn a_package_in_which_the_sample_cannot_work_is_left_alone() {
         project.sh("cmp before Cargo.toml && ! test -e tests").exits(0);
     }
 }
+
+#[test]
+fn the_lock_is_put_back_too_if_only_the_last_dependency_cannot_be_added() {
+    let project = Project::new();
+    project
+        .sh("cargo new --quiet --vcs none --lib other --name serde && sed -i '/^members/d' Cargo.toml")
+        .exits(0);
+    project.sh(r#"printf '[dependencies]\nserde = { path = "other" }\n' >> Cargo.toml"#).exits(0);
+    project.sh("cargo generate-lockfile --offline && cp Cargo.lock before").exits(0);
+    project.sh("CARGO_NET_OFFLINE=true seedbed init -p seedbed-cli").exits(2).says("put back");
+    project.sh("cmp before Cargo.lock").exits(0);
+}

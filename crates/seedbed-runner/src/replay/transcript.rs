@@ -67,15 +67,20 @@ fn digest(entry: &Entry) -> [u8; 2] {
         What::Event(text) => format!("{node:?} {text}"),
         What::Publish(name, bytes, _) => format!("{node:?} {name} {bytes:?}"),
         What::Send(it, _) => format!("{node:?} {} {} {}", it.destination, it.label.kind.name(), it.length),
-        What::Command(text) => {
-            return action(text.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default());
-        }
+        What::Command(text) => return action(&kind_of(text)),
         What::Boot(_) => return action("a boot"),
         What::Signal(_) | What::Crash | What::Pause | What::Partition { .. } => return action("a fault"),
         _ => format!("{node:?}"),
     };
     let [first, second, ..] = Digest::of(text.as_bytes()).0;
     [first, second]
+}
+
+/// A command's first word, and the names of types and variants that come before any number or text in it.
+fn kind_of(command: &str) -> String {
+    let opening = command.split(|it: char| it.is_numeric() || it == '"').next().unwrap_or_default();
+    let mut words = opening.split(|it: char| !it.is_alphabetic());
+    words.next().into_iter().chain(words.filter(|word| word.starts_with(char::is_uppercase))).collect()
 }
 
 /// Whether the `new` run has every remark of the `old` one, but for any of the instant at which that failed.
@@ -107,29 +112,41 @@ pub(super) fn scenario_departs_first(old: &Transcript, new: &Transcript, end: Vi
         && first.is_none_or(|first| first.speaker == Speaker::Scenario)
 }
 
-/// Whether the `new` run's scenario leaves out something that it did by `end`, before its nodes do anything else.
+/// Whether the `new` run's scenario departs from the `old` one before its nodes do, and leaves out something by `end`.
 pub(super) fn scenario_omits(old: &Transcript, new: &Transcript, end: VirtualTime) -> bool {
+    let due = || old.remarks.iter().take_while(|was| was.time <= end);
     let mut rest = &new.remarks[..];
-    for was in old.remarks.iter().take_while(|was| was.time <= end) {
+    for was in due() {
         let is_added = |is: &&Remark| *is != was && is.speaker == Speaker::Scenario && is.time <= was.time;
-        let added = rest.iter().take_while(is_added).count();
-        match &rest[added..] {
-            [is, later @ ..] if is == was => rest = later,
-            // A node's remark is no excuse if it only answers what the scenario did in place of this.
-            [is, ..] if is.time < was.time || (is.time == was.time && added == 0) => return false,
-            _ => return was.speaker == Speaker::Scenario && has_fewer(old, new, was),
+        if let [is, later @ ..] = &rest[rest.iter().take_while(is_added).count()..]
+            && is == was
+        {
+            rest = later;
+            continue;
         }
+        // Of two remarks at one instant, the scenario's may follow from the absence of the other.
+        let first =
+            rest.iter().take(1).chain([was]).min_by_key(|it| (it.time, it.speaker == Speaker::Scenario));
+        return first.is_some_and(|first| first.speaker == Speaker::Scenario)
+            && due().any(|was| was.speaker == Speaker::Scenario && has_fewer(old, new, was));
     }
     false
 }
 
-/// Whether the `new` run is known to have fewer actions of this one's kind by its time, at whichever nodes.
+/// Whether the `new` run is known to give some node fewer actions of this one's kind by its time, however the nodes
+/// are numbered.
 fn has_fewer(old: &Transcript, new: &Transcript, action: &Remark) -> bool {
     let is_alike = |it: &&Remark| {
         it.speaker == Speaker::Scenario && it.digest[0] == action.digest[0] && it.time <= action.time
     };
-    let [were, are] = [old, new].map(|it| it.remarks.iter().filter(is_alike).count());
-    are < were && new.remarks.get(Transcript::REMARKS_MAX - 1).is_none_or(|last| last.time > action.time)
+    let [were, are] = [old, new].map(|it| {
+        let mut counts = [0; 256];
+        it.remarks.iter().filter(is_alike).for_each(|it| counts[usize::from(it.digest[1])] += 1);
+        counts.sort_unstable();
+        counts
+    });
+    are.iter().zip(&were).any(|(is, was)| is < was)
+        && new.remarks.get(Transcript::REMARKS_MAX - 1).is_none_or(|last| last.time > action.time)
 }
 
 #[cfg(test)]
@@ -161,10 +178,26 @@ mod tests {
     }
 
     #[test]
+    fn fewer_actions_are_seen_behind_another_edit_and_when_more_nodes_share_them() {
+        assert!(omits("B00 T00 J00 J00", "B00 B10 T10 J10"));
+        assert!(omits("T00 T10 J01 J01", "T10 T00 J01"));
+        assert!(omits("B00 p00 J01 J01", "B00 p00 B10 p10 J01"));
+        assert!(omits("J00 J00 J00 J00", "J00 J10 J00 J10"));
+    }
+
+    #[test]
+    fn a_commands_kind_has_its_variants_and_none_of_its_values() {
+        assert_ne!(kind_of("Client(Job)"), kind_of("Client(Go)"));
+        assert_ne!(kind_of("Request { op: Put }"), kind_of("Request { op: Get }"));
+        assert_eq!(kind_of("Put { key: 1, at: Near }"), kind_of("Put { key: \"Other\", at: Far }"));
+        assert_eq!(kind_of("ping ada"), kind_of("ping bob"));
+    }
+
+    #[test]
     fn more_actions_another_order_or_a_nodes_new_answer_is_no_omission() {
         assert!(!omits("B00 J00 d05", "B00 B10 J10 d11"));
         assert!(!omits("J00 J10 d05", "J10 J00 d01"));
         assert!(!omits("J01 J01 d02", "J01 r01 d02"));
-        assert!(!omits("J00 J02", "J00 B10 r11"));
+        assert!(!omits("J00 J02", "J00 r01"));
     }
 }

@@ -13,6 +13,6 @@ package, the kept build was tested.
 unless the run goes on to its end. After a panic, the last input before the stored failure must also still come. The first version asked only whether decisions were lost, and
 the tester's case showed that a crash can swallow a command under a schedule that has none. That gives 125, and in `compare` "was not tried". A file that cannot be used gives 128,
 which stops git. A stale schedule whose full search finds nothing is still good: most old commits make a schedule stale, and skipping them all would name no commit.
-A mistyped flag still exits 2.
+A mistyped flag at first still exited 2, and now gives 128 too.
 
 **Test.** `trials::code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it`.

@@ -126,7 +126,8 @@ impl fmt::Display for LedgerPhase {
             LedgerPhase::TooManyBlank { blank } => write!(
                 f,
                 "stalled: it has lost its data and so has {}, so saved verdicts may be gone; restore one of \
-                 those disks, or set `accept_loss = true` under [ledger] to go on with what remains",
+                 those disks, or set `accept_loss = true` under [ledger] on each of them to go on with \
+                 what remains",
                 name(blank)
             ),
             LedgerPhase::NoHistory => write!(

@@ -133,6 +133,31 @@ async fn a_retired_coordinator_gets_nothing_until_everyone_answers() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_advice_for_two_empty_disks_ends_the_stall_even_if_one_is_retired() {
+    let mut cluster = impatient_cluster(3).await;
+    cluster.stop(3).await;
+    until_retired(&cluster, Some(3), &[1, 2]).await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    [2, 3].into_iter().for_each(|id| cluster.empty_disk(id));
+    cluster.ids().for_each(|id| drop(cluster.start(id)));
+    for id in [2, 3] {
+        let stall = cluster.until(id, |phase| matches!(phase, LedgerPhase::TooManyBlank { .. })).await;
+        assert!(stall.to_string().contains("on each of them"), "{stall}");
+    }
+
+    cluster.settings.accept_loss = true;
+    for id in [3, 2] {
+        cluster.stop(id).await;
+        cluster.start(id);
+    }
+
+    for id in cluster.ids() {
+        cluster.assert_saved(id, 10).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_empty_disks_stall_beside_a_copy_from_a_time_of_retirement() {
     let cluster = impatient_cluster(3).await;
     cluster.stop(3).await;

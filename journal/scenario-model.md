@@ -43,6 +43,8 @@ The second run of 100,000 seeds disagreed on four, all through faults of the sim
 The third run, after runs had learnt to go on past a failure, disagreed on one seed. An endless window over `a.and(b)` passed although it
 was no longer than the `lasting` rule of `b`, because that rule fired at the very instant at which the run ended. That is fixed too.
 
+The first run of the whole generator found [SL5](bugs/SL5-two-seeds-of-the-model.md). With its fix all 100,000 seeds agree. They had 772,710 runs, 62,301 of them shrunk, with 174 million entries, and took about 35 minutes with 12 jobs on a busy machine.
+
 To see that the model can fail, someone other than its author planted 14 one-line bugs before reading it: in partitions, gates, link order,
 pauses, crashes, syncs, deadlines and windows. The default 1,000 seeds caught all 14. The rarest disagreed on 2 seeds and the commonest on 338.
 

@@ -419,7 +419,7 @@ impl Search {
         self.summary.gaps.append(&mut path.gaps);
         self.summary.until = self.summary.until.max(path.searched_until);
         if nanos(path.searched_until.elapsed()) == NANOS_MAX {
-            self.summary.gaps.insert("it cannot order events after 146 years of virtual time".into());
+            return Err("it reached its limit of 146 years of virtual time".into());
         }
         Ok(path)
     }

@@ -2,6 +2,8 @@
 //!
 //! A datagram takes 10 to 60 ms. The first attempt gives each the least, and the orders here need more.
 
+use std::net::SocketAddr;
+
 use seedbed::prelude::*;
 use seedbed::{Action, Impairment, Links, Nat, NatKind, Tokio};
 use seedbed_runner::Search;
@@ -263,4 +265,42 @@ fn command_as_a_restart_ends(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn a_command_meets_a_boot_before_at_and_after_its_instant() {
     assert_eq!(searched("command_as_a_restart_ends", &[]), set(&["!t?", "?", ""]));
+}
+
+/// Sends two datagrams when it is told where, and syncs at the first that it gets.
+struct Syncer;
+
+impl Node for Syncer {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        Self
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, to: SocketAddr) {
+        (0..2).for_each(|number| cx.send(to, &[number], Letter));
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<()>, _: SocketAddr, payload: &[u8]) {
+        if payload == [0] {
+            cx.sync(0);
+        }
+    }
+}
+
+/// In one order Bob restarts after the deadline, and boots before his sync would have ended.
+#[seedbed::scenario(faults = [restart])]
+fn restart_just_after_a_deadline(sim: &mut Sim<Syncer>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, sim.view().address(bob));
+    sim.wait(event!(())).at_most(millis(25))?;
+    sim.run_for(millis(400))
+}
+
+#[test]
+fn margins_leave_room_for_a_fault_after_a_deadline() {
+    let (_, summary) = outcomes(&mut runner(), Search::new(run("restart_just_after_a_deadline", &[])));
+    assert!(summary.is_complete(), "{summary}");
 }

@@ -48,6 +48,11 @@ fn race_beside(sim: &mut Sim<Scribe>) -> Outcome {
             sim.wait(packet!(Letter).to(cyd).delivered()).within(CENTURY * 3)?;
         }
         "far end" => sim.run_for(CENTURY * 3)?,
+        "far part" => {
+            sim.run_for(CENTURY * 2)?;
+            sim.partition(&[dee], &[ada]);
+            sim.begin_searched_part();
+        }
         other => unreachable!("{other} is no case"),
     }
     sim.command(ada, Handle('!'));
@@ -79,8 +84,10 @@ fn a_search_goes_on_after_something_that_is_never_due() {
 
 #[test]
 fn a_search_of_centuries_is_not_complete() {
-    let (_, summary) = outcomes(&mut runner(), Search::new(run("race_beside", &[("case", "far end")])));
-    assert!(summary.gaps.iter().any(|gap| gap.contains("146 years")), "{summary}");
+    for case in ["far end", "far part"] {
+        let (_, summary) = outcomes(&mut runner(), Search::new(run("race_beside", &[("case", case)])));
+        assert!(summary.gaps.iter().any(|gap| gap.contains("146 years")), "{case}: {summary}");
+    }
 }
 
 #[test]

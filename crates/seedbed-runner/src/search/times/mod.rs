@@ -509,6 +509,21 @@ impl<'a> Timetable<'a> {
         None
     }
 
+    /// At one instant a fault would go before a wait's deadline. So one that is to follow needs a nanosecond, which the
+    /// margins of earlier events could use up.
+    fn put_faults_after_deadlines(&mut self) {
+        let mut deadline = None;
+        for number in self.taken.clone() {
+            let event = self.events[number].pending;
+            let time = Guess { anchor: event.id, after: 0 };
+            if event.precedence == Precedence::Deadline {
+                deadline = Some(time);
+            } else if let Some(deadline) = deadline.filter(|_| event.is_fault()) {
+                self.impose(time, [deadline], 1);
+            }
+        }
+    }
+
     /// Moves ordered events apart where that is possible, so that their order does not hang on a tie.
     fn add_margins(&mut self) {
         for index in std::mem::take(&mut self.orderings) {
@@ -534,6 +549,7 @@ impl<'a> Timetable<'a> {
             self.impose(event, [seen], 0);
             self.impose(seen, [event], 0);
         }
+        self.put_faults_after_deadlines();
         self.add_margins();
         self.decisions()
     }
@@ -562,7 +578,8 @@ impl<'a> Timetable<'a> {
                     decisions.push(Decision::Step(Step { id: event.pending.id, when, action }));
                 }
                 Timing::Moment(node) => {
-                    let (id, delay) = (event.pending.id, since_anchor(number) - event.pending.earliest);
+                    let (id, delay) =
+                        (event.pending.id, since_anchor(number).saturating_sub(event.pending.earliest));
                     decisions.extend((!delay.is_zero()).then_some(Decision::Moment { node, id, delay }));
                 }
                 Timing::Fixed | Timing::Fault(_) | Timing::EndOfFault => {}

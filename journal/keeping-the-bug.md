@@ -105,3 +105,5 @@ cargo test --release -p seedbed --test shrinking -- --ignored --nocapture the_sa
 | N1: declared steps can be deleted | 6 |
 | N2: a later failure's schedule is cut from the whole run's | 2 |
 | N12 and TA2, together: no silence with faults, and no choices in a control | 1 |
+
+This was repeated after the fixes of UE1 and UE2. Taking no step for a declared one gave 4 wrong schedules, undoing N2 gave 2, and undoing N12 alone, by never putting nodes back, gave 1.

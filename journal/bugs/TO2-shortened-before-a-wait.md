@@ -24,6 +24,7 @@ The log's own hash at each pause was considered in place of the transcript. One 
 
 **What is left.** A loop that reads the view and now has fewer rounds, if an edit also changes what the nodes say. No fix is possible from the runs: a poll that waits for that very change gives the same log and the same pace, and there the
 edit is the true fix. By reading, these are left too: a shorter `at_most` together with such an edit, a plain `check` that was removed, a monitor that was removed or whose alarm was brought forward, a run whose first 1,000 events and values come before the cut, and files of earlier releases.
+A rule for the removed `check` was built and [undone](TW5-check-in-a-branch.md). No attempt was made at the others. A removed monitor could be seen if an artifact said which monitor had failed.
 
 **Tests.** `edits::a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it` and `edits::a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things`. Both fail with the command of a4b9cde2.
 Expected to fail: `tests/open-bugs/trials/fewer-pauses.sh`.

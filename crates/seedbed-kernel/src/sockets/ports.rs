@@ -51,7 +51,7 @@ fn clash(one: &InetSocket, other: &InetSocket) -> bool {
 
 fn overlap(one: &InetSocket, other: &InetSocket) -> bool {
     let includes = |one: &InetSocket, other: &InetSocket| {
-        one.covers(other.local.ip) || one.local.ip == Ip::ANY_V4 && !other.options.only_v6
+        one.covers(other.local.ip) || !one.is_v6 && one.local.ip == Ip::ANY_V4 && !other.options.only_v6
     };
     includes(one, other) || includes(other, one)
 }

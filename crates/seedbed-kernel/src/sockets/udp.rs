@@ -197,7 +197,9 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
 /// Dissolves the connection, and gives up whatever part of the socket's name the kernel chose.
 fn disconnect(kernel: &mut Kernel, id: ObjectId) {
     let socket = kernel.inet_mut(id);
-    (socket.peer, socket.source_v4, socket.local) = (None, None, socket.asked);
+    // Linux takes the mapped form of IPv4's wildcard for an address that was asked for, and keeps what has replaced it.
+    let ip = if socket.is_v6 && socket.asked.ip == Ip::ANY_V4 { socket.local.ip } else { socket.asked.ip };
+    (socket.peer, socket.source_v4, socket.local) = (None, None, Endpoint { ip, ..socket.asked });
     if socket.local.port == 0 {
         kernel.ports.release(id);
     }

@@ -44,7 +44,7 @@ struct Places {
 impl Places {
     fn find() -> Self {
         let has_v6 = UdpSocket::bind("[::1]:0").is_ok();
-        let ips = ["127.0.0.1", "127.0.0.2", "0.0.0.0", "::1", "::", "::ffff:127.0.0.1"]
+        let ips = ["127.0.0.1", "127.0.0.2", "0.0.0.0", "::1", "::", "::ffff:127.0.0.1", "::ffff:0.0.0.0"]
             .map(|ip| ip.parse().unwrap());
         let first = 20_000 + (std::process::id() % 5000) as u16 * 2;
         let mut free = (first..EPHEMERAL_MIN)

@@ -24,3 +24,6 @@ Restarts stay out, since a bootnode that restarts forgets its peers and a miss i
 
 **Test.** `a_lookup_misses_a_peer_that_is_closing_their_idle_connection`. Its first form asked 0.1 ms before the asker's own timeout, and
 found its peer: the end that answered had closed sooner, and the asker dialled again. It now tries ten instants.
+
+**An older form of the scenario** allows restarts and looks up 20 s after the calm. It misses at seeds 1 and 2, and the fault is that scenario's. In both, the bootnode crashes just after the target's handshake, the target's one request times out
+10 s later, and libp2p does not join again for five minutes. So the lookup meets nobody who knows the target. With the same faults and a wait of 320 s, seeds 0 to 39 all pass. Nothing was changed in seedbed.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** The three forms of `mallctl` are redirected, with `nallocx`, `xallocx` and the printing of statistics. Every setting is accepted,
 and every value is zero or an empty string. Making those statics private would have compared megabytes at every turn.
 
-**Test.** `examples/stacks/tests/jemalloc.rs`.
+**Test.** `examples/stacks/tests/jemalloc`.

@@ -17,10 +17,13 @@ pub(crate) fn resolve(cache: &AtomicUsize, name: &str) -> usize {
 ///
 /// Each signature must pass its arguments in the same registers as the library's. The bodies may
 /// rely on whatever the library requires of its callers.
+///
+/// After `exported: false;` the functions get no C names, and the caller must give them those.
 macro_rules! interpose {
-    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $output:ty
+    (fn $($rest:tt)*) => { $crate::seal::interpose::interpose!(exported: true; fn $($rest)*); };
+    (exported: $exported:tt; $(fn $name:ident($($argument:ident: $type:ty),*) -> $output:ty
         $(where $pattern:pat = $condition:expr =>)? { $($body:tt)* })*) => {$(
-        #[unsafe(no_mangle)]
+        #[cfg_attr($exported, unsafe(no_mangle))]
         #[inline(never)]
         unsafe extern "C" fn $name($($argument: $type),*) -> $output {
             #[unsafe(link_section = "seedbed_state")]

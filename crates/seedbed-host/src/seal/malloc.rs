@@ -12,12 +12,19 @@ use std::{mem, ptr};
 use seedbed_format::schedule::Point;
 use seedbed_format::{NodeId, VirtualTime};
 
+use super::allocators::export_weakly;
 use super::heap::{Block, Heap};
 use super::interpose::{self, interpose};
 use super::state::seal_state;
 use super::{current, executable};
 use crate::entry::points;
 
+export_weakly! {
+    SEEDBED_MALLOC_NAMES:
+    malloc => malloc, calloc => calloc, realloc => realloc, free => free, malloc_usable_size => malloc_usable_size,
+    posix_memalign => posix_memalign, aligned_alloc => aligned_alloc, memalign => memalign,
+    strdup => strdup, strndup => strndup,
+}
 std::arch::global_asm!(".hidden malloc, calloc, posix_memalign, aligned_alloc, memalign, strdup, strndup");
 
 /// No node's heap has room for more, so a larger request fails, as it does on a machine that lacks the memory.
@@ -51,14 +58,13 @@ fn grant(size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
 }
 
 /// Gives [`resize`] the caller's address as well.
-#[unsafe(no_mangle)]
 #[unsafe(naked)]
 unsafe extern "C" fn realloc(old: *mut u8, size: usize) -> *mut u8 {
     std::arch::naked_asm!("mov rdx, [rsp]", "jmp {}", sym resize)
 }
 
 /// A library that asks for a new block in this way gets one of the C library's.
-unsafe extern "C" fn resize(old: *mut u8, size: usize, caller: usize) -> *mut u8 {
+pub(super) unsafe extern "C" fn resize(old: *mut u8, size: usize, caller: usize) -> *mut u8 {
     #[unsafe(link_section = "seedbed_state")]
     static REAL: AtomicUsize = AtomicUsize::new(0);
     // SAFETY: the caller keeps the contract of `realloc`.
@@ -81,6 +87,8 @@ unsafe extern "C" fn resize(old: *mut u8, size: usize, caller: usize) -> *mut u8
 }
 
 interpose! {
+    exported: false;
+
     fn malloc(size: usize) -> *mut u8 where Some(heap) = Heap::current() => {
         grant(size, || heap.allocate(size).0)
     }

@@ -4,25 +4,15 @@
 
 use std::ffi::c_void;
 
+use super::allocators::export_weakly;
+
+export_weakly! {
+    SEEDBED_NEW_NAMES:
+    _Znwm => plain, _Znam => plain, _ZnwmSt11align_val_t => aligned, _ZnamSt11align_val_t => aligned,
+    _ZnwmRKSt9nothrow_t => libc::malloc, _ZnamRKSt9nothrow_t => libc::malloc,
+}
 std::arch::global_asm!(
-    ".macro seedbed_operator name, function",
-    ".weak \\name",
-    ".hidden \\name",
-    ".type \\name, @function",
-    "\\name: jmp \\function",
-    ".endm",
-    ".pushsection .text.seedbed_operator_new, \"ax\"",
-    "seedbed_operator _Znwm, {plain}",
-    "seedbed_operator _Znam, {plain}",
-    "seedbed_operator _ZnwmSt11align_val_t, {aligned}",
-    "seedbed_operator _ZnamSt11align_val_t, {aligned}",
-    "seedbed_operator _ZnwmRKSt9nothrow_t, {malloc}",
-    "seedbed_operator _ZnamRKSt9nothrow_t, {malloc}",
-    ".popsection",
-    ".purgem seedbed_operator",
-    plain = sym plain,
-    aligned = sym aligned,
-    malloc = sym libc::malloc,
+    ".hidden _Znwm, _Znam, _ZnwmSt11align_val_t, _ZnamSt11align_val_t, _ZnwmRKSt9nothrow_t, _ZnamRKSt9nothrow_t"
 );
 
 unsafe extern "C-unwind" fn plain(size: usize) -> *mut c_void {

@@ -1,11 +1,8 @@
-//! Nodes whose allocator is jemalloc, and which read its statistics for a metric.
+//! Nodes that read jemalloc's statistics for a metric.
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
 use tikv_jemalloc_ctl::{epoch, stats, version};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 struct Meter;
 

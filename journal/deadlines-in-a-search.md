@@ -55,3 +55,15 @@ The first such run had nine complete searches that lacked an outcome. In each of
 let their ids decide. The test now has links keep order after the part, the manual says that a search does, and all nine agree.
 
 With no horizon, as before S1's fix, 8 of the first 200 scripts lack an outcome. With one anchor for each deadline, which undoes part of S2's fix, 1 of the first 1,000 does, and none of the 40 that CI runs.
+
+The comparison was made again for release 0.3.0, after the fix of [SL5](bugs/SL5-two-seeds-of-the-model.md). The last two rows are of variants that are not among the 2,000.
+
+| Scripts | Search | Complete | Of those, with tokio | Lack an outcome |
+| --- | --- | --- | --- | --- |
+| All 2,000 | As it is | 1,853 | 365 | 0 |
+| The first 300 | With no horizon, which undoes S1's fix | 281 | 57 | 11, none among the 40 that CI runs |
+| All 2,000 | With one anchor for each deadline, which undoes part of S2's | 1,885 | 383 | 2: scripts 464 and 1,867 |
+| 500 that cut links | With the fix of [UA4](bugs/UA4-partition-ends-a-search.md), which the 2,000 missed for want of a partition | 467 | 90 | 0 |
+| 640 with 16 other actions, in a trial that was not kept | The same | 589 | 108 | 0 |
+
+Those actions included kills, wipes, moves, swaps, `command_within`, `after_each`, and other ways to release or discard what a gate holds.

@@ -203,10 +203,14 @@ impl Lone {
         Lone { config, endpoint, root, _directory: directory }
     }
 
-    async fn start_on(&self, data: &Path) -> Ledger {
+    fn launch_on(&self, data: &Path) -> Ledger {
         let (cluster, settings) = (self.config.cluster.id.clone(), self.config.ledger.clone());
         let config = LedgerConfig { cluster, id: 1, data: data.into(), settings };
-        let ledger = Ledger::start(config, self.endpoint.clone());
+        Ledger::start(config, self.endpoint.clone())
+    }
+
+    async fn start_on(&self, data: &Path) -> Ledger {
+        let ledger = self.launch_on(data);
         ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. })).await.unwrap();
         ledger
     }
@@ -356,6 +360,41 @@ async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it
     soon(ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::DiskFailed { .. }))).await.unwrap();
     set_fault(&blobs, None);
     soon(ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. }))).await.unwrap();
+    ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_coordinator_with_a_slow_disk_answers_writes_that_overlap() {
+    let lone = Lone::new();
+    let ledger = lone.start_on(&lone.config.data).await;
+    set_fault(&lone.config.data, Some(Fault::Dawdle));
+    let write_from = async |delay_ms| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        for _ in 0..4 {
+            ledger.write(ledger::Command::upload(noise(100_000).into()).collect()).await.unwrap();
+        }
+    };
+
+    soon(futures_util::future::join_all([0, 500, 1500].map(write_from))).await;
+
+    set_fault(&lone.config.data, None);
+    ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_starts_on_a_hung_disk_says_so() {
+    let lone = Lone::new();
+    set_fault(&lone.config.data, Some(Fault::Hang));
+    let ledger = lone.launch_on(&lone.config.data);
+    let mut phase = ledger.phase();
+
+    let says_so = phase.wait_for(|phase| matches!(phase, LedgerPhase::DiskFailed { .. }));
+    let has_said_so = tokio::time::timeout(Duration::from_secs(60), says_so).await.is_ok();
+    // The runtime cannot end while a sync hangs.
+    set_fault(&lone.config.data, None);
+
+    assert!(has_said_so);
+    soon(phase.wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. }))).await.unwrap();
     ledger.shut_down().await;
 }
 

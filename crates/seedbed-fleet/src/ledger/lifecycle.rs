@@ -18,7 +18,7 @@ use super::incarnation::Incarnation;
 use super::raft::{self, ElectionBackoff, Raft};
 use super::rejoin::rejoin;
 use super::replica::Replica;
-use super::stalls::{self, QuorumWatch};
+use super::stalls::{self, Hangs, QuorumWatch};
 use super::store::{self, Store};
 use super::{LedgerPhase, StopReason, StoreError, retirement, upkeep};
 use crate::wire::ClusterIdentity;
@@ -128,7 +128,13 @@ impl Replica {
             // fjall panics on some kinds of damage.
             opened.unwrap_or_else(|_| Err(StoreError::Damaged("reading it caused a panic".into())))
         });
-        match opened.await.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string()))) {
+        let hangs = Hangs::default();
+        let opened = tokio::select! {
+            opened = opened => opened,
+            never = hangs.probe(&self.config.data) => match never {},
+            never = self.show_hangs(&hangs) => match never {},
+        };
+        match opened.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string()))) {
             Ok(store) => Ok(Arc::new(store)),
             Err(StoreError::Unusable(why)) => Err(IncarnationEnd::Stopped(StopReason::UnusableData(why))),
             Err(error) => Err(IncarnationEnd::Store(error)),
@@ -167,7 +173,7 @@ impl Replica {
         };
         let started = tokio::select! {
             started = start => started,
-            never = self.show_hangs(incarnation) => match never {},
+            never = self.show_hangs(&incarnation.store.hangs) => match never {},
         };
         let raft = match started {
             Ok(raft) => raft,
@@ -179,18 +185,19 @@ impl Replica {
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},
-            never = upkeep::probe_disk(incarnation, raft) => match never {},
+            // Nobody could replace a lone coordinator, and no lease would stop the probes from swamping a slow disk.
+            never = upkeep::probe_disk(incarnation, raft), if !self.is_alone() => match never {},
             never = stalls::watch_processor() => match never {},
         }
     }
 
-    /// Puts a disk that hangs in place of the phase, while rejoining is held up by it.
-    async fn show_hangs(&self, incarnation: &Incarnation) -> Infallible {
+    /// Puts a disk that hangs in place of the phase, while opening or rejoining is held up by it.
+    async fn show_hangs(&self, hangs: &Hangs) -> Infallible {
         let mut held_up = LedgerPhase::Opening;
         loop {
             sleep(PHASE_INTERVAL).await;
             let phase = self.phase.borrow().clone();
-            match (incarnation.disk_hangs(), phase == hanging()) {
+            match (hangs.any(), phase == hanging()) {
                 (true, false) => {
                     held_up = phase;
                     self.set_phase(hanging());

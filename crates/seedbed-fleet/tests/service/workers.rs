@@ -382,3 +382,23 @@ fn a_build_that_starts_nowhere_closes_its_runs() {
         }
     });
 }
+
+#[test]
+#[ignore = "UG3 is open; `tests/open-bugs/expect UG3` runs this"]
+fn a_refused_pass_that_is_sent_again_uses_one_try() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let mut worker = cluster.worker("flaky").await;
+        let sweep = cluster.submit(1).await;
+        let lease = worker.lease().await;
+        worker.raise_alarm(&lease);
+        let pass = passed(&lease, "log");
+        worker.report(&lease, pass.clone()).await;
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.len(), 1);
+
+        // So does a worker that has missed the confirmation.
+        worker.report(&lease, pass).await;
+
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.len(), 1, "it is listed twice");
+    });
+}

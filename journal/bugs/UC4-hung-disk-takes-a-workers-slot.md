@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** Another thread writes it, and the slot goes on once the disk or the leader has it. A time limit was the other way, and would have let a slot go on with its alarm only in memory. A slot has one write under way
 at most, so threads do not pile up. It costs a thread for each alarm.
 
-A worker's disk on which reads hang too, after its build was cached, was not tried.
+A worker's disk on which reads hang too, after its build was cached, is [UG4](UG4-worker-on-a-silent-file-system.md).
 
 **Test.** `a_hung_disk_holds_up_no_slot_whose_alarm_the_leader_has_saved`, which fails without the fix. The tester's two cases are now right.

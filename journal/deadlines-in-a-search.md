@@ -61,6 +61,7 @@ The comparison was made again for release 0.3.0, after the fix of [SL5](bugs/SL5
 | Scripts | Search | Complete | Of those, with tokio | Lack an outcome |
 | --- | --- | --- | --- | --- |
 | All 2,000 | As it is | 1,853 | 365 | 0 |
+| All 2,000 | Also with the fixes of UA4 and [UA8](bugs/UA8-fault-at-a-deadline.md) | 1,853 | 365 | 0 |
 | The first 300 | With no horizon, which undoes S1's fix | 281 | 57 | 11, none among the 40 that CI runs |
 | All 2,000 | With one anchor for each deadline, which undoes part of S2's | 1,885 | 383 | 2: scripts 464 and 1,867 |
 | 500 that cut links | With the fix of [UA4](bugs/UA4-partition-ends-a-search.md), which the 2,000 missed for want of a partition | 467 | 90 | 0 |

@@ -1,4 +1,4 @@
-//! The table of system calls, and what a handler takes and gives.
+//! What the handler of a system call takes and gives.
 
 use std::time::Duration;
 
@@ -7,42 +7,6 @@ use seedbed_sim::disk::Files;
 use syscalls::{Errno, Sysno};
 
 use crate::{Kernel, Memory};
-
-/// The calls of every subject.
-const SUBJECTS: &[&[(Sysno, Handler)]] = &[
-    crate::clocks::CALLS,
-    crate::channels::CALLS,
-    crate::counters::CALLS,
-    crate::epoll::CALLS,
-    crate::io::CALLS,
-    crate::poll::CALLS,
-    crate::sockets::CALLS,
-    crate::sockets::MESSAGE_CALLS,
-    crate::sockets::OPTION_CALLS,
-    crate::files::CALLS,
-    crate::process::CALLS,
-    crate::threads::CALLS,
-    crate::threads::signals::CALLS,
-];
-
-/// The handlers by call number.
-static TABLE: [Option<Handler>; Sysno::table_size()] = {
-    let mut table: [Option<Handler>; _] = [None; _];
-    let mut subjects = SUBJECTS;
-    while let [subject, later_subjects @ ..] = subjects {
-        let mut calls = *subject;
-        while let [(number, handler), later_calls @ ..] = calls {
-            assert!(table[number.id() as usize].replace(*handler).is_none(), "a call has two handlers");
-            calls = later_calls;
-        }
-        subjects = later_subjects;
-    }
-    table
-};
-
-pub(crate) fn handler(number: Sysno) -> Option<Handler> {
-    TABLE[number.id() as usize]
-}
 
 /// Whether the call can wait on the descriptor in its first argument. It then keeps that descriptor's object open.
 pub(crate) fn takes_one_descriptor(number: Sysno) -> bool {

@@ -1,64 +1,23 @@
-//! The state of one boot's operating system, and the way into it.
+//! The state of one boot's operating system, and how a turn begins in it.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
-use seedbed_format::{NodeId, VirtualTime};
+use seedbed_format::VirtualTime;
+use seedbed_sim::Input;
 use seedbed_sim::prefetch::prefetch;
-use seedbed_sim::{Input, SplitMix64};
-use syscalls::Sysno;
 
 use crate::busy::Busy;
-use crate::calls::{self, Answer, Call, Host, Stop};
 use crate::clocks::Clocks;
 use crate::counters::Alarms;
 use crate::descriptors::Descriptors;
 use crate::epoll::Interest;
 use crate::files::Files;
 use crate::link::Link;
+use crate::process;
+use crate::setup::{Role, Setup};
 use crate::sockets::{Ports, Traffic};
 use crate::threads::signals::Signals;
 use crate::threads::{ThreadId, Threads};
-use crate::{Memory, process};
-
-/// What a kernel is told when it starts.
-#[derive(Clone, Copy, Debug)]
-pub struct Setup {
-    /// The run's seed.
-    pub seed: u64,
-    /// The node, or `None` for the scenario's own code.
-    pub node: Option<NodeId>,
-    /// Which boot of the node this is, from 1.
-    pub boot: u32,
-    /// Where peers look for this boot. The node owns every port of the IP address.
-    pub address: SocketAddr,
-    /// The kind of code that makes the calls.
-    pub role: Role,
-}
-
-impl Setup {
-    /// A random number that is the same for every boot of the node.
-    pub(crate) fn machine_key(&self) -> u64 {
-        let node = self.node.map_or(u32::MAX, |node| node.0);
-        SplitMix64::scramble(SplitMix64::scramble(self.seed) ^ u64::from(node))
-    }
-
-    /// A random number for this boot alone.
-    pub(crate) fn boot_key(&self) -> u64 {
-        SplitMix64::scramble(self.machine_key() ^ u64::from(self.boot))
-    }
-}
-
-/// The kind of code that a kernel serves.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Role {
-    /// The scenario's own code, which has no network and no disk.
-    Scenario,
-    /// A node that the simulator calls with each input. Its inputs do not pass through the kernel, so it cannot wait.
-    Handlers,
-    /// A node with a `main` of its own, which gets its inputs through descriptors.
-    Main,
-}
 
 /// The operating system of one boot of one node. Dropping it is a crash.
 pub struct Kernel {
@@ -150,34 +109,5 @@ impl Kernel {
             self.now = now;
             self.busy.begin_turn();
         }
-    }
-
-    /// Answers a system call of the running thread.
-    #[inline]
-    pub fn call(
-        &mut self,
-        number: Sysno,
-        arguments: [u64; 6],
-        memory: &mut dyn Memory,
-        host: &mut dyn Host,
-    ) -> Answer {
-        let handler = calls::handler(number).unwrap_or(process::unknown);
-        let call = &mut Call { number, arguments, memory, host };
-        self.descriptors.kept = self.threads.kept_object();
-        let outcome = self.interrupt_after_pause(call).unwrap_or_else(|| {
-            self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call))
-        });
-        self.descriptors.kept = None;
-        if matches!(outcome, Err(Stop::Blocked)) && calls::takes_one_descriptor(number) {
-            self.threads.wait_on((arguments[0] as u32).into());
-        }
-        let answer = match outcome {
-            Ok(result) => Answer::Done(result.cast_signed()),
-            Err(Stop::Failed(errno)) => Answer::Done(-i64::from(errno.into_raw())),
-            Err(Stop::Refused(refusal)) => Answer::Refused(refusal),
-            Err(Stop::Blocked) => return self.block_unless_interrupted(call),
-        };
-        self.end_call();
-        answer
     }
 }

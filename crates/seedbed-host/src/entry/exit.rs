@@ -9,10 +9,11 @@ use super::points::uninterrupted;
 use super::{with_kernel, with_port};
 use crate::hosted::locals;
 use crate::seal::current::NODE;
-use crate::seal::fault::{abandon, refuse};
-use crate::seal::interpose::interpose;
+use crate::seal::libc::interpose::interpose;
+use crate::seal::memory::mapped_files;
 use crate::seal::outside::is_outside;
-use crate::seal::{executable, mapped_files};
+use crate::seal::symbols::executable;
+use crate::seal::traps::fault::{abandon, refuse};
 
 /// A function that must run at an exit, and the address that it is given.
 type Handler = (unsafe extern "C" fn(*mut c_void), usize);

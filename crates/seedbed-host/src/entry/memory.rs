@@ -2,8 +2,8 @@
 
 use seedbed_kernel::{Errno, Memory, MemoryChange};
 
-use crate::seal::mapped_files;
-use crate::seal::probe::probe;
+use crate::seal::memory::mapped_files;
+use crate::seal::traps::probe::probe;
 
 /// Nothing is ever mapped below this address. Programs pass a null pointer to learn whether a call exists.
 const MAPPED_MIN: u64 = 4096;

@@ -26,10 +26,14 @@ use seedbed_sim::Port;
 
 use crate::coroutines::{self, with_coroutines};
 use crate::hosted::classifier;
-use crate::seal::fault::refuse;
-use crate::seal::heap::{Heap, Lent};
+use crate::seal::libc::startup;
+use crate::seal::memory::heap::{Heap, Lent};
+use crate::seal::memory::{anonymous_memory, mapped_files, mmap};
+use crate::seal::printing::output;
 use crate::seal::state::seal_state;
-use crate::seal::{anonymous_memory, current, mapped_files, mmap, output, outside, spins, startup, traps};
+use crate::seal::traps::fault::refuse;
+use crate::seal::traps::spins;
+use crate::seal::{current, outside, traps};
 use memory::OwnMemory;
 use points::Interruptibility;
 

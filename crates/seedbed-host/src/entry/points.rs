@@ -10,11 +10,11 @@ use seedbed_format::schedule::{Point, Stall};
 use seedbed_sim::PointCounts;
 
 use super::{suspend, with_kernel, with_port};
-use crate::seal::fault::refuse;
-use crate::seal::heap::Heap;
+use crate::seal::memory::heap::Heap;
 use crate::seal::outside::outside;
-use crate::seal::source::Backtrace;
 use crate::seal::state::{seal_state, unsealed};
+use crate::seal::symbols::source::Backtrace;
+use crate::seal::traps::fault::refuse;
 
 /// A thread that passes this many basic blocks without a break may be spinning, so it gives way to the others.
 const BLOCKS_PER_SLICE: u32 = 50_000;

@@ -8,7 +8,7 @@ use std::ffi::c_long;
 use seedbed_kernel::Sysno;
 
 use super::{call, call_numbered};
-use crate::seal::interpose::interpose;
+use crate::seal::libc::interpose::interpose;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::TRAPS_SYSTEM_CALLS;
 

@@ -8,7 +8,7 @@ use seedbed_node::Label;
 
 use crate::entry::points::uninterrupted;
 use crate::entry::with_kernel;
-use crate::seal::fault::refuse;
+use crate::seal::traps::fault::refuse;
 
 /// Describes the datagrams of code that knows nothing of labels, for patterns, strategies and logs.
 ///

@@ -10,9 +10,9 @@ use iced_x86::{Decoder, DecoderOptions, Instruction};
 use seedbed_kernel::ThreadId;
 
 use crate::coroutines::Coroutines;
-use crate::seal::executable::{self, Executable};
-use crate::seal::private;
-use crate::seal::source::{self, Backtrace};
+use crate::seal::memory::private;
+use crate::seal::symbols::executable::{self, Executable};
+use crate::seal::symbols::source::{self, Backtrace};
 
 /// Whether the thread, which waits where `backtrace` says, may hold the lock at this address.
 ///

@@ -13,9 +13,9 @@ use tokio::io::unix::AsyncFd;
 use super::classifier::{self, Classifier};
 use super::{decode, encode};
 use crate::entry::{self, FUTEX_CALLS, points, with_kernel, with_port};
-use crate::seal::heap::Lent;
-use crate::seal::log_text;
-use crate::seal::logging;
+use crate::seal::memory::heap::Lent;
+use crate::seal::printing::log_text;
+use crate::seal::printing::logging;
 
 /// A node that has a [`Link`]: any [`TokioNode`](super::TokioNode), and the [`Blocking`](super::Blocking) form of any
 /// [`BlockingNode`](super::BlockingNode).

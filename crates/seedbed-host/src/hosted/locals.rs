@@ -7,9 +7,9 @@ use std::ffi::{c_int, c_void};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::coroutines::with_running;
-use crate::seal::interpose::interpose;
+use crate::seal::libc::interpose::interpose;
+use crate::seal::memory::private::on_side_heap;
 use crate::seal::outside::is_outside;
-use crate::seal::private::on_side_heap;
 use crate::seal::state::is_sealed;
 
 /// Keys from here up are the seal's. Lower ones were made before the attempt began.

@@ -14,11 +14,12 @@ use super::scheduler::with_threads;
 use crate::coroutines::{self, with_coroutines};
 use crate::entry::points::{self, Interruptibility};
 use crate::entry::{self, signals, with_kernel};
-use crate::seal::fault::refuse;
-use crate::seal::interpose::interpose;
+use crate::seal::libc::interpose::interpose;
+use crate::seal::memory::map_keys;
+use crate::seal::memory::thread_record::Record;
+use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
-use crate::seal::thread_record::Record;
-use crate::seal::{logging, map_keys};
+use crate::seal::traps::fault::refuse;
 
 /// The size of a stack unless another is asked for, as under Linux's default limit.
 pub(super) const STACK_SIZE: usize = 8 << 20;

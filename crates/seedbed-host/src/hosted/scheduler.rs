@@ -8,9 +8,11 @@ use seedbed_sim::{Input, Port, Process};
 use super::{pthread, waits};
 use crate::coroutines::{self, Coroutines, with_coroutines};
 use crate::entry::{self, points, with_kernel, with_port};
+use crate::seal::current;
+use crate::seal::memory::mapped_files;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
-use crate::seal::{current, fault, mapped_files};
+use crate::seal::traps::fault;
 
 /// How a node's main thread starts.
 pub(super) struct Main {

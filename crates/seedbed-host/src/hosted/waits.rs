@@ -12,8 +12,8 @@ use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
 use super::holders;
 use crate::coroutines::Coroutines;
-use crate::seal::source::{Backtrace, Source};
 use crate::seal::state::unsealed;
+use crate::seal::symbols::source::{Backtrace, Source};
 
 /// The crates whose functions lie between the kernel and a call to lock. C functions have no crate.
 const LOCK_LIBRARIES: [&str; 8] =

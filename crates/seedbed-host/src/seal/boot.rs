@@ -13,10 +13,13 @@ use seedbed_sim::prefetch::{Depth, prefetch};
 use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program};
 
 use super::boundary::Boundary;
+use super::current;
+use super::libc::startup;
+use super::memory::map_keys;
+use super::memory::private::PrivateMemory;
 use super::outside::outside;
-use super::private::PrivateMemory;
 use super::state::seal_state;
-use super::{current, fault, map_keys, startup};
+use super::traps::fault;
 use crate::coroutines::Coroutines;
 use crate::entry;
 use crate::hosted::waits;

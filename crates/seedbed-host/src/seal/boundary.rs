@@ -16,9 +16,9 @@ use seedbed_sim::PointCounts;
 use seedbed_sim::Port;
 use seedbed_sim::disk::Files;
 
-use super::heap::Heap;
-use super::log_text;
-use super::private::on_side_heap;
+use super::memory::heap::Heap;
+use super::memory::private::on_side_heap;
+use super::printing::log_text;
 
 /// Wraps the simulator's port.
 pub(super) struct Boundary<'a>(pub(super) &'a mut dyn Port);

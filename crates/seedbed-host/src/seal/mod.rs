@@ -2,82 +2,47 @@
 //!
 //! | Source | Module |
 //! | --- | --- |
-//! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`], [`operator_new`], [`allocators`], [`allocator_counters`] |
-//! | Clocks, entropy, map order | [`current`], [`vdso`], [`map_keys`] |
-//! | The processor's entropy and cycle counter | [`processor`] |
-//! | Code that runs before `main` | [`startup`] |
-//! | The names of hosts and users | [`names`] |
-//! | Panics | [`panics`], [`panic_sites`], [`memo`] |
-//! | The C library's record of each thread | [`thread_record`] |
-//! | Sockets, files, processes | [`hooks`], [`traps`], [`anonymous_memory`], [`fault`], [`source`] |
-//! | Results that differ between releases of the C library | [`math`], [`sorting`] |
-//! | Log level and printing | [`logging`], [`output`] |
-//! | State that would outlive a crash, or pass between nodes | [`boot`], [`private`], [`statics`], [`snapshot`], [`mmap`], [`libc_state`], [`loader`], [`boundary`] |
+//! | Addresses, map order, and state that would outlive a crash or pass between nodes | [`memory`], [`boundary`] |
+//! | Clocks and entropy | [`current`] |
+//! | System calls, the processor's own instructions, crashes and panics | [`traps`] |
+//! | Code that runs before `main`, names of hosts, results that differ between releases of the C library | [`libc`](self::libc) |
+//! | The place in the source that a failure names | [`symbols`] |
+//! | Log level and printing | [`printing`] |
 //! | Code that runs in only some attempts | [`outside`] |
+//!
+//! [`boot`] stands above these, and makes of them one boot of one node.
 //!
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
-mod advice;
-mod allocator_counters;
-mod allocators;
-pub(crate) mod anonymous_memory;
 mod boot;
 mod boundary;
-pub(crate) mod buffers;
 pub(crate) mod coverage;
 pub(crate) mod current;
-pub(crate) mod executable;
-pub(crate) mod fault;
-pub(crate) mod heap;
-pub(crate) mod hooks;
-pub(crate) mod interpose;
-mod layout;
-mod libc_state;
-mod loader;
-pub(crate) mod log_text;
-pub(crate) mod logging;
-mod malloc;
-pub(crate) mod map_keys;
-pub(crate) mod mapped_files;
-mod mappings;
-mod math;
-mod memo;
-pub(crate) mod mmap;
-mod names;
-mod operator_new;
-pub(crate) mod output;
+pub(crate) mod libc;
+pub(crate) mod memory;
 pub(crate) mod outside;
-pub(crate) mod panic_sites;
-mod panics;
-pub(crate) mod patch;
-pub(crate) mod private;
-pub(crate) mod probe;
-pub(crate) mod processor;
-mod snapshot;
-mod sorting;
-pub(crate) mod source;
-pub(crate) mod spins;
-pub(crate) mod stack;
-pub(crate) mod startup;
+pub(crate) mod printing;
 pub(crate) mod state;
-pub(crate) mod statics;
-mod stderr;
 pub(crate) mod stop;
-pub(crate) mod thread_record;
+pub(crate) mod symbols;
 pub(crate) mod traps;
-mod vdso;
 
 use std::io;
 
 use seedbed_format::protocol::{Guard, Terms};
 use seedbed_sim::Setup;
 
+use self::libc::{libc_state, startup};
 use crate::entry;
 pub(crate) use boot::SealedBoot;
-use executable::Executable;
-use heap::Heap;
-pub(crate) use layout::Region;
+use memory::heap::{self, Heap};
+pub(crate) use memory::layout::Region;
+use memory::{allocator_counters, allocators, layout, map_keys, statics, thread_record};
+use printing::logging;
+use symbols::executable::Executable;
+use symbols::memo;
+use traps::{panics, processor, vdso};
 
 /// Reserves the memory that is not one node's alone, once for all attempts. It must be the server's first step.
 pub(crate) fn map_memory() -> io::Result<()> {

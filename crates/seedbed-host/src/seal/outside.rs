@@ -3,9 +3,9 @@
 use std::cell::Cell;
 
 use super::current::ENTROPY;
-use super::heap::Heap;
+use super::memory::heap::Heap;
+use super::memory::{allocator_counters, map_keys};
 use super::state::seal_state;
-use super::{allocator_counters, map_keys};
 use crate::entry::points::uninterrupted;
 
 seal_state! {
@@ -28,7 +28,7 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
 
 /// What code within [`outside`] can use up, and would have used up of the node's if it had run there.
 pub(crate) fn traces() -> impl PartialEq {
-    (super::malloc::REQUESTS.get(), ENTROPY.get(), map_keys::get())
+    (super::memory::malloc::REQUESTS.get(), ENTROPY.get(), map_keys::get())
 }
 
 /// [`outside`], with another heap.

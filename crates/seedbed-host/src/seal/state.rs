@@ -1,6 +1,6 @@
 //! The seal's own variables, and the switch that turns it on.
 //!
-//! Private nodes each have a copy of the executable's statics (see [`super::statics`]). The seal's
+//! Private nodes each have a copy of the executable's statics (see [`super::memory::statics`]). The seal's
 //! variables must be the same for all of them, so they live in a section that is never copied.
 
 use std::cell::Cell;

@@ -2,8 +2,8 @@
 
 use std::ffi::c_int;
 
+use super::printing::stderr;
 use super::state::SEALED;
-use super::stderr;
 
 /// The process sent its ending.
 pub(crate) const FINISHED: c_int = 70;

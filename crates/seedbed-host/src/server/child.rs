@@ -12,12 +12,13 @@ use seedbed_format::{Attempt, Coverage, Failure, Location, NodeId, Schedule};
 use seedbed_sim::panics::Code;
 use seedbed_sim::{Activation, Host, HostedBoot};
 
-use crate::seal::heap::Heap;
+use crate::seal::memory::heap::Heap;
 use crate::seal::outside::outside;
-use crate::seal::panic_sites::Panicked;
-use crate::seal::source::Backtrace;
 use crate::seal::state::unsealed;
-use crate::seal::{self, SealedBoot, fault, stop};
+use crate::seal::symbols::panic_sites::Panicked;
+use crate::seal::symbols::source::Backtrace;
+use crate::seal::traps::fault;
+use crate::seal::{self, SealedBoot, stop};
 use crate::{registry, sharing};
 
 /// How many log entries share a frame.
@@ -73,14 +74,14 @@ fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
     let has_stalls =
         |schedule: &Schedule| schedule.decisions.stream().any(|each| matches!(each, Decision::Stall { .. }));
     if terms.log_filter.is_some() && attempt.choices.schedule().is_some_and(has_stalls) {
-        seal::logging::hide_filter();
+        seal::printing::logging::hide_filter();
     }
-    attempt.log.iter().for_each(seal::log_text::start);
+    attempt.log.iter().for_each(seal::printing::log_text::start);
     seal::begin(attempt.run.seed, terms);
     let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));
     let host = SealedHost { replies: replies.clone(), allows_sharing: !terms.unshared };
     let mut ending = seedbed_sim::execute(&scenario, &attempt, Box::new(host));
-    if seal::processor::HAS_LEAKED.get() {
+    if seal::traps::processor::HAS_LEAKED.get() {
         ending.coverage.reached.insert(Coverage::HARDWARE_ENTROPY.into(), 1);
     }
     // A long schedule is freed before the one in the ending is encoded.
@@ -156,7 +157,7 @@ impl Host for SealedHost {
     }
 
     fn take_printed(&self, node: NodeId) -> Vec<u8> {
-        seal::log_text::take_printed(node)
+        seal::printing::log_text::take_printed(node)
     }
 
     fn check_fails(&self, failure: &Failure) {

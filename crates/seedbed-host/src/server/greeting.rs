@@ -10,7 +10,8 @@ use seedbed_format::protocol::{self, Guard, Hello, SharedFunction};
 
 use super::Result;
 use crate::registry;
-use crate::seal::{executable, startup};
+use crate::seal::libc::startup;
+use crate::seal::symbols::executable;
 
 /// Sends the [`Hello`].
 pub(super) fn send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {

@@ -6,10 +6,10 @@ use std::{io, mem, ptr};
 
 use seedbed_format::protocol::{self, Guard};
 
-use crate::seal::executable::{self, Executable};
-use crate::seal::interpose::interpose;
-use crate::seal::stack::Continuation;
-use crate::seal::startup::PROGRAM;
+use crate::seal::libc::interpose::interpose;
+use crate::seal::libc::startup::PROGRAM;
+use crate::seal::memory::stack::Continuation;
+use crate::seal::symbols::executable::{self, Executable};
 use crate::seal::{self, Region};
 
 interpose! {

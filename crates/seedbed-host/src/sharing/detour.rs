@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::io;
 
-use crate::seal::patch::{self, JUMP_LENGTH};
+use crate::seal::traps::patch::{self, JUMP_LENGTH};
 
 /// A function whose calls go to another.
 pub(super) struct Detour {

@@ -6,10 +6,11 @@ use std::cell::{Cell, RefCell};
 use super::detour::Detour;
 use super::lazy_statics::LazyStatics;
 use super::{IS_ON, Input, Table};
+use crate::seal::memory::private::on_side_heap;
+use crate::seal::memory::statics;
 use crate::seal::outside::outside;
-use crate::seal::private::on_side_heap;
 use crate::seal::state::{is_sealed, seal_state};
-use crate::seal::{statics, stop};
+use crate::seal::stop;
 
 /// A hook compares its first shortcut with the real function, and then those whose number is a power of this.
 const CHECK_BASE: u64 = 8;

@@ -1,6 +1,6 @@
 //! The arguments of shared functions, as bytes.
 
-use crate::seal::probe;
+use crate::seal::traps::probe;
 
 /// A call with a longer slice is not shared. Its length may be garbage, which would use up the memory limit.
 const LENGTH_MAX: usize = 16 << 20;

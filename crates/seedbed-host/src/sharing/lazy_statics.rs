@@ -14,10 +14,11 @@ use foldhash::fast::FixedState;
 use seedbed_format::NodeId;
 
 use crate::entry::with_kernel;
-use crate::seal::heap::Heap;
-use crate::seal::statics::{self, Word};
-use crate::seal::thread_record::Record;
-use crate::seal::{current, map_keys, outside};
+use crate::seal::memory::heap::Heap;
+use crate::seal::memory::map_keys;
+use crate::seal::memory::statics::{self, Word};
+use crate::seal::memory::thread_record::Record;
+use crate::seal::{current, outside};
 
 /// A boot, unless it is the scenario, and the number of one of its threads if those are told apart.
 type Caller = (Option<(NodeId, u32)>, Option<u64>);

@@ -10,8 +10,9 @@ use seedbed_format::protocol::{SharedFunction, Terms};
 use super::detour::Detour;
 use super::hook::CHECKS_ALL;
 use super::{Hook, Target, hooks};
-use crate::seal::patch::{self, JUMP_LENGTH};
-use crate::seal::{self, executable, stop};
+use crate::seal::symbols::executable;
+use crate::seal::traps::patch::{self, JUMP_LENGTH};
+use crate::seal::{self, stop};
 use crate::server::in_fork;
 
 /// How a trial's process exits if no call reached the hook.

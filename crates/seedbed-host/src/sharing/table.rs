@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 
 use super::{IS_ON, Input};
-use crate::seal::heap::Heap;
-use crate::seal::probe::probe;
+use crate::seal::memory::heap::Heap;
 use crate::seal::state::is_sealed;
+use crate::seal::traps::probe::probe;
 
 /// About how much memory a generation takes when it is full.
 const GENERATION_BYTES: usize = 4 << 20;

@@ -1,0 +1,91 @@
+//! What a process is given when it starts, and what it runs before `main`.
+//!
+//! The server runs none of the executable's constructors. The scenario and every boot run them for
+//! themselves, inside the seal, so what they read is simulated and what they allocate is private.
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int, c_ulong};
+use std::sync::OnceLock;
+use std::{ptr, slice};
+
+use seedbed_sim::Setup;
+
+use super::interpose::interpose;
+use super::libc_state;
+use crate::seal::current;
+use crate::seal::printing::logging;
+use crate::seal::state::{is_sealed, seal_state};
+
+/// The program's name, which is every process's first argument.
+pub(crate) const PROGRAM: &CStr = c"seedbed-build";
+
+seal_state! {
+    /// Set while constructors run. They probe the machine where no user can prevent it, so they find
+    /// that files are absent, and are not refused.
+    pub(crate) static IN_CONSTRUCTORS: Cell<bool> = Cell::new(false);
+}
+
+/// Starts the process whose statics are live: the scenario's, or a boot's.
+pub(crate) fn run(setup: &Setup) {
+    let environment = c_list(setup.environment());
+    libc_state::set_environment(environment);
+    logging::start();
+    construct(setup, environment);
+}
+
+/// Runs the constructors of a process that has no arguments and no environment.
+pub(crate) fn run_constructors() {
+    construct(&Setup::default(), c_list([]));
+}
+
+/// Copies strings to the running process's heap, in a list that ends with null.
+fn c_list<'a>(strings: impl IntoIterator<Item = &'a CStr>) -> *mut *mut c_char {
+    let copies = strings.into_iter().map(|string| string.to_owned().into_raw());
+    Vec::from_iter(copies.chain([ptr::null_mut()])).leak().as_mut_ptr()
+}
+
+/// Runs the executable's constructors, as the C library would before `main`. One of them gives `std` the arguments.
+fn construct(setup: &Setup, environment: *mut *mut c_char) {
+    type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
+    unsafe extern "C" {
+        static __init_array_start: [Constructor; 0];
+        static __init_array_end: [Constructor; 0];
+    }
+    let (start, end) = (&raw const __init_array_start, &raw const __init_array_end);
+    let count = (end.addr() - start.addr()) / size_of::<Constructor>();
+    let arguments = c_list([PROGRAM].into_iter().chain(setup.arguments()));
+    IN_CONSTRUCTORS.set(true);
+    // SAFETY: the linker puts the constructors between these symbols, and none has run on the live statics.
+    unsafe {
+        for constructor in
+            slice::from_raw_parts(ptr::with_exposed_provenance::<Constructor>(start.addr()), count)
+        {
+            constructor(1 + setup.arguments().count() as c_int, arguments, environment);
+        }
+    }
+    IN_CONSTRUCTORS.set(false);
+}
+
+/// The 16 random bytes that the kernel gives each process, drawn when first asked for.
+static RANDOM_BYTES: OnceLock<[u64; 2]> = OnceLock::new();
+
+/// The auxiliary vector, in which the kernel describes the machine to a new process. It names no vDSO,
+/// so crates that would call it make system calls.
+pub(super) fn auxiliary_vector() -> [[c_ulong; 2]; 5] {
+    let random_bytes = RANDOM_BYTES.get_or_init(|| [current::random(), current::random()]);
+    [
+        [libc::AT_PAGESZ, 4096],
+        [libc::AT_CLKTCK, 100],
+        [libc::AT_RANDOM, random_bytes.as_ptr() as c_ulong],
+        [libc::AT_EXECFN, PROGRAM.as_ptr() as c_ulong],
+        [libc::AT_NULL, 0],
+    ]
+}
+
+interpose! {
+    // The executable's own headers are the same on every machine.
+    fn getauxval(key: c_ulong) -> c_ulong
+    where true = is_sealed() && !matches!(key, libc::AT_PHDR | libc::AT_PHENT | libc::AT_PHNUM) => {
+        auxiliary_vector().into_iter().find(|[known, _]| *known == key).map_or(0, |[_, value]| value)
+    }
+}

@@ -1,0 +1,370 @@
+//! An allocator whose addresses depend only on the order of requests.
+//!
+//! A heap is a bump pointer with a free list for each size class. Each block follows a word that names
+//! its heap and class, so freeing or growing a block keeps it in the heap that it came from, whoever does it.
+//!
+//! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s state outlives a call.
+
+use std::cell::Cell;
+use std::ops::{Deref, Range};
+use std::ptr;
+
+use seedbed_sim::prefetch::prefetch;
+
+use super::allocator_counters;
+use super::layout::{self, Stripes};
+use crate::seal::state::seal_state;
+use crate::seal::stop;
+
+const HEADER: usize = size_of::<usize>();
+const ALIGNMENT: usize = 16;
+const CLASSES: usize = 144;
+/// A header holds an address in this many bits, and a class above them.
+const ADDRESS_BITS: u32 = 48;
+/// The class of an over-aligned block. Its header's address is the block that contains it.
+const INTERIOR: usize = 0xffff;
+/// Free blocks of this size go back to the kernel.
+const LARGE: usize = 4 << 20;
+const FULL: &str = "a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB";
+
+seal_state! {
+    static CURRENT: Cell<Option<Heap>> = Cell::new(None);
+    /// The bytes that the attempt may still take.
+    static ALLOWANCE: Cell<usize> = Cell::new(usize::MAX);
+}
+
+struct HeapState {
+    unused: Range<usize>,
+    /// Where small blocks go once `unused` is full.
+    stripes: Option<Stripes>,
+    /// For the blocks that fit in neither.
+    reserve: Range<usize>,
+    /// The bytes of the blocks that are in use.
+    live: usize,
+    blocks: usize,
+    /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
+    /// still counts.
+    charged: usize,
+    free: [usize; CLASSES],
+}
+
+/// A handle to a heap.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Heap(ptr::NonNull<HeapState>);
+
+impl Heap {
+    /// The simulator's, which the scenario's monitors and conditions use too.
+    pub(crate) const SIMULATOR: Self = Self::at(layout::SIMULATORS_HEAP[0].start);
+    /// That of the scenario's own lines.
+    pub(crate) const SCENARIO: Self = Self::at(layout::SCENARIOS_HEAP[0].start);
+
+    const fn at(address: usize) -> Self {
+        // SAFETY: no region starts at zero.
+        Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
+    }
+
+    /// Starts an empty heap that uses `first`, where it keeps its state, then any `stripes`, and then `reserve`.
+    ///
+    /// # Safety
+    /// All must be zero and unused, and stay mapped while the heap or its blocks are in use.
+    pub(crate) unsafe fn create(
+        first: Range<usize>,
+        stripes: Option<Stripes>,
+        reserve: Range<usize>,
+    ) -> Self {
+        let heap = Self::at(first.start);
+        let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
+        // SAFETY: the caller's promise.
+        unsafe {
+            heap.0.write(HeapState {
+                unused,
+                stripes,
+                reserve,
+                live: 0,
+                blocks: 0,
+                charged: 0,
+                free: [0; CLASSES],
+            })
+        };
+        heap
+    }
+
+    /// Clears the stripes that this heap has used.
+    ///
+    /// # Safety
+    /// None of its blocks may be used again.
+    pub(super) unsafe fn clear_stripes(self) {
+        // SAFETY: the caller's promise, and the module's invariants.
+        unsafe { self.0.as_ref().stripes.iter().for_each(|stripes| stripes.clear()) };
+    }
+
+    /// The heap that serves `malloc`, if the C library's does not.
+    #[inline]
+    pub(crate) fn current() -> Option<Self> {
+        CURRENT.get()
+    }
+
+    /// Serves `malloc` from this heap.
+    #[inline]
+    pub(crate) fn select(self) {
+        CURRENT.set(Some(self));
+    }
+
+    /// Serves `malloc` from this heap while `code` runs.
+    #[inline]
+    pub(crate) fn during<R>(self, code: impl FnOnce() -> R) -> R {
+        let before = CURRENT.replace(Some(self));
+        let result = if self == Self::SIMULATOR { allocator_counters::unchanged_by(code) } else { code() };
+        CURRENT.set(before);
+        result
+    }
+
+    /// The bytes of this heap that count against the attempt's limit.
+    pub(super) fn charged(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.charged
+    }
+
+    /// The bytes of the blocks that are in use, with their headers and rounding.
+    pub(crate) fn live(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.live
+    }
+
+    /// How many blocks are in use.
+    pub(crate) fn blocks(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.blocks
+    }
+
+    /// Prefetches the count that [`live`](Self::live) reads.
+    pub(super) fn prefetch(self) {
+        // SAFETY: see the module's invariants.
+        prefetch(&unsafe { self.0.as_ref() }.live);
+    }
+
+    /// A block of at least `size` bytes, and whether it is known to be zero.
+    #[inline]
+    pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
+        let class = class_of(size);
+        // SAFETY: see the module's invariants.
+        let state = unsafe { self.0.as_mut() };
+        match state.free.get(class) {
+            None => stop::out_of_memory(),
+            Some(0) => (self.carve(class), true),
+            Some(&block) => {
+                // SAFETY: a free block starts with the address of the next.
+                state.free[class] = unsafe { *(block as *const usize) };
+                state.live += size_of_class(class);
+                state.blocks += 1;
+                if size_of_class(class) >= LARGE {
+                    state.charged += charge(size_of_class(class));
+                }
+                (block as _, false)
+            }
+        }
+    }
+
+    /// An untouched block, for a class that has no free one.
+    #[cold]
+    fn carve(mut self, class: usize) -> *mut u8 {
+        let header = self.0.addr().get() | class << ADDRESS_BITS;
+        // SAFETY: see the module's invariants.
+        let state = unsafe { self.0.as_mut() };
+        let size = size_of_class(class);
+        state.charged += charge(size);
+        state.live += size;
+        state.blocks += 1;
+        // A larger block would waste too much of a stripe.
+        if size > state.unused.len()
+            && size <= layout::STRIPE / 4
+            && let Some(stripe) = state.stripes.as_mut().and_then(Stripes::take)
+        {
+            state.unused = aligned(stripe);
+        }
+        let room = if size <= state.unused.len() { &mut state.unused } else { &mut state.reserve };
+        if size > room.len() {
+            stop::die(FULL);
+        }
+        let start = room.start;
+        room.start += size;
+        // SAFETY: `start` is unused memory of this heap.
+        unsafe { *(start as *mut usize) = header };
+        (start + HEADER) as _
+    }
+
+    /// Gives up `size` bytes of whole pages for good. Only `charged` bytes of them count against the limit.
+    pub(super) fn reserve_pages(mut self, size: usize, charged: usize) -> Range<usize> {
+        // SAFETY: see the module's invariants.
+        let state = unsafe { self.0.as_mut() };
+        if size > state.reserve.len() {
+            stop::die(FULL);
+        }
+        state.charged += charge(charged);
+        state.reserve.end -= size;
+        state.reserve.end..state.reserve.end + size
+    }
+
+    /// The addresses of the block that contains this one.
+    ///
+    /// # Safety
+    /// It must lie in a block of this heap.
+    pub(super) unsafe fn block_around(self, address: usize) -> Range<usize> {
+        let block_at = |start: usize| {
+            // SAFETY: the search ends at the block's header, so the word lies in the block or is that header.
+            let word = unsafe { ((start - HEADER) as *const usize).read_volatile() };
+            let (heap, class) = (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS);
+            (heap == self.0.addr().get() && class < CLASSES)
+                .then(|| start..start + size_of_class(class) - HEADER)
+        };
+        let mut blocks = (0..=address / ALIGNMENT).rev().filter_map(|step| block_at(step * ALIGNMENT));
+        blocks.find(|block| block.contains(&address)).expect("a header precedes each block")
+    }
+
+    /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
+    pub(super) fn allocate_aligned(self, size: usize, alignment: usize) -> *mut u8 {
+        if alignment <= ALIGNMENT {
+            return self.allocate(size).0;
+        }
+        let outer = self.allocate(size.saturating_add(alignment)).0.addr();
+        let block = (outer + 1).next_multiple_of(alignment);
+        // SAFETY: `block` is between `ALIGNMENT` and `alignment` bytes into the outer block.
+        unsafe { *((block - HEADER) as *mut usize) = outer | INTERIOR << ADDRESS_BITS };
+        block as _
+    }
+}
+
+/// A value from the simulator's heap, which a node's code may look at. Freeing it does not count as the node's doing.
+pub(crate) struct Lent<T>(Option<T>);
+
+impl<T> Lent<T> {
+    pub(crate) fn new(value: T) -> Self {
+        Self(Some(value))
+    }
+}
+
+impl<T> Deref for Lent<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("it has not been dropped")
+    }
+}
+
+impl<T> Drop for Lent<T> {
+    fn drop(&mut self) {
+        Heap::SIMULATOR.during(|| self.0 = None);
+    }
+}
+
+/// A live block of some [`Heap`].
+pub(super) struct Block {
+    pub(super) heap: Heap,
+    class: usize,
+    start: usize,
+    /// The bytes from the pointer that was handed out to the end.
+    pub(super) capacity: usize,
+}
+
+impl Block {
+    /// The block behind `pointer`, or `None` if that is null or the C library's.
+    ///
+    /// # Safety
+    /// `pointer` must be null, or have come from `malloc` and not been freed.
+    #[inline]
+    pub(super) unsafe fn of(pointer: *mut u8) -> Option<Self> {
+        let header = |block: usize| {
+            // SAFETY: a header precedes each block.
+            let word = unsafe { *((block - HEADER) as *const usize) };
+            (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS)
+        };
+        // Without the seal's heaps, as in an ordinary test, the C library's memory can be anywhere.
+        (Heap::current().is_some() && layout::ALL.contains(&pointer.addr())).then(|| {
+            let (start, (heap, class)) = match header(pointer.addr()) {
+                (outer, INTERIOR) => (outer, header(outer)),
+                plain => (pointer.addr(), plain),
+            };
+            let capacity = start + size_of_class(class) - HEADER - pointer.addr();
+            Self { heap: Heap::at(heap), class, start, capacity }
+        })
+    }
+
+    /// Whether the block is as good as a new one of `size` bytes.
+    #[inline]
+    pub(super) fn suits(&self, size: usize) -> bool {
+        size <= self.capacity && size >= self.capacity / 4
+    }
+
+    /// Returns the block to its heap.
+    #[inline]
+    pub(super) fn free(mut self) {
+        // SAFETY: see the module's invariants.
+        let state = unsafe { self.heap.0.as_mut() };
+        let size = size_of_class(self.class);
+        state.live -= size;
+        state.blocks -= 1;
+        if size >= LARGE {
+            state.charged -= refund(size);
+            // SAFETY: the block is dead, and the range excludes both neighbouring headers.
+            unsafe { layout::discard(self.start..self.start + size - HEADER) };
+        }
+        // SAFETY: the block is dead, and has room for an address.
+        unsafe { *(self.start as *mut usize) = state.free[self.class] };
+        state.free[self.class] = self.start;
+    }
+}
+
+/// Sets the attempt's memory limit.
+pub(crate) fn allow(bytes: usize) {
+    ALLOWANCE.set(bytes);
+}
+
+/// Counts `bytes` against the limit and returns them, or ends the attempt.
+pub(super) fn charge(bytes: usize) -> usize {
+    ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
+    bytes
+}
+
+/// Undoes [`charge`].
+pub(super) fn refund(bytes: usize) -> usize {
+    ALLOWANCE.set(ALLOWANCE.get().saturating_add(bytes));
+    bytes
+}
+
+/// The part of `range` in which a block that follows its header is aligned.
+fn aligned(range: Range<usize>) -> Range<usize> {
+    range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end
+}
+
+/// Classes step by 16 bytes up to 512, and then four times for each doubling.
+#[inline]
+fn class_of(size: usize) -> usize {
+    let last = size.saturating_add(HEADER - 1);
+    if last < 512 {
+        return last / 16;
+    }
+    let shift = last.ilog2() as usize - 2;
+    shift * 4 + (last >> shift)
+}
+
+/// The size of a class's blocks, with their header.
+#[inline]
+fn size_of_class(class: usize) -> usize {
+    if class < 32 { (class + 1) * 16 } else { (class % 4 + 5) << (class / 4 - 1) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_gets_the_smallest_aligned_class_that_holds_it() {
+        let near_powers = (13..36).flat_map(|power| (0..32).map(move |step| (1 << power) - 16 + step));
+        for size in (0..5000).chain(near_powers) {
+            let class = class_of(size);
+            assert!(class < CLASSES && size_of_class(class).is_multiple_of(ALIGNMENT));
+            assert!(size_of_class(class) >= size + HEADER, "{size} overflows its class");
+            assert!(class == 0 || size_of_class(class - 1) < size + HEADER, "{size} fits a smaller class");
+        }
+    }
+}

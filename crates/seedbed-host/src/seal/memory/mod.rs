@@ -1,0 +1,18 @@
+//! Where an attempt's memory is, and the part of it that each boot has to itself.
+
+pub(super) mod allocator_counters;
+pub(super) mod allocators;
+pub(crate) mod anonymous_memory;
+pub(crate) mod heap;
+pub(super) mod layout;
+pub(super) mod malloc;
+pub(crate) mod map_keys;
+pub(crate) mod mapped_files;
+pub(super) mod mappings;
+pub(crate) mod mmap;
+pub(super) mod operator_new;
+pub(crate) mod private;
+pub(super) mod snapshot;
+pub(crate) mod stack;
+pub(crate) mod statics;
+pub(crate) mod thread_record;

@@ -1,0 +1,184 @@
+//! Running node code so that it can be abandoned, and turning the reason into a failure.
+//!
+//! A node that escapes, crashes or panics cannot be unwound: it may be inside C code or a signal
+//! handler. It runs on a stack of its own instead, and a fault just switches back to the simulator.
+//!
+//! Invariant: abandoned frames are never resumed or dropped. After a panic the simulator crashes the boot,
+//! or ends the attempt. After an escape it always ends the attempt.
+
+use std::cell::Cell;
+
+use seedbed_format::{Failure, Location};
+use seedbed_sim::{Activation, panics};
+
+use super::advice::advice;
+use crate::entry::points::Interruptibility;
+use crate::seal::current::{ENTROPY, NODE, NOW, SKEW};
+use crate::seal::memory::heap::Heap;
+use crate::seal::memory::private::PrivateMemory;
+use crate::seal::memory::stack::Continuation;
+use crate::seal::memory::thread_record::Record;
+use crate::seal::outside::IS_OUTSIDE;
+use crate::seal::state::{SEALED, seal_state, unsealed};
+use crate::seal::stop;
+use crate::seal::symbols::panic_sites::Panicked;
+use crate::seal::symbols::source::{Backtrace, Source};
+
+/// The escapes that any bug can lead to, so that only their functions tell them apart.
+const CRASHES: [&str; 4] = [
+    "aborted the process",
+    "ran an illegal instruction",
+    "raised an arithmetic fault",
+    "touched invalid memory",
+];
+const OVERFLOW: &str = "overflowed its stack";
+
+enum Fault {
+    Escape { action: &'static str, detail: String, backtrace: Backtrace },
+    Panic { message: String, location: Option<Location>, backtrace: Backtrace },
+    Found(Failure),
+}
+
+seal_state! {
+    static SIMULATOR: Continuation = Continuation::new();
+    static FAULT: Cell<Option<Box<Fault>>> = Cell::new(None);
+    /// Where the scenario's own code last panicked.
+    pub(crate) static SCENARIO_PANIC: Cell<Option<(Location, Backtrace)>> = Cell::new(None);
+}
+
+/// Runs `code` as the node that `activation` names, on the stack and in the `memory` of its boot.
+///
+/// # Safety
+/// As for [`PrivateMemory::enter`].
+pub(crate) unsafe fn activate(
+    activation: Activation,
+    memory: &mut PrivateMemory,
+    mut code: &mut dyn FnMut(),
+) -> Result<(), Box<Failure>> {
+    let Activation { node, boot, now, skew, entropy } = activation;
+    NODE.set(Some((node, boot)));
+    NOW.set(now);
+    SKEW.set(skew);
+    let (scenario_entropy, stack_top) = (ENTROPY.replace(entropy), memory.stack_top());
+    let mut run = || seedbed_node_runs(node.0, now.0, &mut code);
+    // SAFETY: the caller's promise. The stack is unused between turns, and see the module's invariant.
+    unsafe { memory.enter(|| SIMULATOR.call_on(stack_top, &mut run)) };
+    ENTROPY.set(scenario_entropy);
+    NODE.set(None);
+    FAULT.take().map_or(Ok(()), |fault| Err(Box::new(Failure { nodes: vec![node], ..fault.explain() })))
+}
+
+/// A debugger's breakpoint at the start of each activation, with the node and the time in
+/// nanoseconds as its first two arguments.
+#[unsafe(no_mangle)]
+#[inline(never)]
+extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()) {
+    std::hint::black_box((node, now));
+    code();
+}
+
+/// Ends the activation with a `no-escape` failure. `action` completes "a node …", and `detail` may
+/// add what differs from case to case.
+#[cold]
+pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> ! {
+    Heap::SIMULATOR.select();
+    if NODE.get().is_some() && std::thread::panicking() {
+        panicked(&format!("its own panic hook then {action}"), None);
+    }
+    let fault = Fault::Escape { action, detail: detail(), backtrace: unsealed(Backtrace::capture) };
+    if NODE.get().is_none() {
+        let Failure { message, location, .. } = fault.explain();
+        stop::die(&format!(
+            "the scenario {message}{}",
+            location.map_or(String::new(), |at| format!(" at {at}"))
+        ));
+    }
+    seedbed_node_fails(Box::new(fault))
+}
+
+/// Ends the activation with a `no-panic` failure. Without a `location`, the backtrace supplies one.
+#[cold]
+pub(super) fn panicked(message: &str, location: Option<Location>) -> ! {
+    Heap::SIMULATOR.select();
+    let backtrace = unsealed(Backtrace::capture);
+    seedbed_node_fails(Box::new(Fault::Panic { message: message.into(), location, backtrace }))
+}
+
+/// Ends the activation with a failure that the host has found, and has made on the simulator's heap.
+#[cold]
+pub(crate) fn fail(failure: Failure) -> ! {
+    Heap::SIMULATOR.select();
+    seedbed_node_fails(Box::new(Fault::Found(failure)))
+}
+
+/// Abandons the activation. As a debugger's breakpoint, it still has the node's frames beneath it.
+#[unsafe(no_mangle)]
+#[inline(never)]
+fn seedbed_node_fails(fault: Box<Fault>) -> ! {
+    FAULT.set(Some(fault));
+    abandon()
+}
+
+/// Ends the activation where it is. The boot must get no further input.
+pub(crate) fn abandon() -> ! {
+    SEALED.set(true);
+    IS_OUTSIDE.set(false);
+    super::probe::IS_PROBING.set(false);
+    crate::sharing::recover();
+    Interruptibility::take();
+    // SAFETY: `activate` is waiting in `SIMULATOR`, and the thread that was running never runs again.
+    unsafe {
+        Record::home().select();
+        Continuation::new().switch_to(&SIMULATOR);
+    }
+    unreachable!("an abandoned activation is never resumed")
+}
+
+impl Fault {
+    #[cold]
+    fn explain(self) -> Failure {
+        let (check, cause, message, location) = match self {
+            Self::Found(failure) => return failure,
+            Self::Panic { message, location, backtrace } => {
+                let location =
+                    location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
+                let cause = panics::of_node(&message, location.as_ref(), &Panicked(backtrace));
+                (Failure::NO_PANIC, cause, message, location)
+            }
+            Self::Escape { action, detail, backtrace } => {
+                let mut message =
+                    if detail.is_empty() { action.into() } else { format!("{action} ({detail})") };
+                let blame = unsealed(|| backtrace.blame());
+                message += &blame.dependency_clause();
+                let location = blame.source.and_then(|source| match source {
+                    Source::Line(location) => Some(location),
+                    Source::Function(name) => {
+                        message +=
+                            &format!(" in `{name}`; build with `debug = \"line-tables-only\"` for the line");
+                        None
+                    }
+                });
+                message.extend(advice(action).map(|advice| format!("\n{advice}")));
+                let function = unsealed(|| match action {
+                    OVERFLOW => backtrace.recursive_function(),
+                    _ if CRASHES.contains(&action) => backtrace.function_at(location.as_ref()?),
+                    _ => None,
+                });
+                let cause = panics::with_detail(
+                    format!("a node {action}"),
+                    function.map(|name| format!("in `{name}`")),
+                );
+                (Failure::NO_ESCAPE, cause, message, location)
+            }
+        };
+        Failure {
+            check: check.into(),
+            cause,
+            circumstances: Vec::new(),
+            subject: None,
+            message,
+            nodes: Vec::new(),
+            location,
+        }
+    }
+}

@@ -39,6 +39,8 @@ const SAMPLES_3: [&[u8]; 4] = [
     include_bytes!("samples/inconclusive-3.seedbed"),
 ];
 const LONG_3: &[u8] = include_bytes!("samples/long-3.seedbed");
+/// A run of the stock discovery scenario that had two failures.
+const STOCK_3: &[u8] = include_bytes!("samples/stock-3.seedbed");
 
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
@@ -65,16 +67,9 @@ fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
 }
 
 #[test]
-fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
-    for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 3));
-    }
-}
-
-#[test]
-fn each_sample_of_version_3_is_written_back_unchanged() {
-    for file in SAMPLES_3.into_iter().chain([LONG_3]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), file);
+fn each_sample_of_versions_2_and_3_is_written_back_with_only_its_version_changed() {
+    for file in [SAMPLES_2, SAMPLES_3].concat().into_iter().chain([LONG_2, LONG_3, STOCK_3]) {
+        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 4));
     }
 }
 
@@ -150,7 +145,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 4)), Err(DecodeError::Version(4)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 5)), Err(DecodeError::Version(5)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

@@ -5,7 +5,6 @@
 //! second byte starts again from 1, and the node's own port goes up by one, so its address is still a new one.
 //! If the node is behind a NAT, that has the address `127.251.(n / 256).(n % 256)`.
 
-use crate::Datagram;
 use seedbed_format::NodeId;
 use std::net::{IpAddr, SocketAddr};
 
@@ -47,12 +46,6 @@ pub(crate) fn mapped(address: SocketAddr) -> SocketAddr {
         SocketAddr::V4(address) => (address.ip().to_ipv6_mapped(), address.port()).into(),
         SocketAddr::V6(_) => address,
     }
-}
-
-/// The node that a datagram is for, which may be one that is declared later.
-#[inline]
-pub(crate) fn receiver(datagram: &Datagram) -> Option<NodeId> {
-    datagram.to.or_else(|| owner(datagram.destination))
 }
 
 /// The node that this address was made for. After a swap another has it, which only the routes know.

@@ -1,6 +1,6 @@
 //! Every datagram on its way, in one table of reusable slots.
 
-use crate::{Datagram, address};
+use crate::{Datagram, Packets};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::{Index, IndexMut};
 
@@ -38,6 +38,11 @@ impl Flight {
         self.before_arrival.as_deref().unwrap_or(&self.datagram)
     }
 
+    /// Whether a pattern matches the datagram as it is now.
+    pub fn matches(&self, packets: &Packets) -> bool {
+        packets.matches(&self.datagram, self.receiver)
+    }
+
     pub fn arrive(&mut self, receiver: NodeId, now: VirtualTime) {
         if self.datagram.to != Some(receiver) {
             self.before_arrival = Some(Box::new(self.datagram));
@@ -65,13 +70,13 @@ fn size_class(payload: &[u8]) -> usize {
 impl Flights {
     /// Starts a flight, and returns its slot.
     #[inline]
-    pub fn add(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
+    pub fn add(&mut self, id: EventId, datagram: Datagram, receiver: Option<NodeId>, payload: &[u8]) -> u32 {
         let flight = Flight {
             id,
             datagram,
             before_arrival: None,
             payload: Vec::new(),
-            receiver: address::receiver(&datagram),
+            receiver,
             earliest: datagram.sent,
             ready: datagram.sent,
             base_arrival: None,

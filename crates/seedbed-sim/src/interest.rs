@@ -2,7 +2,7 @@
 //!
 //! Thanks to the index, an event costs nothing for the windows and watches that it does not touch.
 
-use crate::{Happening, Seen, address};
+use crate::{Happening, Seen};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use seedbed_format::{Kind, NodeId};
 use std::collections::BTreeSet;
@@ -132,7 +132,7 @@ impl Subscribers {
             _ => {}
         }
         if let Some(datagram) = seen.what.datagram().filter(|_| self.datagram_interests > 0) {
-            let receiver = address::receiver(datagram);
+            let receiver = datagram.to.or(seen.receiver);
             let whole = datagram.label.kind;
             let parts = whole.parts().filter(|&part| part != whole);
             for kind in [None, Some(whole)].into_iter().chain(parts.map(Some)) {

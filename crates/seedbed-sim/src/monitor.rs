@@ -29,6 +29,8 @@ pub struct Seen<'a, E> {
     pub what: Happening<'a, E>,
     /// The encoding of a command, or of a published value's type. It is empty for other events.
     pub(crate) detail: &'a [u8],
+    /// The node that a datagram was sent to, even if that has yet to be declared.
+    pub(crate) receiver: Option<NodeId>,
 }
 
 /// The kinds of event.
@@ -163,7 +165,16 @@ impl<'a, E> Seen<'a, E> {
             RecordKind::Command(detail) | RecordKind::Publish(_, _, detail) => world.log().bytes.get(detail),
             _ => &[],
         };
-        Some(Self { detail, ..Self::new(record, what) })
+        let receiver = match record.kind {
+            RecordKind::Send(slot)
+            | RecordKind::Drop(slot, _)
+            | RecordKind::Duplicate(slot)
+            | RecordKind::Delay(slot, _)
+            | RecordKind::Hold(slot)
+            | RecordKind::Forge(slot, _) => world.network.flight(slot).receiver,
+            _ => None,
+        };
+        Some(Self { detail, receiver, ..Self::new(record, what) })
     }
 
     #[inline]
@@ -171,7 +182,7 @@ impl<'a, E> Seen<'a, E> {
         &LogRecord { time, id, cause, node, boot, .. }: &LogRecord,
         what: Happening<'a, E>,
     ) -> Self {
-        Self { time, id, cause, node, boot, what, detail: &[] }
+        Self { time, id, cause, node, boot, what, detail: &[], receiver: None }
     }
 }
 

@@ -1,10 +1,10 @@
 //! The simulated driver. It notes what a node does as [`Effects`], which the world applies after the turn.
 
-use crate::PointCounts;
 use crate::dice::mix;
 use crate::disk::{Files, SyncScope};
 use crate::memo::Memo;
-use crate::turn::{Boot, Effect, Effects, StallReport};
+use crate::turn::{Boot, Effect, Effects, Send, StallReport};
+use crate::{PointCounts, Uncarried};
 use seedbed_format::schedule::{SendError, Stall};
 use seedbed_format::{EventId, Exit, Label, VirtualTime};
 use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
@@ -26,6 +26,15 @@ pub trait Port: Driver {
         label: Label,
         wants_errors: bool,
     );
+
+    /// The length of the prefix that the node's address shares with its subnet.
+    fn prefix(&self) -> u8;
+
+    /// Reports traffic that Linux would have sent.
+    fn report_uncarried(&mut self, traffic: Uncarried);
+
+    /// Reports that the node has looked up a name that nothing defines.
+    fn report_unknown_name(&mut self, name: &str);
 
     /// The node's circumstances during this turn.
     fn conditions(&self) -> Conditions;
@@ -121,7 +130,19 @@ impl Port for TurnPort<'_> {
         wants_errors: bool,
     ) {
         let payload = self.effects.bytes.store(payload);
-        self.effects.list.push(Effect::Send { source, destination, label, payload, wants_errors });
+        self.effects.list.push(Effect::Send(Send { source, destination, label, payload, wants_errors }));
+    }
+
+    fn prefix(&self) -> u8 {
+        self.boot.prefix
+    }
+
+    fn report_uncarried(&mut self, traffic: Uncarried) {
+        self.effects.list.push(Effect::Uncarried(traffic));
+    }
+
+    fn report_unknown_name(&mut self, name: &str) {
+        self.effects.list.push(Effect::UnknownName(self.effects.bytes.store(name.as_bytes())));
     }
 
     fn conditions(&self) -> Conditions {
@@ -143,7 +164,14 @@ impl Port for TurnPort<'_> {
 
     fn has_had_effect(&self) -> bool {
         let is_private = |effect: &_| {
-            matches!(effect, Effect::SetTimer { .. } | Effect::CancelTimer(_) | Effect::Stall(_))
+            matches!(
+                effect,
+                Effect::SetTimer { .. }
+                    | Effect::CancelTimer(_)
+                    | Effect::Stall(_)
+                    | Effect::Uncarried(_)
+                    | Effect::UnknownName(_)
+            )
         };
         !self.effects.list.iter().all(is_private)
     }

@@ -7,7 +7,7 @@
 use crate::bytes::{Bytes, Span};
 use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
 use crate::prefetch::Depth;
-use crate::{Conditions, Host, Input, PointCounts, Program, Setup};
+use crate::{Conditions, Host, Input, PointCounts, Program, Setup, Uncarried};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{EventId, Exit, Failure, Label, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
@@ -37,19 +37,14 @@ pub(crate) struct Boot {
     pub number: u32,
     pub id: EventId,
     pub address: SocketAddr,
+    /// The length of its subnet's prefix.
+    pub prefix: u8,
 }
 
 /// Something that a node did. Its spans lie in [`Effects::bytes`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Effect {
-    Send {
-        source: SocketAddr,
-        destination: SocketAddr,
-        label: Label,
-        payload: Span,
-        /// Whether the node wants to hear if the port is closed.
-        wants_errors: bool,
-    },
+    Send(Send),
     /// Each boot numbers its own timers.
     SetTimer {
         number: u64,
@@ -77,6 +72,19 @@ pub(crate) enum Effect {
         value_type: Span,
     },
     Stall(StallReport),
+    Uncarried(Uncarried),
+    UnknownName(Span),
+}
+
+/// A datagram that a node has sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Send {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub label: Label,
+    pub payload: Span,
+    /// Whether the node wants to hear if the port is closed.
+    pub wants_errors: bool,
 }
 
 /// A planned stall that has taken effect.

@@ -183,7 +183,16 @@ impl<'a> View<'a> {
                 let value = state.past.value(name, self.position())??;
                 let what = Happening::Published(name, &value.bytes);
                 let (time, id, boot) = (self.now(), self.0.timeline.root(), state.boots);
-                Some(Seen { time, id, cause: None, node, boot, what, detail: &value.value_type })
+                Some(Seen {
+                    time,
+                    id,
+                    cause: None,
+                    node,
+                    boot,
+                    what,
+                    detail: &value.value_type,
+                    receiver: None,
+                })
             })
         })
     }

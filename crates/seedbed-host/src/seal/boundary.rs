@@ -14,6 +14,7 @@ use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transpo
 use seedbed_sim::Conditions;
 use seedbed_sim::PointCounts;
 use seedbed_sim::Port;
+use seedbed_sim::Uncarried;
 use seedbed_sim::disk::Files;
 
 use super::memory::heap::Heap;
@@ -37,6 +38,10 @@ impl Port for Boundary<'_> {
         self.0.conditions()
     }
 
+    fn prefix(&self) -> u8 {
+        self.0.prefix()
+    }
+
     fn may_exit(&self) -> bool {
         self.0.may_exit()
     }
@@ -47,6 +52,8 @@ impl Port for Boundary<'_> {
 
     forward! {
         fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
+        fn report_uncarried(&mut self, traffic: Uncarried);
+        fn report_unknown_name(&mut self, name: &str);
         fn refuse_datagram(&mut self);
         fn exit(&mut self, exit: Exit) -> bool;
         fn planned_stalls(&mut self) -> Option<&[Stall]>;

@@ -1,7 +1,7 @@
 //! Patterns over datagrams' labels and ends, and the conditions made from them.
 
 use super::scope::Scope;
-use crate::{Condition, Datagram, Flaw, Happening, Interest, PerNode, Seen, View, address};
+use crate::{Condition, Datagram, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{Kind, Label, NodeId, VirtualTime};
 use std::fmt;
 use std::rc::Rc;
@@ -120,15 +120,16 @@ impl Packets {
         Traffic { packets: self, delivered: true, miss: None }
     }
 
-    pub(crate) fn matches(&self, datagram: &Datagram) -> bool {
-        self.has_kind_of(datagram) && self.has_ends_of(datagram) && self.has_fields_of(datagram)
+    /// `receiver` counts if the datagram names none, since it is for a node that has yet to be declared.
+    pub(crate) fn matches(&self, datagram: &Datagram, receiver: Option<NodeId>) -> bool {
+        self.has_kind_of(datagram) && self.has_ends_of(datagram, receiver) && self.has_fields_of(datagram)
     }
 
     /// Which parts of the pattern a datagram meets, the most telling first.
-    fn likeness(&self, datagram: &Datagram) -> [bool; 3] {
+    fn likeness(&self, datagram: &Datagram, receiver: Option<NodeId>) -> [bool; 3] {
         let has_kind = self.has_kind_of(datagram);
         // A guard may assume its kind, so it is not tried on other kinds.
-        [has_kind, self.has_ends_of(datagram), has_kind && self.has_fields_of(datagram)]
+        [has_kind, self.has_ends_of(datagram, receiver), has_kind && self.has_fields_of(datagram)]
     }
 
     fn kind_name(&self) -> &str {
@@ -139,9 +140,9 @@ impl Packets {
         self.kind.is_none_or(|kind| datagram.label.kind.includes(kind))
     }
 
-    fn has_ends_of(&self, datagram: &Datagram) -> bool {
+    fn has_ends_of(&self, datagram: &Datagram, receiver: Option<NodeId>) -> bool {
         let from = datagram.from;
-        let Some(to) = address::receiver(datagram) else {
+        let Some(to) = datagram.to.or(receiver) else {
             return self.senders.contains(from) && self.receivers.listed().is_none() && self.pairs.is_empty();
         };
         let is_pair = |pair: &[NodeId; 2]| *pair == [from, to] || *pair == [to, from];
@@ -192,7 +193,7 @@ pub(super) fn show(datagram: &Datagram, view: View<'_>) -> String {
 pub struct Traffic {
     packets: Packets,
     delivered: bool,
-    miss: Option<(Datagram, &'static str, VirtualTime)>,
+    miss: Option<(Datagram, &'static str, VirtualTime, [bool; 3])>,
 }
 
 impl Traffic {
@@ -233,7 +234,7 @@ impl<E> Condition<E> for Traffic {
     fn check(&mut self, seen: Option<&Seen<'_, E>>, _: View<'_>) -> Option<Datagram> {
         match (&seen?.what, self.delivered) {
             (&Happening::Sent(datagram, _), false) | (&Happening::Delivered(datagram, _), true) => {
-                self.packets.matches(datagram).then_some(*datagram)
+                self.packets.matches(datagram, seen?.receiver).then_some(*datagram)
             }
             _ => None,
         }
@@ -277,15 +278,15 @@ impl<E> Condition<E> for Traffic {
             Happening::Delayed(datagram, _) => (datagram, "delayed"),
             _ => return,
         };
-        if self.miss.is_none_or(|(miss, ..)| self.packets.likeness(datagram) >= self.packets.likeness(&miss))
-        {
-            self.miss = Some((*datagram, fate, seen.time));
+        let likeness = self.packets.likeness(datagram, seen.receiver);
+        if self.miss.is_none_or(|(.., nearest)| likeness >= nearest) {
+            self.miss = Some((*datagram, fate, seen.time, likeness));
         }
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
         match &self.miss {
-            Some((datagram, fate, time)) => {
+            Some((datagram, fate, time, _)) => {
                 format!("the nearest was {}, {fate} at {time}", show(datagram, view))
             }
             None => "no such datagram was sent".into(),

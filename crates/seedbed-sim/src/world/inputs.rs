@@ -1,17 +1,13 @@
-//! How an input passes through the world: it reaches a node, the node's code runs, and the effects are applied one at a
-//! time. A datagram starts as an [`Effect::Send`], gets its fate in [`World::send`], and reaches its receiver in
-//! [`World::arrive`]. All the way it is named by its `slot` in the network's table of flights.
+//! How an input reaches a node, and the node's code runs. `effects.rs` applies what comes of that.
 
 use super::World;
 use super::nodes::{Timer, Waiting};
 use super::turns::{Handled, InputKind};
-use crate::dice::Branch;
 use crate::disk::FinishedSync;
-use crate::queue::{Due, Task};
+use crate::queue::Due;
 use crate::record::RecordKind;
-use crate::strategy::HandledEvent;
-use crate::turn::{Boot, Effect, Turn};
-use crate::{ClosedPort, Conditions, Datagram, Faults, Input, Loss, address};
+use crate::turn::{Boot, Turn};
+use crate::{ClosedPort, Conditions, Datagram, Input, Loss, address};
 use seedbed_format::{EventId, NodeId};
 
 impl World {
@@ -181,7 +177,8 @@ impl World {
             InputKind::Command(bytes) => Input::Command(self.timeline.log.bytes.get(bytes)),
         };
         let state = &self.nodes[node.index()];
-        let boot = Boot { number: state.boots, id: state.boot_id, address: self.routes.address(node) };
+        let boot =
+            Boot { number: state.boots, id: state.boot_id, address: self.routes.address(node), prefix: 8 };
         let skew = self.impairments.skew(node);
         let may_exit = self.exits.are_allowed || state.is_signalled;
         let conditions = Conditions {
@@ -207,140 +204,5 @@ impl World {
             self.fail_in_turn(handled, *failure);
         }
         self.check_memory(handled.node);
-    }
-
-    /// Applies the turn's effects up to the next one that is logged, and says whether there was one.
-    /// If there was not, the turn is over, and the strategy and the waiting decisions react to it.
-    #[inline]
-    pub fn continue_turn(&mut self) -> bool {
-        let position = self.log().end();
-        while self.apply_next_effect() {
-            if self.log().end() > position {
-                return true;
-            }
-        }
-        let Some(handled) = self.turns.close() else { return false };
-        self.keep_effect_ids(handled.node);
-        if self.scheduler.is_strategy_active() {
-            let points = self.turns.points();
-            let moves = self.consult(|strategy, view, moves| {
-                strategy.after_event(&HandledEvent { points, ..view.describe_event(&handled) }, view, moves)
-            });
-            self.scheduler.make_moves(moves, handled.id, &self.network, &mut self.timeline);
-        }
-        self.scheduler.after_event(handled.id, &self.network, &mut self.timeline);
-        self.free_input(handled.input);
-        false
-    }
-
-    /// Frees what the input of a turn holds, once the turn is over.
-    #[inline]
-    pub(super) fn free_input(&mut self, input: InputKind) {
-        if let InputKind::Datagram(slot) = input {
-            self.network.end_flight(slot);
-        }
-    }
-
-    /// Applies one effect of the open turn, and says whether any was left.
-    #[inline]
-    fn apply_next_effect(&mut self) -> bool {
-        let Self { timeline, network, routes, impairments, nodes, turns, .. } = self;
-        let Some((Handled { id: event, node, .. }, cause, effect)) = turns.next_effect() else {
-            return false;
-        };
-        let now = timeline.now();
-        match effect {
-            Effect::Send { source, destination, label, payload, wants_errors } => {
-                let id = turns.next_id(cause, Branch::Send, address::owner(destination));
-                let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
-                let length = payload.len() as u32;
-                // Only the node itself sees its address in the mapped form.
-                let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
-                let mut datagram = Datagram { from: node, to, source, destination, label, length, sent: now };
-                let spared =
-                    if impairments.are_any() { network.spared_for(&datagram) } else { Faults::empty() };
-                let mapping_ends = impairments.translate_source(&mut datagram, spared);
-                let slot = network.start_flight(id, cause, datagram, payload, timeline);
-                if wants_errors {
-                    network.report_errors(slot, source.port());
-                }
-                if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
-                    self.record_expiry(node, &format!("the mapping from {source} to {destination}"), id, end);
-                }
-                self.send(slot, event);
-                self.count_datagram(node, length as usize);
-            }
-            Effect::SetTimer { number, deadline, token, peer } => {
-                let peer = peer.and_then(|peer| routes.owner(peer));
-                let id = turns.next_id(cause, Branch::Timer, peer);
-                let timer = Timer { id, cause, peer, deadline, token };
-                if turns.is_split() && nodes.set_overdue_timer(node, number, timer, now) {
-                    self.record_overdue_timer(node);
-                } else {
-                    nodes.set_timer(node, number, Timer { deadline: deadline.max(now), ..timer }, timeline);
-                    if self.recorder.is_some() {
-                        self.record_timer(node, id, deadline);
-                    }
-                }
-            }
-            Effect::CancelTimer(number) => nodes.remove_timer(node, number),
-            Effect::Write { name, reach } => {
-                let id = turns.next_id(cause, Branch::Write, None);
-                if let Some(update) = nodes.disk(node).push(id, turns.bytes().text(name).into(), reach) {
-                    turns.processes.update_disk(node, update);
-                }
-            }
-            Effect::Sync { token, scope } => {
-                let id = turns.next_id(cause, Branch::Sync, None);
-                nodes.disk(node).start_sync(id, token, scope);
-                timeline.schedule(now + network.links.sync, id, Task::Sync(node));
-            }
-            Effect::Exit(exit) => self.exit(node, cause, exit),
-            Effect::Stall(report) => self.begin_stall(node, cause, report),
-            Effect::Emit(event) => {
-                let event = timeline.log.bytes.store(turns.bytes().get(event));
-                timeline.record(cause, Some(cause), node, false, RecordKind::Event(event));
-            }
-            Effect::Publish { name, value, value_type } => {
-                let bytes = turns.bytes();
-                nodes.publish(
-                    node,
-                    cause,
-                    bytes.text(name),
-                    bytes.get(value),
-                    bytes.get(value_type),
-                    timeline,
-                );
-            }
-        }
-        true
-    }
-
-    /// Settles what becomes of a datagram that has just left. The scenario's gates come before the strategy.
-    #[inline]
-    fn send(&mut self, slot: u32, cause: EventId) {
-        if self.scheduler.is_silenced(self.now()) {
-            return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
-        }
-        let position = self.log().end();
-        if self.network.apply_gates(slot, &self.routes, &mut self.timeline) {
-            return self.record_gates(position);
-        }
-        if self.network.is_lost_on_link(slot) {
-            return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
-        }
-        let Some(to) = self.network.flight(slot).receiver.filter(|_| self.scheduler.is_strategy_active())
-        else {
-            return self.network.transmit(slot, &mut self.timeline);
-        };
-        let mut moves = self.consult(|strategy, view, moves| {
-            strategy.on_send(&view.describe_send(slot, to, cause), view, moves)
-        });
-        if self.recorder.is_some() {
-            self.record_send(slot, to, &moves);
-        }
-        let Self { timeline, network, routes, nodes, scheduler, .. } = self;
-        scheduler.apply_fates(slot, &mut moves, nodes, routes, network, timeline);
-        scheduler.make_moves(moves, cause, network, timeline);
     }
 }

@@ -1,7 +1,8 @@
 //! The state of a run and the loop that advances it. It knows bytes, not the nodes' types.
 //!
 //! [`World`] is made of parts that each own their state, and none of which knows the world. The world itself does only
-//! what needs several parts: `inputs.rs` takes an input through a node's turn, and `actions.rs` carries out faults.
+//! what needs several parts: `inputs.rs` starts a node's turn, `effects.rs` and `sending.rs` apply what the node did, and
+//! `actions.rs` carries out faults.
 //!
 //! Each call of [`World::step`] does one thing, such as starting a turn or applying one of its effects, so that
 //! monitors and the scenario see the world as it is at each entry of the log. `docs/order.md` has the rules.
@@ -10,6 +11,7 @@ mod actions;
 mod bounds;
 mod busy_loops;
 mod disks;
+mod effects;
 mod exits;
 mod failures;
 mod impairments;
@@ -21,6 +23,7 @@ mod redeployments;
 mod routes;
 mod scheduler;
 mod search;
+mod sending;
 mod stalls;
 mod strategy_view;
 mod timeline;
@@ -194,8 +197,8 @@ impl World {
         ask: impl FnOnce(&mut dyn Strategy, &StrategyView<'_>, &mut Vec<Move>),
     ) -> Vec<Move> {
         let mut moves = Vec::new();
-        let Self { timeline, network, nodes, scheduler, strategy, host, .. } = self;
-        let view = StrategyView { now: timeline.now(), network, nodes, scheduler };
+        let Self { timeline, network, routes, nodes, scheduler, strategy, host, .. } = self;
+        let view = StrategyView { now: timeline.now(), network, routes, nodes, scheduler };
         // A replay does not call the strategy, so nothing that it does may show in the scenario's map orders.
         host.run_outside(|| ask(&mut **strategy, &view, &mut moves));
         moves

@@ -1,6 +1,6 @@
 //! Which node an address leads to. `address.rs` has the numbering scheme.
 
-use crate::address;
+use crate::{Datagram, address};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Forgery;
 use std::collections::BTreeMap;
@@ -56,6 +56,30 @@ impl Routes {
     #[inline]
     pub fn address(&self, node: NodeId) -> SocketAddr {
         self.nodes.get(node.index()).map_or_else(|| address::of(node, 0), |&(_, address)| address)
+    }
+
+    /// The address of the node's NAT.
+    pub fn nat_address(&self, node: NodeId) -> IpAddr {
+        address::public_ip(node)
+    }
+
+    /// Whether this is the address of a NAT.
+    #[inline]
+    pub fn is_of_a_nat(&self, address: SocketAddr) -> bool {
+        address::is_public(address)
+    }
+
+    /// The node that this address was made for, which may be one that is declared later. Ids derive from this, so that a
+    /// swap of addresses does not change them.
+    #[inline]
+    pub fn made_for(&self, address: SocketAddr) -> Option<NodeId> {
+        address::owner(address)
+    }
+
+    /// The node that a datagram is for, which may be one that is declared later.
+    #[inline]
+    pub fn receiver(&self, datagram: &Datagram) -> Option<NodeId> {
+        datagram.to.or_else(|| self.made_for(datagram.destination))
     }
 
     /// The declared node that an address belongs to, whether or not the node is there now.

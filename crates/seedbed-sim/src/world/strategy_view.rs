@@ -2,6 +2,7 @@
 
 use super::network::Network;
 use super::nodes::NodeTable;
+use super::routes::Routes;
 use super::scheduler::Scheduler;
 use super::turns::{Handled, InputKind};
 use crate::strategy::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};
@@ -12,6 +13,7 @@ use std::time::Duration;
 pub(super) struct StrategyView<'a> {
     pub now: VirtualTime,
     pub network: &'a Network,
+    pub routes: &'a Routes,
     pub nodes: &'a NodeTable,
     pub scheduler: &'a Scheduler,
 }
@@ -40,7 +42,7 @@ impl StrategyView<'_> {
             }
             // To a strategy it is like a timeout: the node learns that no answer will come.
             InputKind::PortClosed(closed) => {
-                HandledInput::Timer { peer: crate::address::owner(closed.destination.into()) }
+                HandledInput::Timer { peer: self.routes.made_for(closed.destination.into()) }
             }
             InputKind::Timer(_, peer) => HandledInput::Timer { peer },
             InputKind::Synced(_) | InputKind::SyncFailed(_) => HandledInput::Synced,

@@ -5,6 +5,7 @@
 
 mod nat;
 
+use super::routes::Routes;
 use super::timeline::Timeline;
 use crate::queue::Task;
 use crate::record::RecordKind;
@@ -193,14 +194,19 @@ impl Impairments {
     /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source. It then returns the
     /// time at which the NAT forgets this datagram.
     #[inline]
-    pub fn translate_source(&mut self, datagram: &mut Datagram, spared: Faults) -> Option<VirtualTime> {
+    pub fn translate_source(
+        &mut self,
+        datagram: &mut Datagram,
+        spared: Faults,
+        routes: &Routes,
+    ) -> Option<VirtualTime> {
         let Datagram { from, to, source, destination, sent, .. } = *datagram;
         if let Some(machine) = self.0.get_mut(&from)
             && let Some(nat) = machine.nat(spared)
-            && (to != Some(from) || address::is_public(destination))
+            && (to != Some(from) || routes.is_of_a_nat(destination))
         {
             let port = machine.mappings.send(nat, source.port(), address::unmapped(destination), sent);
-            datagram.source = SocketAddr::new(address::public_ip(from), port);
+            datagram.source = SocketAddr::new(routes.nat_address(from), port);
             return Some(sent + nat.timeout);
         }
         None
@@ -213,10 +219,11 @@ impl Impairments {
         datagram: &Datagram,
         to: NodeId,
         spared: Faults,
+        routes: &Routes,
         now: VirtualTime,
     ) -> Result<Option<u16>, Loss> {
         let Datagram { from, source, destination, length, .. } = *datagram;
-        let is_public = address::is_public(destination);
+        let is_public = routes.is_of_a_nat(destination);
         if from == to && !is_public {
             return Ok(None);
         }

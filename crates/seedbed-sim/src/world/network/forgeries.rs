@@ -30,7 +30,12 @@ impl Network {
             Forgery::To(node) => (datagram.to, datagram.destination) = (Some(node), routes.address(node)),
         }
         datagram.length = payload.len() as u32;
-        let copy = self.flights.add(follow(id, Branch::Forge, number), datagram, &payload);
+        let copy = self.flights.add(
+            follow(id, Branch::Forge, number),
+            datagram,
+            routes.receiver(&datagram),
+            &payload,
+        );
         timeline.record_datagram(
             &self.flights[copy],
             Some(id),

@@ -1,10 +1,11 @@
 //! The scenario's gates, which catch the datagrams that match a pattern as they are sent.
 
 use super::Network;
+use crate::flights::Flight;
 use crate::log::Log;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
-use crate::{Datagram, Gate, Loss, Packets};
+use crate::{Gate, Loss, Packets};
 use seedbed_format::schedule::{Damage, Forgery};
 use seedbed_format::{Location, NodeId};
 use std::collections::VecDeque;
@@ -53,8 +54,8 @@ impl GateState {
         }
     }
 
-    fn matches(&self, datagram: &Datagram) -> bool {
-        self.quota > 0 && self.packets.matches(datagram)
+    fn matches(&self, flight: &Flight) -> bool {
+        self.quota > 0 && flight.matches(&self.packets)
     }
 
     /// Counts a datagram whose send lies just before `position`. The log keeps nothing before `log_start`.
@@ -141,11 +142,10 @@ impl Network {
         if gated == Gated::Dropped {
             return true;
         }
-        let (datagram, mut copies) = (&self.flights[slot].datagram, Vec::new());
+        let (flight, mut copies) = (&self.flights[slot], Vec::new());
         for &gate in &self.live_gates {
             let gate = &mut self.gates[gate];
-            if matches!(gate.treatment, Treatment::Duplicate | Treatment::Forge(_)) && gate.matches(datagram)
-            {
+            if matches!(gate.treatment, Treatment::Duplicate | Treatment::Forge(_)) && gate.matches(flight) {
                 gate.catch(position, timeline.log.start());
                 copies.push(gate.treatment);
             }
@@ -175,16 +175,15 @@ impl Network {
         routes: &Routes,
         timeline: &mut Timeline,
     ) -> Gated {
-        let datagram = self.flights[slot].datagram;
         let takes = |gate: &GateState| {
             matches!(gate.treatment, Treatment::Hold | Treatment::Drop | Treatment::Damage(_))
-                && gate.matches(&datagram)
+                && gate.matches(&self.flights[slot])
         };
         let mut is_held = false;
         if let Some(taker) = self.live_gates.iter().copied().find(|&gate| takes(&self.gates[gate])) {
             for &gate in &self.live_gates {
                 let gate = &mut self.gates[gate];
-                gate.was_preempted |= gate.caught == 0 && gate.matches(&datagram);
+                gate.was_preempted |= gate.caught == 0 && gate.matches(&self.flights[slot]);
             }
             let gate = &mut self.gates[taker];
             gate.catch(position, timeline.log.start());
@@ -204,7 +203,7 @@ impl Network {
         for &gate in &self.live_gates {
             let gate = &mut self.gates[gate];
             if let Treatment::Delay(latency) = gate.treatment
-                && gate.matches(&datagram)
+                && gate.matches(&self.flights[slot])
             {
                 gate.catch(position, timeline.log.start());
                 delay = delay.max(Some(latency));
@@ -224,7 +223,7 @@ impl Network {
 
     /// Whether the pattern of any gate that there has been matches this datagram.
     pub fn has_gate_for(&self, slot: u32) -> bool {
-        self.gates.iter().any(|gate| gate.packets.matches(&self.flights[slot].datagram))
+        self.gates.iter().any(|gate| self.flights[slot].matches(&gate.packets))
     }
 
     /// Takes one flight out of a gate, by its place among those held.
@@ -235,7 +234,7 @@ impl Network {
 
     /// Takes the held flights that match out of a gate, oldest first.
     pub fn take_held(&mut self, gate: Gate, packets: &Packets, log: &Log) -> Vec<u32> {
-        let matches = |&mut (slot, _): &mut (u32, usize)| packets.matches(&self.flights[slot].datagram);
+        let matches = |&mut (slot, _): &mut (u32, usize)| self.flights[slot].matches(packets);
         let taken = self.gates[gate.0].holding.extract_if(.., matches);
         let taken = taken.take(packets.quota as usize).collect();
         self.let_go(gate, taken, log)

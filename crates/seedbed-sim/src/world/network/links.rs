@@ -23,12 +23,12 @@ impl Network {
     /// The faults that the scenario keeps away from this datagram.
     #[inline]
     pub fn spared(&self, slot: u32) -> Faults {
-        self.spared_for(&self.flights[slot].datagram)
+        self.spared_for(&self.flights[slot].datagram, self.flights[slot].receiver)
     }
 
     #[inline]
-    pub fn spared_for(&self, datagram: &Datagram) -> Faults {
-        let rules = self.spared.iter().filter(|(packets, _)| packets.matches(datagram));
+    pub fn spared_for(&self, datagram: &Datagram, receiver: Option<NodeId>) -> Faults {
+        let rules = self.spared.iter().filter(|(packets, _)| packets.matches(datagram, receiver));
         rules.fold(Faults::empty(), |spared, &(_, faults)| spared | faults)
     }
 

@@ -73,10 +73,11 @@ impl Network {
         id: EventId,
         cause: EventId,
         datagram: Datagram,
+        receiver: Option<NodeId>,
         payload: &[u8],
         timeline: &mut Timeline,
     ) -> u32 {
-        let slot = self.flights.add(id, datagram, payload);
+        let slot = self.flights.add(id, datagram, receiver, payload);
         timeline.record_datagram(
             &self.flights[slot],
             Some(cause),
@@ -147,7 +148,7 @@ impl Network {
     ) -> u32 {
         let original = &self.flights[slot];
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
-        let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, &payload);
+        let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, original.receiver, &payload);
         // Later datagrams can overtake a strategy's copy. If it stood in for its original, they would have been reordered.
         if decided && self.keeps_order(slot) {
             self.flights[slot].copy = Some((copy, self.flights[copy].id));
@@ -222,7 +223,7 @@ impl Network {
         let receiver = routes.resolve(destination).ok_or(Loss::Unreachable)?;
         let spared = if impairments.are_any() { self.spared(slot) } else { Faults::empty() };
         let flight = &mut self.flights[slot];
-        flight.local_port = impairments.admit(&flight.datagram, receiver, spared, now)?;
+        flight.local_port = impairments.admit(&flight.datagram, receiver, spared, routes, now)?;
         Ok(receiver)
     }
 

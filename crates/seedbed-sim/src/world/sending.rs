@@ -1,0 +1,65 @@
+//! How a datagram leaves its sender and gets its fate. From here until [`World::arrive`] it is named by its `slot` in the
+//! network's table of flights.
+
+use super::World;
+use crate::dice::Branch;
+use crate::turn::Send;
+use crate::{Datagram, Faults, Loss, address};
+use seedbed_format::{EventId, NodeId};
+
+impl World {
+    /// Starts the flight of a datagram that the node has sent while it handled `event`. Its id descends from `cause`.
+    #[inline]
+    pub(super) fn send(&mut self, node: NodeId, event: EventId, cause: EventId, send: Send) {
+        let Self { timeline, network, routes, impairments, turns, .. } = self;
+        let Send { source, destination, label, payload, wants_errors } = send;
+        let id = turns.next_id(cause, Branch::Send, routes.made_for(destination));
+        let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
+        let length = payload.len() as u32;
+        // Only the node itself sees its address in the mapped form.
+        let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
+        let mut datagram =
+            Datagram { from: node, to, source, destination, label, length, sent: timeline.now() };
+        let receiver = routes.receiver(&datagram);
+        let spared =
+            if impairments.are_any() { network.spared_for(&datagram, receiver) } else { Faults::empty() };
+        let mapping_ends = impairments.translate_source(&mut datagram, spared, routes);
+        let slot = network.start_flight(id, cause, datagram, receiver, payload, timeline);
+        if wants_errors {
+            network.report_errors(slot, source.port());
+        }
+        if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
+            self.record_expiry(node, &format!("the mapping from {source} to {destination}"), id, end);
+        }
+        self.decide_fate(slot, event);
+        self.count_datagram(node, length as usize);
+    }
+
+    /// Settles what becomes of a datagram that has just left. The scenario's gates come before the strategy.
+    #[inline]
+    fn decide_fate(&mut self, slot: u32, cause: EventId) {
+        if self.scheduler.is_silenced(self.now()) {
+            return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
+        }
+        let position = self.log().end();
+        if self.network.apply_gates(slot, &self.routes, &mut self.timeline) {
+            return self.record_gates(position);
+        }
+        if self.network.is_lost_on_link(slot) {
+            return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
+        }
+        let Some(to) = self.network.flight(slot).receiver.filter(|_| self.scheduler.is_strategy_active())
+        else {
+            return self.network.transmit(slot, &mut self.timeline);
+        };
+        let mut moves = self.consult(|strategy, view, moves| {
+            strategy.on_send(&view.describe_send(slot, to, cause), view, moves)
+        });
+        if self.recorder.is_some() {
+            self.record_send(slot, to, &moves);
+        }
+        let Self { timeline, network, routes, nodes, scheduler, .. } = self;
+        scheduler.apply_fates(slot, &mut moves, nodes, routes, network, timeline);
+        scheduler.make_moves(moves, cause, network, timeline);
+    }
+}

@@ -4,14 +4,35 @@
 //! long and their digests are stored. Each module also works as `#[serde(with = "…")]`, which embeds a field as
 //! bytes in that encoding.
 
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::fmt::Display;
+
 /// Why some bytes are not the value that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct Malformed(String);
+pub struct Malformed(Box<str>);
 
 impl Malformed {
-    fn new(cause: impl ToString) -> Self {
-        Self(cause.to_string())
+    #[cold]
+    #[inline(never)]
+    fn new(cause: impl Display) -> Self {
+        Self(cause.to_string().into())
+    }
+}
+
+impl serde::de::Error for Malformed {
+    fn custom<T: Display>(cause: T) -> Self {
+        Self::new(cause)
+    }
+}
+
+impl serde::ser::Error for Malformed {
+    fn custom<T: Display>(cause: T) -> Self {
+        Self::new(cause)
     }
 }
 
@@ -19,7 +40,7 @@ impl Malformed {
 fn whole<T>(value: T, unread: &[u8]) -> Result<T, Malformed> {
     match unread.len() {
         0 => Ok(value),
-        count => Err(Malformed(format!("{count} bytes follow the end of the value"))),
+        count => Err(Malformed::new(format_args!("{count} bytes follow the end of the value"))),
     }
 }
 
@@ -32,17 +53,21 @@ pub mod tagged {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
     use serde_bytes::ByteBuf;
 
+    use super::reader::Reader;
+    use super::writer::Writer;
     use super::{Malformed, whole};
 
     /// The bytes of `value`.
     pub fn encode(value: &impl Serialize) -> Vec<u8> {
-        rmp_serde::to_vec_named(value).expect("seedbed's own types can be encoded")
+        let mut writer = Writer::default();
+        value.serialize(&mut writer).expect("seedbed's own types can be encoded");
+        writer.0.into_vec()
     }
 
     /// The value that takes up all of `bytes`.
-    pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Malformed> {
-        let value = rmp_serde::from_read(&mut bytes).map_err(Malformed::new)?;
-        whole(value, bytes)
+    pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+        let mut reader = Reader::new(bytes);
+        whole(T::deserialize(&mut reader)?, reader.unread)
     }
 
     /// Writes a field as bytes in this encoding.

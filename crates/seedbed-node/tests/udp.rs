@@ -1,8 +1,9 @@
 //! The real driver, on loopback.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::path::Path;
-use std::sync::mpsc::{self, Receiver};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc::{self, Receiver, RecvError};
 
 use seedbed_node::udp::{Options, UdpNode};
 use seedbed_node::{Context, Label, Node, millis, secs};
@@ -175,4 +176,58 @@ fn the_events_of_the_turn_that_takes_the_stop_are_delivered() {
     is_stopping.recv().unwrap();
     assert_eq!(events.iter().count(), 2);
     stopper.join().unwrap().unwrap().unwrap();
+}
+
+/// Writes a file of its own on command, and emits the command's size once that is synced.
+struct Scribe(PathBuf);
+
+impl Node for Scribe {
+    type Config = PathBuf;
+    type Command = u64;
+    type Event = u64;
+
+    fn boot(folder: &PathBuf, _: &mut Context<u64>) -> Self {
+        Scribe(folder.clone())
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u64>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_synced(&mut self, cx: &mut Context<u64>, size: u64) {
+        cx.emit(&size);
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u64>, size: u64) {
+        std::fs::write(self.0.join(size.to_string()), vec![1; size as usize]).unwrap();
+        cx.sync(size);
+    }
+}
+
+#[test]
+#[ignore = "mounts a disk, so `.ci/faults` runs it as root in a mount namespace of its own"]
+fn a_sync_is_confirmed_only_if_the_nodes_own_files_have_reached_their_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let shell = |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&dir).status().unwrap();
+        assert!(status.success(), "{script}");
+    };
+    // The disk claims 64 MiB, and its writes fail once it holds 16.
+    shell(
+        "mkdir backing 'own files' copy; mount -t tmpfs -o size=16m none backing; truncate -s 64m backing/image
+         mkfs.ext4 -q backing/image; mount -o loop backing/image 'own files'",
+    );
+    let options = Options::new(([127, 0, 0, 1], 0).into(), dir.path().join("disk"));
+    let (sender, events) = mpsc::channel();
+    let on_event = move |size| sender.send(size).unwrap();
+    let node = UdpNode::<Scribe>::spawn(&options, dir.path().join("own files"), on_event).unwrap();
+
+    node.command(&1000).unwrap();
+    assert_eq!(events.recv(), Ok(1000));
+    // A copy of the disk is what a loss of power would leave.
+    shell("cp backing/image image; mount -o loop image copy; cmp copy/1000 'own files/1000'; umount copy");
+
+    node.command(&(32 << 20)).unwrap();
+    assert_eq!(events.recv(), Err(RecvError));
+    let error = node.stop().unwrap_err().to_string();
+    assert!(error.contains("cannot flush the file system of") && error.contains("own files"), "{error}");
+    shell("umount 'own files' backing");
 }

@@ -159,7 +159,7 @@ fn checksum(bytes: &[u8]) -> Checksum {
     twox_hash::XxHash3_64::oneshot(bytes).to_be_bytes()
 }
 
-fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 

@@ -11,6 +11,7 @@ use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use super::disk::FileDisk;
+use super::file_systems::FileSystems;
 use super::{Options, Order, Published};
 use crate::{
     Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, ValueType, VirtualTime,
@@ -31,8 +32,8 @@ pub struct Host {
     /// The first write that has failed. It stops the node, and nothing that the node did after it is seen.
     disk_error: Option<io::Error>,
     syncs: Vec<u64>,
-    /// Makes the node's own files durable.
-    sync_files: fn(),
+    /// Where the node's own files may be, if a sync covers those.
+    file_systems: Option<FileSystems>,
     events: Vec<Vec<u8>>,
 }
 
@@ -62,7 +63,7 @@ impl Host {
             disk: FileDisk::open(&options.disk)?,
             disk_error: None,
             syncs: Vec::new(),
-            sync_files: if options.syncs_files { sync_file_systems } else { || {} },
+            file_systems: options.syncs_files.then(|| FileSystems::open(&options.disk)).transpose()?,
             events: Vec::new(),
         };
         Ok((host, waker))
@@ -114,7 +115,7 @@ impl Host {
 
     fn finish_syncs(&mut self) -> io::Result<Vec<u64>> {
         if !self.syncs.is_empty() {
-            (self.sync_files)();
+            self.file_systems.as_mut().map_or(Ok(()), FileSystems::sync)?;
             self.disk.sync()?;
         }
         Ok(std::mem::take(&mut self.syncs))
@@ -145,11 +146,6 @@ impl Host {
             waited => waited,
         }
     }
-}
-
-fn sync_file_systems() {
-    #[cfg(unix)]
-    rustix::fs::sync();
 }
 
 impl Transport for Host {
@@ -223,21 +219,3 @@ impl Observer for Host {
 }
 
 impl Memo for Host {}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-    #[test]
-    fn a_sync_is_confirmed_only_after_the_nodes_own_files_are_flushed() {
-        static IS_FLUSHED: AtomicBool = AtomicBool::new(false);
-        let dir = tempfile::tempdir().unwrap();
-        let options = Options::new(([127, 0, 0, 1], 0).into(), dir.path().join("disk"));
-        assert!(options.syncs_files);
-        let mut host =
-            Host { sync_files: || IS_FLUSHED.store(true, Relaxed), ..Host::open(&options).unwrap().0 };
-        host.sync(7);
-        assert_eq!((host.finish_syncs().unwrap(), IS_FLUSHED.load(Relaxed)), (vec![7], true));
-    }
-}

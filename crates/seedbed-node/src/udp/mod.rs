@@ -5,6 +5,8 @@
 
 mod access;
 mod disk;
+#[cfg_attr(not(target_os = "linux"), path = "no_file_systems.rs")]
+mod file_systems;
 mod host;
 
 use std::collections::BTreeMap;
@@ -34,7 +36,8 @@ pub struct Options {
     /// Whether a sync also covers the files that the node has written by itself, as it does in the simulator.
     ///
     /// Nothing says which files those are, so it flushes every file system of the machine, and a busy one can take
-    /// seconds. Turn it off for a node that stores only named values. It needs Unix.
+    /// seconds. A failed write on any of them stops the node, and none can be unmounted while it runs. Turn it off
+    /// for a node that stores only named values. It needs Linux 5.8, since other systems do not report such failures.
     pub syncs_files: bool,
 }
 

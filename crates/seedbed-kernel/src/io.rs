@@ -7,8 +7,9 @@ use crate::calls::{Call, Handler, Outcome, refuse};
 use crate::channels::{self, PIPE_CAPACITY};
 use crate::descriptors::{self, Object, ObjectId};
 use crate::memory::total_length;
+use crate::network::interfaces;
 use crate::sockets::{self, Envelope};
-use crate::{Kernel, counters, files, interfaces, link};
+use crate::{Kernel, counters, files, link};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::read, |kernel, call| read(kernel, call, &one_buffer(call))),
@@ -194,7 +195,7 @@ fn ioctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         // A datagram leaves its socket at once.
         (libc::TIOCOUTQ, Object::Inet(_)) => call.memory.put(at, &0i32)?,
         (_, Object::Inet(_) | Object::Netlink(_) | Object::Channel(_)) => {
-            let answer = interfaces::control(&kernel.setup, request, at, call.memory);
+            let answer = interfaces::control(&kernel.network, request, at, call.memory);
             return answer.unwrap_or_else(|| {
                 Err(refuse("used an `ioctl` request that is not simulated", format!("{request:#x}")))
             });

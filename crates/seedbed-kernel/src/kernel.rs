@@ -13,6 +13,7 @@ use crate::descriptors::Descriptors;
 use crate::epoll::Interest;
 use crate::files::Files;
 use crate::link::Link;
+use crate::network::Network;
 use crate::process;
 use crate::setup::{Role, Setup};
 use crate::sockets::{Ports, Traffic};
@@ -30,6 +31,7 @@ pub struct Kernel {
     /// The entries of all epoll instances.
     pub(crate) interests: Vec<Interest>,
     pub(crate) alarms: Alarms,
+    pub(crate) network: Network,
     pub(crate) ports: Ports,
     /// What the host has yet to take.
     pub(crate) traffic: VecDeque<Traffic>,
@@ -54,6 +56,7 @@ impl Kernel {
             descriptors: Descriptors::new(),
             interests: Vec::new(),
             alarms: Alarms::default(),
+            network: Network::new(&setup),
             ports: Ports::new(&setup),
             traffic: VecDeque::new(),
             reports_reads: false,

@@ -16,6 +16,8 @@ pub struct Setup {
     pub boot: u32,
     /// Where peers look for this boot. The node owns every port of the IP address.
     pub address: SocketAddr,
+    /// The length of the prefix of the subnet that the address is in.
+    pub prefix: u8,
     /// The kind of code that makes the calls.
     pub role: Role,
 }

@@ -48,8 +48,8 @@ seal_state! {
 
 /// Gives the scenario's own code a new kernel, which lasts as long as the attempt.
 pub(crate) fn start_scenario(seed: u64) {
-    let setup =
-        Setup { seed, node: None, boot: 0, address: (Ipv4Addr::LOCALHOST, 0).into(), role: Role::Scenario };
+    let address = (Ipv4Addr::LOCALHOST, 0).into();
+    let setup = Setup { seed, node: None, boot: 0, address, prefix: 8, role: Role::Scenario };
     KERNEL.set(Some(NonNull::from(Box::leak(Box::new(RefCell::new(Kernel::new(setup)))))));
 }
 
@@ -266,6 +266,7 @@ fn pass_on_traffic() {
                 with_port(|_, port| port.send_from(source, destination, payload, label, wants_errors));
             }
             Traffic::Received { source, ref payload } => classifier::received(source, payload),
+            Traffic::Uncarried(traffic) => with_port(|_, port| port.report_uncarried(traffic)),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::mem::ManuallyDrop;
 use seedbed_format::{Failure, NodeId, VirtualTime};
 use seedbed_kernel::{Kernel, Role, Setup};
 use seedbed_sim::prefetch::{Depth, prefetch};
-use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program};
+use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program, Uncarried};
 
 use super::boundary::Boundary;
 use super::current;
@@ -73,8 +73,8 @@ impl HostedBoot for SealedBoot {
     ) -> Result<(), Box<Failure>> {
         let kernel = self.kernel.get_or_insert_with(|| {
             let (seed, node, boot) = (current::SEED.get(), Some(activation.node), activation.boot);
-            let mut kernel =
-                Kernel::new(Setup { seed, node, boot, address: port.address(), role: Role::Handlers });
+            let (address, prefix) = (port.address(), port.prefix());
+            let mut kernel = Kernel::new(Setup { seed, node, boot, address, prefix, role: Role::Handlers });
             kernel.advance(LAST_READINGS.borrow().get(&activation.node).copied().unwrap_or_default());
             Box::new(kernel.into())
         });
@@ -111,6 +111,12 @@ impl HostedBoot for SealedBoot {
                 }
             }
         }
+    }
+
+    fn would_receive(&self, traffic: Uncarried) -> bool {
+        // A turn that was cut short may have left the kernel borrowed.
+        let kernel = self.kernel.as_ref().and_then(|kernel| kernel.try_borrow().ok());
+        kernel.is_some_and(|kernel| kernel.would_receive(traffic))
     }
 
     fn live_bytes(&self) -> usize {

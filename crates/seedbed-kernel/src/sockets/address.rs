@@ -1,10 +1,11 @@
-//! IP addresses and ports, and the `sockaddr` structures in which C code passes them.
+//! Endpoints, and the `sockaddr` structures in which C code passes them.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use syscalls::Errno;
 
 use crate::Memory;
+use crate::network::Ip;
 
 /// The size of `struct sockaddr_storage`.
 const NAME_MAX: usize = 128;
@@ -20,66 +21,6 @@ pub(super) enum Protocol {
     Tcp,
 }
 
-/// An address of either version. One of IPv4 is kept in its mapped form, so the two forms are equal.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Ip(u128);
-
-impl Ip {
-    pub const ANY_V4: Self = Self::v4(Ipv4Addr::UNSPECIFIED);
-    pub const ANY_V6: Self = Self(0);
-    pub const LOCALHOST_V4: Self = Self::v4(Ipv4Addr::LOCALHOST);
-    pub const LOCALHOST_V6: Self = Self(1);
-
-    pub const fn v4(address: Ipv4Addr) -> Self {
-        Self(Ipv4Addr::UNSPECIFIED.to_ipv6_mapped().to_bits() | address.to_bits() as u128)
-    }
-
-    pub fn v6(address: Ipv6Addr) -> Self {
-        Self(address.to_bits())
-    }
-
-    pub fn is_v4(self) -> bool {
-        self.0 >> 32 == Self::ANY_V4.0 >> 32
-    }
-
-    /// The address in IPv4's form. It must be of that version.
-    pub fn to_v4(self) -> Ipv4Addr {
-        Ipv4Addr::from_bits(self.0 as u32)
-    }
-
-    pub fn to_v6(self) -> Ipv6Addr {
-        Ipv6Addr::from_bits(self.0)
-    }
-
-    pub fn is_wildcard(self) -> bool {
-        self == Self::ANY_V4 || self == Self::ANY_V6
-    }
-
-    /// Whether it stays inside a node. The rest of 127.0.0.0/8 holds the addresses of nodes.
-    pub fn is_loopback(self) -> bool {
-        self.0 >> 16 == Self::LOCALHOST_V4.0 >> 16 || self == Self::LOCALHOST_V6
-    }
-
-    pub fn is_broadcast(self) -> bool {
-        self == Self::v4(Ipv4Addr::BROADCAST) || self == Self::v4(Ipv4Addr::new(127, 255, 255, 255))
-    }
-
-    pub fn is_multicast(self) -> bool {
-        if self.is_v4() { self.to_v4().is_multicast() } else { self.to_v6().is_multicast() }
-    }
-
-    /// Whether it names any number of receivers.
-    pub fn is_group(self) -> bool {
-        self.is_broadcast() || self.is_multicast()
-    }
-
-    /// Whether it lies where the simulator puts nodes. Nodes have no other IPv6 address than the mapped form of such an
-    /// address, so even a socket with `IPV6_V6ONLY` may use that.
-    pub fn is_of_a_node(self) -> bool {
-        self.is_v4() && self.to_v4().is_loopback() && !self.is_loopback() && !self.is_broadcast()
-    }
-}
-
 /// An IP address and a port.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Endpoint {
@@ -92,15 +33,16 @@ impl Endpoint {
     pub fn to_socket_address(self, as_v6: bool) -> SocketAddr {
         if as_v6 { (self.ip.to_v6(), self.port).into() } else { (self.ip.to_v4(), self.port).into() }
     }
+
+    /// The endpoint in the form of its address's version.
+    pub fn unmapped(self) -> SocketAddr {
+        self.to_socket_address(!self.ip.is_v4())
+    }
 }
 
 impl From<&SocketAddr> for Endpoint {
     fn from(address: &SocketAddr) -> Self {
-        let ip = match address.ip() {
-            IpAddr::V4(ip) => Ip::v4(ip),
-            IpAddr::V6(ip) => Ip::v6(ip),
-        };
-        Self { ip, port: address.port() }
+        Self { ip: address.ip().into(), port: address.port() }
     }
 }
 

@@ -4,18 +4,16 @@ use bytemuck::{Pod, Zeroable, bytes_of};
 use libc::*;
 use syscalls::Errno;
 
-use super::address::{Endpoint, Ip, Name};
+use super::address::{Endpoint, Name};
 use super::inet::InetSocket;
 use super::udp::{Datagram, HOPS};
 use crate::abi::{Timespec, Timeval};
 use crate::calls::{Outcome, refuse};
+use crate::network::{Ip, Network};
 
 const HEADER: usize = size_of::<Header>();
 /// Each message starts at a multiple of this.
 const ALIGNMENT: usize = 8;
-/// The indexes of the node's two interfaces.
-const LOOPBACK_INTERFACE: i32 = 1;
-const NETWORK_INTERFACE: i32 = 2;
 
 /// `struct cmsghdr`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -153,15 +151,18 @@ impl Settings {
 }
 
 /// Adds the messages about a received datagram that the socket's options ask for, in the order that Linux gives them.
-pub(super) fn describe(socket: &InetSocket, datagram: &Datagram, own_ip: Ip, messages: &mut Vec<Message>) {
-    let Datagram { from, to, class, hops, segment, arrival, overflows, has_route, .. } = *datagram;
+pub(super) fn describe(
+    socket: &InetSocket,
+    datagram: &Datagram,
+    network: &Network,
+    messages: &mut Vec<Message>,
+) {
+    let Datagram { from, to, device, class, hops, segment, arrival, overflows, has_route, .. } = *datagram;
     let mut add = |option, message: Message| {
         if socket.options.is_on(message.level, option) {
             messages.push(message);
         }
     };
-    let is_from_inside = from.ip == own_ip || from.ip.is_loopback();
-    let interface = if is_from_inside && to.ip != own_ip { LOOPBACK_INTERFACE } else { NETWORK_INTERFACE };
     add(SO_TIMESTAMP, Message::new(SOL_SOCKET, SCM_TIMESTAMP, Timeval::from(arrival)));
     add(SO_TIMESTAMPNS, Message::new(SOL_SOCKET, SCM_TIMESTAMPNS, Timespec::from(arrival)));
     if overflows > 0 {
@@ -170,13 +171,13 @@ pub(super) fn describe(socket: &InetSocket, datagram: &Datagram, own_ip: Ip, mes
     if segment > 0 {
         add(UDP_GRO, Message::new(SOL_UDP, UDP_GRO, i32::from(segment)));
     }
-    let interface = if has_route { interface } else { 0 };
+    let interface = if has_route { device.index() } else { 0 };
     let info = PacketInfoV6 { address: to.ip.to_v6().octets(), interface };
     add(IPV6_RECVPKTINFO, Message::new(SOL_IPV6, IPV6_PKTINFO, info));
     if to.ip.is_v4() {
         let local = match has_route {
             false => Ip::ANY_V4,
-            true if to.ip.is_group() => from.ip,
+            true if network.is_group(to.ip) => network.answering_address(from.ip),
             true => to.ip,
         };
         let info =

@@ -6,10 +6,11 @@ use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
 use syscalls::Errno;
 
 use super::Options;
-use super::address::{Endpoint, Ip, Name, Protocol};
+use super::address::{Endpoint, Name, Protocol};
 use super::udp::Datagram;
 use crate::Kernel;
 use crate::descriptors::{Object, ObjectId};
+use crate::network::Ip;
 use crate::poll::when;
 
 pub(crate) struct InetSocket {

@@ -12,6 +12,7 @@ mod options;
 mod ports;
 mod tcp;
 mod udp;
+mod uncarried;
 mod unix;
 
 use syscalls::{Errno, Sysno};

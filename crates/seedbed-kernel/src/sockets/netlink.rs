@@ -8,10 +8,11 @@ use syscalls::Errno;
 use super::Options;
 use super::address::Name;
 use super::messages::Envelope;
+use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::{Object, ObjectId};
-use crate::{Kernel, interfaces};
+use crate::network::requests;
 
 pub(crate) struct NetlinkSocket {
     pub(super) options: Options,
@@ -79,7 +80,7 @@ pub(super) fn send(
     let mut request = Vec::new();
     call.memory.gather(buffers, usize::MAX, &mut request)?;
     let port = bound(kernel, id).port;
-    let answers = interfaces::answer(&kernel.setup, &request, port)?;
+    let answers = requests::answer(&kernel.network, &request, port)?;
     socket(kernel, id).unread.extend(answers);
     kernel.notify(id, libc::EPOLLIN);
     Ok(request.len())

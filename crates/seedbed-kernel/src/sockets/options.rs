@@ -11,11 +11,12 @@ use libc::*;
 use syscalls::{Errno, Sysno};
 
 use super::Family;
-use super::address::{Ip, Protocol};
+use super::address::Protocol;
 use super::udp::HOPS;
 use crate::abi::Timeval;
 use crate::calls::{Call, Handler, Outcome, Stop, refuse};
 use crate::descriptors::ObjectId;
+use crate::network::Ip;
 use crate::{Kernel, Memory};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] =

@@ -1,4 +1,4 @@
-//! Binding sockets to ports, and choosing the address that they send from.
+//! Binding sockets to ports.
 
 use std::mem::replace;
 use std::ops::RangeInclusive;
@@ -7,9 +7,10 @@ use seedbed_sim::SplitMix64;
 use seedbed_sim::prefetch::prefetch;
 use syscalls::Errno;
 
-use super::address::{Endpoint, Ip, Name, Protocol};
+use super::address::{Name, Protocol};
 use super::inet::InetSocket;
 use crate::descriptors::ObjectId;
+use crate::network::Ip;
 use crate::{Kernel, Setup};
 
 /// The default of `net.ipv4.ip_local_port_range`.
@@ -57,16 +58,6 @@ fn overlap(one: &InetSocket, other: &InetSocket) -> bool {
 }
 
 impl Kernel {
-    /// The node's address on the network.
-    pub(super) fn own_ip(&self) -> Ip {
-        Endpoint::from(&self.setup.address).ip
-    }
-
-    /// Whether a datagram for this address stays in the node.
-    pub(super) fn is_local(&self, ip: Ip) -> bool {
-        ip == self.own_ip() || ip.is_loopback()
-    }
-
     /// The sockets that are bound to a port, oldest first.
     pub(super) fn sockets_on(
         &self,
@@ -85,11 +76,12 @@ impl Kernel {
         let asked = name.endpoint(socket.is_v6)?;
         let is_bound = socket.local.port != 0;
         if socket.is_v6
-            && (is_bound || socket.options.only_v6 && asked.ip.is_v4() && !asked.ip.is_of_a_node())
+            && (is_bound
+                || socket.options.only_v6 && asked.ip.is_v4() && !self.network.can_stand_for_v6(asked.ip))
         {
             return Err(Errno::EINVAL);
         }
-        if !(asked.ip.is_wildcard() || self.is_local(asked.ip) || asked.ip.is_group()) {
+        if !(asked.ip.is_wildcard() || self.network.is_local(asked.ip) || self.network.is_group(asked.ip)) {
             return Err(Errno::EADDRNOTAVAIL);
         }
         if is_bound {
@@ -137,30 +129,5 @@ impl Kernel {
         let skipped = self.ports.generator.next_u64() as usize % EPHEMERAL.len();
         let mut ports = EPHEMERAL.cycle().skip(skipped).take(EPHEMERAL.len());
         ports.find(|&port| self.sockets_on(protocol, port).next().is_none())
-    }
-
-    /// The source and the destination of what a socket that is bound to `bound` sends to `to`.
-    pub(super) fn route(&self, bound: Ip, to: Ip) -> Result<(Ip, Ip), Errno> {
-        let has_source = !bound.is_wildcard() && !bound.is_group();
-        let localhost = if to.is_v4() { Ip::LOCALHOST_V4 } else { Ip::LOCALHOST_V6 };
-        // A wildcard as the destination means this machine.
-        let to = match to {
-            Ip::ANY_V4 if has_source && bound.is_v4() => bound,
-            Ip::ANY_V6 if bound.is_v4() => Ip::LOCALHOST_V4,
-            Ip::ANY_V4 | Ip::ANY_V6 => localhost,
-            _ => to,
-        };
-        if bound != Ip::ANY_V6 && bound.is_v4() != to.is_v4() {
-            return Err(if to.is_v4() { Errno::ENETUNREACH } else { Errno::EAFNOSUPPORT });
-        }
-        if !to.is_v4() {
-            return if to == localhost { Ok((localhost, to)) } else { Err(Errno::ENETUNREACH) };
-        }
-        match has_source {
-            true if bound.is_loopback() && !self.is_local(to) && !to.is_group() => Err(Errno::EINVAL),
-            true => Ok((bound, to)),
-            false if to.is_loopback() => Ok((Ip::LOCALHOST_V4, to)),
-            false => Ok((self.own_ip(), to)),
-        }
     }
 }

@@ -1,9 +1,12 @@
-//! TCP sockets. A listener hears nobody and every connection is refused, so none ever carries bytes.
+//! TCP sockets. A listener hears nobody and every connection is refused, so none ever carries bytes. Each dial is
+//! reported as [`Uncarried`], so that the simulator can tell whether Linux would have made the connection.
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
+use seedbed_sim::Uncarried;
 use syscalls::Errno;
 
-use super::address::Name;
+use super::address::{Endpoint, Name};
+use super::udp::Traffic;
 use crate::Kernel;
 use crate::descriptors::ObjectId;
 
@@ -20,7 +23,12 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     if socket.options.listening {
         return Err(Errno::EISCONN);
     }
-    kernel.route(socket.local.ip, name.endpoint(socket.is_v6)?.ip)?;
+    let (bound, to) = (socket.local.ip, name.endpoint(socket.is_v6)?);
+    let ip = kernel.route_or_report(bound, to, None, Uncarried::Dial)?.destination;
+    if kernel.network.is_group(ip) {
+        return Err(Errno::ENETUNREACH);
+    }
+    kernel.traffic.push_back(Traffic::Uncarried(Uncarried::Dial(Endpoint { ip, ..to }.unmapped())));
     // A second `connect` is one way to learn how the first one ended.
     if kernel.inet_mut(id).error.take().is_some() || kernel.may_wait(id, 0) {
         return Err(Errno::ECONNREFUSED);

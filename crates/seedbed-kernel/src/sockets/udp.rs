@@ -1,8 +1,8 @@
 //! UDP: sending, finding the socket that a datagram is for, and receiving.
 //!
 //! A datagram for the node's own address, or for a loopback address, is delivered during the call that sends it. Any
-//! other leaves the kernel as [`Traffic`]. Each node is alone on its link, so a broadcast or a multicast reaches only
-//! its own sockets.
+//! other leaves the kernel as [`Traffic`]. The network carries no broadcast or multicast, so those reach only the node's
+//! own sockets, and are reported as [`Uncarried`].
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
 use seedbed_format::VirtualTime;
-use seedbed_sim::{ClosedPort, SendError, SplitMix64};
+use seedbed_sim::{ClosedPort, SendError, SplitMix64, Uncarried};
 use syscalls::Errno;
 
-use super::address::{Endpoint, Ip, Name, Protocol};
+use super::address::{Endpoint, Name, Protocol};
 use super::control::{self, Settings};
 use super::inet::InetSocket;
 use super::messages::Envelope;
@@ -22,6 +22,7 @@ use crate::abi::Buffer;
 use crate::calls::{Call, Outcome, Stop};
 use crate::descriptors::{Object, ObjectId};
 use crate::memory::total_length;
+use crate::network::{Device, Ip, Network, Route};
 
 const PAYLOAD_MAX_V4: usize = 65_507;
 const PAYLOAD_MAX_V6: usize = 65_527;
@@ -51,6 +52,8 @@ pub enum Traffic {
         /// Its bytes.
         payload: Vec<u8>,
     },
+    /// Linux would have sent it, but the network does not carry its kind. The host must report that.
+    Uncarried(Uncarried),
 }
 
 /// A datagram inside the kernel.
@@ -59,6 +62,8 @@ pub(super) struct Datagram {
     pub from: Endpoint,
     pub to: Endpoint,
     pub payload: Vec<u8>,
+    /// The interface that it counts as having come in by.
+    pub device: Device,
     /// The type of service or traffic class, whose low bits notify of congestion.
     pub class: u8,
     pub hops: u8,
@@ -81,6 +86,7 @@ impl Datagram {
             from,
             to,
             payload,
+            device: Device::Ethernet,
             class: 0,
             hops: HOPS,
             segment: 0,
@@ -130,11 +136,13 @@ impl InetSocket {
     /// Decodes the name of a peer. An IPv6 socket also takes a name of IPv4, unless it is for IPv6 only.
     ///
     /// Nodes have no other IPv6 addresses than mapped ones. Those count as IPv6 only if the socket is bound to one, or the
-    /// node's `own` address has that form. Both are impossible on Linux.
-    fn destination(&self, name: &Name, own: SocketAddr) -> Result<Endpoint, Errno> {
+    /// node's own address has that form. Both are impossible on Linux.
+    fn destination(&self, name: &Name, network: &Network) -> Result<Endpoint, Errno> {
         let is_v6 = self.is_v6 && name.family() != libc::AF_INET;
         let to = name.endpoint(is_v6)?;
-        let stands_for_v6 = is_v6 && to.ip.is_of_a_node() && (own.is_ipv6() || self.asked.ip.is_of_a_node());
+        let stands_for_v6 = is_v6
+            && network.can_stand_for_v6(to.ip)
+            && (network.is_mapped || network.can_stand_for_v6(self.asked.ip));
         if self.options.only_v6 && to.ip.is_v4() && !stands_for_v6 {
             return Err(Errno::ENETUNREACH);
         }
@@ -151,8 +159,9 @@ impl InetSocket {
         }
     }
 
-    fn check_broadcast(&self, to: Ip) -> Result<(), Errno> {
-        let is_forbidden = to.is_broadcast() && !self.options.is_on(libc::SOL_SOCKET, libc::SO_BROADCAST);
+    fn check_broadcast(&self, to: Ip, network: &Network) -> Result<(), Errno> {
+        let is_forbidden =
+            network.is_broadcast(to) && !self.options.is_on(libc::SOL_SOCKET, libc::SO_BROADCAST);
         if is_forbidden { Err(Errno::EACCES) } else { Ok(()) }
     }
 
@@ -181,9 +190,10 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     if socket.options.only_v6 && name.family() == libc::AF_INET {
         return Err(Errno::EAFNOSUPPORT);
     }
-    let peer = socket.destination(name, kernel.setup.address)?;
-    let (source, ip) = kernel.route(socket.bound_for(peer.ip), peer.ip)?;
-    socket.check_broadcast(ip)?;
+    let peer = socket.destination(name, &kernel.network)?;
+    let Route { source, destination: ip, .. } =
+        kernel.network.route(socket.bound_for(peer.ip), peer.ip, None)?;
+    socket.check_broadcast(ip, &kernel.network)?;
     let socket = kernel.inet_mut(id);
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
     if socket.local.ip.is_wildcard() {
@@ -228,19 +238,21 @@ pub(super) fn send(
         return Err(Errno::EMSGSIZE.into());
     }
     let to = match &envelope.name {
-        Some(name) => Some(socket.destination(name, kernel.setup.address)?)
-            .filter(|to| to.port != 0)
-            .ok_or(Errno::EINVAL)?,
+        Some(name) => {
+            Some(socket.destination(name, &kernel.network)?).filter(|to| to.port != 0).ok_or(Errno::EINVAL)?
+        }
         None => socket.peer.ok_or(Errno::EDESTADDRREQ)?,
     };
-    let (source, ip) = kernel.route(socket.bound_for(to.ip), to.ip)?;
+    let bound = socket.bound_for(to.ip);
+    let route = kernel.route_or_report(bound, to, None, Uncarried::Datagram)?;
+    let (socket, ip) = (kernel.inet(id), route.destination);
     let settings = Settings::new(socket, ip, &envelope.control)?;
-    let source = match settings.source {
-        Some(chosen) if kernel.is_local(chosen) => kernel.route(chosen, ip)?.0,
+    let Route { source, device, .. } = match settings.source {
+        Some(chosen) if kernel.network.is_local(chosen) => kernel.network.route(chosen, ip, None)?,
         Some(_) => return Err(if ip.is_v4() { Errno::ENETUNREACH } else { Errno::EINVAL }.into()),
-        None => source,
+        None => route,
     };
-    socket.check_broadcast(ip)?;
+    socket.check_broadcast(ip, &kernel.network)?;
     let (from, to) = (Endpoint { ip: source, ..socket.local }, Endpoint { ip, ..to });
     if length > if ip.is_v4() { PAYLOAD_MAX_V4 } else { PAYLOAD_MAX_V6 } {
         return Err(Errno::EMSGSIZE.into());
@@ -254,7 +266,7 @@ pub(super) fn send(
         return Err(Errno::EINVAL.into());
     }
 
-    if !kernel.is_local(ip)
+    if !kernel.network.is_local(ip)
         && let Some(error) = call.host.port().and_then(|port| port.conditions().send_error)
     {
         return Err(Stop::Failed(match error {
@@ -266,8 +278,13 @@ pub(super) fn send(
 
     let mut payload = Vec::new();
     call.memory.gather(buffers, length, &mut payload)?;
-    let datagram =
-        Datagram { class: settings.class, hops: settings.hops, segment, ..Datagram::new(from, to, payload) };
+    let datagram = Datagram {
+        device,
+        class: settings.class,
+        hops: settings.hops,
+        segment,
+        ..Datagram::new(from, to, payload)
+    };
     kernel.transmit(id, datagram);
     Ok(length)
 }
@@ -275,16 +292,19 @@ pub(super) fn send(
 impl Kernel {
     fn transmit(&mut self, sender: ObjectId, datagram: Datagram) {
         let (socket, Datagram { from, to, .. }) = (self.inet(sender), &datagram);
-        if self.is_local(to.ip) {
+        if self.network.is_local(to.ip) {
             match self.socket_for(*from, *to, false) {
                 Some(receiver) => self.deliver(receiver, datagram),
                 None => self.return_to_sender(datagram),
             }
-        } else if to.ip.is_group() {
-            if to.ip.is_broadcast()
+        } else if self.network.is_group(to.ip) {
+            if !to.ip.is_multicast()
                 || socket.options.changed(libc::SOL_IP, libc::IP_MULTICAST_LOOP) != Some(0)
             {
                 self.deliver_to_all(&datagram);
+            }
+            if datagram.device == Device::Ethernet && datagram.hops > 0 {
+                self.traffic.push_back(Traffic::Uncarried(Uncarried::Datagram(to.unmapped())));
             }
         } else {
             let (is_v6, wants_errors) = (socket.is_v6, socket.peer.is_some() || socket.keeps_errors(to.ip));
@@ -320,7 +340,7 @@ impl Kernel {
 
     /// Takes the news that a datagram found nothing to receive it on another node.
     pub(crate) fn port_was_closed(&mut self, ClosedPort { source_port, destination }: ClosedPort) {
-        let from = Endpoint { ip: self.own_ip(), port: source_port };
+        let from = Endpoint { ip: self.network.own(), port: source_port };
         self.return_to_sender(Datagram::new(from, (&SocketAddr::V4(destination)).into(), Vec::new()));
     }
 
@@ -354,9 +374,11 @@ impl Kernel {
         }
     }
 
-    fn has_joined(&self, group: Ip) -> bool {
+    pub(super) fn has_joined(&self, group: Ip) -> bool {
         let mut objects = self.descriptors.objects();
-        objects.any(|(_, object)| matches!(object, Object::Inet(socket) if socket.groups.contains(&group)))
+        group.is_all_hosts()
+            || objects
+                .any(|(_, object)| matches!(object, Object::Inet(socket) if socket.groups.contains(&group)))
     }
 
     /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.
@@ -420,7 +442,7 @@ pub(super) fn receive(
     buffers: &[Buffer],
     envelope: &mut Envelope,
 ) -> Outcome<usize> {
-    let (own_ip, may_wait) = (kernel.own_ip(), kernel.may_wait(id, envelope.flags));
+    let (network, may_wait) = (kernel.network, kernel.may_wait(id, envelope.flags));
     let socket = kernel.inet_mut(id);
     if envelope.flags & libc::MSG_ERRQUEUE != 0 {
         let datagram = socket.returned.pop_front().ok_or(Errno::EAGAIN)?;
@@ -443,7 +465,7 @@ pub(super) fn receive(
     call.memory.scatter(buffers, &datagram.payload)?;
     envelope.name = Some(Name::of(datagram.from, socket.is_v6));
     if envelope.wants_control {
-        control::describe(socket, datagram, own_ip, &mut envelope.control);
+        control::describe(socket, datagram, &network, &mut envelope.control);
     }
     let length = datagram.payload.len();
     if envelope.flags & libc::MSG_PEEK == 0
@@ -452,12 +474,12 @@ pub(super) fn receive(
         socket.unread_memory -= memory_for(length);
 
         if arrived_at < kernel.now
-            && !kernel.is_local(from.ip)
+            && !kernel.network.is_local(from.ip)
             && let Some(port) = call.host.port()
         {
             port.report_late_read(arrived_at);
         }
-        if kernel.reports_reads && !kernel.is_local(from.ip) {
+        if kernel.reports_reads && !kernel.network.is_local(from.ip) {
             let source = from.to_socket_address(kernel.inet(id).is_v6);
             kernel.traffic.push_back(Traffic::Received { source, payload });
         }

@@ -48,7 +48,7 @@ impl Node {
     fn new(threads: usize, seed: u64) -> Self {
         let address = ([127, 1, 0, 0], 9000).into();
         let mut kernel =
-            Kernel::new(Setup { seed, node: Some(NodeId(0)), boot: 1, address, role: Role::Main });
+            Kernel::new(Setup { seed, node: Some(NodeId(0)), boot: 1, address, prefix: 8, role: Role::Main });
         (1..threads).for_each(|_| _ = kernel.start_thread().unwrap());
         Self { kernel, entropy: SplitMix64(seed) }
     }

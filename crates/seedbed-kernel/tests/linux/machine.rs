@@ -10,7 +10,7 @@ use seedbed_sim::{Input, Port};
 use socket2::{SockAddr, SockAddrStorage};
 
 /// The address of the node that the model runs.
-pub const OWN: &str = "127.1.0.0:9000";
+pub const OWN: &str = "10.0.0.1:9000";
 
 pub type Outcome<T = usize> = Result<T, Errno>;
 
@@ -71,7 +71,12 @@ fn padded(arguments: &[usize]) -> [usize; 6] {
 impl Machine {
     /// A node with a `main`, which has just booted.
     pub fn model(seed: u64) -> Self {
-        let setup = Setup { seed, node: Some(NodeId(0)), boot: 1, address: address(OWN), role: Role::Main };
+        Self::model_at(seed, NodeId(0), address(OWN), 8)
+    }
+
+    /// The same, at any place in the network.
+    pub fn model_at(seed: u64, node: NodeId, address: SocketAddr, prefix: u8) -> Self {
+        let setup = Setup { seed, node: Some(node), boot: 1, address, prefix, role: Role::Main };
         let mut kernel = Box::new(Kernel::new(setup));
         kernel.begin(VirtualTime::ZERO, &Input::Boot);
         Self::Model(kernel, Box::default())

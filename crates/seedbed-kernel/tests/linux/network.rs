@@ -1,13 +1,13 @@
 //! What a node's sockets see of other nodes.
 
 use libc::*;
-use seedbed_format::VirtualTime;
+use seedbed_format::{NodeId, VirtualTime};
 use seedbed_kernel::{Answer, Errno, Sysno, Traffic};
-use seedbed_sim::Input;
+use seedbed_sim::{Input, Uncarried};
 
 use crate::machine::{Machine, OWN, address, call};
 
-const PEER: &str = "127.1.0.1:9000";
+const PEER: &str = "10.0.1.1:9000";
 
 /// Offers the node a datagram from its peer, and says whether a socket took it.
 fn arrive(node: &mut Machine, to: &str, payload: &[u8]) -> bool {
@@ -18,16 +18,32 @@ fn arrive(node: &mut Machine, to: &str, payload: &[u8]) -> bool {
 fn sent(node: &mut Machine) -> Vec<(String, usize)> {
     let describe = |traffic| match traffic {
         Traffic::Sent { source, payload, .. } => Some((source.to_string(), payload.len())),
-        Traffic::Received { .. } => None,
+        _ => None,
     };
     node.kernel().take_traffic().into_iter().filter_map(describe).collect()
+}
+
+/// What the node has tried to send that the network does not carry.
+fn uncarried(node: &mut Machine) -> Vec<Uncarried> {
+    let kind = |traffic| if let Traffic::Uncarried(kind) = traffic { Some(kind) } else { None };
+    node.kernel().take_traffic().into_iter().filter_map(kind).collect()
+}
+
+#[test]
+fn most_of_loopback_leads_to_other_nodes_only_if_the_node_is_there_itself() {
+    for (own, expected) in [("127.1.0.0:9000", vec![("127.1.0.0:9000".into(), 1)]), (OWN, vec![])] {
+        let mut node = Machine::model_at(0, NodeId(0), address(own), 8);
+        let socket = node.bound("0.0.0.0:9000");
+        node.send_to(socket, b"x", address("127.1.0.1:9000")).unwrap();
+        assert_eq!(sent(&mut node), expected);
+    }
 }
 
 #[test]
 fn a_node_binds_only_its_own_addresses() {
     let mut node = Machine::model(0);
     let socket = node.udp(AF_INET);
-    for foreign in [PEER, "127.2.0.0:9000", "192.0.2.1:9000"] {
+    for foreign in [PEER, "10.0.0.2:9000", "192.0.2.1:9000"] {
         assert_eq!(node.with_name(Sysno::bind, socket, address(foreign)), Err(Errno::EADDRNOTAVAIL));
     }
     assert_eq!(node.with_name(Sysno::bind, socket, address(OWN)), Ok(0));
@@ -92,7 +108,7 @@ fn a_socket_for_ipv6_only_gets_what_is_sent_to_the_mapped_address() {
     let (four, six) = (node.bound("0.0.0.0:9000"), node.udp(AF_INET6));
     node.set_option(six, (SOL_IPV6, IPV6_V6ONLY), 1).unwrap();
     node.with_name(Sysno::bind, six, address("[::]:9000")).unwrap();
-    assert!(arrive(&mut node, OWN, b"four") && arrive(&mut node, "[::ffff:127.1.0.0]:9000", b"six"));
+    assert!(arrive(&mut node, OWN, b"four") && arrive(&mut node, "[::ffff:10.0.0.1]:9000", b"six"));
     assert_eq!([four, six].map(|socket| node.read(socket, 8).unwrap()), [&b"four"[..], b"six"]);
     assert_eq!(node.send_to(six, b"", address("[2001:db8::1]:1")), Err(Errno::ENETUNREACH));
 }
@@ -132,7 +148,38 @@ fn broadcasts_and_multicasts_reach_the_nodes_own_sockets_alone() {
         [(); 3].map(|()| node.read(listener, 8)),
         [Ok(b"all".into()), Ok(b"group".into()), Err(Errno::EAGAIN)]
     );
-    assert_eq!(sent(&mut node), []);
+    assert_eq!(uncarried(&mut node), [everyone, group, group].map(Uncarried::Datagram));
+}
+
+#[test]
+fn a_group_would_reach_a_socket_on_its_port_once_the_machine_has_joined() {
+    let mut node = Machine::model(0);
+    let would_receive = |node: &mut Machine| {
+        ["10.255.255.255:5353", "224.0.0.251:5353", "[ff02::fb]:5353", "224.0.0.251:5354"]
+            .map(|to| node.kernel().would_receive(Uncarried::Datagram(address(to))))
+    };
+    node.bound("10.0.0.1:5354");
+    assert_eq!(would_receive(&mut node), [false; 4]);
+    let listener = node.bound("[::]:5353");
+    assert_eq!(would_receive(&mut node), [true, false, false, false]);
+    node.set_option(listener, (SOL_IP, IP_ADD_MEMBERSHIP), [224u8, 0, 0, 251, 0, 0, 0, 0]).unwrap();
+    assert_eq!(would_receive(&mut node), [true, true, false, false]);
+    let group = [0xff02u32 << 16, 0, 0, 0xfb, 0].map(u32::to_be);
+    node.set_option(listener, (SOL_IPV6, IPV6_ADD_MEMBERSHIP), group).unwrap();
+    assert_eq!(would_receive(&mut node), [true, true, true, false]);
+    call!(node, close, listener).unwrap();
+    assert_eq!(would_receive(&mut node), [false; 4]);
+}
+
+#[test]
+fn what_is_sent_over_ipv6_is_reported() {
+    let (mut node, far) = (Machine::model(0), address("[2001:db8::1]:9000"));
+    let (datagrams, stream) = (node.udp(AF_INET6), call!(node, socket, AF_INET6, SOCK_STREAM).unwrap());
+    assert_eq!(node.send_to(datagrams, b"", far), Err(Errno::ENETUNREACH));
+    for socket in [datagrams, stream] {
+        assert_eq!(node.with_name(Sysno::connect, socket, far), Err(Errno::ENETUNREACH));
+    }
+    assert_eq!(uncarried(&mut node), [Uncarried::Datagram(far), Uncarried::Dial(far)]);
 }
 
 #[test]
@@ -149,6 +196,10 @@ fn a_tcp_listener_hears_nobody_and_a_connection_is_refused() {
     assert_eq!(node.with_name(Sysno::connect, client, address(PEER)), Err(Errno::EINPROGRESS));
     assert_ne!(node.readiness(client) & POLLERR, 0);
     assert_eq!(node.option(client, (SOL_SOCKET, SO_ERROR)), Ok(ECONNREFUSED));
+    assert_eq!(uncarried(&mut node), [Uncarried::Dial(address(PEER))]);
+    let would_connect =
+        [OWN, "127.0.0.1:9000"].map(|to| node.kernel().would_receive(Uncarried::Dial(address(to))));
+    assert_eq!(would_connect, [true, false]);
 }
 
 #[test]

@@ -6,10 +6,11 @@ use std::ffi::{CStr, c_char, c_int};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::{mem, ptr};
 
-use seedbed_kernel::{HOME, USER_ID, USER_NAME};
+use seedbed_kernel::{HOME, Host, USER_ID, USER_NAME};
 use socket2::SockAddr;
 
 use super::interpose::interpose;
+use crate::entry::with_kernel;
 
 /// The addresses that the text of a hosts file gives for a name.
 fn addresses_in(hosts: &str, name: &str) -> Vec<IpAddr> {
@@ -29,8 +30,25 @@ fn addresses(name: Option<&str>, flags: c_int) -> Vec<IpAddr> {
         }
         (Some(_), _) if flags & libc::AI_NUMERICHOST != 0 => Vec::new(),
         (None | Some("localhost"), _) => vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
-        (Some(name), _) => addresses_in(&std::fs::read_to_string("/etc/hosts").unwrap_or_default(), name),
+        (Some(name), _) => {
+            let found = addresses_in(&std::fs::read_to_string("/etc/hosts").unwrap_or_default(), name);
+            if found.is_empty() {
+                report_unknown(name);
+            }
+            found
+        }
     }
+}
+
+/// Tells the simulator of a name for which Linux would have asked a name server.
+fn report_unknown(name: &str) {
+    with_kernel(|_, seal| {
+        if !seal.is_outside()
+            && let Some(port) = seal.port()
+        {
+            port.report_unknown_name(name);
+        }
+    });
 }
 
 /// One result of `getaddrinfo`, and the address that it points to.

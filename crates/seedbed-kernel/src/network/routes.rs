@@ -1,0 +1,143 @@
+//! Which addresses are the machine's own, and how a packet gets to any other.
+
+use syscalls::Errno;
+
+use super::ip::{Ip, Subnet};
+use crate::Setup;
+
+/// One of the machine's two interfaces.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Device {
+    Loopback = 1,
+    Ethernet = 2,
+}
+
+impl Device {
+    pub fn index(self) -> i32 {
+        self as i32
+    }
+
+    pub fn mtu(self) -> usize {
+        match self {
+            Self::Loopback => 65_536,
+            Self::Ethernet => 1500,
+        }
+    }
+}
+
+/// How a packet is sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub source: Ip,
+    /// What was asked for, unless that was a wildcard.
+    pub destination: Ip,
+    /// The interface that it leaves by. For an address of the machine's own, it is the one that has the address.
+    pub device: Device,
+}
+
+/// The machine's place in the network. It does not change during a boot.
+#[derive(Clone, Copy)]
+pub(crate) struct Network {
+    pub loopback: Subnet,
+    /// It has the node's address.
+    pub ethernet: Subnet,
+    pub gateway: Option<Ip>,
+    /// Whether the node knows its address in the mapped form of IPv6.
+    pub is_mapped: bool,
+    pub hardware_address: [u8; 6],
+}
+
+impl Network {
+    pub fn new(setup: &Setup) -> Self {
+        let ethernet = Subnet { own: setup.address.ip().into(), prefix: setup.prefix };
+        // If the nodes lie in 127.0.0.0/8, only its first /16 stays inside each, and no router joins them.
+        let is_in_loopback = ethernet.own.unmapped().is_loopback();
+        let [a, b, c, d] = setup.node.map_or(u32::MAX, |node| node.0).to_be_bytes();
+        Self {
+            loopback: Subnet { own: Ip::LOCALHOST_V4, prefix: if is_in_loopback { 16 } else { 8 } },
+            ethernet,
+            gateway: ethernet.router().filter(|&router| !is_in_loopback && router != ethernet.own),
+            is_mapped: setup.address.is_ipv6(),
+            hardware_address: [2, 0, a, b, c, d],
+        }
+    }
+
+    /// The node's address.
+    pub fn own(&self) -> Ip {
+        self.ethernet.own
+    }
+
+    pub fn subnet(&self, device: Device) -> Subnet {
+        match device {
+            Device::Loopback => self.loopback,
+            Device::Ethernet => self.ethernet,
+        }
+    }
+
+    fn is_loopback(&self, ip: Ip) -> bool {
+        self.loopback.contains(ip) || ip == Ip::LOCALHOST_V6
+    }
+
+    /// The interface that has this address.
+    pub fn device_of(&self, ip: Ip) -> Option<Device> {
+        match ip == self.own() {
+            true => Some(Device::Ethernet),
+            false => (self.is_loopback(ip) && !self.is_broadcast(ip)).then_some(Device::Loopback),
+        }
+    }
+
+    /// Whether it is one of the machine's own.
+    pub fn is_local(&self, ip: Ip) -> bool {
+        self.device_of(ip).is_some()
+    }
+
+    pub fn is_broadcast(&self, ip: Ip) -> bool {
+        [Some(Ip::BROADCAST), self.ethernet.broadcast(), self.loopback.broadcast()].contains(&Some(ip))
+    }
+
+    /// Whether it names any number of receivers.
+    pub fn is_group(&self, ip: Ip) -> bool {
+        self.is_broadcast(ip) || ip.is_multicast()
+    }
+
+    /// Whether a node could have this address. Nodes have no other IPv6 address than its mapped form, so even a socket
+    /// with `IPV6_V6ONLY` may use that.
+    pub fn can_stand_for_v6(&self, ip: Ip) -> bool {
+        ip.is_v4() && !ip.is_wildcard() && !self.is_loopback(ip) && !self.is_group(ip)
+    }
+
+    /// The address from which the machine would answer `sender`.
+    pub fn answering_address(&self, sender: Ip) -> Ip {
+        if self.is_local(sender) { sender } else { self.own() }
+    }
+
+    /// How a socket that is bound to `bound` sends to `to`. It may have chosen the interface for what goes to a group.
+    pub fn route(&self, bound: Ip, to: Ip, group_device: Option<Device>) -> Result<Route, Errno> {
+        let source = Some(bound).filter(|&bound| !bound.is_wildcard() && !self.is_group(bound));
+        // A wildcard as the destination means this machine.
+        let destination = match to {
+            Ip::ANY_V4 => source.filter(|source| source.is_v4()).unwrap_or(Ip::LOCALHOST_V4),
+            Ip::ANY_V6 if bound.is_v4() => Ip::LOCALHOST_V4,
+            Ip::ANY_V6 => Ip::LOCALHOST_V6,
+            _ => to,
+        };
+        if bound != Ip::ANY_V6 && bound.is_v4() != destination.is_v4() {
+            return Err(if destination.is_v4() { Errno::ENETUNREACH } else { Errno::EAFNOSUPPORT });
+        }
+        let (device, usual_source) = match destination {
+            Ip::LOCALHOST_V6 => (Device::Loopback, destination),
+            _ if !destination.is_v4() => return Err(Errno::ENETUNREACH),
+            _ if destination.is_multicast() || destination == Ip::BROADCAST => {
+                let device = group_device.or_else(|| self.device_of(source?));
+                (device.unwrap_or(Device::Ethernet), self.own())
+            }
+            _ if self.is_loopback(destination) => (Device::Loopback, Ip::LOCALHOST_V4),
+            _ => (Device::Ethernet, self.own()),
+        };
+        let source = source.unwrap_or(usual_source);
+        if self.is_loopback(source) && device != Device::Loopback && !self.is_local(destination) {
+            return Err(Errno::EINVAL);
+        }
+        Ok(Route { source, destination, device })
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::tally::{Example, FailureGroup};
 use crate::text::{counted, grouped, printable, rounded};
-use crate::{Audits, Status, Tally};
+use crate::{Audits, Status, Tally, UnreachedEnd};
 use seedbed_format::{GroupId, KnownFailure};
 use std::fmt;
 
@@ -34,8 +34,8 @@ impl Tally {
         )
     }
 
-    /// A line for each known group and `sometimes`, each window that known failures kept from being judged, and each
-    /// entry of the list that matched nothing.
+    /// A line for each known group and `sometimes`, each window and scenario that known failures kept from being judged
+    /// in full, and each entry of the list that matched nothing.
     pub fn known_lines(&self) -> Vec<String> {
         let groups = self.new_and_known_groups().1.into_iter().map(|group| {
             let (runs, reason) = (counted(group.runs, "run"), group.known.as_deref().unwrap_or_default());
@@ -51,13 +51,26 @@ impl Tally {
                 "Not judged in full: the window \"{name}\", since a known failure ended {runs} of {scenario}"
             )
         });
+        let ended = self.partly_ended_by_known().map(|(title, ended, runs)| {
+            format!(
+                "Not judged in full: known failures ended {} of {} of {title}",
+                grouped(ended),
+                counted(runs, "run")
+            )
+        });
         let unmatched = self.unmatched_known().into_iter().map(|entry| {
             format!(
                 "warning: no run had the known failure {} ({}); remove it if it is fixed",
                 entry.group, entry.reason
             )
         });
-        groups.chain(unjudged).chain(open).chain(unmatched).map(|line| printable(&line)).collect()
+        groups
+            .chain(unjudged)
+            .chain(open)
+            .chain(ended)
+            .chain(unmatched)
+            .map(|line| printable(&line))
+            .collect()
     }
 
     /// The work done, in one line.
@@ -145,6 +158,9 @@ impl fmt::Display for Tally {
             writeln!(f, "INCONCLUSIVE {audits} hung or died on every try; the workers' logs say why\n")?;
         }
         self.known_lines().iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        write_some(f, self.ends_hidden_by_known().into_iter(), |f, end| {
+            writeln!(f, "INCONCLUSIVE {}\n  {}\n", printable(&end.to_string()), UnreachedEnd::ADVICE)
+        })?;
         writeln!(f, "{} {}", self.status().word(), self.headline())
     }
 }

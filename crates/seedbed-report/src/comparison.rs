@@ -3,22 +3,21 @@
 //! A rare bug fails in some sweeps and not in others. So before a group that only one sweep has is called new or gone,
 //! its example is tried on the other sweep's build. That is evidence rather than proof.
 
+mod doubts;
+mod growth;
 mod hidden;
 mod share;
 
 use crate::record::{GroupRecord, SweepRecord};
 use crate::text::{command, counted, grouped, printable};
 use crate::{ComparedMeasurement, Status, Subject};
+use growth::{Growth, Tests};
 use hidden::{Findings, HiddenBug, Untried};
 use seedbed_format::{GroupId, Signature};
 use serde::Serialize;
-use share::Share;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
-
-/// Two shares of runs that are this many standard errors apart occur by chance about once in a thousand comparisons.
-const STANDARD_ERRORS: f64 = 3.3;
 
 /// A sweep's record, and the folder that holds its files.
 #[derive(Debug)]
@@ -73,6 +72,10 @@ pub struct ComparedGroup {
     old_runs: u64,
     old_total: u64,
     size_changed: bool,
+    /// Whether it changed by growing, as it would if a new bug shared it.
+    has_grown: bool,
+    /// The least share of the runs by which it would have been seen to grow, if any is enough.
+    noticeable_share: Option<f64>,
     known: bool,
     reason: Option<String>,
     trial: Option<Trial>,
@@ -85,8 +88,10 @@ pub struct ComparedGroup {
 #[derive(Debug)]
 pub struct Comparison {
     subjects: [Subject; 2],
-    /// How many runs of the new sweep may have failures that it does not list.
-    unjudged_runs: u64,
+    /// Why the sweeps cannot show that nothing is new, in sentences.
+    doubts: Vec<String>,
+    /// How many runs of the new sweep passed or failed.
+    runs: u64,
     /// The new groups first, then those that are gone, then those whose size changed, then the rest.
     pub groups: Vec<ComparedGroup>,
     /// The percentiles of each cell. They never affect the status.
@@ -102,7 +107,11 @@ impl Comparison {
     ) -> Self {
         let in_new = new.record.groups.iter().map(|group| (group, new));
         let only_in_old = old.record.groups.iter().filter(|group| new.record.group(group.id).is_none());
-        let compare = |(group, sweep): (&GroupRecord, &SweepFolder)| {
+        let records = [&old.record, &new.record];
+        let all = in_new.chain(only_in_old.map(|group| (group, old)));
+        let all = Vec::from_iter(all.map(|(group, sweep)| (group, sweep, Tests::of(group.id, records))));
+        let test_count = all.iter().map(|(.., tests)| tests.count()).sum();
+        let compare = |(group, sweep, tests): (&GroupRecord, &SweepFolder, Tests)| {
             let file = group.artifact.as_ref().map(|name| sweep.path.join(name));
             let lacking = [old, new].into_iter().find(|other| other.record.group(group.id).is_none());
             let trial = lacking.map(|other| match &file {
@@ -111,24 +120,41 @@ impl Comparison {
             });
             let findings = Findings::of(group.id, [old, new], &mut try_example);
             let file = findings.bug().map(|bug| bug.example.clone()).or(file);
-            ComparedGroup::new(group, [&old.record, &new.record], trial, findings, file)
+            ComparedGroup::new(group, records, tests.growth(test_count), trial, findings, file)
         };
-        let mut groups: Vec<_> = in_new.chain(only_in_old.map(|group| (group, old))).map(compare).collect();
+        let mut groups: Vec<_> = all.into_iter().map(compare).collect();
         groups.sort_by_key(|group| (group.status, !group.size_changed));
         let measurements = ComparedMeasurement::all(&old.record.measurements, &new.record.measurements);
         let subjects = [old, new].map(|sweep| sweep.record.subject.clone());
-        Self { subjects, unjudged_runs: new.record.unjudged_runs(), groups, measurements }
+        let (doubts, runs) = (doubts::of(&old.record, &new.record), new.record.runs.values().sum());
+        Self { subjects, doubts, runs, groups, measurements }
     }
 
     /// How the command should exit.
     pub fn status(&self) -> Status {
         if self.count(Change::New) > 0 {
             Status::Failed
-        } else if self.unjudged_runs > 0 || self.groups.iter().any(ComparedGroup::is_in_doubt) {
+        } else if !self.doubts.is_empty() || self.groups.iter().any(ComparedGroup::is_in_doubt) {
             Status::Inconclusive
         } else {
             Status::Passed
         }
+    }
+
+    /// Says in how few of the runs a new bug would still have shown.
+    fn write_sensitivity(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.runs == 0 {
+            return Ok(());
+        }
+        let alone = percent(1.0 / self.runs as f64);
+        write!(f, "The smallest new bug that could have shown: {alone} of the runs in a group of its own")?;
+        let old_groups = self.groups.iter().filter(|group| group.status == Change::Still && group.runs > 0);
+        let needed = |group: &&ComparedGroup| group.noticeable_share.unwrap_or(f64::INFINITY);
+        if let Some(worst) = old_groups.max_by(|one, other| needed(one).total_cmp(&needed(other))) {
+            let share = worst.noticeable_share.map_or("no share".into(), percent);
+            write!(f, ", and {share} inside {}, by its size", worst.id)?;
+        }
+        writeln!(f, ".")
     }
 
     fn count(&self, change: Change) -> usize {
@@ -140,6 +166,7 @@ impl ComparedGroup {
     fn new(
         group: &GroupRecord,
         [old, new]: [&SweepRecord; 2],
+        growth: Growth,
         trial: Option<Trial>,
         findings: Findings,
         file: Option<PathBuf>,
@@ -167,7 +194,9 @@ impl ComparedGroup {
             total,
             old_runs,
             old_total,
-            size_changed: shares_differ((old_runs, old_total), (runs, total)),
+            size_changed: growth.has_grown || growth.has_shrunk,
+            has_grown: growth.has_grown,
+            noticeable_share: growth.noticeable,
             known: group.known.is_some(),
             reason: group.known.clone(),
             trial,
@@ -176,35 +205,44 @@ impl ComparedGroup {
         }
     }
 
-    /// Whether its status rests on examples that could not be tried, or that showed nothing.
+    /// Whether it has grown, or its status rests on examples that could not be tried, or that showed nothing.
     fn is_in_doubt(&self) -> bool {
         let may_be_gone = self.runs == 0 && matches!(self.trial, Some(Trial::Untried(_)));
         may_be_gone
+            || self.has_grown
             || self.findings.possible_bug.is_some()
             || self.findings.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
     }
 }
 
-/// Whether two counts of runs, each out of a total, differ by more than chance explains.
-fn shares_differ(one: (u64, u64), other: (u64, u64)) -> bool {
-    let [one, other] = [one, other].map(|(count, total)| Share { count, total });
-    one.exceeds(other, STANDARD_ERRORS) || other.exceeds(one, STANDARD_ERRORS)
+/// A share of runs, rounded up to two figures.
+fn percent(share: f64) -> String {
+    let decimals = (1.0 - (share * 100.0).log10().floor()).max(0.0);
+    let scale = 10f64.powf(decimals);
+    format!("{:.*}%", decimals as usize, (share * 100.0 * scale - 1e-6).ceil() / scale)
 }
 
 impl fmt::Display for ComparedGroup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let has_grown = self.runs * self.old_total > self.old_runs * self.total;
         let word = match self.status {
             Change::New => "NEW",
             Change::Gone => "GONE",
             Change::Still if !self.size_changed => "STILL",
-            Change::Still if has_grown => "MORE",
+            Change::Still if self.has_grown => "MORE",
             Change::Still => "FEWER",
         };
         writeln!(f, "{word} {} {}", self.id, printable(&self.signature.to_string()))?;
         let [old_runs, old_total, runs] = [self.old_runs, self.old_total, self.runs].map(grouped);
         let chance = if self.size_changed { ", which chance does not explain" } else { "" };
         writeln!(f, "  from {old_runs} of {old_total} to {runs} of {}{chance}", counted(self.total, "run"))?;
+        match self.noticeable_share {
+            _ if self.status != Change::Still || self.runs == 0 => {}
+            _ if self.has_grown => {
+                writeln!(f, "  a new bug may share this group, or an edit made the old one likelier")?
+            }
+            Some(share) => writeln!(f, "  growth by {} of these runs would have shown", percent(share))?,
+            None => writeln!(f, "  no growth could have shown in so few runs that lack it")?,
+        }
         if let Some(reason) = &self.reason {
             writeln!(f, "  known: {}", printable(reason))?;
         }
@@ -257,10 +295,8 @@ impl fmt::Display for Comparison {
         self.groups.iter().try_for_each(|group| writeln!(f, "{group}"))?;
         let [new, gone, still] = [Change::New, Change::Gone, Change::Still].map(|change| self.count(change));
         let resized = self.groups.iter().filter(|group| group.status == Change::Still && group.size_changed);
-        if self.unjudged_runs > 0 {
-            let runs = counted(self.unjudged_runs, "run");
-            writeln!(f, "The new sweep did not judge {runs} to the end, so it may lack some groups.")?;
-        }
+        self.write_sensitivity(f)?;
+        self.doubts.iter().try_for_each(|doubt| writeln!(f, "{}", printable(doubt)))?;
         let word = self.status().word();
         write!(f, "{word} {new} new, {gone} gone, {still} still there ({} changed in size)", resized.count())
     }
@@ -269,7 +305,6 @@ impl fmt::Display for Comparison {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use proptest::prelude::*;
     use seedbed_format::{KnownFailure, Plan};
     use serde_json::{Value, json};
 
@@ -295,6 +330,10 @@ mod tests {
                 status: None,
                 cut_short: Default::default(),
                 unfinished: 0,
+                unreached_ends: Some(Vec::new()),
+                unfinished_audits: 0,
+                ungrouped: 0,
+                unmet: Vec::new(),
                 subject,
                 runs,
                 groups,
@@ -376,23 +415,76 @@ mod tests {
                 group,
                 reason: "later".into(),
                 scenario: Some(scenario.into()),
+                ends_run: false,
             });
-            assert_eq!(Comparison::new(&old, &sweep("new"), |_, _, _| Trial::Passes).status(), status);
+            let new = sized(&[("network", 2, 20)]);
+            assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), status);
+        }
+    }
+
+    fn compare(old: &SweepFolder, new: &SweepFolder) -> Comparison {
+        Comparison::new(old, new, |_, _, _| Trial::Fails)
+    }
+
+    /// A sweep whose group has this many of so many runs in each scenario.
+    fn sized(sizes: &[(&str, u64, u64)]) -> SweepFolder {
+        let mut sweep = sweep("same");
+        sweep.record.groups[0].runs = sizes.iter().map(|&(name, count, _)| (name.into(), count)).collect();
+        sweep.record.runs = sizes.iter().map(|&(name, _, total)| (name.into(), total)).collect();
+        sweep
+    }
+
+    #[test]
+    fn a_group_that_grows_beyond_chance_is_no_pass_even_in_one_small_scenario() {
+        let old = sized(&[("large", 5000, 10_000), ("small", 10, 100)]);
+        for (small, status) in [(0, Status::Passed), (16, Status::Passed), (60, Status::Inconclusive)] {
+            let comparison = compare(&old, &sized(&[("large", 5000, 10_000), ("small", small, 100)]));
+            assert_eq!(comparison.status(), status, "{comparison}");
+            assert_eq!(comparison.to_string().contains("MORE"), status != Status::Passed);
+        }
+        let added = sized(&[("large", 5000, 10_000), ("small", 10, 100), ("added", 9000, 9000)]);
+        assert_eq!(compare(&old, &added).status(), Status::Passed);
+    }
+
+    #[test]
+    fn it_says_how_small_a_share_it_could_have_noticed() {
+        let said = |count| {
+            let sweep = sized(&[("network", count, 400)]);
+            compare(&sweep, &sweep).to_string()
+        };
+        assert!(
+            said(281).contains("0.25% of the runs in a group of its own, and 11% inside"),
+            "{}",
+            said(281)
+        );
+        assert!(said(400).contains("and no share inside"), "{}", said(400));
+    }
+
+    #[test]
+    fn a_sweep_that_lacks_evidence_is_no_pass() {
+        let gaps: [fn(&mut SweepRecord); _] = [
+            |record| record.status = Some(106),
+            |record| record.status = Some(107),
+            |record| record.unfinished_audits = 1,
+            |record| record.ungrouped = 1,
+            |record| record.unreached_ends = Some(vec!["network".into()]),
+            |record| record.unreached_ends = None,
+            |record| record.unmet = vec![("network".into(), "a retry".into())],
+        ];
+        assert_eq!(compare(&sweep("old"), &sweep("new")).status(), Status::Passed);
+        for (number, make_gap) in gaps.into_iter().enumerate() {
+            let mut new = sweep("new");
+            make_gap(&mut new.record);
+            assert_eq!(compare(&sweep("old"), &new).status(), Status::Inconclusive, "{number}");
         }
     }
 
     #[test]
-    fn only_a_change_beyond_chance_counts() {
-        for (runs, differ) in [(75, true), (6, true), (52, false), (29, false)] {
-            assert_eq!(shares_differ((40, 200), (runs, 200)), differ, "{runs}");
-        }
-        assert!(!shares_differ((0, 200), (4, 200)) && !shares_differ((0, 0), (200, 200)));
-    }
-
-    proptest! {
-        #[test]
-        fn a_longer_sweep_with_the_same_share_is_no_change(fail in 0..500u64, pass in 0..500u64, times in 1..50u64) {
-            prop_assert!(!shares_differ((fail, fail + pass), (fail * times, (fail + pass) * times)));
-        }
+    fn an_old_sweep_that_diverged_vouches_for_no_group() {
+        let (mut old, mut new) = (sweep("old"), sweep("new"));
+        old.record.status = Some(107);
+        assert_eq!(compare(&old, &new).status(), Status::Inconclusive);
+        new.record.groups.clear();
+        assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), Status::Passed);
     }
 }

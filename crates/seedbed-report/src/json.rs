@@ -3,7 +3,7 @@
 //! Seeds are strings, because JavaScript rounds large integers.
 
 use crate::wording::{kind, payload, peer};
-use crate::{Names, Saved, Tally};
+use crate::{Names, Saved, Tally, UnreachedEnd};
 use seedbed_format::log::Entry;
 use seedbed_format::search::SearchSummary;
 use seedbed_format::{Digest, FailureSummary, GroupId, RunOutcome, Shrunk, Trace};
@@ -209,6 +209,8 @@ pub struct SummaryLine<'a> {
     unmet_ids: Vec<GroupId>,
     unjudged: Vec<&'a str>,
     open_windows: Vec<&'a str>,
+    /// The scenarios, with their settings, whose every run was ended by a known failure.
+    unreached_ends: Vec<String>,
     unmatched_known: Vec<GroupId>,
     unexercised: Vec<&'a str>,
     unused_faults: Vec<&'a str>,
@@ -239,6 +241,7 @@ impl<'a> SummaryLine<'a> {
             unmet_ids: tally.unmet().into_iter().map(|(_, name)| GroupId::of_sometimes(name)).collect(),
             unjudged: names(tally.unjudged()),
             open_windows: tally.open_windows().into_iter().map(|(_, name, _)| name).collect(),
+            unreached_ends: tally.ends_hidden_by_known().iter().map(UnreachedEnd::title).collect(),
             unmatched_known: tally.unmatched_known().into_iter().map(|entry| entry.group).collect(),
             unexercised: names(tally.unexercised()),
             unused_faults: names(tally.unused_faults()),

@@ -51,16 +51,10 @@ pub(crate) struct Measurements {
 
 impl Measurements {
     /// Takes the measurements of a run of `plan`. Without a plan, each set of parameters is a cell.
-    pub fn add(&mut self, Saved { number, run, verdict, .. }: Saved<'_>, plan: Option<&Plan>) {
+    pub fn add(&mut self, saved: Saved<'_>, plan: Option<&Plan>) {
+        let Saved { number, run, verdict, .. } = saved;
         for (name, &Measurement { value, unit }) in &verdict.coverage.measurements {
-            // Runs that go on for a given time may outnumber their plan, and continue its last series.
-            let series = plan.and_then(|plan| plan.series_of(number.min(plan.len().saturating_sub(1))));
-            let params = series.map_or_else(
-                || run.parameters.clone(),
-                |(_, series)| {
-                    series.settings.iter().map(|(name, set)| (name.clone(), set.to_string())).collect()
-                },
-            );
+            let params = plan.and_then(|plan| saved.settings(plan)).unwrap_or_else(|| run.parameters.clone());
             let (scenario, strategy) = (run.scenario.clone(), run.strategy.to_string());
             let quantity = Quantity { scenario, name: name.clone(), unit, strategy, params };
             if self.values.len() == DISTRIBUTIONS_MAX && !self.values.contains_key(&quantity) {

@@ -60,6 +60,18 @@ pub struct SweepRecord {
     /// How many runs are pending, inconclusive or diverged.
     #[serde(default)]
     pub unfinished: u64,
+    /// Each scenario, with its settings, whose end no run reached. Release 0.3.0 and earlier ones do not say.
+    #[serde(default)]
+    pub unreached_ends: Option<Vec<String>>,
+    /// How many audits are pending or were abandoned.
+    #[serde(default)]
+    pub unfinished_audits: u64,
+    /// How many failures that are not known found no room among the groups.
+    #[serde(default)]
+    pub ungrouped: u64,
+    /// The scenario and name of each `sometimes` that held in no run, and is not known.
+    #[serde(default)]
+    pub unmet: Vec<(String, String)>,
     /// When it began, and what it tested.
     #[serde(flatten)]
     pub subject: Subject,
@@ -123,6 +135,10 @@ impl SweepRecord {
             status: Some(tally.status().code()),
             cut_short: cut_short.filter(|&(_, runs)| runs > 0).collect(),
             unfinished: tally.pending() + tally.totals.inconclusive + tally.totals.diverged,
+            unreached_ends: Some(tally.unreached_ends().map(|end| end.title()).collect()),
+            unfinished_audits: tally.audits.pending + tally.audits.abandoned,
+            ungrouped: tally.groups.ungrouped,
+            unmet: tally.unmet().into_iter().map(|(scenario, name)| (scenario.into(), name.into())).collect(),
             subject,
             runs: runs.collect(),
             groups: groups.collect(),
@@ -148,11 +164,6 @@ impl SweepRecord {
     pub(crate) fn lists(&self, group: &GroupRecord) -> bool {
         let ids = || [&group.id].into_iter().chain(&group.covering_ids);
         group.runs.keys().all(|scenario| ids().any(|&id| self.known.find(scenario, id).is_some()))
-    }
-
-    /// How many of its runs have no verdict of `pass` or `fail`, or were not judged to their end.
-    pub(crate) fn unjudged_runs(&self) -> u64 {
-        self.unfinished + self.cut_short.values().sum::<u64>()
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&GroupRecord> {

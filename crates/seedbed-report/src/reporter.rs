@@ -74,7 +74,8 @@ impl Reporter {
 
     /// Says what the reports are about. Without this there is no `report.json`.
     #[must_use]
-    pub fn about(self, subject: Subject) -> Self {
+    pub fn about(mut self, subject: Subject) -> Self {
+        self.tally.ends.plan = Some(subject.plan.clone());
         Self { subject: Some(subject), ..self }
     }
 

@@ -148,7 +148,12 @@ fn a_verdict_of_an_earlier_release_is_not_taken_for_a_whole_run() {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
     let run = Series::new("many_failures", Seeds::only(0)).run(0);
     let mut verdict = Runner::start(&build, Options::default()).unwrap().run(&run).unwrap().verdict;
-    let entry = KnownFailure { group: verdict.failures[0].group(), reason: "later".into(), scenario: None };
+    let entry = KnownFailure {
+        group: verdict.failures[0].group(),
+        reason: "later".into(),
+        scenario: None,
+        ends_run: false,
+    };
     let known = KnownFailures(vec![entry]);
     assert!(known.accepts("many_failures", &verdict));
     verdict.extent = Extent::Unknown;
@@ -274,6 +279,9 @@ fn a_known_missed_wait_is_green_only_if_the_open_windows_hold() {
     let project = Project::new();
     let run = |more: &str| project.run(&format!("misses_a_wait --seed 0 {more}"));
     list(&project, &run("").exits(100));
+    run("--known known.toml").exits(106).says("reached its end");
+    let entry = fs::read_to_string(project.path("known.toml")).unwrap();
+    fs::write(project.path("known.toml"), entry + "ends_run = true").unwrap();
     run("--known known.toml").exits(0).says("Not judged in full: the window \"says 2\"");
     let said = run("--known known.toml --set later=1").exits(100);
     replay_all(&project, &said, "--shrunk");

@@ -1,5 +1,6 @@
 //! Known failures, in suites, in `seedbed run` and in `cargo test`.
 
+mod evidence;
 mod needs;
 
 use std::fs;
@@ -72,7 +73,7 @@ fn a_sometimes_that_never_held_is_excused_only_by_its_own_id() {
     still_red.says(id.as_str().unwrap());
     fs::write(
         project.path("known.toml"),
-        listing(&red, "") + &format!("[[known]]\ngroup = {id}\nreason = 'x'"),
+        listing(&red, "ends_run = true") + &format!("[[known]]\ngroup = {id}\nreason = 'x'"),
     )
     .unwrap();
     let green = project.run("cut_short --seeds 0..3 --known known.toml").exits(0).says("KNOWN");

@@ -21,6 +21,9 @@ pub struct KnownFailure {
     pub reason: String,
     /// The only scenario in which it is tolerated, if there is one.
     pub scenario: Option<String>,
+    /// Whether the team accepts that it may end every run, so that what the scenario checks later is never judged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_run: bool,
 }
 
 impl KnownFailure {
@@ -67,6 +70,12 @@ impl KnownFailures {
         failure.covering_groups().into_iter().find_map(|group| self.find(scenario, group))
     }
 
+    /// Whether an entry that covers a failure in `scenario` says [`ends_run`](KnownFailure::ends_run).
+    pub fn lets_run_end(&self, scenario: &str, failure: &FailureSummary) -> bool {
+        let mut entries = self.0.iter().filter(|entry| entry.ends_run);
+        entries.any(|entry| failure.covering_groups().into_iter().any(|group| entry.covers(scenario, group)))
+    }
+
     /// Whether a run of `scenario` failed, and every failure that its verdict lists is known.
     pub fn lists_all(&self, scenario: &str, verdict: &Verdict) -> bool {
         let is_known = |failure| self.entry_for(scenario, failure).is_some();
@@ -99,7 +108,7 @@ impl Source {
 
     fn known_failure(&self, value: &Value<'_>) -> Result<KnownFailure, SuiteError> {
         let table = self.table(value, "[[known]]")?;
-        self.only_keys(table, &["group", "reason", "scenario"])?;
+        self.only_keys(table, &["group", "reason", "scenario", "ends_run"])?;
         let id = self.required(value, "group", "3fa9c1d07e")?;
         let group = self.name_of(id)?.parse::<GroupId>();
         let group = group.map_err(|error| self.error(id.span(), "bad group", &error.to_string()))?;
@@ -109,6 +118,7 @@ impl Source {
             return Err(self.error(written.span(), "the reason is empty", "say why it is not fixed yet"));
         }
         let scenario = table.get("scenario").map(|name| self.name_of(name)).transpose()?;
-        Ok(KnownFailure { group, reason, scenario })
+        let ends_run = table.get("ends_run").map_or(Ok(false), |flag| self.flag(flag))?;
+        Ok(KnownFailure { group, reason, scenario, ends_run })
     }
 }

@@ -9,7 +9,19 @@ pub(super) struct Share {
     pub total: u64,
 }
 
+impl std::ops::Add for Share {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { count: self.count + other.count, total: self.total + other.total }
+    }
+}
+
 impl Share {
+    pub fn fraction(self) -> f64 {
+        self.count as f64 / self.total as f64
+    }
+
     /// Whether this share is above `other` by more than this many standard errors. This is the two-proportion z-test
     /// with Yates's correction, which keeps it cautious when the counts are small.
     pub fn exceeds(self, other: Share, standard_errors: f64) -> bool {

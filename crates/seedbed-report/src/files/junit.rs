@@ -7,7 +7,7 @@
 use super::results::SweepResults;
 use crate::tally::{Example, FailureGroup, ScenarioTally};
 use crate::text::{counted, printable};
-use crate::{Status, Tally};
+use crate::{Status, Tally, UnreachedEnd};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {
@@ -51,6 +51,10 @@ fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<
     }
     for (_, check) in sweep.tally.unmet().into_iter().filter(|&(scenario, _)| scenario == name) {
         cases.push(red(&format!("sometimes: {check}"), Status::Failed, "it held in no run", ""));
+    }
+    for end in sweep.tally.ends_hidden_by_known().into_iter().filter(|end| end.scenario == name) {
+        let name = format!("the end of {}", end.title());
+        cases.push(red(&name, Status::Inconclusive, &end.to_string(), UnreachedEnd::ADVICE));
     }
     cases.extend(sweep.tally.groups.sorted().into_iter().filter_map(|group| known_case(group, name)));
     cases

@@ -41,6 +41,8 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         .into_iter()
         .map(|run| [run.status().word().into(), code(&run.title()), code(&run.command_in(sweep.folder))]);
     text += &table("Diverged and inconclusive runs", ["Verdict", "Run", "Command"], undecided);
+    let ends = tally.ends_hidden_by_known().into_iter().map(|end| [code(&end.title())]);
+    text += &table("Not judged to the end, since known failures ended every run", ["Scenario"], ends);
     let mismatches = tally.mismatches.iter().map(|(number, difference)| {
         [number.to_string(), code(&difference.split_whitespace().collect::<Vec<_>>().join(" "))]
     });

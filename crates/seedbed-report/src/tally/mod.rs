@@ -5,11 +5,13 @@
 //! No limit affects the totals or the [`Status`]. It does no I/O and reads no clock.
 
 mod coverage;
+mod ends;
 mod groups;
 mod known;
 mod saved;
 
 pub(crate) use coverage::Reached;
+pub use ends::UnreachedEnd;
 pub(crate) use groups::{Example, FailureGroup};
 pub use saved::Saved;
 
@@ -110,6 +112,7 @@ pub struct Tally {
     pub(crate) scenarios: BTreeMap<String, ScenarioTally>,
     pub(crate) groups: FailureGroups,
     pub(crate) known: known::Known,
+    pub(crate) ends: ends::Ends,
     pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
     pub(crate) audits: Audits,
     pub(crate) mismatch_count: u64,
@@ -176,6 +179,7 @@ impl Tally {
         self.shrink_cpu += verdict.shrink_cpu;
         self.known.add(saved);
         self.groups.add(saved, &self.known.list);
+        self.ends.add(saved, &self.known.list);
         let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
         scenario.totals.add(verdict.outcome);
         scenario.cpu += verdict.cpu;
@@ -303,6 +307,7 @@ impl Tally {
             Status::Failed
         } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
             || self.cut_short_runs() > 0
+            || !self.ends_hidden_by_known().is_empty()
         {
             Status::Inconclusive
         } else {

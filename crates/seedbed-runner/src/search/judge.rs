@@ -44,6 +44,8 @@ struct Findings {
     coverage: Coverage,
     /// Why attempts that failed were not judged to their end.
     shortfalls: BTreeSet<String>,
+    /// Whether any attempt reached the scenario's end.
+    has_reached_end: bool,
 }
 
 /// An attempt that has a certain failure.
@@ -65,6 +67,7 @@ impl Findings {
     fn add(&mut self, attempt: &Attempt, ending: &Ending) {
         self.log.get_or_insert_with(|| ending.into());
         add_coverage(&mut self.coverage, &ending.coverage);
+        self.has_reached_end |= ending.conclusion == Conclusion::Passed || extent_of(ending) == Extent::Whole;
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
         self.shortfalls.extend(extent_of(ending).shortfall().map(String::from));
         for (place, failure) in failures.iter().enumerate() {
@@ -233,7 +236,8 @@ impl Runner {
             (Evidence::Failed(_), Some(gap)) => {
                 Extent::CutShort(format!("its search is not complete: {gap}"))
             }
-            (Evidence::Failed(_), None) => Extent::Whole,
+            (Evidence::Failed(_), None) if findings.has_reached_end => Extent::Whole,
+            (Evidence::Failed(_), None) => Extent::EndedByFailure,
             _ => Extent::Unknown,
         };
         let judged = JudgedRun::from(Trace { extent, ..self.trace(run, evidence) });

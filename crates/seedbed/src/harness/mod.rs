@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
-use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
+use seedbed_report::{Saved, Tally, UnreachedEnd, shell_word, story, without_ci_commands};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 
 use crate::discovery::Network;
@@ -159,15 +159,16 @@ impl Test {
         }
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let unmet = tally.unmet().into_iter().filter(|_| environment.seed.is_none());
-        let unmet: Vec<_> = unmet
-            .map(|(_, name)| {
-                format!("FAIL sometimes {name:?} held in no run (id {})", GroupId::of_sometimes(name))
-            })
-            .collect();
-        if unmet.is_empty() {
+        let unmet = unmet.map(|(_, name)| {
+            format!("FAIL sometimes {name:?} held in no run (id {})", GroupId::of_sometimes(name))
+        });
+        let ends = tally.ends_hidden_by_known().into_iter();
+        let ends = ends.map(|end| format!("INCONCLUSIVE {end}\n  {}", UnreachedEnd::ADVICE));
+        let complaints = Vec::from_iter(unmet.chain(ends));
+        if complaints.is_empty() {
             Ok(())
         } else {
-            Err(Red(format!("{}\n{}", unmet.join("\n"), tally.headline())))
+            Err(Red(format!("{}\n{}", complaints.join("\n"), tally.headline())))
         }
     }
 

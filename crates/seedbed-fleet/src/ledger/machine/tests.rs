@@ -547,7 +547,8 @@ fn a_second_verdict_is_compared_although_its_file_never_arrived() {
 #[test]
 fn a_submission_with_other_known_failures_is_no_repeat() {
     let group = "0123456789".parse().unwrap();
-    let known = vec![seedbed_format::KnownFailure { group, reason: "old".into(), scenario: None }];
+    let known =
+        vec![seedbed_format::KnownFailure { group, reason: "old".into(), scenario: None, ends_run: false }];
     let listing = SweepSpec { known: seedbed_format::KnownFailures(known).into(), ..spec() };
     let mut ledger = Memory::with_sweep(listing.clone(), 1);
 

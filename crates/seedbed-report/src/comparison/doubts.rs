@@ -1,0 +1,54 @@
+//! What keeps two sweeps from showing that nothing is new, whatever became of their groups.
+
+use crate::Status;
+use crate::record::SweepRecord;
+use crate::text::counted;
+
+/// A sentence for each doubt.
+pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
+    let mut gaps = Vec::from_iter(bad_status(new));
+    let unjudged = new.unfinished + new.cut_short.values().sum::<u64>();
+    for (count, before, noun, after) in [
+        (unjudged, "did not judge", "run", " to the end"),
+        (new.unfinished_audits, "did not finish", "audit", ""),
+        (new.ungrouped, "had no room for the groups of", "failure", ""),
+    ] {
+        gaps.extend((count > 0).then(|| format!("{before} {}{after}", counted(count, noun))));
+    }
+    match &new.unreached_ends {
+        Some(titles) => {
+            gaps.extend(titles.iter().map(|it| format!("had no run that reached the end of {it}")))
+        }
+        None => gaps.extend(without_a_sure_pass(new).map(|scenario| {
+            format!(
+                "is of an earlier release, which does not say whether a run reached the end of {scenario}"
+            )
+        })),
+    }
+    let unmet = new.unmet.iter().filter(|unmet| !old.unmet.contains(unmet));
+    gaps.extend(
+        unmet.map(|(scenario, name)| format!("had no run of {scenario} that met sometimes \"{name}\"")),
+    );
+    let of_new = gaps.into_iter().map(|gap| format!("The new sweep {gap}, so it may have a new bug."));
+    // Only a group needs the old sweep, to show that it is old and has not grown.
+    let of_old = bad_status(old).filter(|_| !new.groups.is_empty());
+    of_new
+        .chain(of_old.map(|gap| format!("The old sweep {gap}, so it is no measure of the groups.")))
+        .collect()
+}
+
+fn bad_status(sweep: &SweepRecord) -> Option<String> {
+    let mut doubtful = [Status::Inconclusive, Status::Diverged].into_iter();
+    let status = doubtful.find(|status| sweep.status == Some(status.code()))?;
+    Some(format!("exited {} ({})", status.code(), status.word()))
+}
+
+/// The scenarios whose groups have enough runs to cover them all.
+fn without_a_sure_pass(sweep: &SweepRecord) -> impl Iterator<Item = &String> {
+    let failures = |scenario| sweep.groups.iter().filter_map(|group| group.runs.get(scenario)).sum::<u64>();
+    sweep
+        .runs
+        .iter()
+        .filter(move |&(scenario, &runs)| failures(scenario) >= runs)
+        .map(|(scenario, _)| scenario)
+}

@@ -115,6 +115,9 @@ pub struct Reproduction {
     /// The declared faults that a shrunk schedule keeps although its failure does not need them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub spare_steps: BTreeSet<EventId>,
+    /// The traffic that went nowhere, by kind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard: Vec<crate::Unheard>,
 }
 
 impl Reproduction {
@@ -141,6 +144,7 @@ impl Reproduction {
             until,
             former: ending.former.clone(),
             spare_steps: BTreeSet::new(),
+            unheard: ending.unheard.clone(),
         }
     }
 

@@ -6,8 +6,8 @@ use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
 use crate::stored::clipped;
 use crate::{
-    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Pace, Run, Schedule, Signature, Until, Vec1,
-    VirtualTime,
+    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Pace, Run, Schedule, Signature, Unheard,
+    Until, Vec1, VirtualTime,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -248,6 +248,9 @@ pub struct Ending {
     /// Present when the attempt asked for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub path: Option<Path>,
+    /// The traffic that went nowhere, by kind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard: Vec<Unheard>,
 }
 
 impl Ending {
@@ -436,6 +439,9 @@ pub struct Coverage {
     /// What the search covered, if the run's strategy is `exhaustive`. The other fields then sum up all its attempts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search: Option<SearchSummary>,
+    /// How much traffic of each kind went nowhere.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unheard: BTreeMap<String, u64>,
 }
 
 impl Coverage {

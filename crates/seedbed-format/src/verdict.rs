@@ -54,7 +54,7 @@ pub struct Verdict {
     pub attempts: u32,
     /// The distinct failures, in the order in which they happened. There are none unless the outcome is `Fail`.
     pub failures: Vec<FailureSummary>,
-    /// How far the run went on after its first failure. It says nothing unless the outcome is `Fail`.
+    /// How far the run went on after its first failure. A run that is inconclusive after one try has the reason here.
     #[serde(default, skip_serializing_if = "Extent::is_unknown")]
     pub extent: Extent,
     /// What the run reached.

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Attempt, Choices, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
+    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
 };
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::later_failures::Continuation;
 use crate::later_failures::extent_of;
-use crate::runner::On;
+use crate::runner::{On, decided};
 use crate::shrink::Separation;
 use crate::{Error, FailureAlarm, LaterFailure, Runner, Tries};
 
@@ -101,8 +101,17 @@ impl Runner {
             return self.try_search(run, on_alarm);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
-        let ending = self.attempt(&attempt, drop)?;
+        let ending = self.execute(On::First, &attempt, &mut drop)?;
         let cpu = self.usage.cpu;
+        // Another try would miss the same traffic, and would lose its counts.
+        if let Conclusion::Unfinished(why) = &ending.conclusion
+            && ending.unheard.iter().any(|unheard| unheard.missed_by.is_some())
+        {
+            let trace = self.trace(run, Evidence::Inconclusive(vec![why.clone()]));
+            let trace = Trace { extent: Extent::CutShort(why.clone()), ..trace };
+            return Ok(self.judged(trace, ending, cpu));
+        }
+        let ending = decided(ending)?;
 
         let evidence = match ending.conclusion.failure() {
             None => match self.repeat_if_unguarded(&attempt, &ending, || {

@@ -6,7 +6,7 @@ use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::turn::{Effects, Nodes, Turn};
-use crate::{Activation, Host, HostedBoot, Program, Setup};
+use crate::{Activation, Host, HostedBoot, Program, Setup, Uncarried};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Stall;
 
@@ -115,6 +115,10 @@ impl Nodes for LocalNodes {
 
     fn live_bytes(&self, node: NodeId) -> usize {
         self.nodes[node.index()].hosted.as_ref().map_or(0, |hosted| hosted.live_bytes())
+    }
+
+    fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool {
+        self.nodes[node.index()].hosted.as_ref().is_some_and(|hosted| hosted.would_receive(traffic))
     }
 
     fn update_disk(&mut self, node: NodeId, update: DiskUpdate) {

@@ -155,6 +155,9 @@ pub(crate) trait Nodes {
     /// The bytes that the node's present boot has allocated and not freed.
     fn live_bytes(&self, node: NodeId) -> usize;
 
+    /// Whether a socket of the node's present boot would take this traffic, if the network carried it.
+    fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool;
+
     /// A line for each thread of the node's present boot. There are none unless they would help to explain a failure.
     fn describe_threads(&mut self, node: NodeId) -> Vec<String>;
 
@@ -220,6 +223,10 @@ mod tests {
 
         fn crash(&mut self, node: NodeId) {
             self.0.crash(node);
+        }
+
+        fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool {
+            self.0.would_receive(node, traffic)
         }
 
         fn live_bytes(&self, node: NodeId) -> usize {

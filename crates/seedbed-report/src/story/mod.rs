@@ -15,7 +15,7 @@ use crate::text::{command, counted, printable, run_title};
 use crate::{Names, Status};
 use seedbed_format::schedule::{Action, Decision, Redeployment, Step};
 use seedbed_format::{
-    Artifact, Evidence, Extent, Failure, FailureSummary, Location, Reproduction, Trace, Vec1,
+    Artifact, Evidence, Extent, Failure, FailureSummary, Location, Reproduction, Trace, Unheard, Vec1,
 };
 use std::path::Path;
 use std::{env, fs};
@@ -152,11 +152,28 @@ fn failure(artifact: &Artifact) -> String {
         ""
     };
     format!(
-        "{text}\n{size} (marked *). Times are virtual.\n{budget}{}\n{}{}",
+        "{text}\n{size} (marked *). Times are virtual.\n{budget}{}\n{}{}{}",
         other_instance(artifact),
         events::tell(artifact),
-        changes_of_address(artifact)
+        changes_of_address(artifact),
+        unheard(&artifact.shrunk)
     )
+}
+
+/// A note for each kind of traffic that went nowhere. The log shows little of it, and it may be why a check failed.
+fn unheard(Reproduction { unheard, participants, .. }: &Reproduction) -> String {
+    let names = Names::new(participants);
+    let note = |Unheard { kind, count, from, to, missed_by }: &Unheard| {
+        let mut note = format!("Went nowhere: {kind} ({count}), such as {}'s for {to}.", names.of(*from));
+        if let Some(node) = missed_by {
+            note += &format!(
+                " It would have reached {}, but the simulated network does not carry it.",
+                names.of(*node)
+            );
+        }
+        format!("{}\n", printable(&note))
+    };
+    unheard.iter().map(note).collect()
 }
 
 /// A note for each decision that changed a node's address while it was down. The log shows only crashes and boots.

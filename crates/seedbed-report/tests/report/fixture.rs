@@ -153,6 +153,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
     let reproduction = Reproduction {
         former: None,
         spare_steps: Default::default(),
+        unheard: Vec::new(),
         horizon: None,
         rules: 1,
         until: Default::default(),

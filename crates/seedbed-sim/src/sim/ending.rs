@@ -152,6 +152,14 @@ impl<L: Launch> Sim<L> {
         if !self.world.failures.has_ended_scenario {
             coverage.open_windows.clear();
         }
+        let unheard = self.world.network.unheard.all();
+        coverage.unheard = unheard.iter().map(|each| (each.kind.clone(), each.count)).collect();
+        // Failures stand, but the run has not shown what its nodes would do with traffic that they missed.
+        if let (None | Some(Conclusion::Failed(_)), Some(doubt)) =
+            (&self.world.conclusion, self.world.network.unheard.doubt())
+        {
+            self.world.conclusion = Some(Conclusion::Unfinished(doubt));
+        }
         let extent = self.world.failures.extent(self.world.conclusion.as_ref());
         let conclusion =
             self.world.failures.conclusion().or(self.world.conclusion.take()).unwrap_or(Conclusion::Passed);
@@ -199,6 +207,7 @@ impl<L: Launch> Sim<L> {
             pace: (is_described && self.pace.legs.len() <= Pace::LEGS_MAX)
                 .then(|| std::mem::take(&mut self.pace)),
             rules: RULES,
+            unheard,
             could_go_on: world.failures.could_go_on,
             extent,
             former: world.failures.former(),

@@ -1,6 +1,7 @@
 //! How the effects of a node's turn are applied, one at a time.
 
 use super::World;
+use super::network::unheard::Kind;
 use super::nodes::Timer;
 use super::turns::{Handled, InputKind};
 use crate::dice::Branch;
@@ -77,7 +78,10 @@ impl World {
                 nodes.disk(node).start_sync(id, token, scope);
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
-            Effect::Uncarried(_) | Effect::UnknownName(_) => {}
+            Effect::Uncarried(traffic) => self.note_uncarried(node, traffic),
+            Effect::UnknownName(name) => {
+                network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
+            }
             Effect::Exit(exit) => self.exit(node, cause, exit),
             Effect::Stall(report) => self.begin_stall(node, cause, report),
             Effect::Emit(event) => {

@@ -30,6 +30,9 @@ impl World {
             Ok(to) => return self.deliver(slot, to),
             Err(loss) => loss,
         };
+        if self.network.flight(slot).datagram.to.is_none() {
+            self.note_unowned(self.network.flight(slot).datagram);
+        }
         self.network.lose(slot, loss, false, &mut self.timeline);
     }
 
@@ -190,6 +193,9 @@ impl World {
         let is_accepted = self.turns.run(turn, &mut *self.host);
         if let Some(since) = self.turns.unread_since() {
             self.nodes.note_late_read(node, since..turn.now);
+        }
+        if self.network.unheard.is_any_under_way() {
+            self.offer_uncarried(node);
         }
         is_accepted
     }

@@ -41,8 +41,10 @@ fn inspect(verdict: &Verdict, file: &[u8]) -> Inspection {
         return Inspection::TooLarge;
     }
     // A worker may not report `inconclusive`, because only the leader knows when a run's tries are used up.
-    // The exception is a search that was cut short, since every try would be.
-    let is_given_up = verdict.outcome == RunOutcome::Inconclusive && verdict.coverage.search.is_none();
+    // The exceptions are a search that was cut short and traffic that was not carried, since every try would end so.
+    let is_given_up = verdict.outcome == RunOutcome::Inconclusive
+        && verdict.coverage.search.is_none()
+        && verdict.coverage.unheard.is_empty();
     if is_given_up || verdict.checksum != Digest::of(file) {
         return Inspection::NoEvidence;
     }

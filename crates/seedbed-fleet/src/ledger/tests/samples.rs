@@ -214,6 +214,7 @@ fn verdict(run: u64) -> Verdict {
         coverage: Coverage {
             open_windows: Default::default(),
             search: None,
+            unheard: Default::default(),
             measurements: Default::default(),
             faults: Default::default(),
             reached: [("a race".into(), 3)].into(),

@@ -8,6 +8,7 @@ mod forgeries;
 mod gates;
 mod links;
 mod order;
+pub(super) mod unheard;
 
 pub(crate) use gates::Treatment;
 
@@ -35,11 +36,14 @@ pub(super) const TICK: Duration = Duration::from_nanos(1);
 #[derive(Default)]
 pub(crate) struct Network {
     pub links: Links,
+    pub unheard: unheard::Tally,
     /// The schedule's constant base latency, if it has one.
     pub constant_latency: Option<Duration>,
     pub(super) allows_reordering: bool,
     /// The links that have a latency and a loss of their own.
     qualities: FxHashMap<LinkEnds, LinkQuality>,
+    /// The highest latency that any of those has had.
+    own_latency_max: Duration,
     /// Patterns, each with the faults that its datagrams are spared.
     spared: Vec<(Packets, Faults)>,
     flights: Flights,

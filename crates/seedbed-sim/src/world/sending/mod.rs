@@ -1,6 +1,8 @@
 //! How a datagram leaves its sender and gets its fate. From here until [`World::arrive`] it is named by its `slot` in the
 //! network's table of flights.
 
+mod uncarried;
+
 use super::World;
 use crate::dice::Branch;
 use crate::turn::Send;

@@ -1,0 +1,20 @@
+//! Traffic that went nowhere.
+
+use crate::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// All of an attempt's traffic of one kind that went nowhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheard {
+    /// What it was, in the plural, such as `ipv6 sends`.
+    pub kind: String,
+    /// How often it happened.
+    pub count: u64,
+    /// The sender of one example: the first that a node would have received, or else the very first.
+    pub from: NodeId,
+    /// The address or the name that the example was for.
+    pub to: String,
+    /// The node that would have received the example, if the simulated network carried this kind. The attempt then
+    /// cannot pass.
+    pub missed_by: Option<NodeId>,
+}

@@ -1,0 +1,125 @@
+//! The count of traffic that went nowhere, and the uncarried traffic that a node could still be ready for.
+
+use crate::Uncarried;
+use seedbed_format::{NodeId, Unheard, VirtualTime};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+/// The ways in which traffic goes nowhere.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::world) enum Kind {
+    Tcp,
+    Multicast,
+    Broadcast,
+    Ipv6,
+    UnownedAddress,
+    UnknownName,
+}
+
+impl Kind {
+    pub fn of(traffic: Uncarried) -> Self {
+        match traffic {
+            Uncarried::Dial(_) | Uncarried::LocalDial { .. } => Self::Tcp,
+            Uncarried::Datagram(to) if to.is_ipv6() => Self::Ipv6,
+            Uncarried::Datagram(to) if to.ip().is_multicast() => Self::Multicast,
+            Uncarried::Datagram(_) => Self::Broadcast,
+        }
+    }
+
+    /// What reports call its count.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Tcp => "tcp dials",
+            Self::Multicast => "multicast sends",
+            Self::Broadcast => "broadcast sends",
+            Self::Ipv6 => "ipv6 sends",
+            Self::UnownedAddress => "sends to unowned addresses",
+            Self::UnknownName => "unknown names",
+        }
+    }
+
+    /// What a sentence calls it.
+    fn noun(self) -> &'static str {
+        match self {
+            Self::Tcp => "TCP",
+            Self::Multicast => "multicast",
+            Self::Broadcast => "broadcast",
+            Self::Ipv6 => "IPv6",
+            Self::UnownedAddress | Self::UnknownName => self.name(),
+        }
+    }
+}
+
+/// Uncarried traffic that a real network would still be carrying.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::world) struct UnderWay {
+    /// The one node that it is for. Without one, it is for any on its sender's link.
+    pub to: Option<NodeId>,
+    pub from: NodeId,
+    pub traffic: Uncarried,
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    kinds: BTreeMap<Kind, Unheard>,
+    /// Each with the latest time at which it could arrive.
+    under_way: BTreeMap<UnderWay, VirtualTime>,
+}
+
+impl Tally {
+    pub(in crate::world) fn count(&mut self, kind: Kind, from: NodeId, to: impl Display) {
+        let first = || Unheard {
+            kind: kind.name().into(),
+            count: 0,
+            from,
+            to: format!("{to:.255}"),
+            missed_by: None,
+        };
+        self.kinds.entry(kind).or_insert_with(first).count += 1;
+    }
+
+    /// Whether some node is known to have missed traffic of this kind.
+    pub(in crate::world) fn is_missed(&self, kind: Kind) -> bool {
+        self.kinds.get(&kind).is_some_and(|unheard| unheard.missed_by.is_some())
+    }
+
+    /// Notes that `receiver` would have received traffic that has been counted.
+    pub(in crate::world) fn note_missed(&mut self, from: NodeId, traffic: Uncarried, receiver: NodeId) {
+        let kind = Kind::of(traffic);
+        if let Some(unheard) = self.kinds.get_mut(&kind).filter(|unheard| unheard.missed_by.is_none()) {
+            (unheard.from, unheard.to) = (from, traffic.destination().to_string());
+            unheard.missed_by = Some(receiver);
+            self.under_way.retain(|each, _| Kind::of(each.traffic) != kind);
+        }
+    }
+
+    pub(in crate::world) fn keep_under_way(&mut self, traffic: UnderWay, until: VirtualTime) {
+        let latest = self.under_way.entry(traffic).or_default();
+        *latest = until.max(*latest);
+    }
+
+    #[inline]
+    pub(in crate::world) fn is_any_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+
+    /// What could arrive at the node now.
+    pub(in crate::world) fn under_way_to(&mut self, node: NodeId, now: VirtualTime) -> Vec<UnderWay> {
+        self.under_way.retain(|_, until| *until >= now);
+        self.under_way.keys().copied().filter(|each| each.to.is_none_or(|to| to == node)).collect()
+    }
+
+    pub fn all(&self) -> Vec<Unheard> {
+        self.kinds.values().cloned().collect()
+    }
+
+    /// Why the attempt cannot pass, if a node has missed something. It names no node, so runs can share it.
+    pub fn doubt(&self) -> Option<String> {
+        let missed =
+            Vec::from_iter(self.kinds.keys().filter(|&&kind| self.is_missed(kind)).map(|kind| kind.noun()));
+        let kinds = missed.join(" and ");
+        (!missed.is_empty()).then(|| {
+            format!("{kinds} traffic would have reached a node, but the simulated network does not carry it")
+        })
+    }
+}

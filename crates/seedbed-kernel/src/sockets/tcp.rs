@@ -28,7 +28,12 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     if kernel.network.is_group(ip) {
         return Err(Errno::ENETUNREACH);
     }
-    kernel.traffic.push_back(Traffic::Uncarried(Uncarried::Dial(Endpoint { ip, ..to }.unmapped())));
+    let to = Endpoint { ip, ..to }.unmapped();
+    let dial = match kernel.network.is_local(ip) {
+        true => Uncarried::LocalDial { to, has_listener: kernel.would_receive(Uncarried::Dial(to)) },
+        false => Uncarried::Dial(to),
+    };
+    kernel.traffic.push_back(Traffic::Uncarried(dial));
     // A second `connect` is one way to learn how the first one ended.
     if kernel.inet_mut(id).error.take().is_some() || kernel.may_wait(id, 0) {
         return Err(Errno::ECONNREFUSED);

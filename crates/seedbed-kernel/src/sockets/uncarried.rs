@@ -15,7 +15,7 @@ impl Kernel {
     /// Whether a socket would take this, if it arrived now.
     pub fn would_receive(&self, uncarried: Uncarried) -> bool {
         match uncarried {
-            Uncarried::Dial(to) => {
+            Uncarried::Dial(to) | Uncarried::LocalDial { to, .. } => {
                 let Endpoint { ip, port } = (&to).into();
                 let mut sockets = self.sockets_on(Protocol::Tcp, port);
                 sockets.any(|(_, socket)| socket.options.listening && socket.covers(ip))

@@ -81,8 +81,8 @@ impl World {
                 let own = SocketAddr::new(self.routes.address(node).ip().to_canonical(), to.port());
                 (is_let_in && self.routes.resolve(to) == Some(node)).then_some(Uncarried::Dial(own))
             }
-            // The sender's own kernel has given its sockets their copies.
-            _ => (node != from).then_some(traffic),
+            // The sender's own kernel has given its sockets their copies, except over IPv6.
+            _ => (node != from || traffic.destination().is_ipv6()).then_some(traffic),
         }
     }
 }

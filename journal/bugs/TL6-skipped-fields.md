@@ -15,5 +15,6 @@ A published value is refused only if an unwritten field shows a default while a 
 need not have `Debug` where it is written. A computed `is_empty: false` is still refused, and a skipped field is missed for as long as every other field has its default. The manual says so. Comparing the sizes of a struct and its
 fields was weighed on paper, but padding hides a small field.
 
-**Test.** `so_is_one_of_a_transparent_struct_or_of_one_with_the_name_of_a_variant` and `a_field_that_debug_computes_is_not_taken_for_a_skipped_one` in `round_trip.rs` of `seedbed-node`. They follow the tester's failing cases, and were
-not themselves seen to fail.
+That guess still let `always(errors == 0)` pass while the node published 9, and has been [replaced by a comparison](../skipped-fields.md).
+
+**Test.** `a_skipped_field_is_found_whatever_its_default_and_the_names` in `round_trip.rs` of `seedbed-node`, and `tests/sim/messages.rs` of `seedbed-sim`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A variant with no fields counts as a default too, and so does an array, tuple or struct of defaults. The cost is that a `Debug` which computes such a variant is refused, with the same advice as before.
 A default of the user's own, such as a limit of 64, is still taken for a computed value, as the manual says.
 
-**Test.** `a_skipped_field_is_known_by_a_default_that_is_a_variant_or_an_array` in `round_trip.rs` of `seedbed-node`.
+That guess still let `always(errors == 0)` pass while the node published 9, and has been [replaced by a comparison](../skipped-fields.md).
+
+**Test.** `a_skipped_field_is_found_whatever_its_default_and_the_names` in `round_trip.rs` of `seedbed-node`, and `tests/sim/messages.rs` of `seedbed-sim`.

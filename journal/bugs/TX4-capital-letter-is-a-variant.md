@@ -1,8 +1,6 @@
 # TX4. A computed field that began with a capital letter was taken for a skipped one
 
-Status: open
-
-It is fixed for ids. A skipped unit struct is still refused.
+Status: fixed
 
 **Found by** a tester of the fix of [TQ5](TQ5-skipped-enum.md), with which it was new.
 
@@ -10,8 +8,6 @@ It is fixed for ids. A skipped unit struct is still refused.
 
 **Cause.** Any text with a capital at its start counted as a variant.
 
-**Fix.** Only a name in camel case counts, or an acronym of up to four letters that is not hex, with at most two digits at its end. So a longer skipped variant that is written in capitals is missed, and an id as short as `A1` is still refused.
+**Fix.** Nothing is guessed from the text any more. The copy is compared with [what the original showed](../skipped-fields.md), and a marker is the same in both.
 
-`Debug` shows a unit struct exactly as it shows a variant, and serde shows neither, so nothing tells the two apart. Passing both would be TQ5 again, which is the worse bug. The error says how to mend the type.
-
-**Test.** `an_id_that_begins_with_a_capital_is_no_variant` in `round_trip.rs` of `seedbed-node`. Expected to fail: `tests/open-bugs/searches/skipped-marker.sh`.
+**Test.** `a_skipped_field_is_found_whatever_its_default_and_the_names` and `a_field_that_debug_computes_is_not_taken_for_a_skipped_one` in `round_trip.rs` of `seedbed-node`.

@@ -1,6 +1,6 @@
 # UD6. A short computed tag in capitals is taken for a skipped field
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the last fix of [TX4](TX4-capital-letter-is-a-variant.md), with which it was new.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** An acronym of up to four letters counts as a variant, so that a skipped field which shows `TCP` is refused.
 
-**Fix.** None. Both rules have been tried, and `Debug` shows `QXRT` exactly as it shows `QUIC`. Without the rule a check reads a default in place of the node's value and can pass wrongly, which is worse than an error that names the type. So the rule stays, and the manual now gives it.
+**Fix.** Nothing is guessed from the text any more. The copy is compared with [what the original showed](../skipped-fields.md), and a tag is the same in both.
 
-**Test.** Expected to fail: `tests/open-bugs/searches/short-tag.sh`.
+**Test.** `a_skipped_field_is_found_whatever_its_default_and_the_names` and `a_field_that_debug_computes_is_not_taken_for_a_skipped_one` in `round_trip.rs` of `seedbed-node`.

@@ -1,7 +1,8 @@
 //! A node's typed view of its driver.
 
-use crate::{Driver, Label, Message, TimerId, ValueType, VirtualTime, check_round_trip};
+use crate::{Driver, Label, Message, TimerId, Unwritten, ValueType, VirtualTime, check_round_trip};
 use serde::Serialize;
+use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -91,9 +92,13 @@ impl<'a, E: Serialize> Context<'a, E> {
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
-    pub fn publish(&mut self, name: &str, value: &impl Serialize) {
+    ///
+    /// A check that reads the value fails the run if a field that serde skips would not be what `Debug` shows here.
+    pub fn publish(&mut self, name: &str, value: &(impl Serialize + Debug)) {
         encode(self.scratch, value);
-        self.driver.publish_typed(name, self.scratch, ValueType::of(value), &serde_fmt::to_debug(value));
+        let unwritten = self.check.map(|_| Unwritten::of(value).to_bytes()).unwrap_or_default();
+        let text = serde_fmt::to_debug(value);
+        self.driver.publish_checked(name, self.scratch, ValueType::of(value), &text, &unwritten);
     }
 
     /// The result of a pure function, computed by whichever node of the run needs it first.

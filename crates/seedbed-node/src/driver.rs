@@ -59,6 +59,18 @@ pub trait Observer {
     ) {
         self.publish(name, value);
     }
+    /// The same with the value's [`Unwritten`](crate::Unwritten) contents, for the simulator.
+    #[doc(hidden)]
+    fn publish_checked(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        value_type: ValueType<'static>,
+        text: &dyn Display,
+        _unwritten: &[u8],
+    ) {
+        self.publish_typed(name, value, value_type, text);
+    }
 }
 
 /// Shares the results of pure functions among nodes. The provided methods share nothing.

@@ -38,6 +38,7 @@ mod label;
 mod node;
 mod round_trip;
 mod time;
+mod unwritten;
 mod value_type;
 
 pub use context::Context;
@@ -45,6 +46,8 @@ pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transpor
 pub use label::{Kind, Label};
 pub use node::{Message, Node};
 #[doc(hidden)]
-pub use round_trip::{check_round_trip, part_with_skipped_field, part_with_unwritten_field};
+pub use round_trip::check_round_trip;
 pub use time::{VirtualTime, micros, millis, secs};
+#[doc(hidden)]
+pub use unwritten::Unwritten;
 pub use value_type::ValueType;

@@ -1,10 +1,7 @@
 //! Telling whether a message arrives as it was sent.
-//!
-//! Serde says nothing of a field that it skips. But `Debug` shows the field, so we compare the two views of a value.
 
-use crate::{Message, ValueType, discovery};
+use crate::{Message, Unwritten, ValueType, discovery};
 use std::any::{TypeId, type_name};
-use std::collections::{BTreeMap, BTreeSet};
 
 /// Says how `message` would arrive as another value, if it would. `bytes` are its encoding.
 ///
@@ -23,9 +20,8 @@ pub fn check_round_trip<T: Message>(message: &T, bytes: &[u8]) -> Result<(), Str
              last, and remove any `skip_serializing_if`"
         ));
     }
-    // Texts can also differ for a value that is intact, such as a point on a curve.
-    if !have_same_words(&format!("{message:?}"), &format!("{copy:?}"))
-        && let Some(part) = part_with_unwritten_field(message).or_else(|| part_that_was_reset(message, &copy))
+    if format!("{message:?}") != format!("{copy:?}")
+        && let Some(part) = Unwritten::lost_in(&copy, &Unwritten::of(message).to_bytes())
     {
         return Err(format!(
             "a `{name}` would lose the value of a field of `{part}` that serde skips. Stop skipping it, or leave it out \
@@ -35,144 +31,24 @@ pub fn check_round_trip<T: Message>(message: &T, bytes: &[u8]) -> Result<(), Str
     Ok(())
 }
 
-/// The order is ignored, because a map's items may change theirs.
-fn have_same_words(one: &str, other: &str) -> bool {
-    fn words(text: &str) -> Vec<&str> {
-        let mut words: Vec<_> = text.split([' ', ',', '{', '}', '[', ']', '(', ')']).collect();
-        words.sort_unstable();
-        words
-    }
-    one == other || words(one) == words(other)
-}
-
-/// The name of a struct or variant in the value of which `Debug` shows more fields than serde writes.
-#[doc(hidden)]
-pub fn part_with_unwritten_field(value: &impl Message) -> Option<String> {
-    find_among_longer_parts(value, |_, _| true)
-}
-
-/// The same for a value that has been read, unless those fields could have been computed by a `Debug` of its own.
-///
-/// A skipped field has its default whatever the others hold. A computed one, such as a length, mostly has it only if they do.
-#[doc(hidden)]
-pub fn part_with_skipped_field(value: &impl Message) -> Option<String> {
-    find_among_longer_parts(value, |shown, written| {
-        let has_default = shown.fields - shown.set_fields > written.fields - written.set_fields
-            || shown.plain_fields > written.plain_fields;
-        has_default && (written.set_fields > 0 || written.fields == 0)
-    })
-}
-
-/// The first part that `Debug` shows with more fields than serde writes, and that passes `test` with a part so written.
-fn find_among_longer_parts(value: &impl Message, test: fn(&Part<'_>, &Part<'_>) -> bool) -> Option<String> {
-    let (shown, written) = (format!("{value:#?}"), format!("{:#?}", serde_fmt::to_debug(value)));
-    let mut by_name = BTreeMap::<_, Vec<_>>::new();
-    parts(&written).into_iter().for_each(|part| by_name.entry(part.plain_name()).or_default().push(part));
-    let is_it = |part: &Part<'_>| {
-        let namesakes = by_name.get(&part.plain_name()).into_iter().flatten();
-        // A part of which nothing is written has no bracket.
-        let mut written = namesakes.filter(|other| other.bracket.is_none() || other.bracket == part.bracket);
-        written.clone().all(|other| other.fields < part.fields) && written.any(|other| test(part, other))
-    };
-    parts(&shown).into_iter().find(is_it).map(|part| part.name.into())
-}
-
-/// The name of a struct or variant in which the copy has defaults that the original has not. The inside of a type that
-/// encodes itself does not count, but a struct of two fields may be a transparent one.
-fn part_that_was_reset<T: Message>(original: &T, copy: &T) -> Option<String> {
-    let written = format!("{:#?}", serde_fmt::to_debug(original));
-    let written: BTreeSet<_> = parts(&written).iter().map(Part::plain_name).collect();
-    let [before, after] = [original, copy].map(|value| {
-        let mut counts = BTreeMap::<String, usize>::new();
-        for part in parts(&format!("{value:#?}")) {
-            if part.fields == 2 || written.contains(&part.plain_name()) {
-                *counts.entry(part.name.into()).or_default() += part.fields - part.set_fields;
-            }
-        }
-        counts
-    });
-    after
-        .into_iter()
-        .find(|(name, count)| before.get(name).is_some_and(|before| before < count))
-        .map(|(name, _)| name)
-}
-
-/// How `Debug` shows the default of a plain type.
-const DEFAULTS: [&str; 8] = ["0", "0.0", "0ns", "false", "None", "\"\"", "[]", "{}"];
-
-/// Whether the text is in camel case or a short acronym, as a variant's name is and an id in hex or base 58 is not.
-fn is_variant(text: &str) -> bool {
-    let letters = text.trim_end_matches(|last: char| last.is_ascii_digit()).as_bytes();
-    let is_acronym = letters.len() <= 4 && !letters.iter().all(u8::is_ascii_hexdigit);
-    text.len() - letters.len() <= 2
-        && letters.first().is_some_and(u8::is_ascii_uppercase)
-        && letters.iter().all(u8::is_ascii_alphabetic)
-        && (is_acronym || !letters.windows(2).any(|pair| pair.iter().all(u8::is_ascii_uppercase)))
-}
-
-/// A struct or a variant, as `{:#?}` shows it.
-struct Part<'a> {
-    name: &'a str,
-    bracket: Option<char>,
-    /// How many of its fields can hold anything, and how many of those hold more than defaults.
-    fields: usize,
-    set_fields: usize,
-    /// How many could be defaults. That includes a variant with no fields, and an array of such values.
-    plain_fields: usize,
-}
-
-impl Part<'_> {
-    /// The name as it is under any of serde's `rename_all` rules.
-    fn plain_name(&self) -> String {
-        self.name.replace(['_', '-'], "").to_lowercase()
-    }
-}
-
-fn parts(text: &str) -> Vec<Part<'_>> {
-    let (mut parts, mut open) = (Vec::<Part<'_>>::new(), Vec::<usize>::new());
-    for line in text.lines().map(str::trim) {
-        let value = line.rsplit_once(": ").map_or(line, |(_, value)| value);
-        let bracket = value.chars().last().filter(|last| "{([".contains(*last));
-        // A field counts at its last line.
-        let field = if line.starts_with(['}', ')', ']']) {
-            open.pop().map(|index| &parts[index]).map(|part| {
-                let is_set = part.set_fields > 0 || ["", "Some"].contains(&part.name);
-                (is_set, part.plain_fields == part.fields && part.name != "Some")
-            })
-        } else {
-            let is_empty = line == ".." || line.ends_with("(),") || line.contains("PhantomData");
-            let is_set = !DEFAULTS.contains(&value.trim_end_matches(','));
-            let is_plain = !is_set || is_variant(value.trim_end_matches(','));
-            (!is_empty && bracket.is_none()).then_some((is_set, is_plain))
-        };
-        if let (Some((is_set, is_plain)), Some(&outer)) = (field, open.last()) {
-            parts[outer].fields += 1;
-            parts[outer].set_fields += usize::from(is_set);
-            parts[outer].plain_fields += usize::from(is_plain);
-        }
-        open.extend(bracket.map(|_| parts.len()));
-        parts.push(Part {
-            name: value.trim_end_matches([' ', ',', '{', '(', '[']),
-            bracket,
-            fields: 0,
-            set_fields: 0,
-            plain_fields: 0,
-        });
-    }
-    parts.retain(|part| part.name.starts_with(char::is_alphabetic));
-    parts
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use serde::{Deserialize, Serialize};
     use std::collections::HashMap;
     use std::marker::PhantomData;
+    use std::sync::Mutex;
     use std::time::{Duration, SystemTime};
 
-    fn check(message: impl Message) -> Result<(), String> {
-        check_round_trip(&message, &postcard::to_stdvec(&message).unwrap())
+    fn check<T: Message>(message: T) -> Result<(), String> {
+        let bytes = postcard::to_stdvec(&message).unwrap();
+        let as_event = check_round_trip(&message, &bytes);
+        // A published value is judged by the same rule, without the shortcut for equal texts.
+        if let Some(copy) = ValueType::of(&message).read::<T>(&bytes) {
+            let lost = Unwritten::lost_in(&copy, &Unwritten::of(&message).to_bytes());
+            assert_eq!(lost.is_some(), as_event.is_err(), "{message:?}");
+        }
+        as_event
     }
 
     #[derive(Debug, Serialize, Deserialize)]
@@ -229,42 +105,180 @@ mod tests {
         }
         impl std::fmt::Debug for Table {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.debug_struct("Table").field("len", &self.peers.len()).field("peers", &self.peers).finish()
+                f.debug_struct("Table")
+                    .field("len", &self.peers.len())
+                    .field("tag", &format_args!("QXRT"))
+                    .field("peers", &self.peers)
+                    .finish()
             }
         }
         for peers in [vec![], vec![0], vec![1, 2]] {
-            assert_eq!(part_with_skipped_field(&Table { peers }), None);
+            assert_eq!(check(Table { peers }), Ok(()));
         }
-        let evicted = Event::PeersEvicted { count: 1, _live: 0 };
-        assert_eq!(part_with_skipped_field(&evicted).as_deref(), Some("PeersEvicted"));
-        assert_eq!(part_with_skipped_field(&Event::Bare { _live: 0 }).as_deref(), Some("Bare"));
+    }
+
+    /// Checks that `make(1)`, whose skipped field is set, is refused wherever it stands, and that `make(0)` is not.
+    fn loses_only_what_is_set<T: Message>(make: fn(u8) -> T) {
+        for set in [0, 1] {
+            let results = [
+                check(make(set)),
+                check(vec![make(0), make(set), make(0)]),
+                check(HashMap::from([(Fraction(4, 2), make(0)), (Fraction(6, 2), make(set))])),
+                check(HashMap::from([("a: {".to_string(), make(set))])),
+                check((Fraction(4, 2), Some(Box::new(make(set))))),
+                check(Mutex::new(make(set))),
+                check(Beside { key: Point(0x1234, 7), value: make(set), _marker: Marker }),
+            ];
+            for (index, result) in results.iter().enumerate() {
+                assert_eq!(result.is_err(), set == 1, "{:?} in place {index}: {result:?}", make(set));
+            }
+        }
+    }
+
+    #[derive(Debug, Default)]
+    struct Marker;
+
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Beside<T> {
+        key: Point,
+        value: T,
+        #[serde(skip)]
+        _marker: Marker,
+    }
+
+    /// Encodes itself, loses its second number, and is shown as carelessly as some keys are.
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "[u8; 2]", into = "[u8; 2]")]
+    struct Point(u16, u8);
+
+    impl From<[u8; 2]> for Point {
+        fn from(bytes: [u8; 2]) -> Self {
+            Self(u16::from_le_bytes(bytes), 1)
+        }
+    }
+
+    impl From<Point> for [u8; 2] {
+        fn from(point: Point) -> Self {
+            point.0.to_le_bytes()
+        }
+    }
+
+    impl std::fmt::Debug for Point {
+        fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(f, "Point(Y: {}), Inner{{\n\tX: {},\n\tY: {0},\n\tZ: {1}\n}})", self.0, self.1)
+        }
+    }
+
+    #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+    #[serde(from = "u8", into = "u8")]
+    struct Fraction(u8, u8);
+
+    impl From<u8> for Fraction {
+        fn from(whole: u8) -> Self {
+            Self(whole, 1)
+        }
+    }
+
+    impl From<Fraction> for u8 {
+        fn from(Fraction(above, below): Fraction) -> Self {
+            above / below
+        }
     }
 
     #[test]
-    fn a_skipped_field_is_known_by_a_default_that_is_a_variant_or_an_array() {
-        #[derive(Debug, Default, Serialize, Deserialize)]
+    #[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+    fn a_skipped_field_is_found_whatever_its_default_and_the_names() {
+        #[derive(Debug, Serialize, Deserialize)]
+        struct Pool {
+            name: u8,
+            #[serde(skip, default = "sixty_four")]
+            free: u8,
+        }
+        fn sixty_four() -> u8 {
+            64
+        }
+        #[derive(Debug, Default)]
         enum Health {
             #[default]
             Sound,
+            Corrupt,
         }
-        #[derive(Debug, Default, Serialize, Deserialize)]
-        struct Status<T: Default>(Health, [u8; 2], #[serde(skip)] T);
-        let parts = [
-            part_with_skipped_field(&Status::<Health>::default()),
-            part_with_skipped_field(&Status::<[u8; 2]>::default()),
-            part_with_skipped_field(&Status::<(u8, [Health; 2])>::default()),
-        ];
-        assert_eq!(parts.each_ref().map(Option::as_deref), [Some("Status"); 3]);
+        #[derive(Debug, Serialize, Deserialize)]
+        struct Status<T: Default>(u8, #[serde(skip)] T);
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(rename = "other")]
+        struct Renamed {
+            #[serde(skip)]
+            errors: u8,
+            #[serde(rename = "p")]
+            peers: u8,
+        }
+        #[derive(Debug, Serialize, Deserialize)]
+        enum Variants {
+            #[serde(rename = "a")]
+            Tuple(#[serde(skip)] u8, u8),
+            #[serde(rename = "b")]
+            Bare {
+                #[serde(skip)]
+                errors: u8,
+            },
+        }
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(transparent)]
+        struct Transparent<T> {
+            #[serde(skip)]
+            errors: u8,
+            inner: T,
+        }
+        #[derive(Serialize, Deserialize)]
+        struct OneLine(u8, u8, #[serde(skip)] u8);
+        impl std::fmt::Debug for OneLine {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{} peers, {} errors", self.0, self.2)
+            }
+        }
+        loses_only_what_is_set(|set| Pool { name: 1, free: 64 - 64 * set });
+        loses_only_what_is_set(|set| Status(0, set));
+        loses_only_what_is_set(|set| Status(0, [0, set]));
+        loses_only_what_is_set(|set| Status(0, vec![(); set.into()]));
+        loses_only_what_is_set(|set| Status(0, if set == 0 { Health::Sound } else { Health::Corrupt }));
+        loses_only_what_is_set(|errors| Renamed { errors, peers: 1 });
+        loses_only_what_is_set(|set| Variants::Tuple(set, 1));
+        loses_only_what_is_set(|errors| Variants::Bare { errors });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: 1 });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: String::new() });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: vec![1, 2] });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: Duration::MAX });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: std::net::Ipv4Addr::LOCALHOST });
+        loses_only_what_is_set(|errors| Transparent { errors, inner: Renamed { errors: 0, peers: 1 } });
+        loses_only_what_is_set(|errors| Transparent { errors: 0, inner: Status(1, errors) });
+        loses_only_what_is_set(|set| OneLine(1, 2, set));
     }
 
     #[test]
-    fn an_id_that_begins_with_a_capital_is_no_variant() {
-        assert!(["Sound", "NotJoined", "V4", "Ipv6", "A", "OK", "NAT", "IPv4"].into_iter().all(is_variant));
-        assert!(
-            !["BEEF", "BEEF0001", "B0000001", "QmYwAPJzv5CZsnA", "Ab3/x==", "sound"]
-                .into_iter()
-                .any(is_variant)
-        );
+    #[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+    fn a_copy_of_another_type_loses_only_the_fields_that_it_has() {
+        #[derive(Debug, Serialize)]
+        struct Private {
+            peers: u8,
+            #[serde(skip)]
+            errors: u8,
+        }
+        #[derive(Debug, Serialize)]
+        struct Without {
+            peers: u8,
+            #[serde(skip)]
+            network: Marker,
+        }
+        #[derive(Debug, Serialize)]
+        struct With {
+            peers: u8,
+            #[serde(skip)]
+            errors: u8,
+        }
+        let original = Unwritten::of(&Mutex::new(Private { peers: 1, errors: 9 })).to_bytes();
+        assert_eq!(Unwritten::lost_in(&Without { peers: 1, network: Marker }, &original), None);
+        assert_eq!(Unwritten::lost_in(&With { peers: 1, errors: 0 }, &original).as_deref(), Some("With"));
     }
 
     #[test]
@@ -277,19 +291,6 @@ mod tests {
 
     #[test]
     fn a_value_that_is_intact_may_read_differently() {
-        #[derive(Clone, Debug, Serialize, Deserialize)]
-        #[serde(from = "u8", into = "u8")]
-        struct Fraction(u8, u8);
-        impl From<u8> for Fraction {
-            fn from(whole: u8) -> Self {
-                Self(whole, 1)
-            }
-        }
-        impl From<Fraction> for u8 {
-            fn from(Fraction(above, below): Fraction) -> Self {
-                above / below
-            }
-        }
         #[derive(Debug, Serialize, Deserialize)]
         struct Report {
             share: Fraction,
@@ -301,5 +302,8 @@ mod tests {
         let peers = (0..100).map(|peer| (peer, (peer > 0).then(|| "Report {".into()))).collect();
         let times = (Duration::MAX, SystemTime::UNIX_EPOCH);
         assert_eq!(check(Report { share: Fraction(4, 2), times, peers, _kind: PhantomData }), Ok(()));
+        assert_eq!(check(vec![Fraction(4, 2), Fraction(9, 3), Fraction(1, 1)]), Ok(()));
+        assert_eq!(check(HashMap::from([(Fraction(4, 2), Duration::MAX)])), Ok(()));
+        assert_eq!(check(vec![(Point(1000, 7), Some(Point(2000, 9)))]), Ok(()));
     }
 }

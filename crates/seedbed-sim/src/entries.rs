@@ -125,8 +125,9 @@ impl Entries {
             RecordKind::Command(_) => What::Command(format!("{message:?}")),
             RecordKind::Event(_) => What::Event(format!("{message:?}")),
             RecordKind::Publish(name, value, described) => {
-                let (_, shown) = postcard::take_from_bytes::<ValueType<'_>>(world.log().bytes.get(described))
-                    .expect("the node's port encoded it");
+                let (_, shown) =
+                    postcard::take_from_bytes::<(ValueType<'_>, &[u8])>(world.log().bytes.get(described))
+                        .expect("the node's port encoded it");
                 What::Publish(
                     text(name),
                     world.log().bytes.get(value).into(),

@@ -283,8 +283,19 @@ impl Observer for TurnPort<'_> {
         value_type: ValueType<'static>,
         text: &dyn Display,
     ) {
+        self.publish_checked(name, value, value_type, text, &[]);
+    }
+
+    fn publish_checked(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        value_type: ValueType<'static>,
+        text: &dyn Display,
+        unwritten: &[u8],
+    ) {
         let Effects { list, bytes, .. } = self.effects;
-        let mut described = postcard::to_stdvec(&value_type).expect("it is plain data");
+        let mut described = postcard::to_stdvec(&(value_type, unwritten)).expect("it is plain data");
         // A value that cannot be shown in full keeps the part that could be.
         let mut shown = String::new();
         _ = write!(shown, "{text}");

@@ -4,8 +4,7 @@ use crate::record::RecordKind;
 use crate::world::{NodeState, Status, World};
 use crate::{Datagram, Gate, Happening, Seen, address};
 use seedbed_format::{Exit, NodeId, VirtualTime};
-use seedbed_node::{Message, ValueType, part_with_skipped_field, part_with_unwritten_field};
-use std::any::TypeId;
+use seedbed_node::{Message, Unwritten, ValueType};
 use std::net::SocketAddr;
 use std::panic::Location;
 
@@ -246,22 +245,19 @@ impl<'a> View<'a> {
         value: &[u8],
         value_type: &[u8],
     ) -> T {
-        let value_type: ValueType<'_> = postcard::from_bytes(value_type).expect("the node's port encoded it");
+        let (value_type, unwritten): (ValueType<'_>, &[u8]) =
+            postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {
             let (node, published, read) = (self.name(node), value_type.name, std::any::type_name::<T>());
             self.0.misreader.set(Some(reader));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
-        // Nothing tells whether a skipped field had a value, since a published one need not have `Debug`.
-        let shape = (TypeId::of::<T>(), value_type.shape);
-        if self.0.whole_shapes.borrow().contains(&shape) || part_with_unwritten_field(&value).is_none() {
-            self.0.whole_shapes.borrow_mut().insert(shape);
-        } else if let Some(part) = part_with_skipped_field(&value) {
+        if let Some(part) = Unwritten::lost_in(&value, unwritten) {
             self.0.misreader.set(Some(reader));
             let node = self.name(node);
             panic!(
-                "{node} published `{name}`, but serde skips a field of `{part}`. Stop skipping it, or leave it out of \
-                 `Debug` if no check reads it"
+                "{node} published `{name}`, but serde skips a field of `{part}`, which would lose its value. Stop \
+                 skipping it, or leave it out of `Debug` if no check reads it"
             )
         }
         value

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use seedbed_format::schedule::Point;
-use seedbed_node::{Message, ValueType, VirtualTime, check_round_trip};
+use seedbed_node::{Message, Unwritten, ValueType, VirtualTime, check_round_trip};
 use serde::Serialize;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -110,20 +110,21 @@ impl<T: Linked> Link<T> {
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
-    pub fn publish(self, name: &str, value: &impl Serialize) {
-        let (value_type, bytes, text) = points::uninterrupted(|| {
+    pub fn publish(self, name: &str, value: &(impl Serialize + std::fmt::Debug)) {
+        let (value_type, bytes, text, unwritten) = points::uninterrupted(|| {
             // The value may lie behind locks. Once it has been read without a wait or a wake, no other thread has run
             // or wants those locks, so every reading is the same, and the one for the log leaves no trace.
             loop {
                 let calls = FUTEX_CALLS.get();
                 let (value_type, bytes) = (ValueType::of(value), encode(value));
+                let unwritten = Unwritten::of(value).to_bytes();
                 if FUTEX_CALLS.get() == calls {
-                    return (value_type, bytes, log_text::of_value(&serde_fmt::to_debug(value)));
+                    return (value_type, bytes, log_text::of_value(&serde_fmt::to_debug(value)), unwritten);
                 }
             }
         });
         points::pass(Point::Emit);
-        with_port(|_, port| port.publish_typed(name, &bytes, value_type, &{ text }));
+        with_port(|_, port| port.publish_checked(name, &bytes, value_type, &{ text }, &unwritten));
     }
 
     /// The value last written to the simulated disk under `name`.

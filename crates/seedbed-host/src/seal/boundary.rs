@@ -119,8 +119,19 @@ impl Observer for Boundary<'_> {
         value_type: ValueType<'static>,
         text: &dyn Display,
     ) {
+        self.publish_checked(name, value, value_type, text, &[]);
+    }
+
+    fn publish_checked(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        value_type: ValueType<'static>,
+        text: &dyn Display,
+        unwritten: &[u8],
+    ) {
         let text = log_text::of_value(text);
-        Heap::SIMULATOR.during(|| self.0.publish_typed(name, value, value_type, &{ text }));
+        Heap::SIMULATOR.during(|| self.0.publish_checked(name, value, value_type, &{ text }, unwritten));
     }
 }
 

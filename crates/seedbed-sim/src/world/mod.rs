@@ -44,10 +44,8 @@ use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::{Move, Strategy};
 use crate::{Host, Program};
-use rustc_hash::FxHashSet;
 use seedbed_format::{Conclusion, EventId, NodeId, VirtualTime};
-use std::any::TypeId;
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::Location;
 use strategy_view::StrategyView;
@@ -71,8 +69,6 @@ pub(crate) struct World {
     pub recorder: Option<Box<search::Recorder>>,
     /// The scenario's line that has read a value as another type, while the panic for that unwinds.
     pub misreader: Cell<Option<&'static Location<'static>>>,
-    /// The types as which published values have been read, each with the shape of a value that skips nothing.
-    pub whole_shapes: RefCell<FxHashSet<(TypeId, Option<u64>)>>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -95,7 +91,6 @@ impl World {
             usage: bounds::Usage::default(),
             recorder: None,
             misreader: Cell::new(None),
-            whole_shapes: RefCell::default(),
             conclusion: None,
         };
         world.set_links(Links::default());

@@ -68,14 +68,31 @@ fn an_event_or_a_command_that_would_lose_a_field_or_be_misread_is_refused() {
     }
 }
 
+/// Publishes the report that has its number.
+struct Publisher;
+
+impl Node for Publisher {
+    type Config = usize;
+    type Command = ();
+    type Event = ();
+
+    fn boot(&number: &usize, cx: &mut Context<()>) -> Self {
+        cx.publish("report", &report(number));
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+fn never_evicts<const REPORT: usize>(sim: &mut Sim<Publisher>) -> Outcome {
+    sim.start("ada", REPORT);
+    let evicted = published("report", |report| matches!(report, Report::Evicted { count: 1.. }));
+    sim.never("an eviction", evicted).during(secs(1))
+}
+
 #[test]
-fn a_published_value_is_not_read_as_a_type_that_skips_a_field() {
-    let failure = failure(|stage| {
-        stage.play(|sim: &mut Sim<Reporter>| {
-            sim.start("ada", 0);
-            let evicted = published("report", |report| matches!(report, Report::Evicted { count: 1.. }));
-            sim.never("an eviction", evicted).during(secs(1))
-        })
-    });
-    assert!(failure.unwrap().message.contains("serde skips a field of `Evicted`"));
+fn a_published_value_is_read_unless_a_skipped_field_would_lose_its_value() {
+    assert_eq!(failure(|stage| stage.play(never_evicts::<0>)), None);
+    let lost = failure(|stage| stage.play(never_evicts::<1>));
+    assert!(lost.unwrap().message.contains("serde skips a field of `Evicted`"));
 }

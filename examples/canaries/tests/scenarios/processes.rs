@@ -118,6 +118,7 @@ fn descend(kibibytes: usize) {
 }
 
 /// Wakes nobody whenever it is read, as the release of a hand-made lock does.
+#[derive(Debug)]
 struct Notifier;
 
 impl serde::Serialize for Notifier {

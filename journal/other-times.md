@@ -37,10 +37,24 @@ The comparisons with sampling switch all this off, since one sampler could cover
 | The tutorial's race | 8,877 | 2,660 | 88 s and 96 s, one run each on a crowded machine |
 | Six held datagrams | 720 | 0, since it has one set of times | |
 
-A search of one order takes up to 32 attempts more, and a large one about 2,000 for each number of faults. Halving adds up to 256.
+A search of one order takes up to 32 attempts more, and a large one two for each order. Halving adds up to 256.
 
 The tutorial's search was thought to be near a limit of 90 s. It is not: that default applies to each attempt, and only a `--wall-limit` that is given limits a whole search. The manual now says so.
 
+## No order is left out
+
+At first only 1,024 orders with each number of faults were tried again, in at most 10,000 attempts, and the result did not say so. A search of 6,400 orders then passed a bug that one of 900 found.
+
+| Option | Result |
+| --- | --- |
+| Enumerate a stated grid of times, in place of solving for them | On paper. It rewrites the search, loses its reduction, and a window between two points of the grid still passes |
+| Try every order, and count those attempts towards the search's limit | On paper. A search of 40,000 orders that was complete would become `inconclusive`, as would any whose scenario sets a tight limit |
+| Try every order, under a limit of twice that of attempts and 10,000 more | Chosen. Two draws for each order always fit. Only new orders that keep arising at other times can reach it, and that is a named gap |
+| Name a gap when the 256 halvings are used up | The tutorial's race uses them up, so it would never be complete. The result counts the pairs that were left instead |
+
+With every order, the tutorial's race makes 4,841 attempts at other times in place of 2,660.
+
 ## What is left
 
-Times are sampled, and of over 1,024 orders with one number of faults only that many are tried again. Trying all would add about 16,000 attempts to the tutorial's 8,877, by arithmetic, and would still be a sample of times.
+Times are sampled. With one order, a window of 0.5 ms in 50 passed 15 of 20 searches. A latency has millions of values, and code may act on any one of them without a sign on either side, so no search that only runs the
+code can close this. The result says how many orders were tried again, how many attempts lay halfway, and how many pairs and new orders were left.

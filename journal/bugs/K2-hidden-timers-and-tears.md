@@ -1,8 +1,8 @@
 # K2. A search says "complete" and passes a bug that sampling finds
 
-Status: open
+Status: limit
 
-It is fixed for runtimes, for tears, and for a plain `Node` that hides deadlines behind one timer. What is left is a bug that needs such a deadline and also one order of over 1,024.
+It is fixed for runtimes, for tears, and for a plain `Node` that hides deadlines behind one timer. Every order is now tried at other times. What is left is that times are sampled, [which no search can avoid](../other-times.md#what-is-left).
 
 Found by a reader of the manual, which admitted it.
 
@@ -40,4 +40,4 @@ The search of two `discv5` nodes is still complete, after 426 attempts where it 
 `deadlines::a_timer_that_a_runtime_hid_counts_from_the_turn_that_set_it`, `a_timer_that_is_cancelled_while_it_is_hidden_is_brought_to_light`, the cases `hidden race` and `rounding` of `gaps.rs`, and
 `parts::a_crash_tears_an_append_at_every_byte`, in `crates/seedbed/tests/exhaustive`.
 
-The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. Expected to fail, with 6,400 orders: `tests/open-bugs/searches/hidden-deadline.sh`.
+The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. `other_times::each_of_over_a_thousand_orders_is_tried_at_other_times` has more orders than were once tried again.

@@ -238,7 +238,7 @@ pub enum Timing {
 pub struct SearchSummary {
     /// How many attempts it made to try every order.
     pub attempts: u64,
-    /// How many more it made, to try some of those orders at other times.
+    /// How many more it made, to try those orders at other times.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub retimed: u64,
     /// How many of either kind failed.
@@ -251,6 +251,45 @@ pub struct SearchSummary {
     pub until: VirtualTime,
     /// What it left out, as clauses. There are none if it is complete.
     pub gaps: BTreeSet<String>,
+    /// What its attempts at other times covered, if it made any. Releases before 0.4.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sampling: Option<Sampling>,
+}
+
+/// Exactly what a search tried of the times, which it can only sample.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sampling {
+    /// How many orders it followed to the end of the run.
+    pub orders: u64,
+    /// How many of those it tried again. It found no other times for the rest.
+    pub retimed_orders: u64,
+    /// How many attempts lay halfway between two whose events differed.
+    pub halvings: u64,
+    /// Between how many more such pairs it tried nothing.
+    pub unhalved: u64,
+    /// How many attempts showed a new order of a runtime's wakes. They were judged, and not searched on from.
+    pub unfollowed: u64,
+}
+
+impl fmt::Display for Sampling {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { orders, retimed_orders, halvings, unhalved, unfollowed } = *self;
+        let plural = if orders == 1 { "" } else { "s" };
+        write!(f, "it tried {retimed_orders} of its {orders} order{plural} again")?;
+        if retimed_orders < orders {
+            write!(f, ", and found no other times for the rest")?;
+        }
+        if halvings > 0 {
+            write!(f, "; {halvings} of those attempts lay halfway between two that differed")?;
+        }
+        if unhalved > 0 {
+            write!(f, ", and it tried nothing between {unhalved} more such pairs")?;
+        }
+        if unfollowed > 0 {
+            write!(f, "; in {unfollowed} a runtime woke in a new order, which it judged and did not vary")?;
+        }
+        Ok(())
+    }
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -267,7 +306,7 @@ impl SearchSummary {
 impl fmt::Display for SearchSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let joined = |set: &BTreeSet<String>, by| set.iter().cloned().collect::<Vec<_>>().join(by);
-        let Self { attempts, retimed, failed, faults, kinds, until, gaps } = self;
+        let Self { attempts, retimed, failed, faults, kinds, until, gaps, sampling } = self;
         let (state, verb) =
             if self.is_complete() { ("complete", "tried") } else { ("not complete", "was to try") };
         let plural = if *attempts == 1 { "" } else { "s" };
@@ -288,8 +327,11 @@ impl fmt::Display for SearchSummary {
             1 => write!(f, "at most one fault ({})", joined(kinds, ", "))?,
             _ => write!(f, "at most {faults} faults ({})", joined(kinds, ", "))?,
         }
-        let times =
-            if *retimed > 0 { "Times were only sampled" } else { "Each order was tried at one set of times" };
+        let times = match sampling {
+            Some(sampling) => format!("Times were only sampled: {sampling}"),
+            None if *retimed > 0 => "Times were only sampled".into(),
+            None => "Each order was tried at one set of times".into(),
+        };
         write!(
             f,
             ", in the searched part of the run, which ended by {until}. {times}. \

@@ -107,6 +107,7 @@ fn coverage() -> Coverage {
         kinds: ["drop".into()].into(),
         until: VirtualTime(5),
         gaps: ["it reached its limit".into()].into(),
+        sampling: None,
     };
     Coverage {
         reached: [("crashes".into(), 2)].into(),

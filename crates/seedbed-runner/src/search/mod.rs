@@ -50,6 +50,9 @@ const EXPOSURES: u32 = 2;
 const PREFIXES_PER_ATTEMPT: u64 = 30;
 const PREFIXES_MIN: u64 = 100_000;
 
+/// Attempts at other times have a limit of their own: two for each order that the search may try, and this many more.
+const RETIMED_SPARE: u64 = 10_000;
+
 const HIDDEN_TIMER: &str = "it cannot vary the order of two timers of a node that shows only the earlier one";
 
 /// What an attempt is to find out.
@@ -263,7 +266,12 @@ impl Search {
             && let Some(other_times) = &mut self.other_times
         {
             let batch = other_times.next_batch(BATCH_SIZES.1 as usize, &self.doubts);
-            attempts.extend(batch.into_iter().map(|each| Attempt::of_search(self.run.clone(), each)));
+            let limit = self.limits.attempts.saturating_mul(2).saturating_add(RETIMED_SPARE);
+            if self.summary.retimed + batch.len() as u64 > limit {
+                self.summary.gaps.insert(format!("it reached its limit of {limit} attempts at other times"));
+            } else {
+                attempts.extend(batch.into_iter().map(|each| Attempt::of_search(self.run.clone(), each)));
+            }
         }
         Ok(attempts)
     }
@@ -331,8 +339,12 @@ impl Search {
             );
             return None;
         }
-        let kept =
-            self.open_bytes + self.known.bytes() + self.doubts.bytes + self.visited.len() * size::ENTRY;
+        let orders = self.other_times.as_ref().map_or(0, |other_times| other_times.bytes);
+        let kept = self.open_bytes
+            + orders
+            + self.known.bytes()
+            + self.doubts.bytes
+            + self.visited.len() * size::ENTRY;
         if kept as u64 > self.memory_limit {
             self.cut_short(format!("it reached its memory limit of {} MiB", self.memory_limit >> 20), faults);
             return None;
@@ -438,6 +450,7 @@ impl Search {
     fn remember(&mut self, transitions: Vec<Transition>, is_retimed: bool) -> Prefix {
         let (mut prefix, mut times) = (Prefix::empty(), HashMap::new());
         let has_runtime = transitions.iter().flat_map(|each| &each.created).any(|event| event.is_rounded);
+        let mut is_unfollowed = false;
         for mut transition in transitions {
             if !self.is_reduced {
                 transition.footprint = Footprint::World;
@@ -445,7 +458,9 @@ impl Search {
             let transition = Rc::new(transition);
             let is_surprise = if is_retimed {
                 // Other times are expected to change what is not searched, and the idle wakes of a runtime.
-                !transition.is_last && !has_runtime && !self.visited.contains(&prefix.name_after(&transition))
+                let is_new = !transition.is_last && !self.visited.contains(&prefix.name_after(&transition));
+                is_unfollowed |= is_new && has_runtime;
+                is_new && !has_runtime
             } else {
                 // The same history had another result at another time, so both are searched.
                 let options: Vec<_> = transition.choices.iter().map(|choice| choice.taken).collect();
@@ -464,6 +479,9 @@ impl Search {
             times.insert(transition.input, nanos(transition.time.elapsed()));
             let name = prefix.push(transition.clone());
             self.doubts.observe(name, &transition, &times);
+        }
+        if let Some(other_times) = &mut self.other_times {
+            other_times.sampling.unfollowed += u64::from(is_unfollowed);
         }
         prefix
     }
@@ -503,6 +521,7 @@ impl Search {
 
     /// What the search has covered, once it has ended.
     pub fn summary(mut self) -> SearchSummary {
+        self.summary.sampling = self.other_times.map(|it| it.sampling).filter(|_| self.summary.retimed > 0);
         if self.unreached > 0 {
             let count = self.unreached;
             self.summary.gaps.insert(format!(

@@ -1,7 +1,7 @@
 //! Trying whole orders again at other times.
 //!
 //! Times can decide what the search does not order: the events that come long after a searched part, and a deadline that
-//! a node keeps to itself. So its orders are made again at their earliest times, their latest, and some that the seed
+//! a node keeps to itself. So each of its orders is made again at its latest times, and at some that the seed
 //! draws. Where two attempts of one order differ in their events, the times halfway between are tried too. That finds
 //! a narrow window between two wide ones. See `journal/other-times.md`.
 
@@ -11,20 +11,18 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use seedbed_format::schedule::Decision;
+use seedbed_format::search::Sampling;
 
 use super::Branch;
 use super::doubts::Doubts;
 use super::prefix::Name;
 use super::times::Lean;
 
-/// How many of the orders with one number of faults are tried again.
-const ORDERS_MAX: usize = 1024;
-/// They share this many draws, but each gets no fewer and no more than these.
+/// The orders with one number of faults share this many draws, but each gets no fewer and no more than these.
 const DRAWS: usize = 256;
 const DRAWS_PER_ORDER: (usize, usize) = (2, 32);
-/// The most attempts that lie halfway between two others, and the most of either kind.
-const HALVINGS_MAX: usize = 256;
-const ATTEMPTS_MAX: usize = 10_000;
+/// The most attempts that lie halfway between two others.
+const HALVINGS_MAX: u64 = 256;
 /// Times that are this many nanoseconds apart, or less, are not halved.
 const RESOLUTION: u64 = 10_000;
 
@@ -46,48 +44,48 @@ struct Retiming {
 
 pub(super) struct OtherTimes {
     rng: Rng,
-    /// For each number of faults, an even sample of the orders that have had no draws, each under its lot.
-    orders: BTreeMap<u32, BTreeMap<u64, Rc<Branch>>>,
+    /// For each number of faults, the orders that have had no draws. Each has a lot, so that the seed decides which
+    /// come first and get the halvings.
+    orders: BTreeMap<u32, Vec<(u64, Rc<Branch>)>>,
     wanted: VecDeque<Retiming>,
     running: Vec<Retiming>,
     /// The latest draw of each order, by the name of its prefix.
     latest: HashMap<Name, Point>,
     /// The pairs of events between which times have been halved.
     parted: HashSet<[Name; 2]>,
-    halvings: usize,
-    attempts: usize,
+    /// About how many bytes the orders take.
+    pub bytes: usize,
+    /// What it has tried.
+    pub sampling: Sampling,
 }
 
 impl OtherTimes {
     pub fn new(seed: u64) -> Self {
-        let (orders, wanted, running, latest, parted, halvings, attempts) = Default::default();
-        Self { rng: Rng::with_seed(seed), orders, wanted, running, latest, parted, halvings, attempts }
+        let (orders, wanted, running, latest, parted, bytes, sampling) = Default::default();
+        Self { rng: Rng::with_seed(seed), orders, wanted, running, latest, parted, bytes, sampling }
     }
 
     /// Notes a branch with which the run ends.
     pub fn add(&mut self, order: Branch) {
-        let orders = self.orders.entry(order.faults).or_default();
-        orders.insert(self.rng.u64(..), Rc::new(order));
-        if orders.len() > ORDERS_MAX {
-            orders.pop_last();
-        }
+        self.sampling.orders += 1;
+        self.bytes += order.bytes();
+        self.orders.entry(order.faults).or_default().push((self.rng.u64(..), Rc::new(order)));
     }
 
     /// The decisions of up to `size` attempts. There are none once it has finished.
     pub fn next_batch(&mut self, size: usize, doubts: &Doubts) -> Vec<Vec<Decision>> {
-        for orders in std::mem::take(&mut self.orders).into_values() {
+        for mut orders in std::mem::take(&mut self.orders).into_values() {
             let count = (DRAWS / orders.len()).clamp(DRAWS_PER_ORDER.0, DRAWS_PER_ORDER.1);
-            orders.values().for_each(|order| self.draw(order, count, doubts));
+            orders.sort_by_key(|(lot, _)| *lot);
+            orders.iter().for_each(|(_, order)| self.draw(order, count, doubts));
         }
         let mut batch = Vec::new();
         while batch.len() < size
-            && self.attempts < ATTEMPTS_MAX
             && let Some(retiming) = self.wanted.pop_front()
         {
             let Some(table) = retiming.order.timetable(doubts) else { continue };
             batch.push(retiming.order.with_options(table.decisions_at(&retiming.times)));
             self.running.push(retiming);
-            self.attempts += 1;
         }
         batch
     }
@@ -130,15 +128,21 @@ impl OtherTimes {
                 }
             }
         }
+        self.sampling.retimed_orders = self.latest.len() as u64;
     }
 
     /// Wants the attempt halfway between two. It keeps their order, since their constraints are all differences.
     fn halve(&mut self, order: &Rc<Branch>, ends: [Point; 2]) {
         let pairs = || ends[0].times.iter().zip(&*ends[1].times);
-        if self.halvings < HALVINGS_MAX && pairs().any(|(one, other)| one.abs_diff(*other) > RESOLUTION) {
+        if pairs().all(|(one, other)| one.abs_diff(*other) <= RESOLUTION) {
+            return;
+        }
+        if self.sampling.halvings == HALVINGS_MAX {
+            self.sampling.unhalved += 1;
+        } else {
             let times = pairs().map(|(one, other)| one.midpoint(*other)).collect();
             self.wanted.push_back(Retiming { order: order.clone(), times, between: Some(ends) });
-            self.halvings += 1;
+            self.sampling.halvings += 1;
         }
     }
 }

@@ -101,8 +101,10 @@ impl Node for Multiplexer {
 }
 
 /// Bob's deadline of 10 ms comes first only if the letter takes over 17 ms. Otherwise he never shows it.
-#[seedbed::scenario]
+#[seedbed::scenario(params(options = 1))]
 fn hidden_deadline(sim: &mut Sim<Multiplexer>) -> Outcome {
+    let options: u32 = sim.param("options")?;
+    let option = [sim.choose("one option", 0..options), sim.choose("another", 0..options)];
     sim.set_links(Links { latency: millis(10)..millis(30), ..Links::default() });
     let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
     sim.command(ada, Some(sim.view().address(bob)));
@@ -110,7 +112,26 @@ fn hidden_deadline(sim: &mut Sim<Multiplexer>) -> Outcome {
     sim.command(bob, None);
     let length = sim.wait(event!(10 | 25)).within(secs(1))?.event;
     sim.reached(&format!("{NOTE}{length}"));
+    if options > 1 {
+        sim.reached(&format!("{NOTE}{option:?}"));
+    }
     Ok(())
+}
+
+#[test]
+fn each_of_over_a_thousand_orders_is_tried_at_other_times() {
+    let (found, summary) = outcomes(&mut runner(), Search::new(run("hidden_deadline", &[("options", "33")])));
+    assert_eq!((found.len(), summary.is_complete()), (2 * 33 * 33, true), "{summary}");
+    let sampling = summary.sampling.unwrap();
+    assert!(sampling.orders >= 33 * 33 && sampling.retimed_orders == sampling.orders, "{summary}");
+}
+
+#[test]
+fn a_search_says_what_it_tried_of_the_times() {
+    let (_, summary) =
+        outcomes(&mut runner(), Search::new(run("far_from_the_part", &[("case", "long timer")])));
+    let text = summary.to_string();
+    assert!(text.contains("Times were only sampled: it tried 1 of its 1 order again; "), "{text}");
 }
 
 /// Answers a letter, and complains if the answer to its own took over 60 ms. It reports each delay.

@@ -15,12 +15,12 @@ use super::cluster::soon;
 use super::samples::tar;
 use super::{save, trace_of};
 use crate::builds::Pack;
-use crate::config::{self, CoordinatorConfig, Layout};
+use crate::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use crate::ledger::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
-    for name in ["released-2", "released-1-then-2"] {
+    for name in ["released-2", "released-1-then-2", "released-3"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let (cluster, expected) = text.split_once('\n').unwrap();
@@ -44,19 +44,45 @@ async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_backup_restores_whole() {
+    for name in ["released-2", "released-3"] {
+        let directory = TempDir::new().unwrap();
+        let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
+        let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
+
+        let restored =
+            restore(&sample(&format!("{name}.backup")), directory.path(), &lone(), &Default::default());
+        let file = restored.unwrap().files.coordinator(1);
+
+        let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
+        assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, expected, "{name}");
+        finish_open_sweeps(&ledger).await;
+        ledger.shut_down().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_cluster_starts_from_its_own_files() {
     let directory = TempDir::new().unwrap();
-    let text = fs::read_to_string(sample("released-2.txt")).unwrap();
-    let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
+    let files = unpack_released_cluster(directory.path());
+    WorkerConfig::load(&files.worker()).unwrap();
+    ClientConfig::load(&files.client()).unwrap();
+    config::issue(&files, config::Holder::Worker, &directory.path().join("issued.toml")).unwrap();
 
-    let file = restore(&sample("released-2.backup"), directory.path(), &lone(), &Default::default())
-        .unwrap()
-        .files
-        .coordinator(1);
+    let ledger =
+        lead(&CoordinatorConfig::load(&files.coordinator(1)).unwrap().0, &files.coordinator(1)).await;
 
-    let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
-    assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, expected);
-    finish_open_sweeps(&ledger).await;
+    let text = fs::read_to_string(sample("released-3.txt")).unwrap();
+    assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, text.split_once('\n').unwrap().1);
     ledger.shut_down().await;
+}
+
+/// The directory of a cluster of 0.3.0. Its keys were made for this sample, and have guarded nothing else.
+fn unpack_released_cluster(directory: &Path) -> ClusterFiles {
+    let data = directory.join("coordinator-1");
+    fs::create_dir(&data).unwrap();
+    tar(&sample("released-3.tar.gz"), &data, &["--extract"]);
+    tar(&sample("released-3-files.tar.gz"), directory, &["--extract"]);
+    ClusterFiles(directory.into())
 }
 
 fn sample(name: &str) -> PathBuf {
@@ -113,9 +139,12 @@ async fn finish_open_sweeps(ledger: &Ledger) {
     let remaining = |view: &LedgerView| {
         let mut commands = Vec::new();
         for Sweep { id, .. } in view.sweeps()?.into_iter().filter(|sweep| sweep.ended_at.is_none()) {
-            let runs = view.pending(id)?.runs.into_iter().flatten();
+            let Pending { runs, audits, .. } = view.pending(id)?;
+            let runs = runs.into_iter().flatten();
             commands.push(Command::Resume(id));
             commands.extend(runs.map(|run| save(id, run, RunOutcome::Inconclusive, trace_of(run))));
+            let audit = |run| Audit { run, worker: "auditor".into(), finding: AuditFinding::Match };
+            commands.extend(audits.into_iter().map(|run| Command::Audit { sweep: id, audit: audit(run) }));
         }
         Ok(commands)
     };

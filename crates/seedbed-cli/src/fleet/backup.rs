@@ -67,12 +67,10 @@ impl RestoreArgs {
         say(&format!("Restored {} sweeps with {verdicts} verdicts into a new cluster.", sweeps.len()));
         let why = match has_old_settings {
             true => "as the old one had",
-            false => "which keep all of these. The backup does not say what the old one had",
+            false => "which keeps all of these. The backup does not say what the old one had",
         };
-        say(&format!(
-            "It has keep_sweeps = {} and keep_days = {}, {why}.",
-            settings.keep_sweeps, settings.keep_days
-        ));
+        let limit = settings.max_ended_sweeps.map(|limit| format!(" and max_ended_sweeps = {limit}"));
+        say(&format!("It has keep_days = {}{}, {why}.", settings.keep_days, limit.unwrap_or_default()));
         say_how_to_start(&files, &layout);
         let client = files.client().to_string_lossy().into_owned();
         for sweep in sweeps.iter().filter(|sweep| sweep.state == SweepState::Paused) {

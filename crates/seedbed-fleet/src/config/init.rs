@@ -112,8 +112,10 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
 /// Makes the coordinator's file at `path` keep the sweeps that `settings` keep.
 pub(crate) fn set_retention(path: &Path, settings: &LedgerSettings) -> Result<(), ConfigError> {
     edit(path, |file| {
-        file["ledger"]["keep_sweeps"] =
-            toml_edit::value(i64::try_from(settings.keep_sweeps.get()).unwrap_or(i64::MAX));
+        if let Some(limit) = settings.max_ended_sweeps {
+            file["ledger"]["max_ended_sweeps"] =
+                toml_edit::value(i64::try_from(limit.get()).unwrap_or(i64::MAX));
+        }
         file["ledger"]["keep_days"] = toml_edit::value(i64::from(settings.keep_days));
     })
 }

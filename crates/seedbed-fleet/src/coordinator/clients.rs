@@ -22,7 +22,7 @@ use crate::ledger::{
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
 };
-use crate::wire::{Connection, encoded_size};
+use crate::wire::{Connection, KeyId, encoded_size};
 
 /// Lets a build's chunks arrive while earlier ones are being synced and replicated.
 const REQUESTS_AT_ONCE: usize = 6;
@@ -33,7 +33,7 @@ const LINGER_MIN: Duration = Duration::from_millis(20);
 const LINGER_MAX: Duration = Duration::from_secs(1);
 
 /// Answers a client's requests in order, until it hangs up.
-pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result<()> {
+pub(super) async fn serve(term: &Term, key: KeyId, connection: Connection) -> anyhow::Result<()> {
     // A client may stay silent for any time, since it may be stopped or blocked on its own output.
     let Connection { mut sender, mut receiver } = connection;
     let (responses, mut outbox) = mpsc::unbounded_channel::<Response>();
@@ -43,7 +43,7 @@ pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result
             tokio::select! {
                 ask = receiver.recv(), if under_way.len() < REQUESTS_AT_ONCE => {
                     let RequestEnvelope { seen, request } = ask?;
-                    under_way.push_back(Session { term, seen }.respond(request));
+                    under_way.push_back(Session { term, key, seen }.respond(request));
                 }
                 Some(response) = under_way.next() => responses.send(response?)?,
             }
@@ -66,6 +66,7 @@ type ReplyResult = Result<(ClientReply, Position), RequestError>;
 
 struct Session<'a> {
     term: &'a Term,
+    key: KeyId,
     seen: Position,
 }
 
@@ -93,7 +94,8 @@ impl Session<'_> {
             }
             ClientRequest::Submit { sweep, spec, build_file_bytes, glibc, plan } => {
                 GlibcTooOld::check(glibc, self.term.newest_glibc()).map_err(Rejection::from)?;
-                self.submit(sweep, spec, build_file_bytes, plan).await
+                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, build_file_bytes, plan)
+                    .await
             }
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await

@@ -63,6 +63,12 @@ pub async fn run(
         metric_help::describe();
     }
     tracing::info!("coordinator {} listens at {}", config.id, listener.address());
+    if config.ledger.keep_sweeps.is_some() {
+        tracing::warn!(
+            "`keep_sweeps` has no effect, so remove it: every sweep is kept for `keep_days`, unless \
+             `max_ended_sweeps` is set"
+        );
+    }
 
     let coordinators = config.cluster.coordinators.len();
     let replication = Replication::start()?;
@@ -177,7 +183,7 @@ impl Coordinator {
             Role::Worker => {
                 term.during(workers::serve(&term, &self.endpoint, connection, caller.address.ip())).await
             }
-            Role::Submitter => term.during(clients::serve(&term, connection)).await,
+            Role::Submitter => term.during(clients::serve(&term, caller.key, connection)).await,
             Role::Coordinator(_) => bail!("a coordinator has no session with the leader"),
         };
         served.unwrap_or(Ok(()))

@@ -92,7 +92,7 @@ pub enum Command {
         elapsed: Duration,
         /// How long an ended sweep is kept.
         keep_for: Duration,
-        /// How many ended sweeps are kept.
+        /// How many ended sweeps are kept. Since data format 4 it is `usize::MAX` unless an operator has set a limit.
         keep_sweeps: usize,
     },
     /// Notes that an attempt failed or diverged. The run can then never pass, and a verdict that says
@@ -187,6 +187,10 @@ pub enum Refusal {
     TooLarge { what: String, limit: u64 },
     #[error("run {0} cannot pass, because an earlier attempt failed or diverged")]
     PassAfterAlarm(u64),
-    #[error("the leader's disk has only {} MiB free; delete some sweeps", free_bytes >> 20)]
+    #[error(
+        "the leader's disk has only {} MiB free, and sweeps are not deleted early to make room; delete some sweeps, \
+         or lower `keep_days`",
+        free_bytes >> 20
+    )]
     NoRoom { free_bytes: u64 },
 }

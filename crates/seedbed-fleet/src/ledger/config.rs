@@ -28,13 +28,19 @@ pub struct LedgerConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LedgerSettings {
-    // This, `keep_days`, `log_kib` and `retire_seconds` trade disk for history, and patience for a quicker restart.
+    // This, `log_kib` and `retire_seconds` trade disk for history, and patience for a quicker restart.
     // Change them only if the defaults do not suit the disk or the network. The gain was not measured, and no journal
     // entry has it.
-    /// How many ended sweeps to keep.
-    pub keep_sweeps: NonZeroUsize,
     /// How long to keep an ended sweep, counting only time in which the cluster was up.
     pub keep_days: u32,
+    // This bounds the disk of a cluster whose sweeps are all alike. It is off because a burst of small sweeps then
+    // deletes a night that has just ended, so turn it on only if no ended sweep is worth more than another. See
+    // `journal/retention.md`.
+    /// Keeps only this many ended sweeps, however young the others are.
+    pub max_ended_sweeps: Option<NonZeroUsize>,
+    /// Has no effect. Up to 0.3.0 `cluster init` wrote it into every file, so it is nobody's request.
+    #[serde(skip_serializing)]
+    pub keep_sweeps: Option<usize>,
     /// The most log to keep. A coordinator that is further behind is sent the whole state instead.
     pub log_kib: u64,
     // This ends the stall of a cluster that has lost a majority of its disks. It is off because saved verdicts may be
@@ -48,7 +54,7 @@ pub struct LedgerSettings {
 
 impl LedgerSettings {
     pub(super) fn retention(&self) -> Retention {
-        Retention { keep_sweeps: self.keep_sweeps.get(), keep_for: DAY * self.keep_days }
+        Retention { max_ended_sweeps: self.max_ended_sweeps, keep_for: DAY * self.keep_days }
     }
 
     pub(super) fn retire_after(&self) -> Duration {
@@ -58,8 +64,13 @@ impl LedgerSettings {
 
 impl Default for LedgerSettings {
     fn default() -> LedgerSettings {
-        let keep_sweeps = NonZeroUsize::new(1000).expect("it is not zero");
-        let retire_seconds = NonZeroU32::new(20).expect("it is not zero");
-        LedgerSettings { keep_sweeps, keep_days: 30, log_kib: 128 << 10, accept_loss: false, retire_seconds }
+        LedgerSettings {
+            keep_days: 30,
+            max_ended_sweeps: None,
+            keep_sweeps: None,
+            log_kib: 128 << 10,
+            accept_loss: false,
+            retire_seconds: NonZeroU32::new(20).expect("it is not zero"),
+        }
     }
 }

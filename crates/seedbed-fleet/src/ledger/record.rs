@@ -1,7 +1,7 @@
 //! What the ledger keeps about sweeps and runs.
 
 use std::fmt;
-use std::num::ParseIntError;
+use std::num::{NonZeroUsize, ParseIntError};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::StoreError;
 use crate::protocol::work::Job;
+use crate::wire::KeyId;
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +60,9 @@ pub struct SweepSpec {
     /// What the executable was compiled from, for those reports too.
     #[serde(default)]
     pub provenance: Box<Provenance>,
+    /// The key that submitted it. The leader sets this, whatever the client says. Data format 3 did not store it.
+    #[serde(default)]
+    pub submitter: Option<KeyId>,
 }
 
 impl SweepSpec {
@@ -106,8 +110,9 @@ impl Sweep {
 /// Which ended sweeps the ledger keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// How many.
-    pub keep_sweeps: usize,
+    /// How many, if an operator has set a limit. Format 3 stored a `keep_sweeps` here, which nobody had asked for.
+    #[serde(default)]
+    pub max_ended_sweeps: Option<NonZeroUsize>,
     /// For how long, on the ledger's clock.
     pub keep_for: Duration,
 }

@@ -85,7 +85,7 @@ pub enum LedgerError {
     #[error("the cluster has lost history that it had confirmed: more than one disk was rolled back")]
     HistoryLost,
     /// The write is refused until there is more room.
-    #[error("the leader's disk has only {} MiB free; delete some sweeps", free_bytes >> 20)]
+    #[error("{}", Refusal::NoRoom { free_bytes: *free_bytes })]
     DiskFull {
         /// What is left.
         free_bytes: u64,

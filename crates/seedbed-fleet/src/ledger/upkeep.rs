@@ -139,7 +139,8 @@ pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError>
 
 /// While leading, writes a `CollectGarbage` every minute, after an election, submission or deletion, and until nothing is left.
 pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> Infallible {
-    let Retention { keep_sweeps, keep_for } = replica.config.settings.retention();
+    let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
+    let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
     let mut counted_to = Instant::now();
     loop {
         let _ = timeout(GARBAGE_INTERVAL, replica.garbage_due.notified()).await;

@@ -96,15 +96,15 @@ impl Service {
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/4",
-            Service::Work => b"seedbed-work/4",
+            Service::Peer => b"seedbed-peer/5",
+            Service::Work => b"seedbed-work/5",
             Service::Builds => b"seedbed-builds/2",
-            Service::Sweeps => b"seedbed-sweeps/4",
+            Service::Sweeps => b"seedbed-sweeps/5",
             Service::Backup => b"seedbed-backup/2",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
-            Service::Forward => b"seedbed-forward/4",
-            Service::Forwarded => b"seedbed-forwarded/4",
+            Service::Forward => b"seedbed-forward/5",
+            Service::Forwarded => b"seedbed-forwarded/5",
         }
     }
 }

@@ -112,7 +112,7 @@ fn a_restored_cluster_keeps_the_sweeps_that_the_old_one_would_have_kept() {
         let backup = directory.path().join("backup");
         let old = Cluster::configure(1);
         let file = fs::read_to_string(old.files.coordinator(1)).unwrap();
-        let file = file.replace("keep_sweeps = 1000", "keep_sweeps = 2000").replace("days = 30", "days = 90");
+        let file = file.replace("keep_days = 30", "keep_days = 90\nmax_ended_sweeps = 2000");
         fs::write(old.files.coordinator(1), file).unwrap();
         let old = old.run(1);
         old.submit(1).await;
@@ -122,7 +122,7 @@ fn a_restored_cluster_keeps_the_sweeps_that_the_old_one_would_have_kept() {
 
         for id in 1..=3 {
             let settings = CoordinatorConfig::load(&new.files.coordinator(id)).unwrap().0.ledger;
-            assert_eq!((settings.keep_sweeps.get(), settings.keep_days), (2000, 90));
+            assert_eq!((settings.max_ended_sweeps.map(usize::from), settings.keep_days), (Some(2000), 90));
         }
 
         // The old cluster's authority cannot issue keys for the new one.

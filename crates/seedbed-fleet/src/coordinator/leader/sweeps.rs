@@ -11,7 +11,7 @@ use seedbed_format::{Plan, Run, RunOutcome, Verdict};
 
 use super::{Context, Leader, found};
 use crate::dispatch::Backlog;
-use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
+use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId};
 use crate::protocol::work::Job;
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
@@ -46,8 +46,7 @@ impl Leader {
     /// Closes the sweeps that have ended, and opens those that the leader has nothing of.
     pub(super) fn refresh(&mut self, context: Context) -> Result<(), StoreError> {
         self.refresh_at = context.now + REFRESH_INTERVAL;
-        let sweeps = found(context.ledger.sweeps())?.into_iter().flatten();
-        let open: Vec<SweepId> = sweeps.filter(|it| it.state == SweepState::Open).map(|it| it.id).collect();
+        let open = found(context.ledger.open_sweeps())?.unwrap_or_default();
         for (ended, _) in self.sweeps.extract_if(.., |id, _| !open.contains(id)) {
             self.dispatcher.close(ended, context.now);
         }

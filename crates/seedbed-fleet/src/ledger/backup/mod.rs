@@ -24,7 +24,7 @@ use super::raft_types::{Proposal, RaftEntry, founding_entry};
 use super::snapshot::receive_rows;
 use super::store::{StateStore, Store};
 use super::stored::Storable;
-use super::{Command, LedgerSettings, LedgerView, Retention, Sweep, SweepState};
+use super::{Command, LedgerSettings, LedgerView, Retention, Sweep};
 use crate::config::{self, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
 use crate::durable::{create_directory, sync_directory};
 use crate::wire::{ClusterIdentity, Connection, Endpoint, LeaderLink, SLOW_ELECTION_WAIT, Service};
@@ -170,23 +170,18 @@ fn move_contents(from: &Path, to: &Path) -> io::Result<()> {
     sync_directory(to)
 }
 
-/// The old leader's settings. A backup from before data format 3 lacks them, so each default that it has outgrown is
-/// lifted.
+/// The old leader's settings. A backup from before data format 3 lacks them, so `keep_days` is lifted if a sweep has
+/// outlived the default.
 pub(super) fn settings_for(view: &LedgerView) -> anyhow::Result<LedgerSettings> {
-    const SWEEPS_UNLIMITED: usize = 1_000_000;
     const DAYS_UNLIMITED: u32 = 36_500;
     let mut settings = LedgerSettings::default();
-    if let Some(Retention { keep_sweeps, keep_for }) = view.retention()? {
-        settings.keep_sweeps = keep_sweeps.try_into()?;
+    if let Some(Retention { max_ended_sweeps, keep_for }) = view.retention()? {
+        settings.max_ended_sweeps = max_ended_sweeps;
         settings.keep_days = (keep_for.as_secs() / DAY.as_secs()).try_into()?;
         return Ok(settings);
     }
-    let ended: Vec<_> = view.sweeps()?.iter().filter_map(|sweep| sweep.ended_at).collect();
-    if ended.len() > settings.keep_sweeps.get() {
-        settings.keep_sweeps = SWEEPS_UNLIMITED.max(ended.len()).try_into()?;
-    }
-    let now = view.clock()?;
-    if ended.iter().any(|&at| now - at > settings.retention().keep_for) {
+    let (now, keep_for) = (view.clock()?, settings.retention().keep_for);
+    if view.sweeps()?.iter().filter_map(|sweep| sweep.ended_at).any(|at| now - at > keep_for) {
         settings.keep_days = DAYS_UNLIMITED;
     }
     Ok(settings)
@@ -224,9 +219,8 @@ fn founding_entries(
     incarnation: u64,
 ) -> anyhow::Result<[RaftEntry; 2]> {
     let view = state.view();
-    let open =
-        LedgerView::new(view.rows()).sweeps()?.into_iter().filter(|sweep| sweep.state == SweepState::Open);
-    let commands = open.map(|sweep| Command::Pause(sweep.id)).collect::<Vec<_>>().encode();
+    let open = LedgerView::new(view.rows()).open_sweeps()?;
+    let commands = open.into_iter().map(Command::Pause).collect::<Vec<_>>().encode();
     let mut voters = founding_entry(coordinators);
     voters.log_id.index = view.meta()?.last_log_id.next_index();
     let mut pauses = RaftEntry {

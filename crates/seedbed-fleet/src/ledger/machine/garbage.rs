@@ -3,6 +3,7 @@
 //! A deleted sweep vanishes at once. Its rows go a slice at a time, so that removing a million verdicts
 //! never holds up the saving of others.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ impl StateMachine<'_> {
         };
         self.release_file(sweep.spec.build_file, grace)?;
         self.changes.remove(&schema::sweeps().at(id.0).bytes);
+        self.remove_from_index(&sweep);
         self.changes.put(schema::tombstone(id), &());
         self.changes.put(schema::garbage().at(id.0), &Vec::new());
         Ok(CommandEffect::New)
@@ -39,17 +41,20 @@ impl StateMachine<'_> {
     pub(super) fn collect_garbage(
         &mut self,
         elapsed: Duration,
-        retention: Retention,
+        keep_for: Duration,
+        keep_sweeps: usize,
     ) -> Result<CommandEffect, QueryError> {
         self.globals.clock += elapsed;
-        let sweeps = self.view().sweeps()?;
-        let mut ended: Vec<_> =
-            sweeps.iter().filter_map(|s| Some((s.ended_at?, s.ending, s.number, s.id))).collect();
-        ended.sort_unstable();
-        for (newer, (ended_at, _, _, id)) in ended.into_iter().rev().enumerate() {
-            if newer >= retention.keep_sweeps || self.globals.clock - ended_at > retention.keep_for {
-                self.delete(id, GRACE)?;
-            }
+        let limit = NonZeroUsize::new(keep_sweeps).filter(|&it| self.format >= 4 && it < NonZeroUsize::MAX);
+        let retention = Retention { max_ended_sweeps: limit, keep_for };
+        let expired = if self.format >= 4 {
+            self.build_index()?;
+            self.expired(retention)?
+        } else {
+            self.expired_before_format_4(keep_for, keep_sweeps)?
+        };
+        for id in expired {
+            self.delete(id, GRACE)?;
         }
         let mut budget = SLICE_BYTES;
         if self.format >= 3 {
@@ -62,6 +67,37 @@ impl StateMachine<'_> {
         self.free_sweeps(&mut budget)?;
         self.free_files(&mut budget)?;
         Ok(if budget == 0 { CommandEffect::New } else { CommandEffect::Repeat })
+    }
+
+    fn expired(&self, retention: Retention) -> Result<Vec<SweepId>, StoreError> {
+        let endings = || self.rows().rows_from(schema::endings(), 0);
+        let surplus =
+            retention.max_ended_sweeps.map_or(0, |limit| endings().count().saturating_sub(limit.get()));
+        let mut expired = Vec::new();
+        for row in endings() {
+            let (ended_at, id) = row?;
+            let age = self.globals.clock - Duration::from_nanos(ended_at);
+            if expired.len() >= surplus && age <= retention.keep_for {
+                break;
+            }
+            expired.push(SweepId(id));
+        }
+        Ok(expired)
+    }
+
+    fn expired_before_format_4(
+        &self,
+        keep_for: Duration,
+        keep_sweeps: usize,
+    ) -> Result<Vec<SweepId>, QueryError> {
+        let sweeps = self.view().sweeps()?;
+        let mut ended: Vec<_> =
+            sweeps.iter().filter_map(|s| Some((s.ended_at?, s.ending, s.number, s.id))).collect();
+        ended.sort_unstable();
+        let expired = ended.into_iter().rev().enumerate().filter_map(|(newer, (ended_at, _, _, id))| {
+            (newer >= keep_sweeps || self.globals.clock - ended_at > keep_for).then_some(id)
+        });
+        Ok(expired.collect())
     }
 
     fn free_sweeps(&mut self, budget: &mut usize) -> Result<(), QueryError> {

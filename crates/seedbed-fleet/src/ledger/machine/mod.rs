@@ -9,6 +9,7 @@ mod attempts;
 mod audits;
 mod files;
 mod garbage;
+mod index;
 pub(super) mod rows;
 pub(super) mod schema;
 mod sweeps;
@@ -23,9 +24,7 @@ pub use view::{LedgerView, QueryError};
 use self::rows::{Changes, Rows, Writes};
 use self::schema::Globals;
 use super::stored::FORMAT;
-use super::{
-    Command, CommandEffect, CommandResult, Position, Refusal, Retention, StoreError, Sweep, SweepState,
-};
+use super::{Command, CommandEffect, CommandResult, Position, Refusal, StoreError, Sweep, SweepState};
 
 /// Applies writes to some stored rows.
 pub struct StateMachine<'a> {
@@ -102,7 +101,7 @@ impl<'a> StateMachine<'a> {
             Command::Delete(sweep) => self.delete(sweep, Duration::ZERO),
             Command::DeleteKeepingBuild(sweep) => self.delete(sweep, files::GRACE),
             Command::CollectGarbage { elapsed, keep_for, keep_sweeps } => {
-                self.collect_garbage(elapsed, Retention { keep_sweeps, keep_for })
+                self.collect_garbage(elapsed, keep_for, keep_sweeps)
             }
         }
     }

@@ -51,6 +51,9 @@ pub struct Globals {
     /// Whether every coordinator is known to have freed the same rows. Format 2 did not ensure that.
     #[serde(default)]
     pub is_level: bool,
+    /// Whether [`unended`] and [`endings`] list every sweep. Before data format 4 they had no rows.
+    #[serde(default)]
+    pub is_indexed: bool,
 }
 
 /// A run that has a verdict, an alarm or an unfinished attempt. Other runs have no row.
@@ -121,6 +124,16 @@ pub fn incarnations() -> Key<u64> {
 /// By id.
 pub fn sweeps() -> Key<Sweep> {
     Key::new(tag::SWEEP)
+}
+
+/// The ids of the open and paused sweeps, by number. Like [`endings`], it lies among the small rows.
+pub fn unended() -> Key<u64> {
+    Key::new(tag::GLOBALS).with(b"unended")
+}
+
+/// The ids of the other sweeps, in order of ending: by the ledger's clock in nanoseconds, then by ending and number.
+pub fn endings() -> Key<u64> {
+    Key::new(tag::GLOBALS).with(b"endings")
 }
 
 /// Kept for ever, so that a late retry cannot bring a deleted sweep back.

@@ -31,10 +31,13 @@ impl StateMachine<'_> {
         let number = self.globals.submissions;
         self.globals.submissions += 1;
         self.globals.is_level |= number == 0 && self.format >= 3;
+        self.globals.is_indexed |= number == 0 && self.format >= 4;
         self.changes.put(schema::plan(id), plan);
         let totals = SweepTotals { planned: plan.len(), ..SweepTotals::default() };
         let (state, ended_at) = (SweepState::Open, None);
-        self.update(Sweep { id, number, spec, state, totals, ended_at, ending: 0, passes_contradicted: 0 });
+        let sweep = Sweep { id, number, spec, state, totals, ended_at, ending: 0, passes_contradicted: 0 };
+        self.index(&sweep);
+        self.update(sweep);
         Ok(CommandEffect::New)
     }
 
@@ -147,6 +150,7 @@ impl StateMachine<'_> {
         if sweep.ended_at.is_some() && self.format >= 3 {
             self.globals.endings += 1;
             sweep.ending = self.globals.endings;
+            self.index(&sweep);
         }
         self.changes.put(schema::sweeps().at(sweep.id.0), &sweep);
     }

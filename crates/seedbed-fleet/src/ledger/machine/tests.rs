@@ -652,12 +652,44 @@ fn an_older_backup_lifts_each_default_that_it_has_outgrown() {
     let mut settings_after = |commands: Vec<Command>| {
         ledger.apply_all(commands.into_iter().map(|command| of_format(2, command)));
         let settings = crate::ledger::backup::settings_for(&ledger.view()).unwrap();
-        (settings.keep_sweeps.get(), settings.keep_days)
+        (settings.max_ended_sweeps, settings.keep_days)
     };
     let end = |id| [submit(SweepId(id), spec(), 1), Command::Cancel(SweepId(id))];
     let wait = Command::CollectGarbage { elapsed: 800 * HOUR, keep_for: 9000 * HOUR, keep_sweeps: 2000 };
 
-    assert_eq!(settings_after((100..1100).flat_map(end).collect()), (1000, 30));
-    assert_eq!(settings_after(end(1100).into()), (1_000_000, 30));
-    assert_eq!(settings_after(vec![wait]), (1_000_000, 36_500));
+    assert_eq!(settings_after((100..1100).flat_map(end).collect()), (None, 30));
+    assert_eq!(settings_after(end(1100).into()), (None, 30));
+    assert_eq!(settings_after(vec![wait]), (None, 36_500));
+}
+
+#[test]
+fn the_index_finds_what_reading_every_sweep_would_across_an_upgrade() {
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let [mut indexed, mut scanned] = [Memory::default(), Memory::default()];
+        let upgrade_at = random.usize(..40);
+        for step in 0..80 {
+            let id = SweepId(random.u64(..12));
+            let (elapsed, keep_sweeps) = (random.u32(..3) * HOUR, [2, 5, usize::MAX][random.usize(..3)]);
+            let commands = match random.u8(..9) {
+                0..3 => Command::upload(BUILD.into()).chain([submit(id, spec(), 1)]).collect(),
+                3 => vec![save(id, 0, RunOutcome::Inconclusive, trace_of(0))],
+                4 => vec![Command::Cancel(id)],
+                5 => vec![Command::Pause(id)],
+                6 => vec![Command::Resume(id)],
+                7 if random.bool() => vec![Command::Delete(id)],
+                _ => vec![Command::CollectGarbage { elapsed, keep_for: 4 * HOUR, keep_sweeps }],
+            };
+            let format = if step < upgrade_at { 3 } else { 4 };
+            indexed.apply_all(commands.iter().map(|command| of_format(format, command.clone())));
+            scanned.apply_all(commands.into_iter().map(|command| of_format(3, command)));
+
+            assert_eq!(indexed.view().sweeps().unwrap(), scanned.view().sweeps().unwrap(), "seed {seed}");
+            assert_eq!(
+                indexed.view().open_sweeps().unwrap(),
+                scanned.view().open_sweeps().unwrap(),
+                "seed {seed}"
+            );
+        }
+    }
 }

@@ -11,7 +11,7 @@ use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::{
     Audit, CHUNK_BYTES, EarlyResult, Pending, Position, Refusal, Retention, RunningJobs, SavedVerdict,
-    StoreError, Sweep, SweepId, UnfinishedAttempt,
+    StoreError, Sweep, SweepId, SweepState, UnfinishedAttempt,
 };
 
 /// Why a [`LedgerView`] gave no answer.
@@ -79,6 +79,18 @@ impl<'a> LedgerView<'a> {
         let mut sweeps = values(self.rows.rows_from(schema::sweeps(), 0))?;
         sweeps.sort_unstable_by_key(|sweep| sweep.number);
         Ok(sweeps)
+    }
+
+    /// The sweeps that are open, oldest first. It reads none that has ended.
+    pub fn open_sweeps(&self) -> Result<Vec<SweepId>, QueryError> {
+        let sweeps = match self.rows.row(&schema::globals())?.unwrap_or_default().is_indexed {
+            true => {
+                let unended = self.rows.rows_from(schema::unended(), 0);
+                unended.map(|row| self.sweep(SweepId(row?.1))).collect::<Result<_, _>>()?
+            }
+            false => self.sweeps()?,
+        };
+        Ok(sweeps.into_iter().filter(|sweep| sweep.state == SweepState::Open).map(|sweep| sweep.id).collect())
     }
 
     /// A sweep's runs.

@@ -24,7 +24,7 @@ pub use self::v1::row_length;
 use super::{Command, StoreError};
 
 /// Raised whenever an older release could misread the rows or commands. Every older format still opens.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 /// Begins every record since format 2. In format 1 each began with a number, and none was ever written like this.
 const TAGGED: &[u8] = &[0x80, 0x00];

@@ -32,7 +32,7 @@ macro_rules! frozen {
     };
 }
 
-frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level);
+frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level, is_indexed);
 frozen!(schema::FileRow { bytes: u64, holders: u64 });
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
@@ -57,7 +57,7 @@ frozen!(ledger::SweepSpec {
     wall_limit: Duration,
     memory_limit: u64,
     submitted_at: u64,
-} with always_audited, known, provenance);
+} with always_audited, known, provenance, submitter);
 frozen!(ledger::SweepTotals {
     planned: u64,
     pass: u64,

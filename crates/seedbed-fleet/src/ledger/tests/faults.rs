@@ -196,7 +196,7 @@ async fn an_oversized_write_is_refused() {
 async fn the_leader_deletes_sweeps_beyond_the_number_kept() {
     let mut cluster = Cluster::new(1).await;
     cluster.stop(1).await;
-    cluster.settings.keep_sweeps = NonZeroUsize::MIN;
+    cluster.settings.max_ended_sweeps = Some(NonZeroUsize::MIN);
     let ledger = cluster.start(1);
     let mut changes = ledger.changes();
 

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use super::cluster::soon;
 use super::samples::tar;
-use super::{save, trace_of};
+use super::{save, submit, trace_of};
 use crate::builds::Pack;
 use crate::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use crate::ledger::*;
@@ -74,6 +74,33 @@ async fn a_released_cluster_starts_from_its_own_files() {
     let text = fs::read_to_string(sample("released-3.txt")).unwrap();
     assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, text.split_once('\n').unwrap().1);
     ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_number_of_sweeps_expires_one_of_a_released_cluster_or_its_backup() {
+    const SMALL_SWEEPS: u64 = 1100;
+    let [upgraded, restored] = [(); 2].map(|()| TempDir::new().unwrap());
+    let restored_files = restore(&sample("released-3.backup"), restored.path(), &lone(), &Default::default());
+    for files in [unpack_released_cluster(upgraded.path()), restored_files.unwrap().files] {
+        let file = files.coordinator(1);
+        let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
+        let (old, _) = ledger.read(Position::default(), |view| view.sweeps()).await.unwrap();
+
+        let small = |id| [submit(SweepId(id), old[0].spec.clone(), 1), Command::Cancel(SweepId(id))];
+        ledger.write((0..SMALL_SWEEPS).flat_map(small).collect()).await.unwrap();
+        // A deletion brings on a collection of garbage, which moves the ledger's clock.
+        let (mut changes, last) = (ledger.changes(), SweepId(SMALL_SWEEPS - 1));
+        let clock = || async { ledger.read_local(|view| Ok(view.clock()?)).await.unwrap() };
+        let before = clock().await;
+        ledger.write(vec![Command::Delete(last)]).await.unwrap();
+        while clock().await == before {
+            soon("garbage collection", changes.changed()).await.unwrap();
+        }
+
+        let kept = ledger.read_local(|view| view.sweeps()).await.unwrap();
+        assert_eq!((&kept[..old.len()], kept.len() as u64), (&old[..], old.len() as u64 + SMALL_SWEEPS - 1));
+        ledger.shut_down().await;
+    }
 }
 
 /// The directory of a cluster of 0.3.0. Its keys were made for this sample, and have guarded nothing else.

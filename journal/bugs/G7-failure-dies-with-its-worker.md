@@ -1,6 +1,8 @@
 # G7. A failure died with a worker that was cut off, and an attempt with the leader
 
-Status: fixed
+Status: limit
+
+What was found is fixed. The two parts at the end of the fix are the limit.
 
 Found by the tester of suspected losses, from two admissions in the project's own manual.
 

@@ -1,8 +1,8 @@
 # K17. Gaps in the sandbox
 
-Status: open
+Status: limit
 
-Only the signals before Linux 6.12 are open.
+Only the signals before Linux 6.12 remain, and no sound way to stop them was found.
 
 Found by a reading of the project's own journal and manual.
 
@@ -28,7 +28,7 @@ The download is fixed too. The leader sends each worker the revoked keys when it
 those keys and ends their transfers, as a coordinator does. It costs one new message in the work protocol. A worker that is cut off from the
 leader learns of a revocation only when it is back.
 
-The signals are open. With Landlock's version given as 5, a confined shell did reach another process of its user. These ways out were
+The signals are the limit. With Landlock's version given as 5, a confined shell did reach another process of its user. These ways out were
 examined, and none was built:
 
 | Way | Why it fails |

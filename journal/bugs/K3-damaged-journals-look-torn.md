@@ -1,6 +1,8 @@
 # K3: A lone coordinator silently loses every saved sweep to damaged journals
 
-Status: fixed
+Status: limit
+
+What was found is fixed. Damage that looks like a torn write, at the end of the fix, is the limit. Three coordinators avoid it.
 
 **Found by** a reading of the project's own journal and manual.
 

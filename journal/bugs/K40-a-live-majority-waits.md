@@ -1,6 +1,6 @@
 # K40: A live majority stops serving after a restart
 
-Status: open
+Status: limit
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -10,7 +10,7 @@ Status: open
 a verdict.
 
 **Fix.** None. It is the price of surviving an old disk, and costs time but no answer. The model has a story for each shortcut
-that was thought of, and each loses a verdict.
+that was thought of, and each loses a verdict. Five coordinators are the remedy: the other three are a majority, and carry on.
 
 **Test.** `a_silent_peer_must_not_be_skipped` shows the loss, and `survivors_that_all_restart_wait_for_the_retired_coordinator`
 the wait.

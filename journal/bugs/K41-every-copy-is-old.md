@@ -1,8 +1,8 @@
 # K41: Saved verdicts vanish when every disk that held them is old
 
-Status: open
+Status: limit
 
-The first half is open, and has no fix. The second is fixed.
+The first half is the limit, and has no fix. The second is fixed.
 
 **Found by** a reading of the project's own journal and manual.
 

@@ -31,6 +31,7 @@ pub type Response = Result<(ClientReply, Position), Rejection>;
 
 /// What a client can ask for. Each variant names its [`ClientReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a client has only a few under way")]
 pub enum ClientRequest {
     /// Stores consecutive chunks of a packed build: [`ClientReply::Done`].
     PutChunks {

@@ -13,7 +13,7 @@ pub(crate) struct Causes {
     /// For each entry, the one that led directly to it.
     ///
     /// What becomes of a datagram links to its send, and a copy to its original's. The end of an outage links to its
-    /// start. Anything else links to the entry that activated its node.
+    /// start, and the end of a process to its exit. Anything else links to the entry that activated its node.
     pub links: Vec<Option<usize>>,
     /// For each entry, its other causes, such as the partition at which a datagram was lost.
     pub factors: Vec<Vec<usize>>,
@@ -119,6 +119,7 @@ fn links(entries: &[Entry]) -> Vec<Option<usize>> {
             | What::Delay(..)
             | What::Hold(_)
             | What::Heal
+            | What::Crash
             | What::EndOfStall(_) => begun.get(&entry.id),
             What::Duplicate(_) | What::Forge(..) => entry.cause.and_then(|cause| begun.get(&cause)),
             What::Boot(_) | What::Kept { .. } | What::Killed(_) | What::Resume => stopped.get(&entry.node),
@@ -135,6 +136,7 @@ fn links(entries: &[Entry]) -> Vec<Option<usize>> {
             | What::Duplicate(_)
             | What::Forge(..)
             | What::Partition { .. }
+            | What::Exit(_)
             | What::Stall { .. } => begun.insert(entry.id, position),
             // What the thread does next has the cause that it had before it stalled.
             What::EndOfStall(_) => entry.cause.and_then(|cause| handled.insert(cause, position)),
@@ -144,6 +146,7 @@ fn links(entries: &[Entry]) -> Vec<Option<usize>> {
             | What::Synced
             | What::SyncFailed
             | What::Command(_)
+            | What::Signal(_)
             | What::Boot(_) => handled.insert(entry.id, position),
             What::Crash | What::Pause => stopped.insert(entry.node, position),
             _ => None,
@@ -183,4 +186,31 @@ fn factors(entries: &[Entry]) -> Vec<Vec<usize>> {
         factors
     };
     entries.iter().enumerate().map(factors_of).collect()
+}
+
+#[test]
+fn a_chain_leads_through_a_sync_a_boot_and_an_exit_to_the_signal() {
+    use seedbed_format::{EventId, Exit, NodeId, Signal, VirtualTime};
+    let steps = [
+        (1, None, What::Signal(Signal::Terminate)),
+        (2, Some(1), What::Exit(Exit::Status(0))),
+        (2, None, What::Crash),
+        (3, None, What::Boot(([10, 0, 0, 1], 9000).into())),
+        (4, Some(3), What::Synced),
+        (4, Some(4), What::Event("Published".into())),
+    ];
+    let entry = |((id, cause, what), index): ((u64, Option<u64>, What), u64)| Entry {
+        index,
+        time: VirtualTime(index),
+        id: EventId(id),
+        cause: cause.map(EventId),
+        node: Some(NodeId(0)),
+        boot: 1,
+        peer_boot: 0,
+        decided: false,
+        routine: false,
+        what,
+    };
+    let entries = Vec::from_iter(steps.into_iter().zip(0..).map(entry));
+    assert_eq!(Causes::new(&entries, None).behind(5), (0..6).collect());
 }

@@ -94,6 +94,7 @@ pub(crate) struct Operation {
 
 struct Sync {
     id: EventId,
+    cause: EventId,
     token: u64,
     scope: SyncScope,
     /// How many operations came before it.
@@ -123,6 +124,8 @@ impl Sync {
 }
 
 pub(crate) struct FinishedSync {
+    /// The event that the node was handling when it asked for the sync.
+    pub cause: EventId,
     pub token: u64,
     pub has_failed: bool,
     pub update: DiskUpdate,
@@ -185,8 +188,8 @@ impl DiskLog {
         DiskUpdate::Abandoned(forgotten)
     }
 
-    pub fn start_sync(&mut self, id: EventId, token: u64, scope: SyncScope) {
-        self.under_way.push(Sync { id, token, scope, operations: self.operations });
+    pub fn start_sync(&mut self, id: EventId, cause: EventId, token: u64, scope: SyncScope) {
+        self.under_way.push(Sync { id, cause, token, scope, operations: self.operations });
     }
 
     /// Settles the operations that the sync covers, unless it belongs to an earlier boot.
@@ -209,7 +212,7 @@ impl DiskLog {
                 DiskUpdate::Durable(self.take([None, Some(inode)], |list| sync.saves(list)))
             }
         };
-        Some(FinishedSync { token: sync.token, has_failed, update })
+        Some(FinishedSync { cause: sync.cause, token: sync.token, has_failed, update })
     }
 
     /// Makes every operation durable at once.

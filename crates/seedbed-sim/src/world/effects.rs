@@ -75,7 +75,7 @@ impl World {
             }
             Effect::Sync { token, scope } => {
                 let id = turns.next_id(cause, Branch::Sync, None);
-                nodes.disk(node).start_sync(id, token, scope);
+                nodes.disk(node).start_sync(id, cause, token, scope);
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
             Effect::Uncarried(traffic) => self.note_uncarried(node, traffic),

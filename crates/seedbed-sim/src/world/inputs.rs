@@ -74,19 +74,19 @@ impl World {
     /// The disk finishes on time even while its node is paused. Only the news of it waits.
     pub(super) fn finish_sync(&mut self, node: NodeId, id: EventId) {
         let finished = self.nodes.disk(node).finish_sync(id, self.timeline.now());
-        if let Some(FinishedSync { token, has_failed, update }) = finished {
+        if let Some(FinishedSync { cause, token, has_failed, update }) = finished {
             self.turns.processes.update_disk(node, update);
-            self.report_sync(node, id, token, has_failed);
+            self.report_sync(node, id, cause, token, has_failed);
         }
     }
 
-    fn report_sync(&mut self, node: NodeId, id: EventId, token: u64, has_failed: bool) {
-        if !self.nodes.keep_if_paused(node, self.now(), || Waiting::Synced { id, token, has_failed }) {
+    fn report_sync(&mut self, node: NodeId, id: EventId, cause: EventId, token: u64, has_failed: bool) {
+        if !self.nodes.keep_if_paused(node, self.now(), || Waiting::Synced { id, cause, token, has_failed }) {
             let (kind, input) = match has_failed {
                 false => (RecordKind::Synced(token), InputKind::Synced(token)),
                 true => (RecordKind::SyncFailed(token), InputKind::SyncFailed(token)),
             };
-            self.timeline.record(id, None, node, false, kind);
+            self.timeline.record(id, Some(cause), node, false, kind);
             self.start_turn(node, id, input);
         }
     }
@@ -136,7 +136,9 @@ impl World {
             Waiting::RestOfTurn(turn) => self.turns.restore(*turn),
             Waiting::Datagram(slot) => self.deliver(slot, node),
             Waiting::Timer(due, number) => self.fire_timer(due, node, number),
-            Waiting::Synced { id, token, has_failed } => self.report_sync(node, id, token, has_failed),
+            Waiting::Synced { id, cause, token, has_failed } => {
+                self.report_sync(node, id, cause, token, has_failed)
+            }
             Waiting::Signal(id, signal) => self.signal(node, id, signal),
             Waiting::PortClosed(id, closed) => self.report_closed_port(node, id, closed),
             Waiting::EndOfStall(id) => self.end_stall(node, id),

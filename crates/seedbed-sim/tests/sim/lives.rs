@@ -216,3 +216,17 @@ fn a_datagram_is_logged_with_the_boots_of_both_its_ends() {
     assert_eq!(boots(|what| matches!(what, What::Send(..))), Some((2, 3)));
     assert_eq!(boots(|what| matches!(what, What::Deliver(_))), Some((3, 2)));
 }
+
+#[test]
+fn a_sync_has_the_event_that_asked_for_it_as_its_cause_even_after_a_pause() {
+    let log = crate::story::log_of(1, Strategy::Guided, |sim| {
+        let (ada, _) = pair(sim);
+        sim.command(ada, Command::Store(1, true));
+        sim.pause(ada);
+        sim.run_for(secs(1))?;
+        sim.resume(ada);
+        sim.wait(event!(Event::Synced)).within(secs(1)).map(drop)
+    });
+    let command = log.iter().find(|entry| matches!(entry.what, What::Command(_))).unwrap();
+    assert_eq!(log.iter().find(|entry| entry.what == What::Synced).unwrap().cause, Some(command.id));
+}

@@ -14,7 +14,7 @@ pub(crate) enum Waiting {
     RestOfTurn(Box<InterruptedTurn>),
     Datagram(u32),
     Timer(Due, u64),
-    Synced { id: EventId, token: u64, has_failed: bool },
+    Synced { id: EventId, cause: EventId, token: u64, has_failed: bool },
     Command { id: EventId, bytes: Vec<u8> },
     Signal(EventId, Signal),
     PortClosed(EventId, crate::ClosedPort),

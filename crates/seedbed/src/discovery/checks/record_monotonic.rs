@@ -12,18 +12,23 @@ const CHECK: Check = Check::RecordMonotonic;
 
 #[derive(Default)]
 pub(super) struct RecordMonotonic {
-    /// When each node last stored a record of each peer.
-    stored_at: FxHashMap<(NodeId, PeerTag), VirtualTime>,
+    /// When each node last stored a record of each peer, and the position of that event.
+    stored_at: FxHashMap<(NodeId, PeerTag), (VirtualTime, u64)>,
+    /// The position of each node's latest publication of its own record.
+    published_at: FxHashMap<NodeId, u64>,
 }
 
 impl Checker for RecordMonotonic {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event: Event::Published(record) } => {
+                findings.subject = self.published_at.insert(node, history.position);
                 published(node, record, history, findings)
             }
             Observation::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
-                if let Some(old_stored_at) = self.stored_at.insert((node, peer), history.now) {
+                let now = (history.now, history.position);
+                if let Some((old_stored_at, position)) = self.stored_at.insert((node, peer), now) {
+                    findings.subject = Some(position);
                     stored(node, peer, (seq, content), old_stored_at, history, findings);
                 }
             }
@@ -113,6 +118,18 @@ mod tests {
         fixture.publish(ADA, 2, "new").crash(ADA, true).boot(ADA).publish(ADA, 1, "first").holds();
         fixture.publish(ADA, 2, "newer").crash(ADA, false).boot(ADA).publish(ADA, 2, "newer").holds();
         fixture.crash(ADA, false).boot(ADA).publish(ADA, 1, "first").fails(OWN);
+    }
+
+    #[test]
+    fn a_fall_is_about_the_record_that_it_fell_from() {
+        let mut own = Fixture::of(super::CHECK);
+        let published = own.publish(ADA, 2, "new").position();
+        own.crash(ADA, false).boot(ADA).publish(ADA, 1, "first");
+        assert_eq!(own.subject(), Some(published));
+
+        let mut stored = Fixture::of(super::CHECK);
+        let position = stored.store(ADA, BOB, 3).position();
+        assert_eq!(stored.store(ADA, BOB, 2).subject(), Some(position));
     }
 
     #[test]

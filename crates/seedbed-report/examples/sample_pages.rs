@@ -6,8 +6,8 @@ mod fixture;
 
 use fixture::{ADA, BOB, Log};
 use seedbed_format::log::What;
-use seedbed_format::{NodeId, Reproduction, VirtualTime};
-use seedbed_report::view::{Excerpt, Timeline, page};
+use seedbed_format::{Artifact, Evidence, NodeId, Reproduction, VirtualTime};
+use seedbed_report::view::{Excerpt, Timeline, page, page_of_report};
 use seedbed_report::{Capture, Names};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -45,6 +45,7 @@ fn main() -> std::io::Result<()> {
             page(&trace, Path::new("a b.seedbed"), &timelines),
         )?;
     }
+    write_follower(&root)?;
     // Shrinking has left out the node that Ada writes to, and she starts the failure's subject while dealing with it.
     let (mut of, mut log) = fixture::missed_deadline(1);
     of.participants.truncate(2);
@@ -63,6 +64,15 @@ fn main() -> std::io::Result<()> {
         root.join("plain/absent.html"),
         page(&trace, Path::new("a"), &[timeline("shrunk", (of, log), &[], 0)]),
     )
+}
+
+/// A report's page of a known follower of three nodes, from whose schedule nothing was removed. It names only Ada.
+fn write_follower(root: &Path) -> std::io::Result<()> {
+    let (mut of, log) = fixture::race(1, "follower");
+    of.failure.nodes = vec![ADA];
+    let artifact = Artifact { is_follower: true, ..Artifact::of_one(of, log.entries) };
+    let trace = fixture::trace("follower", 1, Evidence::failed(artifact));
+    fs::write(root.join("plain/follower.html"), page_of_report(&trace, Path::new("a"), true))
 }
 
 /// The timeline of the entries that involve `nodes`, or any node if that is empty, from a time in milliseconds.

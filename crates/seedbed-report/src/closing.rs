@@ -18,16 +18,19 @@ impl Tally {
             0 => String::new(),
             count => format!(" ({} in audits)", grouped(count)),
         };
-        let known = match (self.known_runs(), self.cut_short_runs()) {
-            (0, 0) => String::new(),
-            (known, 0) => format!(" ({} known)", grouped(known)),
-            (known, cut) => format!(" ({} known, {} known but cut short)", grouped(known), grouped(cut)),
+        let cut_short = match self.cut_short_runs() {
+            0 => String::new(),
+            count => format!(" ({} known but cut short)", grouped(count)),
+        };
+        let known = match self.known_runs() {
+            0 => String::new(),
+            count => format!(", {} known", grouped(count)),
         };
         format!(
-            "{}: {} passed, {} failed{known}, {} diverged{in_audits}, {} inconclusive, {} pending",
+            "{}: {} passed, {} failed{cut_short}{known}, {} diverged{in_audits}, {} inconclusive, {} pending",
             counted(self.planned, "run"),
             grouped(totals.pass),
-            grouped(totals.fail),
+            grouped(totals.fail - self.known_runs()),
             grouped(self.diverged()),
             grouped(totals.inconclusive),
             grouped(self.pending()),

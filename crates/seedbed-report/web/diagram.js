@@ -247,13 +247,16 @@ class Diagram {
   }
 
   /**
-   * Where a row's marks go. A partition's are on its walls, and those of other events at no node are amid the lanes.
+   * Where a row's marks go. A partition's are on its walls, and the failure's on the lanes of the nodes that it names.
+   * Those of other events at no node are left of all lanes.
    * @param {number} index
    */
   markPlaces(index) {
     const event = this.timeline.events[index];
     if (event.node !== null) return [this.markX(event)];
     const partition = this.partitions.find(({ from, to }) => index === from || index === to);
-    return partition?.walls ?? [TIME_WIDTH + (this.laneCount * this.laneWidth) / 2];
+    const named = index === this.timeline.focus && event.kind === "fail" ? this.timeline.concerned : [];
+    const lanes = named.filter((node) => this.lanes.own.includes(node)).map((node) => this.x(node));
+    return partition?.walls ?? (lanes.length > 0 ? lanes : [TIME_WIDTH]);
   }
 }

@@ -1,6 +1,6 @@
 // The text around the diagram: the selected event's panel, the statement of what the page leaves out, and the legend.
 /* global MARKS, causesOf, effectsOf, formatTime, fragmentOf */
-/* exported byId, describeEvent, describeGaps, fillLegend, withText */
+/* exported byId, describeEvent, describeGaps, describeMissing, fillLegend, withText */
 
 /** How many of an event's causes, or effects, the panel lists. */
 const LISTED_MAX = 40;
@@ -39,6 +39,10 @@ function describeEvent(place) {
   const subject = factors.filter((index) => index === timeline.subject);
   const isMild = (/** @type {number} */ index) => Number(MILD_FAULTS.includes(timeline.events[index].kind));
   const faults = factors.filter((index) => !subject.includes(index));
+  byId("factors-title").textContent =
+    selected === timeline.focus && !timeline.isSmall
+      ? "Faults and parts before it, which it may not need"
+      : "Faults, decisions and parts behind it";
   listEvents("subject", timeline, subject);
   listEvents("factors", timeline, faults.sort((a, b) => isMild(a) - isMild(b) || b - a));
   listEvents("causes", timeline, chain.sort((a, b) => b - a));
@@ -79,11 +83,33 @@ function describeGaps({ timeline, scope }) {
   if (pair.length > 0 && !options.includes(null) && (missing.length > 0 || isOfOthersToo)) {
     const names = missing.map((node) => nodes[node]).join(" and ");
     const what = missing.length === 2 ? `the traffic between ${names}` : `the timers, events and faults of ${names}`;
-    const command = [gaps.dataset.view, ...options, ...timeOptions, `--out=pair-${pair.join("-")}.html`].join(" ");
+    const command = [gaps.dataset.view, ...options, ...timeOptions, `--out=${pairFile(pair.map((node) => nodes[node]))}`].join(" ");
     if (missing.length > 0) gaps.append(" ", withText("b", `It leaves out ${what}.`));
     gaps.append(" For a page of this pair, run ", withText("code", command, "command"));
   }
   gaps.hidden = leftOut.length === 0;
+}
+
+/**
+ * A name for a pair's page that needs no quoting.
+ * @param {string[]} names
+ */
+function pairFile(names) {
+  return `pair-${names.map((name) => name.replace(/\W+/g, "_").slice(0, 40)).join("-")}.html`;
+}
+
+/**
+ * Says that a link names something that the page does not hold, so that no other event is taken for it.
+ * @param {string[]} missing
+ */
+function describeMissing(missing) {
+  byId("astray").hidden = missing.length === 0;
+  byId("astray").replaceChildren(
+    withText("b", `The link names ${missing.join(" and ")}, which this page does not hold.`),
+    " For a page of both schedules, run ",
+    withText("code", `${byId("gaps").dataset.view} --out=failure.html`, "command"),
+    ", and choose its events with --node, --from and --to.",
+  );
 }
 
 function fillLegend() {

@@ -1,6 +1,6 @@
 // The reader's place on the page, and how it is written in the address's fragment, so that every view is a link.
 /* global lastOfInterest */
-/* exported fragmentOf, parsePlace */
+/* exported fragmentOf, missingFrom, parsePlace */
 
 /**
  * @typedef {object} Place
@@ -34,6 +34,8 @@ function parsePlace(timelines, fragment) {
     timelines.find(hasChosenTraffic) ??
     timelines.find(({ events }) => events.length > 0) ??
     timelines[0];
+  // Another schedule's positions would name unrelated events.
+  if (timeline.name !== (query.get("schedule") ?? timeline.name)) for (const key of ["event", "of"]) query.delete(key);
   const eventNamed = (/** @type {string} */ key) => {
     const index = timeline.events.findIndex(({ position }) => String(position) === query.get(key));
     return index < 0 ? lastOfInterest(timeline) : index;
@@ -49,6 +51,22 @@ function parsePlace(timelines, fragment) {
   if (show === "causes") scope = { show, of: eventNamed("of") };
   if (show === "pair" && pair.length === 2 && !pair.includes(-1)) scope = { show, pair };
   return { timeline, scope, routine: query.has("routine"), selected: eventNamed("event") };
+}
+
+/**
+ * What a fragment names that the page does not hold, in words. `place` is what `parsePlace` made of it.
+ * @param {Place} place
+ * @param {string} fragment
+ */
+function missingFrom({ timeline }, fragment) {
+  const query = new URLSearchParams(fragment.replace(/^#/, ""));
+  const schedule = query.get("schedule") ?? timeline.name;
+  // Another schedule's positions and nodes mean nothing in this one.
+  if (schedule !== timeline.name) return [`the ${schedule} schedule`];
+  const positions = new Set([...query.getAll("event"), ...query.getAll("of")]);
+  for (const { position } of timeline.events) positions.delete(String(position));
+  const nodes = query.getAll("node").filter((name) => !timeline.nodes.includes(name));
+  return [...[...positions].map((position) => `event ${position}`), ...nodes.map((name) => `node ${name}`)];
 }
 
 /** @param {Place} place */

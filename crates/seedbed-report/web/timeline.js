@@ -24,6 +24,7 @@
 /**
  * @typedef {object} Timeline
  * @property {string} name
+ * @property {boolean} isSmall Whether its schedule has so few decisions that the failure needs each.
  * @property {string} summary
  * @property {string} message The failure's message, which differs from one schedule to the other.
  * @property {string[]} leftOut Sentences that say what the page lacks of the log. There are none if it holds it all.

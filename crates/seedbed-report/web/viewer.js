@@ -1,6 +1,6 @@
 // The failure page's state and controls.
 /* global Diagram, ROW, byId, causesOf, describeEvent, describeGaps, effectsOf, fillLegend, fragmentOf, matches */
-/* global parsePlace, pickLanes, pickRows, withText */
+/* global describeMissing, missingFrom, parsePlace, pickLanes, pickRows, withText */
 
 /** @type {Timeline[]} */
 const timelines = JSON.parse(byId("timelines").textContent ?? "");
@@ -54,12 +54,33 @@ function layOut(next) {
   showSelection();
 }
 
+/** Goes to the place in the address. If the page lacks it, the address stays, so that it can be used on another page. */
+function followAddress() {
+  const [fragment, next] = [location.hash, parsePlace(timelines, location.hash)];
+  trail = [];
+  layOut(next);
+  const missing = missingFrom(next, fragment);
+  describeMissing(missing);
+  if (missing.length > 0) history.replaceState(history.state, "", fragment);
+}
+
+/** Lays the diagram out for a new size of window, and keeps the first row in sight where it is. */
+function resize() {
+  const first = diagram.rows.find((index) => diagram.edges(index)[1] > scroller.scrollTop) ?? -1;
+  diagram = new Diagram(place.timeline, diagram.rows, diagram.lanes, scroller.clientWidth);
+  diagram.drawHeads(byId("heads"));
+  byId("extent").style.height = `${diagram.height}px`;
+  scroller.scrollTop = diagram.edges(first)[0];
+  redraw();
+}
+
 /** Brings the selected event into sight, describes it, and records the place. */
 function showSelection() {
   const [top, bottom] = diagram.edges(place.selected);
   scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, bottom + ROW - scroller.clientHeight), top - ROW);
   lastPlaces.set(place.timeline.name, fragmentOf(place));
   history.replaceState([...lastPlaces], "", fragmentOf(place));
+  describeMissing([]);
   describeEvent(place);
   redraw();
 }
@@ -98,9 +119,23 @@ function step(rows) {
   select(diagram.rows[Math.min(Math.max(row, 0), diagram.rows.length - 1)]);
 }
 
+/**
+ * Steps back along the chain of causes from where the reader began. A fault often matters by what it prevents, so no
+ * chain leads to it: in a small schedule, each decision behind that first event is a stop on the way.
+ */
 function selectCause() {
-  const event = place.timeline.events[place.selected];
-  select(event?.cause ?? event?.factors.at(-1), [...trail, place.selected]);
+  const { timeline, selected } = place;
+  const { events } = timeline;
+  const origin = trail[0] ?? selected;
+  if (origin < 0) return;
+  const causeOf = (/** @type {number} */ index) => events[index].cause ?? events[index].factors.at(-1) ?? -1;
+  const stops = timeline.isSmall ? [...causesOf(timeline, origin)].filter((index) => events[index].decision) : [];
+  // A stop interrupts the chain, which goes on from the last event that was reached along it.
+  const lastLink = [...trail, selected].findLast((index) => !stops.includes(index)) ?? origin;
+  let link = causeOf(lastLink);
+  while (link >= selected) link = causeOf(link);
+  const next = Math.max(link, ...stops.filter((index) => index < selected));
+  select(next < 0 ? undefined : next, [...trail, selected]);
 }
 
 /** Retraces the latest step to a cause, or else goes to the first effect. */
@@ -130,9 +165,16 @@ function follow(pair) {
   go({ scope: { show: "pair", pair } });
 }
 
+/** Follows the two nodes of the selected event, or else those of the nearest of its causes and effects that has two. */
 function followSelectedPair() {
-  const event = place.timeline.events[place.selected];
-  if (event && event.node !== null) follow([event.node, event.peer ?? event.node]);
+  const { timeline, selected } = place;
+  const event = timeline.events[selected];
+  if (!event) return;
+  const sameTurn = event.cause === null ? [] : [...effectsOf(timeline, event.cause), event.cause];
+  const near = [selected, ...effectsOf(timeline, selected), ...sameTurn].map((index) => timeline.events[index]);
+  const peer = near.find(({ node, peer }) => node === event.node && peer !== null)?.peer;
+  const nodes = event.node === null ? timeline.concerned : [event.node, peer ?? event.node];
+  if (nodes.length > 0) follow([nodes[0], nodes[1] ?? nodes[0]]);
 }
 
 /** @param {Timeline} timeline */
@@ -188,6 +230,8 @@ function clickedEvent({ target }) {
 document.addEventListener("keydown", (press) => {
   const action = keys.get(press.key);
   const isTyping = press.target === searchBox || press.target instanceof HTMLSelectElement;
+  if (press.key === "Escape" && press.target instanceof HTMLSelectElement) press.target.blur();
+  if (byId("legend").matches(":popover-open") && press.key !== "?") return;
   if (!action || isTyping || press.ctrlKey || press.metaKey || press.altKey) return;
   press.preventDefault();
   action();
@@ -216,10 +260,7 @@ byId("event").addEventListener("click", (click) => {
   go({ selected });
 });
 scroller.addEventListener("scroll", redraw);
-window.addEventListener("resize", () => layOut(place));
-window.addEventListener("popstate", () => {
-  trail = [];
-  layOut(parsePlace(timelines, location.hash));
-});
+window.addEventListener("resize", resize);
+window.addEventListener("popstate", followAddress);
 fillLegend();
-layOut(parsePlace(timelines, location.hash));
+followAddress();

@@ -46,6 +46,14 @@ fn a_suite_is_green_with_its_known_failures_and_its_verdicts_are_unchanged() {
     assert!(read("junit.xml").contains("<skipped") && !read("junit.xml").contains("<failure"));
     assert!(read("summary.md").contains("next <week>") && read("summary.md").contains(UNSEEN));
     assert!(read("report.html").contains("KNOWN") && !read("report.html").contains("<week>"));
+
+    // No count for people calls a known failure failed.
+    let (pass, known) = (&summary["pass"], &summary["known"]);
+    assert!(read("summary.md").contains(&format!("{pass} passed, 0 failed, {known} known")));
+    let cells =
+        format!(r#"<td class="number">0</td><td class="number">{known}</td><td class="number">0</td>"#);
+    assert!(read("report.html").contains(&cells));
+    assert!(read(&format!("run-{}.html", green.last("group")["run"])).contains(">KNOWN<"));
 }
 
 #[test]

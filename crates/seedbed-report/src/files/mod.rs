@@ -47,7 +47,10 @@ pub(crate) fn write_reports(sweep: &SweepResults<'_>) -> io::Result<()> {
     write(HTML, html::render(sweep))?;
     for smallest in sweep.smallest {
         if let Some(name) = smallest.page_name() {
-            write(&name, view::page_of_report(&smallest.trace, within(folder, smallest.file)))?;
+            write(
+                &name,
+                view::page_of_report(&smallest.trace, within(folder, smallest.file), smallest.is_known),
+            )?;
         }
     }
     // It is green only if the command will succeed, so nothing that can fail comes after it.

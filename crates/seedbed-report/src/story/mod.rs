@@ -20,7 +20,7 @@ use seedbed_format::{
 use std::path::Path;
 use std::{env, fs};
 
-/// The story of a trace. It ends with the commands for the `file` that holds it, if there is one.
+/// The story of a trace. The commands for the `file` that holds it, if there is one, come before any later failure's.
 pub fn story(trace: &Trace, file: Option<&Path>) -> String {
     let mut text =
         format!("{} {}\n\n", Status::from(trace.outcome()).word(), printable(&run_title(&trace.run)));
@@ -29,7 +29,7 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
             text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
         }
         Evidence::Failed(artifacts) => {
-            text += &(failure(artifacts.first()) + &later_failures(artifacts, file));
+            text += &failure(artifacts.first());
             if let Extent::CutShort(why) = &trace.extent {
                 let (check, why) = (printable(&artifacts.first().original.failure.check), printable(why));
                 text += &format!(
@@ -54,6 +54,9 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
     text += &format!("  build     {:.8}\n", trace.build);
     for (name, command) in file.map(|file| commands(trace, file)).unwrap_or_default() {
         text += &format!("  {name:<9} {}\n", printable(&command));
+    }
+    if let Evidence::Failed(artifacts) = &trace.evidence {
+        text += &later_failures(artifacts, file);
     }
     text
 }
@@ -118,6 +121,20 @@ fn may_have_kept_too_much(shrunk: &Reproduction) -> bool {
             || decisions.filter(|decision| matches!(decision, Decision::Step(_))).count() > FEW_STEPS)
 }
 
+/// Why the shrunk schedule may hold more than the failure needs, or tell of something else than a bug.
+pub(crate) fn shrinking_caveat(artifact: &Artifact) -> Option<&'static str> {
+    if artifact.is_follower {
+        Some("It was not shrunk free of the failures before it, so it may be only their damage.")
+    } else if artifact.is_out_of_budget {
+        Some("Shrinking ran out of budget, so the failure may need less than this.")
+    } else {
+        may_have_kept_too_much(&artifact.shrunk).then_some(
+            "Shrinking keeps what a check may rely on. If the checks hold with any subset of the background nodes\n\
+             and declared steps, `sim.allow_any_workload()` lets it remove more.",
+        )
+    }
+}
+
 fn failure(artifact: &Artifact) -> String {
     let Failure { check, cause, message, location, .. } = &artifact.shrunk.failure;
     let mut text = format!(
@@ -141,16 +158,7 @@ fn failure(artifact: &Artifact) -> String {
     } else {
         format!("Shrunk from {before} to {after}")
     };
-    let budget = if artifact.is_follower {
-        "It was not shrunk free of the failures before it, so it may be only their damage.\n"
-    } else if artifact.is_out_of_budget {
-        "Shrinking ran out of budget, so the failure may need less than this.\n"
-    } else if may_have_kept_too_much(&artifact.shrunk) {
-        "Shrinking keeps what a check may rely on. If the checks hold with any subset of the background nodes\n\
-         and declared steps, `sim.allow_any_workload()` lets it remove more.\n"
-    } else {
-        ""
-    };
+    let budget = shrinking_caveat(artifact).map(|caveat| format!("{caveat}\n")).unwrap_or_default();
     format!(
         "{text}\n{size} (marked *). Times are virtual.\n{budget}{}\n{}{}{}",
         other_instance(artifact),

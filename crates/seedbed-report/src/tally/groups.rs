@@ -79,12 +79,13 @@ impl Example {
         if let Some(why) = &self.shortfall {
             return format!("{title}, had known failures but was not judged to its end: {why}");
         }
-        match self.failure.as_ref().map(|failure| failure.shrunk) {
-            Some(size) => {
-                let (nodes, decisions) = (counted(size.nodes, "node"), counted(size.decisions, "decision"));
-                format!("{title}, shrunk to {nodes} and {decisions}")
+        let Some(FailureSummary { shrunk, is_follower, .. }) = &self.failure else { return title };
+        let (nodes, decisions) = (counted(shrunk.nodes, "node"), counted(shrunk.decisions, "decision"));
+        match is_follower {
+            true => {
+                format!("{title}, with {nodes} and {decisions}; it may be only an earlier failure's damage")
             }
-            None => title,
+            false => format!("{title}, shrunk to {nodes} and {decisions}"),
         }
     }
 

@@ -97,6 +97,15 @@ pub(crate) struct ScenarioTally {
     pub coverage: coverage::Sum,
 }
 
+impl ScenarioTally {
+    /// How many of its runs passed, failed, had known failures only, diverged and were inconclusive.
+    #[cfg(feature = "cli")]
+    pub fn counts(&self) -> [u64; 5] {
+        let Totals { pass, fail, diverged, inconclusive } = self.totals;
+        [pass, fail - self.known_runs, self.known_runs, diverged, inconclusive]
+    }
+}
+
 /// The attempts that were left unfinished for one reason.
 #[derive(Debug)]
 pub(crate) struct UnfinishedAttempts {

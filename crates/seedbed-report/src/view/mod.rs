@@ -8,7 +8,7 @@ mod timeline;
 pub use excerpt::{EVENTS_MAX, Excerpt};
 pub use timeline::Timeline;
 
-use crate::story::commands;
+use crate::story::{commands, shrinking_caveat};
 use crate::text::{command, printable, run_title};
 use crate::{Status, files};
 use askama::Template;
@@ -32,11 +32,15 @@ struct Page<'a> {
     status: Status,
     run: String,
     failure: Option<&'a Failure>,
+    is_known: bool,
+    /// Why the schedule may hold more than the failure needs.
+    caveat: Option<&'static str>,
+    /// The name of each timeline, and the words on its tab.
+    tabs: Vec<(&'static str, &'static str)>,
     commands: Vec<(&'static str, String)>,
     /// The start of a command that makes a page of other events.
     view_command: String,
     report: Option<&'a str>,
-    timelines: &'a [Timeline],
     json: String,
 }
 
@@ -45,24 +49,39 @@ struct Page<'a> {
 /// # Panics
 /// If there is no timeline.
 pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
-    render(trace, file, timelines, None)
+    render(trace, file, timelines, None, false)
 }
 
 /// The page of the events that a trace stores, for a sweep's folder. It links to the report there.
 ///
 /// # Panics
 /// If the trace stores no events.
-pub fn page_of_report(trace: &Trace, file: &Path) -> String {
-    render(trace, file, &Timeline::stored(trace), Some(files::HTML))
+pub fn page_of_report(trace: &Trace, file: &Path, is_known: bool) -> String {
+    render(trace, file, &Timeline::stored(trace), Some(files::HTML), is_known)
 }
 
-fn render(trace: &Trace, file: &Path, timelines: &[Timeline], report: Option<&str>) -> String {
+fn render(
+    trace: &Trace,
+    file: &Path,
+    timelines: &[Timeline],
+    report: Option<&str>,
+    is_known: bool,
+) -> String {
     assert!(!timelines.is_empty(), "a page needs a timeline");
     let json = serde_json::to_string(timelines).expect("a timeline holds only strings and numbers");
+    let is_unshrunk =
+        trace.artifact().is_some_and(|artifact| artifact.shrunk.schedule == artifact.original.schedule);
+    let tab = |timeline: &Timeline| match timeline.name {
+        "shrunk" if is_unshrunk => (timeline.name, "not shrunk"),
+        name => (name, name),
+    };
     let page = Page {
         status: trace.outcome().into(),
         run: run_title(&trace.run),
         failure: trace.artifact().map(|artifact| &artifact.shrunk.failure),
+        is_known,
+        caveat: trace.artifact().and_then(shrinking_caveat),
+        tabs: timelines.iter().map(tab).collect(),
         // A report's page holds only the stored events, so `view` would show more.
         commands: commands(trace, file)
             .into_iter()
@@ -70,7 +89,6 @@ fn render(trace: &Trace, file: &Path, timelines: &[Timeline], report: Option<&st
             .collect(),
         view_command: printable(&command("view", file)),
         report,
-        timelines,
         // Inside a script element only `<` can start markup, and in JSON it occurs only within strings.
         json: json.replace('<', "\\u003c"),
     };

@@ -1,7 +1,7 @@
 //! A stretch of one event log, in the shape that `web/timeline.js` reads.
 
 use super::Excerpt;
-use crate::causes::Causes;
+use crate::causes::{Causes, has_few_decisions};
 use crate::routine;
 use crate::story::{unseen_difference, where_they_differ};
 use crate::text::{clipped, counted, printable, shell_word, to_the_microsecond};
@@ -21,6 +21,7 @@ const TEXT_LENGTH_MAX: usize = 2000;
 #[serde(rename_all = "camelCase")]
 pub struct Timeline {
     pub(super) name: &'static str,
+    is_small: bool,
     summary: String,
     message: String,
     left_out: Vec<String>,
@@ -158,6 +159,7 @@ impl Timeline {
         };
         Self {
             name,
+            is_small: failed.is_some_and(has_few_decisions),
             summary: format!("{}, {}", counted(log.nodes, "node"), counted(log.events, "event")),
             message: String::new(),
             left_out,

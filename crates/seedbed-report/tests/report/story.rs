@@ -1,9 +1,9 @@
 //! Failures and divergences read as short stories.
 
 use crate::fixture::*;
-use seedbed_format::Location;
 use seedbed_format::log::{Loss, What};
 use seedbed_format::schedule::{Point, Stall};
+use seedbed_format::{Evidence, Location};
 use seedbed_report::{shell_word, story};
 use std::path::Path;
 use std::process::Command;
@@ -169,4 +169,18 @@ fn the_story_says_when_shrinking_arrived_at_another_instance() {
         told.contains("another instance") && told.contains("\n  n7 expected 9 records, got 4\n"),
         "{told}"
     );
+}
+
+#[test]
+fn the_first_command_under_a_story_is_of_that_storys_failure() {
+    let mut trace = trace("replies", 1, failed("reply-whole", 0));
+    let (Evidence::Failed(artifacts), Evidence::Failed(later)) = (&mut trace.evidence, failed("later", 0))
+    else {
+        unreachable!()
+    };
+    artifacts.extend(later);
+    let told = story(&trace, Some(Path::new("a.seedbed")));
+    let replays =
+        Vec::from_iter(told.lines().filter_map(|line| line.split_once("seedbed replay ")).map(|it| it.1));
+    assert_eq!(replays, ["a.seedbed --shrunk", "a.failure2.seedbed --shrunk"]);
 }

@@ -36,7 +36,7 @@ test("a pair whose traffic is not on the page gets the command that shows it", a
   assert.match(await page.locator("#gaps").innerText(), /leaves out the timers, events and faults of n7\./);
   await page.locator("#pair-1").selectOption("n300");
   assert.match(await page.locator("#gaps").innerText(), /leaves out the traffic between n7 and n300\./);
-  assert.match(await page.locator("#gaps code").innerText(), /^seedbed view 'a b.seedbed' '?--node=n7'? '?--node=n300'? --out=pair-7-300.html$/);
+  assert.match(await page.locator("#gaps code").innerText(), /^seedbed view 'a b.seedbed' '?--node=n7'? '?--node=n300'? --out=pair-n7-n300.html$/);
 });
 
 test("a page that starts late says so, and keeps boot numbers and an outage that had begun", async (t) => {
@@ -103,7 +103,7 @@ test("a page that starts inside a partition draws it, and only a pair that it se
 
 test("a page of a stretch of time gives the command for a pair, in that time", async (t) => {
   const page = await open(t, "plain/from-45ms.html", "#schedule=original&show=pair&node=n3&node=n4");
-  assert.match(await page.locator("#gaps code").innerText(), /--node=n4'? --from=45000000ns --out=pair-3-4.html$/);
+  assert.match(await page.locator("#gaps code").innerText(), /--node=n4'? --from=45000000ns --out=pair-n3-n4.html$/);
 });
 
 test("a page that was made for a pair opens on it, in the schedule that has its traffic", async (t) => {

@@ -4,8 +4,8 @@
 //! stdout and then serves attempts, one at a time, until stdin closes:
 //!
 //! ```text
-//! runner → build   Terms, Attempt                                                      (send_attempt)
-//! build → runner   (Entries | Failure | Progress)…, Uncalled?, Ending?, Report         (receive_result)
+//! runner → build   Terms, Attempt                                                          (send_attempt)
+//! build → runner   (Entries | Failure | Progress)…, Uncalled?, Unshared…, Ending?, Report  (receive_result)
 //! ```
 //!
 //! Each message is a frame: the bytes `seed`, [`VERSION`] and the body's length as little-endian
@@ -72,7 +72,7 @@ pub struct Hello {
 pub struct SharedFunction {
     /// Its path, as the declaration has it.
     pub name: String,
-    /// Why its hook could not be placed, if it could not.
+    /// Why it is not shared, if it is not.
     pub problem: Option<String>,
 }
 
@@ -222,6 +222,8 @@ pub enum Reply {
     Progress(VirtualTime),
     /// The shared functions whose hooks the attempt never called, if there are any.
     Uncalled(Vec<String>),
+    /// A function that the attempt stopped sharing, since sparing a call could have changed its log.
+    Unshared(SharedFunction),
 }
 
 /// How an attempt's process ended.
@@ -273,6 +275,8 @@ pub struct AttemptResult {
     pub failures: Vec<Failure>,
     /// As in [`Reply::Uncalled`].
     pub uncalled: Vec<String>,
+    /// As in [`Reply::Unshared`].
+    pub unshared: Vec<SharedFunction>,
     /// What the process used.
     pub usage: Usage,
     /// As in [`ProcessReport::output`].
@@ -355,7 +359,7 @@ pub fn receive_result(
     mut on_progress: impl FnMut(VirtualTime),
 ) -> Result<AttemptResult, ProtocolError> {
     let mut ending = Err(Unfinished::Died("its process exited without an ending".into()));
-    let (mut failures, mut uncalled) = (Vec::new(), Vec::new());
+    let (mut failures, mut uncalled, mut unshared) = (Vec::new(), Vec::new(), Vec::new());
     loop {
         let reply = match receive_frame(from)? {
             (Version::First, body) => v1::protocol::reply(&body)?,
@@ -366,10 +370,11 @@ pub fn receive_result(
             Reply::Failure(failure) => failures.push(*failure),
             Reply::Progress(time) => on_progress(time),
             Reply::Uncalled(names) => uncalled = names,
+            Reply::Unshared(function) => unshared.push(function),
             Reply::Ending(sent) => ending = Ok(*sent),
             Reply::Report(ProcessReport { usage, unfinished, output }) => {
                 let ending = unfinished.map_or(ending, Err);
-                return Ok(AttemptResult { ending, failures, uncalled, usage, output });
+                return Ok(AttemptResult { ending, failures, uncalled, unshared, usage, output });
             }
             Reply::Refused(why) => return Err(ProtocolError::Refused(why)),
         }

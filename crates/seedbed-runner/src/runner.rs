@@ -264,7 +264,7 @@ impl Runner {
         self.usage.cpu += result.usage.cpu;
         self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);
         if result.ending.is_ok() {
-            self.options.uncalled.record(result.uncalled);
+            self.options.uncalled.record(result.uncalled, result.unshared);
         }
         self.output = result.output;
         self.sent_failures = result.failures;

@@ -32,7 +32,7 @@ use crate::seal::memory::{anonymous_memory, mapped_files, mmap};
 use crate::seal::printing::output;
 use crate::seal::state::seal_state;
 use crate::seal::traps::fault::refuse;
-use crate::seal::traps::spins;
+use crate::seal::traps::{containment, spins};
 use crate::seal::{current, outside, traps};
 use memory::OwnMemory;
 use points::Interruptibility;
@@ -42,15 +42,30 @@ seal_state! {
     static KERNEL: Cell<Option<NonNull<RefCell<Kernel>>>> = Cell::new(None);
     /// How many times any thread has waited for a lock, or has woken another.
     pub(crate) static FUTEX_CALLS: Cell<u64> = Cell::new(0);
+    /// How many calls [contained](containment) code has made, other than to print or to draw entropy.
+    pub(crate) static CONTAINED_CALLS: Cell<u64> = Cell::new(0);
     /// The port of the turn that is under way.
     static PORT: Cell<Option<NonNull<&'static mut dyn Port>>> = Cell::new(None);
 }
 
 /// Gives the scenario's own code a new kernel, which lasts as long as the attempt.
 pub(crate) fn start_scenario(seed: u64) {
+    KERNEL.set(Some(NonNull::from(Box::leak(Box::new(kernel_of_no_node(seed))))));
+}
+
+/// A kernel such as the scenario has, with no disk and no network.
+pub(crate) fn kernel_of_no_node(seed: u64) -> RefCell<Kernel> {
     let address = (Ipv4Addr::LOCALHOST, 0).into();
-    let setup = Setup { seed, node: None, boot: 0, address, prefix: 8, role: Role::Scenario };
-    KERNEL.set(Some(NonNull::from(Box::leak(Box::new(RefCell::new(Kernel::new(setup)))))));
+    Kernel::new(Setup { seed, node: None, boot: 0, address, prefix: 8, role: Role::Scenario }).into()
+}
+
+/// Runs `code`, whose calls go to a kernel that is no node's.
+pub(crate) fn with_calls_to<R>(kernel: &RefCell<Kernel>, code: impl FnOnce() -> R) -> R {
+    let before = (KERNEL.replace(Some(kernel.into())), PORT.take());
+    let result = code();
+    KERNEL.set(before.0);
+    PORT.set(before.1);
+    result
 }
 
 /// Runs a node's turn, whose calls go to `kernel` and whose effects to `port`. The turn is given the port too, and must
@@ -84,7 +99,9 @@ impl Host for Seal {
     }
 
     fn print(&mut self, bytes: &[u8]) {
-        output::print(bytes);
+        if !containment::is_contained() {
+            output::print(bytes);
+        }
     }
 
     fn guards_files(&self) -> bool {
@@ -109,6 +126,7 @@ pub(crate) fn with_kernel<R>(code: impl FnOnce(&mut Kernel, &mut Seal) -> R) -> 
 
 /// [`with_kernel`], for code that only a node can reach. The node's stores into mapped files come before its effects.
 pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -> R {
+    containment::give_up();
     with_kernel(|kernel, seal| {
         // SAFETY: the kernel uses only its own caches.
         kernel.collect_stores(&mut unsafe { OwnMemory::new() }, seal);
@@ -144,6 +162,11 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
 /// # Safety
 /// As for [`call`].
 unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
+    if containment::is_contained()
+        && !matches!((number, arguments[0]), (Sysno::getrandom, _) | (Sysno::write, 1 | 2))
+    {
+        CONTAINED_CALLS.set(CONTAINED_CALLS.get() + 1);
+    }
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }

@@ -19,6 +19,7 @@ use crate::seal::memory::map_keys;
 use crate::seal::memory::thread_record::Record;
 use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
+use crate::seal::traps::containment::is_contained;
 use crate::seal::traps::fault::refuse;
 
 /// The size of a stack unless another is asked for, as under Linux's default limit.
@@ -81,7 +82,7 @@ fn exit(result: *mut c_void) -> ! {
 
 /// Whether the caller is one of a node's threads.
 fn is_thread() -> bool {
-    is_sealed() && with_coroutines(|all| all.is_running()).unwrap_or(false)
+    is_sealed() && !is_contained() && with_coroutines(|all| all.is_running()).unwrap_or(false)
 }
 
 fn id_of(handle: usize) -> Option<ThreadId> {

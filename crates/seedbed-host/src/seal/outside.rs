@@ -26,13 +26,8 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
     outside_on(Heap::SIMULATOR, code)
 }
 
-/// What code within [`outside`] can use up, and would have used up of the node's if it had run there.
-pub(crate) fn traces() -> impl PartialEq {
-    (super::memory::malloc::REQUESTS.get(), ENTROPY.get(), map_keys::get())
-}
-
 /// [`outside`], with another heap.
-pub(super) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
+pub(crate) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
     // This is generic, so it can be compiled in a package that has a point at every block.
     uninterrupted(|| {
         let (entropy, keys) = (ENTROPY.get(), map_keys::get());

@@ -4,13 +4,14 @@ use std::arch::asm;
 use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
-use super::lazy_statics::LazyStatics;
+use super::rehearsal::Obstacle;
 use super::{IS_ON, Input, Table};
 use crate::seal::memory::private::on_side_heap;
 use crate::seal::memory::statics;
 use crate::seal::outside::outside;
 use crate::seal::state::{is_sealed, seal_state};
 use crate::seal::stop;
+use crate::seal::traps::containment::is_contained;
 
 /// A hook compares its first shortcut with the real function, and then those whose number is a power of this.
 const CHECK_BASE: u64 = 8;
@@ -38,7 +39,8 @@ pub struct Hook {
     pub(super) detour: RefCell<Option<Detour>>,
     is_called: Cell<bool>,
     shortcuts: Cell<u64>,
-    lazy_statics: LazyStatics,
+    /// Why the rest of this attempt spares no call.
+    pub(super) obstacle: Cell<Option<Obstacle>>,
 }
 
 // SAFETY: a hook changes only in a fork server and its attempts, where a single thread runs. Its methods look at its
@@ -59,7 +61,7 @@ impl Hook {
             detour,
             is_called,
             shortcuts,
-            lazy_statics: LazyStatics::new(),
+            obstacle: Cell::new(None),
         }
     }
 
@@ -71,12 +73,13 @@ impl Hook {
 
     /// Returns the result of `shortcut` if sharing is on and it has one, and otherwise that of `real`. The two must agree
     /// in every byte that the caller can read. Some shortcuts are compared with `real`, and a difference ends the attempt.
+    /// `real` must fill no lazy table that costs memory, map keys or entropy and that a node can also read by itself.
     pub fn answer<R: Copy + PartialEq>(
         &self,
         shortcut: impl FnOnce() -> Option<R>,
         real: impl FnOnce() -> R,
     ) -> R {
-        if !is_sealed() {
+        if !is_sealed() || is_contained() {
             return real();
         }
         // Nothing may depend on sharing until the node has been left, or it would pass other preemption points.
@@ -101,24 +104,14 @@ impl Hook {
         inputs: impl Fn() -> I,
         real: impl FnOnce() -> R,
     ) -> R {
-        let is_repeat = Cell::new(false);
-        let look_up = || {
-            let result = table.get(&inputs())?;
-            is_repeat.set(!self.lazy_statics.are_filled());
-            (!is_repeat.get()).then_some(result)
-        };
         let compute = || {
-            let result = if is_sealed() && IS_ON.get() {
-                self.lazy_statics.note(is_repeat.get(), real)
-            } else {
-                real()
-            };
+            let result = real();
             if !may_point_into_a_node(&result) {
                 table.insert(&inputs(), result);
             }
             result
         };
-        self.answer(look_up, compute)
+        self.answer(|| table.get(&inputs()), compute)
     }
 
     /// Gives `call` the address of the real function, which is whole until `call` returns.
@@ -157,12 +150,12 @@ impl Hook {
 
 /// Two results that each hold a NaN differ even from themselves, and say nothing.
 #[expect(clippy::eq_op)]
-fn differ<R: PartialEq>(one: R, other: R) -> bool {
+pub(super) fn differ<R: PartialEq>(one: R, other: R) -> bool {
     one != other && (one == one || other == other)
 }
 
 /// Whether any eight bytes of the value could be an address in a node's heap, stacks or statics.
-fn may_point_into_a_node<R>(value: &R) -> bool {
+pub(super) fn may_point_into_a_node<R>(value: &R) -> bool {
     (0..size_of::<R>().saturating_sub(size_of::<usize>() - 1)).any(|offset| {
         let word: usize;
         // SAFETY: the bytes lie within the value. Only assembly may read its padding.

@@ -9,14 +9,19 @@
 mod detour;
 mod hook;
 mod input;
-mod lazy_statics;
 pub(crate) mod placement;
+mod rehearsal;
+mod shared;
 mod table;
 
 use std::cell::Cell;
 
+use seedbed_format::protocol::SharedFunction;
+
 pub use hook::{Hook, Target};
 pub use input::Input;
+#[doc(hidden)]
+pub use shared::Shared;
 pub use table::Table;
 
 use crate::seal::coverage;
@@ -51,6 +56,14 @@ pub(crate) fn uncalled() -> Vec<String> {
     hooks().filter(|hook| hook.is_uncalled() && hook.trial.is_none()).map(|hook| hook.name.into()).collect()
 }
 
+/// The functions that this attempt has stopped sharing.
+pub(crate) fn unshared() -> Vec<SharedFunction> {
+    let describe = |hook: &Hook| {
+        Some(SharedFunction { name: hook.name.into(), problem: Some(hook.obstacle.get()?.explain().into()) })
+    };
+    hooks().filter_map(describe).collect()
+}
+
 // Sharing took the start of a storm from 17.9 s to 1.9 s. Nothing is shared by default, because only the user knows
 // that a function is pure. Share one that dominates a profile. See `journal/reference-node-speed.md` and
 // `journal/sharing-for-unmodified-code.md`.
@@ -71,19 +84,39 @@ pub(crate) fn uncalled() -> Vec<String> {
 /// `PartialEq`. If an argument is no `Input`, list everything that the result depends on after the signature, as in
 /// `inputs = (key.to_bytes(), message)`. Do that too if the function never reads an argument, since the compiler may
 /// then pass garbage for it, and few calls would be shared.
+///
+/// A call is spared only if it leaves nothing behind in a fresh process. So if the function reads a lazy table, end with
+/// `prepare = || _ = LazyLock::force(&TABLE)`, or any `fn()` that fills it. Each thread runs that before its first call.
 #[macro_export]
 macro_rules! share {
-    ($function:expr => fn($($argument:ident: $type:ty),* $(,)?) -> $output:ty $(,)?) => {
-        $crate::share!($function => fn($($argument: $type),*) -> $output, inputs = ($($argument,)*));
+    ($function:expr => fn($($argument:ident: $type:ty),* $(,)?) -> $output:ty $(, prepare = $prepare:expr)? $(,)?) => {
+        $crate::share!(
+            $function => fn($($argument: $type),*) -> $output, inputs = ($($argument,)*) $(, prepare = $prepare)?
+        );
     };
-    ($function:expr => fn($($argument:ident: $type:ty),* $(,)?) -> $output:ty, inputs = $inputs:expr $(,)?) => {
+    (
+        $function:expr => fn($($argument:ident: $type:ty),* $(,)?) -> $output:ty, inputs = $inputs:expr
+        $(, prepare = $prepare:expr)? $(,)?
+    ) => {
         const _: () = {
-            $crate::table!(static RESULTS: $output);
+            #[unsafe(link_section = "seedbed_state")]
+            static SHARED: $crate::sharing::Shared<$output> = {
+                let prepare = || { $(let prepare: fn() = $prepare; prepare())? };
+                // SAFETY: it is in the seal's section.
+                unsafe { $crate::sharing::Shared::new(prepare) }
+            };
             $crate::hook! {
                 static HOOK = $function => fn($($argument: $type),*) -> $output {
                     // A call that is spared could neither drop an argument nor write through one.
                     $($crate::sharing::require_copy($argument);)*
-                    HOOK.remember(&RESULTS, || $inputs, || HOOK::real($($argument),*))
+                    $(
+                        let _: fn() = $prepare;
+                        ::std::thread_local! {
+                            static IS_PREPARED: ::core::cell::Cell<bool> = const { ::core::cell::Cell::new(false) };
+                        }
+                        SHARED.prepare(&HOOK, &IS_PREPARED);
+                    )?
+                    SHARED.call(&HOOK, || $inputs, || HOOK::real($($argument),*))
                 }
             }
             $crate::place_hooks!(&[&HOOK]);

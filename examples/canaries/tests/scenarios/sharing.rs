@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::mem::transmute;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
 use std::sync::{LazyLock, Mutex, OnceLock};
 
 use seedbed::prelude::*;
@@ -21,24 +21,25 @@ use crate::memory::{seeds, seeds_with};
 /// Makes maps, allocates, draws entropy and prints, which shows how often it runs.
 #[inline(never)]
 fn weigh(text: &str, factor: u64) -> u64 {
-    println!("weighing");
+    eprintln!("weighing");
     assert!(factor > 0, "the factor is zero");
     black_box(seeds_with(Box::new(0).as_ref()));
     text.chars().count() as u64 * factor
 }
 
-/// Counts its calls within each boot, so it is not pure.
+/// How many calls a boot has made.
+static CALLS: AtomicU64 = AtomicU64::new(0);
+
+/// It is not pure.
 #[inline(never)]
 fn count() -> u64 {
-    static CALLS: AtomicU64 = AtomicU64::new(0);
-    CALLS.fetch_add(1, Ordering::Relaxed)
+    CALLS.load(Ordering::Relaxed)
 }
 
 /// Passes for pure in the first comparison, since its result changes only at the third call.
 #[inline(never)]
 fn count_slowly() -> u64 {
-    static CALLS: AtomicU64 = AtomicU64::new(0);
-    CALLS.fetch_add(1, Ordering::Relaxed) / 2
+    CALLS.load(Ordering::Relaxed) / 2
 }
 
 #[inline(never)]
@@ -66,16 +67,14 @@ impl Node for Caller {
     type Event = Vec<String>;
 
     fn boot(function: &String, cx: &mut Context<Vec<String>>) -> Self {
-        // Otherwise each boot's first call would have to run, to make the buffer of its standard output.
-        println!("starting");
-        black_box(seeds());
         let call = |factor: u64| match function.as_str() {
             "weigh" => weigh(black_box("four"), black_box(factor)),
             "panic" => weigh(black_box("four"), black_box(factor - 1)),
             "count" => count(),
             _ => count_slowly(),
         };
-        cx.emit(&vec![format!("{:?}", [1, 2, 1].map(call))]);
+        let results = [1, 2, 1].map(|factor| (call(factor), CALLS.fetch_add(1, Ordering::Relaxed)).0);
+        cx.emit(&vec![format!("{results:?}")]);
         cx.emit(&seeds());
         assert!(ratio(black_box(0), black_box(0)).is_nan() && label(black_box(7)) == "peer-7");
         Self
@@ -191,10 +190,12 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("callers", &[]));
     events(&mut runner, &run("slow_counter", &[]));
     events(&mut runner, &run("readers", &[]));
-    events(&mut runner, &run("fillers", &[("steps", "ce")]));
+    events(&mut runner, &run("fillers", &[("steps", "ce1")]));
     events(&mut runner, &run("keepers", &[]));
+    events(&mut runner, &run("keepers", &[("prepared", "true")]));
     events(&mut runner, &run("early_readers", &[]));
-    let warnings = uncalled.warnings();
+    let mut warnings = uncalled.warnings();
+    warnings.retain(|warning| warning.contains("no call reached"));
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
 }
 
@@ -282,6 +283,18 @@ fn shared_entry(key: usize) -> u8 {
     black_box(entry(key))
 }
 
+/// A memo whose entries keep no block of their own.
+fn row(key: u8) -> usize {
+    static ROWS: Mutex<BTreeMap<u8, usize>> = Mutex::new(BTreeMap::new());
+    *ROWS.lock().unwrap().entry(key).or_insert_with(|| black_box(HashSet::<u8>::from_iter(0..=key)).len())
+}
+
+#[inline(never)]
+fn shared_row(key: u8) -> usize {
+    black_box(row(key))
+}
+
+seedbed::share!(shared_row => fn(key: u8) -> usize);
 seedbed::share!(cost => fn(key: usize) -> u8);
 seedbed::share!(shared_entry => fn(key: usize) -> u8);
 
@@ -301,6 +314,8 @@ impl Node for Filler {
                 'C' => COSTS[0],
                 'e' | 'f' => shared_entry(black_box(usize::from(step == 'f'))),
                 'E' | 'F' => entry(usize::from(step == 'F')),
+                '1'..='3' => shared_row(black_box(step as u8 - b'1')) as u8,
+                'X'..='Z' => row(step as u8 - b'X') as u8,
                 _ => ENTRIES.len() as u8,
             });
         }
@@ -325,13 +340,21 @@ fn fillers(sim: &mut Sim<Filler>) -> Outcome {
 #[test]
 fn sharing_does_not_show_whoever_fills_a_table_and_wherever_its_entries_lie() {
     let mut runner = runner();
-    let shows = |steps: &&str| {
+    let shows = |steps: &String| {
         let [on, off] = ["true", "false"]
             .map(|is_on| events(&mut runner, &run("fillers", &[("steps", steps), ("sharing", is_on)])));
         on.0.conclusion != Conclusion::Passed || on.1 != off.1
     };
-    let cases = ["Ccc cC", "dd Cc cC", "eff efF", "ee -eE", "-ee -eE"];
-    assert_eq!(Vec::from_iter(cases.into_iter().filter(shows)), [""; 0]);
+    let tables = ["Ccc cC", "dd Cc cC", "Ccdd d cC", "eff efF", "ee -eE", "-ee -eE"];
+    let memos = ["123XYZ 123XYZ 123XYZ", "11 22 33 123XYZ", "X11 Y22 X2Y"];
+    let drawn = (0..60).map(|seed| {
+        let mut dice = fastrand::Rng::with_seed(seed);
+        // Steps that concern one table are likelier to meet.
+        let letters = ["cdC ", "efEF- ", "123XYZ "][seed as usize % 3].as_bytes();
+        String::from_iter((0..14).map(|_| char::from(letters[dice.usize(..letters.len())])))
+    });
+    let cases = tables.into_iter().chain(memos).map(String::from).chain(drawn);
+    assert_eq!(Vec::from_iter(cases.filter(shows)), [""; 0]);
 }
 
 thread_local! {
@@ -339,12 +362,17 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Keeps memory in the way that its first argument names, and makes a map.
+static IS_SET_UP: AtomicBool = AtomicBool::new(false);
+static SET_UP: AtomicPtr<u8> = AtomicPtr::new(std::ptr::null_mut());
+
+/// Keeps or uses state in the way that its first argument names, and makes a map.
 #[inline(never)]
 fn keep(way: u8, size: usize) -> usize {
     static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
     static ROWS: Mutex<BTreeMap<usize, Vec<u8>>> = Mutex::new(BTreeMap::new());
-    println!("keeping");
+    static TALLY: AtomicU64 = AtomicU64::new(0);
+    static INLINE: OnceLock<usize> = OnceLock::new();
+    eprintln!("keeping");
     black_box(HashSet::from([size]));
     match way {
         0 => _ = black_box(COSTS[0]),
@@ -352,24 +380,43 @@ fn keep(way: u8, size: usize) -> usize {
         2 => SCRATCH.with_borrow_mut(|scratch| scratch.resize(size, 0)),
         3 => BUFFER.lock().unwrap().resize(size, 0),
         5 => _ = ROWS.lock().unwrap().entry(size).or_insert_with(|| vec![0; 100]),
+        6 => _ = TALLY.fetch_add(1, Ordering::Relaxed),
+        7 => _ = black_box(INLINE.get_or_init(|| black_box(vec![0u8; 9]).len())),
+        8 => _ = black_box(INLINE.get_or_init(|| 9)),
+        9 => assert!(IS_SET_UP.load(Ordering::Relaxed)),
+        10 => return size + usize::from(!IS_SET_UP.load(Ordering::Relaxed)),
+        // SAFETY: the node has pointed it to a byte.
+        11 => _ = unsafe { SET_UP.load(Ordering::Relaxed).read_volatile() },
+        12 => _ = black_box(std::process::id()),
         _ => _ = black_box(vec![0u8; size].leak()),
     }
     size
 }
 
+#[inline(never)]
+fn read_tables(size: usize) -> usize {
+    eprintln!("keeping");
+    size + usize::from(COSTS[0] + CONTEXT.with(|context| context[0]))
+}
+
 seedbed::share!(keep => fn(way: u8, size: usize) -> usize);
+seedbed::share!(read_tables => fn(size: usize) -> usize, prepare = || _ = black_box(read_tables(0)));
 
 /// Makes ten calls on each of two threads. Each thread then reads its own table, and reports its addresses.
 struct Keeper;
 
 impl BlockingNode for Keeper {
-    type Config = u8;
+    type Config = Option<u8>;
     type Command = ();
     type Event = Vec<String>;
 
-    fn main(way: u8, link: Link<Blocking<Self>>) {
+    fn main(way: Option<u8>, link: Link<Blocking<Self>>) {
+        IS_SET_UP.store(true, Ordering::Relaxed);
+        SET_UP.store(Box::leak(Box::new(0)), Ordering::Relaxed);
         let work = move || {
-            (1..=10).for_each(|size| _ = black_box(keep(black_box(way), black_box(8 << size))));
+            for size in (1..=10).map(|power| black_box(8 << power)) {
+                black_box(way.map_or_else(|| read_tables(size), |way| keep(black_box(way), size)));
+            }
             link.emit(&vec![format!(
                 "{:p}",
                 black_box(vec![CONTEXT.with(|context| context[0]); 100].leak())
@@ -379,26 +426,46 @@ impl BlockingNode for Keeper {
     }
 }
 
-#[seedbed::scenario(params(way = 0))]
+#[seedbed::scenario(params(way = 0, prepared = false))]
 fn keepers(sim: &mut Sim<Blocking<Keeper>>) -> Outcome {
-    let way = sim.param("way")?;
-    sim.start_many(3, way);
+    let (way, is_prepared): (u8, bool) = (sim.param("way")?, sim.param("prepared")?);
+    sim.start_many(3, (!is_prepared).then_some(way));
     sim.run_for(secs(1))
 }
 
-/// Of the 60 calls, ten have new inputs, two more are the first of their boots or five of their threads, and two check the hook.
+/// How many of the 60 calls really ran, and the warnings about functions that were not shared.
+fn real_calls(parameter: (&str, &str)) -> (usize, String) {
+    let uncalled = seedbed_runner::Uncalled::default();
+    let mut runner = runner_with(|options| options.uncalled = uncalled.clone());
+    let [on, off] = ["true", "false"].map(|is_on| run("keepers", &[parameter, ("sharing", is_on)]));
+    let [shared, unshared] = [&on, &off].map(|run| events(&mut runner, run));
+    assert_eq!((shared.0.conclusion, shared.1), (Conclusion::Passed, unshared.1), "{parameter:?}");
+    let trace = runner.run(&on).unwrap().trace;
+    let count = runner.replay(&trace, Which::Original).unwrap().output.matches("keeping").count();
+    (count, String::from_iter(uncalled.warnings().into_iter().filter(|line| line.contains("not shared"))))
+}
+
 #[test]
-fn a_function_with_a_table_or_a_buffer_is_still_shared_and_one_that_keeps_more_blocks_is_not() {
-    let mut runner = runner();
-    for (way, calls) in
-        [("0", 14..17), ("1", 17..25), ("2", 17..25), ("3", 14..17), ("4", 60..61), ("5", 60..61)]
-    {
-        let [on, off] = ["true", "false"].map(|is_on| run("keepers", &[("way", way), ("sharing", is_on)]));
-        assert_eq!(events(&mut runner, &on).1, events(&mut runner, &off).1, "{way}");
-        let trace = runner.run(&on).unwrap().trace;
-        let count = runner.replay(&trace, Which::Original).unwrap().output.matches("keeping").count();
-        assert!(calls.contains(&count), "{way}: {count}");
+fn a_function_that_leaves_something_behind_or_needs_its_node_is_named_and_not_shared() {
+    let obstacles = [
+        (0..=5, "keeps memory"),
+        (6..=6, "again and again"),
+        (7..=7, "fills a lazy table"),
+        (9..=12, "a static that the node has set"),
+    ];
+    for (way, obstacle) in obstacles.into_iter().flat_map(|(ways, it)| ways.map(move |way| (way, it))) {
+        let (count, warning) = real_calls(("way", &way.to_string()));
+        assert!(
+            count == 60 && warning.contains("`keep`") && warning.contains(obstacle),
+            "{way}: {count} {warning}"
+        );
     }
+}
+
+/// Ten calls have new inputs, and two check the hook. Each of the six threads makes one more to prepare.
+#[test]
+fn a_function_is_shared_if_its_tables_cost_nothing_or_are_prepared() {
+    assert_eq!([("way", "8"), ("prepared", "true")].map(real_calls), [(12, "".into()), (18, "".into())]);
 }
 
 thread_local! {

@@ -3,7 +3,7 @@
 pub(crate) mod buffers;
 pub(crate) mod hooks;
 pub(crate) mod interpose;
-pub(super) mod libc_state;
+pub(crate) mod libc_state;
 pub(super) mod loader;
 pub(super) mod math;
 pub(super) mod names;

@@ -41,7 +41,6 @@ struct HeapState {
     reserve: Range<usize>,
     /// The bytes of the blocks that are in use.
     live: usize,
-    blocks: usize,
     /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
     /// still counts.
     charged: usize,
@@ -76,15 +75,7 @@ impl Heap {
         let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
         // SAFETY: the caller's promise.
         unsafe {
-            heap.0.write(HeapState {
-                unused,
-                stripes,
-                reserve,
-                live: 0,
-                blocks: 0,
-                charged: 0,
-                free: [0; CLASSES],
-            })
+            heap.0.write(HeapState { unused, stripes, reserve, live: 0, charged: 0, free: [0; CLASSES] })
         };
         heap
     }
@@ -131,12 +122,6 @@ impl Heap {
         unsafe { self.0.as_ref() }.live
     }
 
-    /// How many blocks are in use.
-    pub(crate) fn blocks(self) -> usize {
-        // SAFETY: see the module's invariants.
-        unsafe { self.0.as_ref() }.blocks
-    }
-
     /// Prefetches the count that [`live`](Self::live) reads.
     pub(super) fn prefetch(self) {
         // SAFETY: see the module's invariants.
@@ -156,7 +141,6 @@ impl Heap {
                 // SAFETY: a free block starts with the address of the next.
                 state.free[class] = unsafe { *(block as *const usize) };
                 state.live += size_of_class(class);
-                state.blocks += 1;
                 if size_of_class(class) >= LARGE {
                     state.charged += charge(size_of_class(class));
                 }
@@ -174,7 +158,6 @@ impl Heap {
         let size = size_of_class(class);
         state.charged += charge(size);
         state.live += size;
-        state.blocks += 1;
         // A larger block would waste too much of a stripe.
         if size > state.unused.len()
             && size <= layout::STRIPE / 4
@@ -203,6 +186,12 @@ impl Heap {
         state.charged += charge(charged);
         state.reserve.end -= size;
         state.reserve.end..state.reserve.end + size
+    }
+
+    /// Gives up `size` bytes of whole pages for good, as a heap of their own.
+    pub(crate) fn split_off(self, size: usize) -> Self {
+        // SAFETY: the pages are untouched, and stay mapped as long as this heap does.
+        unsafe { Self::create(self.reserve_pages(size, 0), None, 0..0) }
     }
 
     /// The addresses of the block that contains this one.
@@ -302,7 +291,6 @@ impl Block {
         let state = unsafe { self.heap.0.as_mut() };
         let size = size_of_class(self.class);
         state.live -= size;
-        state.blocks -= 1;
         if size >= LARGE {
             state.charged -= refund(size);
             // SAFETY: the block is dead, and the range excludes both neighbouring headers.

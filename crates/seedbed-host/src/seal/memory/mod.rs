@@ -5,7 +5,7 @@ pub(super) mod allocators;
 pub(crate) mod anonymous_memory;
 pub(crate) mod heap;
 pub(super) mod layout;
-pub(super) mod malloc;
+pub(crate) mod malloc;
 pub(crate) mod map_keys;
 pub(crate) mod mapped_files;
 pub(super) mod mappings;

@@ -13,6 +13,7 @@ use super::heap::{self, Heap};
 use super::layout::{AddressSpace, PAGE, Region};
 use super::mappings::Mappings;
 use super::statics::{self, Image};
+use super::thread_record::Record;
 use crate::seal::outside::outside_on;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::stop;
@@ -126,6 +127,24 @@ pub(crate) fn on_side_heap<R>(code: impl FnOnce() -> R) -> R {
     outside_on(side_heap.unwrap_or(Heap::SIMULATOR), code)
 }
 
+/// Runs `code` with the statics and thread-locals of `image`, and without the running node's mappings and side heap.
+///
+/// # Safety
+/// As for [`PrivateMemory::enter`], except that this may be called during a turn.
+pub(crate) unsafe fn as_no_node<R>(image: &mut Image, code: impl FnOnce() -> R) -> R {
+    let (running, record, float_mode) = (RUNNING.take(), Record::selected(), FloatMode::DEFAULT.install());
+    // SAFETY: the caller's promise. Only home's thread-locals belong to an image.
+    let result = unsafe {
+        Record::home().select();
+        let result = statics::visit(image, code);
+        record.select();
+        result
+    };
+    float_mode.install();
+    RUNNING.set(running);
+    result
+}
+
 /// The block of the running node's heap that contains this address, if it lies in that heap.
 ///
 /// # Safety
@@ -145,7 +164,11 @@ pub(crate) fn runtime_stack_top() -> usize {
 /// A stack of `size` bytes for one of the running node's threads, above a page that stops an overflow. It lasts until
 /// the crash. Like a real stack, it costs nothing until it is touched.
 pub(crate) fn reserve_stack(size: usize) -> Range<usize> {
-    let heap = with_running(|running| running.heap).expect("a node is running");
+    reserve_stack_in(with_running(|running| running.heap).expect("a node is running"), size)
+}
+
+/// [`reserve_stack`], from any heap.
+pub(crate) fn reserve_stack_in(heap: Heap, size: usize) -> Range<usize> {
     let room = heap.reserve_pages(size.saturating_add(PAGE), STACK_CHARGE);
     // SAFETY: the page is unused.
     if unsealed(|| unsafe { libc::mprotect(room.start as _, PAGE, libc::PROT_NONE) }) != 0 {

@@ -8,12 +8,12 @@
 //! its pristine value in every image; and while a node's image is live, the caller holds no
 //! reference into a static or thread-local that it got while another was.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
 use seedbed_sim::prefetch::prefetch;
 
-use super::heap::Heap;
+use super::heap::{Heap, Lent};
 use super::layout::{self, without};
 use super::snapshot::{Line, Snapshot, Words};
 use crate::seal::state::{self, seal_state};
@@ -21,7 +21,7 @@ use crate::seal::symbols::executable::{Executable, LargeStatics};
 
 /// One owner's values of the tracked lines. Lines tracked since it was saved are pristine.
 #[derive(Default)]
-pub(super) struct Image(Vec<Words>);
+pub(crate) struct Image(Vec<Words>);
 
 impl Image {
     pub(super) fn prefetch(&self) {
@@ -33,26 +33,14 @@ struct Statics {
     untracked: Snapshot,
     tracked: Vec<Line>,
     simulator: Image,
-    survey: Survey,
-}
-
-/// The tracked words, sorted by whether they are pristine. It is made only when asked for, and lasts until the next switch.
-struct Survey {
-    switches: u64,
-    /// How many lines it covers.
-    lines: usize,
-    pristine: Vec<Word>,
-    changed: Vec<Word>,
 }
 
 seal_state! {
-    static SWITCHES: Cell<u64> = Cell::new(0);
     static RANGES: OnceCell<Vec<Range<usize>>> = OnceCell::new();
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
         untracked: Snapshot::empty(),
         tracked: Vec::new(),
         simulator: Image(Vec::new()),
-        survey: Survey { switches: 0, lines: 0, pristine: Vec::new(), changed: Vec::new() },
     });
 }
 
@@ -98,53 +86,33 @@ pub(crate) fn is_private(address: usize) -> bool {
         .any(|range| range.contains(&address))
 }
 
-/// A word of a static or thread-local.
-#[derive(Clone, Copy)]
-pub(crate) struct Word {
-    /// A small number that no other word has.
-    pub(crate) index: usize,
-    address: usize,
-    /// The value with which every node boots.
-    first: u64,
-}
-
-impl Word {
-    /// Whether it has its first value for whoever is running.
-    pub(crate) fn is_pristine(self) -> bool {
-        self.value() == self.first
-    }
-
-    /// Its value for whoever is running.
-    pub(crate) fn value(self) -> u64 {
-        // SAFETY: it is a watched word.
-        unsafe { (self.address as *const u64).read_volatile() }
-    }
-}
-
-/// A number that stays the same for just as long as the statics keep their owner.
-pub(crate) fn switches() -> u64 {
-    SWITCHES.get()
-}
-
-/// Lends out the words that have been seen not to be pristine. Until the next switch, the list only grows at its end.
-/// `code` runs on the simulator's heap.
-pub(crate) fn with_changed_words<R>(code: impl FnOnce(&[Word]) -> R) -> R {
+/// The address and the value of each word that is not pristine for whoever is running.
+pub(crate) fn changed_words() -> Lent<Vec<(usize, u64)>> {
     Heap::SIMULATOR.during(|| {
-        let Statics { untracked, tracked, survey, .. } = &mut *STATICS.borrow_mut();
+        let Statics { untracked, tracked, .. } = &mut *STATICS.borrow_mut();
         if untracked.differs() {
             untracked.release_changed(tracked);
         }
-        if std::mem::replace(&mut survey.switches, switches()) != switches() {
-            survey.lines = 0;
-            survey.pristine.clear();
-            survey.changed.clear();
-        }
-        let lines = tracked[std::mem::replace(&mut survey.lines, tracked.len())..].iter();
-        let words = (survey.pristine.len() + survey.changed.len()..).zip(lines.flat_map(|line| line.words()));
-        survey.pristine.extend(words.map(|(index, (address, first))| Word { index, address, first }));
-        survey.changed.extend(survey.pristine.extract_if(.., |word| !word.is_pristine()));
-        code(&survey.changed)
+        let read = |(address, first): (usize, u64)| {
+            // SAFETY: it is a watched word.
+            let value = unsafe { (address as *const u64).read_volatile() };
+            (value != first).then_some((address, value))
+        };
+        Lent::new(tracked.iter().flat_map(|line| line.words()).filter_map(read).collect())
     })
+}
+
+/// Runs `code` with the statics of `image`, and then brings back those of whoever is running.
+///
+/// # Safety
+/// See the module's invariants.
+pub(super) unsafe fn visit<R>(image: &mut Image, code: impl FnOnce() -> R) -> R {
+    let mut own = Image::default();
+    STATICS.borrow_mut().swap(&mut own, image);
+    let result = code();
+    STATICS.borrow_mut().swap(image, &own);
+    Heap::SIMULATOR.during(|| drop(own));
+    result
 }
 
 /// Makes a node's statics the live ones.
@@ -173,7 +141,6 @@ pub(super) unsafe fn leave(node: &mut Image) {
 
 impl Statics {
     fn swap(&mut self, save: &mut Image, load: &Image) {
-        SWITCHES.set(SWITCHES.get() + 1);
         if save.0.len() < self.tracked.len() || self.untracked.differs() {
             Heap::SIMULATOR.during(|| self.track_changes(save));
         }

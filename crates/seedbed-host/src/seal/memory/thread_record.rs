@@ -216,12 +216,6 @@ impl Record {
         if depth <= home.libraries_depth { self.0 - depth } else { address }
     }
 
-    /// The addresses of this thread's thread-locals of the executable.
-    pub(crate) fn thread_locals(self) -> Range<usize> {
-        let start = self.0 - home().own_depth;
-        start..start + home().blocks[0].size
-    }
-
     /// Makes a new thread's record and thread-locals below `end`. Returns the record, and where the stack can begin.
     /// `number` must differ from those of the node's other threads.
     ///

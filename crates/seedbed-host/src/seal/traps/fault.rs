@@ -12,6 +12,7 @@ use seedbed_format::{Failure, Location};
 use seedbed_sim::{Activation, panics};
 
 use super::advice::advice;
+use super::containment;
 use crate::entry::points::Interruptibility;
 use crate::seal::current::{ENTROPY, NODE, NOW, SKEW};
 use crate::seal::memory::heap::Heap;
@@ -81,6 +82,7 @@ extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()
 /// add what differs from case to case.
 #[cold]
 pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> ! {
+    containment::give_up();
     Heap::SIMULATOR.select();
     if NODE.get().is_some() && std::thread::panicking() {
         panicked(&format!("its own panic hook then {action}"), None);
@@ -99,6 +101,7 @@ pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> !
 /// Ends the activation with a `no-panic` failure. Without a `location`, the backtrace supplies one.
 #[cold]
 pub(super) fn panicked(message: &str, location: Option<Location>) -> ! {
+    containment::give_up();
     Heap::SIMULATOR.select();
     let backtrace = unsealed(Backtrace::capture);
     seedbed_node_fails(Box::new(Fault::Panic { message: message.into(), location, backtrace }))

@@ -4,6 +4,7 @@
 //! whatever a hook may. They block no signal, so leaving one by a stack switch is harmless.
 
 pub(super) mod advice;
+pub(crate) mod containment;
 pub(crate) mod fault;
 pub(super) mod panics;
 pub(crate) mod patch;

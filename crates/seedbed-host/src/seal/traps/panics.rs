@@ -14,7 +14,7 @@ use std::{mem, thread};
 
 use seedbed_format::Location;
 
-use super::fault;
+use super::{containment, fault};
 use crate::seal::current::NODE;
 use crate::seal::libc::interpose;
 use crate::seal::outside::outside;
@@ -34,6 +34,7 @@ struct Hook;
 
 impl Hook {
     fn on_panic(&self, panic: &PanicHookInfo<'_>) {
+        containment::give_up();
         let location = outside(|| panic.location().map(Location::from));
         if NODE.get().is_some() {
             fault::panicked(panic.payload_as_str().unwrap_or(NO_MESSAGE), location);

@@ -81,6 +81,11 @@ impl Runner {
     /// Repeats a trace's run from its seed, as far as its last failure. If the event log differs, this machine is the
     /// auditor. A short pass is also repeated with sharing off.
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
+        self.audit_unshared(trace, false)
+    }
+
+    /// The same, but a long pass is repeated with sharing off too if `even_if_long`.
+    pub fn audit_unshared(&mut self, trace: &Trace, even_if_long: bool) -> Result<Option<Dispute>, Error> {
         self.adopt(trace)?;
         let last = trace.artifacts().last().map(|artifact| &artifact.original);
         let until = last.map(|last| last.until.clone()).unwrap_or_default();
@@ -96,7 +101,7 @@ impl Runner {
             Some(divergence) => (Some(divergence), Some(DisputeStep::HashBlocks)),
             // A failure was repeated without sharing before it was saved. This machine can find such a difference alone.
             None if last.is_none() => {
-                (self.differs_unshared(&run, self.usage.cpu - cpu)?.map(|found| *found), None)
+                (self.differs_unshared(&run, self.usage.cpu - cpu, even_if_long)?.map(|found| *found), None)
             }
             None => (None, None),
         };

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
+    Attempt, Choices, Conclusion, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy,
+    Trace, Verdict,
 };
 
 use crate::confirm::Confirmed;
@@ -114,7 +115,7 @@ impl Runner {
         let ending = decided(ending)?;
 
         let evidence = match ending.conclusion.failure() {
-            None => match self.repeat_if_unguarded(&attempt, &ending, || {
+            None => match self.repeat_if_suspect(&attempt, &ending, || {
                 on_alarm(&FailureAlarm::of_repeat(&ending), Vec::new())
             })? {
                 Some(divergence) => Evidence::Diverged(divergence),
@@ -140,15 +141,15 @@ impl Runner {
         Ok(self.judged(self.trace(run, evidence), ending, cpu))
     }
 
-    /// Repeats an attempt if the kernel withholds a guard, and says how the logs differ. `on_difference` is called
-    /// before that is looked into.
-    pub(crate) fn repeat_if_unguarded(
+    /// Repeats an attempt if it has used the processor's entropy or the kernel withholds a guard, and says how the logs
+    /// differ. `on_difference` is called before that is looked into.
+    pub(crate) fn repeat_if_suspect(
         &mut self,
         attempt: &Attempt,
         ending: &Ending,
         on_difference: impl FnOnce(),
     ) -> Result<Option<Box<Divergence>>, Error> {
-        if self.withheld().is_empty() {
+        if self.withheld().is_empty() && !ending.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY) {
             return Ok(None);
         }
         let again = self.execute(On::Second, attempt, &mut drop)?;

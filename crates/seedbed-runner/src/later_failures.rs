@@ -92,6 +92,12 @@ impl Runner {
         first: Artifact,
         continuation: &Continuation,
     ) -> Result<(Evidence, Extent), Error> {
+        // No replay covers what comes after the last failure, and a list of known failures may make this run green.
+        if let Ok(whole) = &continuation.ending
+            && let Some(divergence) = self.repeat_if_suspect(&continuation.attempt, whole, || ())?
+        {
+            return Ok((Evidence::Diverged(divergence), Extent::Unknown));
+        }
         // The chosen failures may together be as long as the run, so any one fits.
         let mut replay_budget =
             continuation.ending.as_ref().map_or(0, |ending| ending.events).max(REPLAY_BUDGET_MIN);

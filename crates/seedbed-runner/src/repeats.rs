@@ -1,15 +1,14 @@
 //! Executing some of a plan's passes twice, to compare their event logs.
 //!
 //! A pass proves little if its run is not deterministic. A failure needs no such check, since it is always replayed.
+//! Every try [repeats a pass that is suspect](Runner::repeat_if_suspect), wherever it executes, and these are a sample of the rest.
 //! A short pass is repeated with sharing off, which also shows that sharing hid nothing in it.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{
-    Attempt, Choices, Coverage, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict,
-};
+use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict};
 
 use crate::divergence::Execution;
 use crate::runner::On;
@@ -66,8 +65,7 @@ impl Repeats {
     ) -> Result<JudgedRun, Error> {
         let micros = judged.verdict.cpu.as_micros() as u64;
         let spent = Duration::from_micros(self.spent_micros.fetch_add(micros, Ordering::Relaxed) + micros);
-        let has_leaked = judged.verdict.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY);
-        if has_leaked || index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {
+        if index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {
             runner.check_pass(judged, repeat)
         } else {
             Ok(judged)
@@ -90,21 +88,21 @@ impl Runner {
         })
     }
 
-    /// Repeats with sharing off a pass that took `cpu`, if it is short, and says how that differs.
+    /// Repeats with sharing off a pass that took `cpu`, if it is short or `even_if_long`, and says how that differs.
     pub(crate) fn differs_unshared(
         &mut self,
         pass: &Execution,
         cpu: Duration,
+        even_if_long: bool,
     ) -> Result<Option<Box<Divergence>>, Error> {
-        if !is_short(cpu, &pass.log) {
+        if !even_if_long && !is_short(cpu, &pass.log) {
             return Ok(None);
         }
         let ending = self.attempt_on(On::SecondUnshared, &pass.attempt, &mut drop)?;
         self.compare(pass, &self.unshared(Execution::new("its audit", &pass.attempt, &ending)))
     }
 
-    /// Repeats the attempt with this index in its search, which has passed, if it is chosen as a run would be. The trace of
-    /// a search has only its first attempt, so nothing can repeat the others later.
+    /// Repeats the attempt with this index in its search, which has passed, if it is chosen as a run would be.
     pub(crate) fn check_searched_pass(
         &mut self,
         index: u64,
@@ -113,32 +111,38 @@ impl Runner {
         ending: &Ending,
         on_difference: impl FnOnce(),
     ) -> Result<Option<Box<Divergence>>, Error> {
-        let has_leaked = ending.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY);
         let is_chosen = index.is_multiple_of(REPEAT_EVERY) || index < REPEAT_FIRST_ATTEMPTS;
-        if !(has_leaked || is_chosen && can_afford) {
-            return self.repeat_if_unguarded(attempt, ending, on_difference);
+        if !(is_chosen && can_afford) {
+            return self.repeat_if_suspect(attempt, ending, on_difference);
         }
         let first = Execution::new("the run", attempt, ending);
         let is_unshared = first.log.events <= SHORT_EVENTS;
         let again =
             self.attempt_on(if is_unshared { On::SecondUnshared } else { On::Second }, attempt, &mut drop)?;
-        if again.log_hash != ending.log_hash {
-            on_difference();
-        }
         let second = Execution::new("its repeat", attempt, &again);
         let second = if is_unshared { self.unshared(second) } else { second };
-        self.compare(&first, &second)
+        self.has_differed = false;
+        let divergence = self.compare(&first, &second);
+        if self.has_differed {
+            on_difference();
+        }
+        divergence
     }
 
-    /// Repeats a pass with sharing off if it is short, as an [audit](Self::audit) does. This is for an audit that has
-    /// executed the run anew.
-    pub fn check_short_pass(&mut self, judged: JudgedRun) -> Result<JudgedRun, Error> {
-        let is_short = judged.trace.log().is_some_and(|log| is_short(judged.verdict.cpu, log));
-        if is_short { self.check_pass(judged, None) } else { Ok(judged) }
+    /// Repeats a pass with sharing off if it is short or `even_if_long`, as an [audit](Self::audit) does. This is for an
+    /// audit that has executed the run anew.
+    pub fn check_unshared(&mut self, judged: JudgedRun, even_if_long: bool) -> Result<JudgedRun, Error> {
+        let Evidence::Passed(log) = &judged.trace.evidence else { return Ok(judged) };
+        let run = &judged.trace.run;
+        let pass = Execution::new("the run", &Attempt::new(run.clone(), Choices::Strategy), log.clone());
+        Ok(match self.differs_unshared(&pass, judged.verdict.cpu, even_if_long)? {
+            Some(divergence) => self.trace(run, Evidence::Diverged(divergence)).into(),
+            None => judged,
+        })
     }
 
     /// Compares a pass with a repeat of its run, which is executed now unless it is given. The verdict becomes
-    /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes. Any other verdict is left as it is.
+    /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes or only sharing makes them differ. Any other verdict is left as it is.
     pub(crate) fn check_pass(
         &mut self,
         judged: JudgedRun,
@@ -148,9 +152,9 @@ impl Runner {
             return Ok(judged);
         };
         let attempt = Attempt::new(judged.trace.run.clone(), Choices::Strategy);
-        // A repeat that is given had sharing on, which is enough for a build without hooks.
-        let is_unshared =
-            is_short(judged.verdict.cpu, log) && (repeat.is_none() || !self.shared_functions().is_empty());
+        // A repeat that is given had sharing on, which is enough only if it differs.
+        let is_unshared = is_short(judged.verdict.cpu, log)
+            && repeat.as_ref().is_none_or(|given| given.log_hash == log.hash);
         let on = if is_unshared { On::SecondUnshared } else { On::Second };
         repeat = repeat.filter(|_| !is_unshared);
         let mut tries = Tries::default();
@@ -167,9 +171,11 @@ impl Runner {
         let first = Execution::new("the run", &attempt, log.clone());
         let second = repeat.map(|repeat| Execution::new("its repeat", &attempt, &repeat));
         let evidence = match second.map(|second| if is_unshared { self.unshared(second) } else { second }) {
-            Some(second) => match self.compare(&first, &second)? {
-                Some(divergence) => Evidence::Diverged(divergence),
-                None => return Ok(JudgedRun { unfinished, ..judged }),
+            Some(second) => match self.compare(&first, &second) {
+                Ok(Some(divergence)) => Evidence::Diverged(divergence),
+                Ok(None) => return Ok(JudgedRun { unfinished, ..judged }),
+                Err(Error::Unfinished(why)) => Evidence::Inconclusive(vec![why]),
+                Err(error) => return Err(error),
             },
             None => tries.evidence(),
         };

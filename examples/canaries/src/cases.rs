@@ -275,7 +275,7 @@ fn memory() -> String {
     }
 }
 
-/// The one leak that no kernel can trap. Such a run passes, and only an audit shows the difference.
+/// The one leak that no kernel can trap. Seedbed notices the instruction, and repeats the run.
 fn hardware_random() -> String {
     let mut bits = 0;
     // SAFETY: the processor has the instruction.

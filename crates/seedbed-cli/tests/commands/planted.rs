@@ -15,6 +15,8 @@ pub enum Flaw {
     CountsDuplicates,
     /// Puts the processor's own random bits, which no seal can intercept, in its answer.
     Leaks,
+    /// The same with an instruction that seedbed notices.
+    LeaksOpenly,
     /// Puts the number of its core in its answer, which is steady on a worker that has only one.
     LeaksCore,
     /// Needs more memory than any limit allows.
@@ -49,6 +51,12 @@ impl Node for Asker {
         match (payload, self.flaw) {
             (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
             (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
+            (b"?", Flaw::LeaksOpenly) => {
+                let mut bits = 0;
+                // SAFETY: as in `hardware_random`.
+                while unsafe { std::arch::x86_64::_rdrand64_step(&mut bits) } == 0 {}
+                cx.send(from, &bits.to_le_bytes(), Answer);
+            }
             (b"?", Flaw::LeaksCore) => cx.send(from, &core_number().to_le_bytes(), Answer),
             (b"hello", _) => cx.send(from, b"hi", Greeting),
             (b"hi", _) => {}
@@ -62,10 +70,14 @@ impl Node for Asker {
     }
 }
 
+/// Seedbed does not notice this, as it would not in a shared library, so only a repeat or an audit shows it.
+#[inline(never)]
 pub fn hardware_random() -> u64 {
-    let mut bits = 0;
-    // SAFETY: every x86-64 processor made since 2015 has RDRAND.
-    while unsafe { std::arch::x86_64::_rdrand64_step(&mut bits) } == 0 {}
+    let bits;
+    // SAFETY: every x86-64 processor made since 2015 has RDRAND. The jump leads to one, within the operand of a `mov`.
+    unsafe {
+        std::arch::asm!("jmp 2f", ".byte 0x48, 0xb8", "2: rdrand rax", "jnc 2b", "nop", "nop", out("rax") bits);
+    }
     bits
 }
 
@@ -132,6 +144,17 @@ fn leak(sim: &mut Sim<Asker>) -> Outcome {
 #[ignore = "red on purpose; `repeats` runs it"]
 fn leaks_and_passes(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::Leaks, true, 1)
+}
+
+/// Only seed 150 has the leak, which no sample of repeats includes. It can come behind a failure.
+#[seedbed::scenario(params(fails_first = false))]
+fn rare_open_leak(sim: &mut Sim<Asker>) -> Outcome {
+    let fails_first: bool = sim.param("fails_first")?;
+    if fails_first {
+        _ = sim.check("it fails first", false);
+    }
+    let flaw = if sim.seed() == 150 { Flaw::LeaksOpenly } else { Flaw::None };
+    ask(sim, flaw, true, 1)
 }
 
 /// Fails on the toss of a real coin, so that any few attempts may agree by chance.

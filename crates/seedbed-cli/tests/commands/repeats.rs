@@ -44,3 +44,10 @@ fn no_try_passes_after_one_that_failed() {
     });
     assert_eq!(failed_then_passed.unwrap().verdict.outcome, RunOutcome::Inconclusive);
 }
+
+#[test]
+fn the_processors_entropy_does_not_hide_behind_a_failure() {
+    let project = Project::new();
+    project.run("rare_open_leak --seed 149 --set fails_first=true").exits(100);
+    project.run("rare_open_leak --seed 150 --set fails_first=true").exits(107);
+}

@@ -131,6 +131,15 @@ fn a_failure_that_comes_and_goes_is_never_tried_again_until_it_passes() {
 }
 
 #[test]
+fn a_sweep_repeats_every_pass_that_used_the_processors_entropy_as_run_does() {
+    let project = Project::new();
+    let swept =
+        sweep_locally(&project, "scenario = 'rare_open_leak'\nseeds = '145..155'", "--audit 0").exits(107);
+    assert_eq!((&swept.last("summary")["pass"], &swept.last("summary")["diverged"]), (&9.into(), &1.into()));
+    assert_eq!(hashes(&swept)[..5], hashes(&project.run("rare_open_leak --seeds 145..155").exits(107))[..5]);
+}
+
+#[test]
 fn an_audit_catches_a_leak_that_every_run_passes_with() {
     let said = sweep_locally(
         &Project::new(),

@@ -188,7 +188,7 @@ fn run(
 ) -> Result<JobResult, Error> {
     let mut judged = runner.try_run_with_alarms(&lease.run, alarm)?;
     if lease.job.is_audit() {
-        judged = runner.check_short_pass(judged)?;
+        judged = runner.check_unshared(judged, false)?;
     }
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());

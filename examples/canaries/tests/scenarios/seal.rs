@@ -252,13 +252,7 @@ fn a_leak_that_the_seal_cannot_stop_is_caught_by_a_replay_or_an_audit() {
     assert!(matches!(failing.trace.evidence, Evidence::Diverged(_)));
 
     let passing = runner.run(&canary("hardware-random", "native")).unwrap().trace;
-    let divergence = match passing.evidence {
-        Evidence::Diverged(divergence) if !runner.withheld().is_empty() => *divergence,
-        _ => {
-            let dispute = runner.audit(&passing).unwrap().unwrap();
-            runner.continue_dispute(&passing.run, dispute).unwrap().divergence
-        }
-    };
+    let Evidence::Diverged(divergence) = passing.evidence else { panic!("{}", passing.outcome()) };
     assert!(divergence.at.is_some());
 }
 

@@ -151,7 +151,9 @@ fn leaks_and_passes(sim: &mut Sim<Asker>) -> Outcome {
 fn rare_open_leak(sim: &mut Sim<Asker>) -> Outcome {
     let fails_first: bool = sim.param("fails_first")?;
     if fails_first {
-        _ = sim.check("it fails first", false);
+        let (cy, di) = (sim.start("cy", Flaw::None), sim.start("di", Flaw::None));
+        sim.command(cy, sim.view().address(di));
+        sim.never("it fails first", event!(_)).during(secs(1))?;
     }
     let flaw = if sim.seed() == 150 { Flaw::LeaksOpenly } else { Flaw::None };
     ask(sim, flaw, true, 1)

@@ -8,9 +8,10 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use seedbed_format::{Digest, Parameter, Plan, Provenance, RaisedLimits, Run, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, SweepRecord, Trial, json, say};
-use seedbed_runner::{Build, Runner};
+use seedbed_runner::{Build, Presence, Runner};
 
 use crate::args::LimitArgs;
+use crate::changed::EffortArgs;
 use crate::exit::BadInput;
 
 const EXAMPLE: &str = "\
@@ -28,17 +29,16 @@ pub struct Args {
     new: PathBuf,
     #[command(flatten)]
     limits: LimitArgs,
+    #[command(flatten)]
+    effort: EffortArgs,
 }
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let (old, new) = (open(&self.old)?, open(&self.new)?);
-        let comparison =
-            Comparison::new(&old, &new, |file, other, search| match self.fails_on(&file, other, search) {
-                Ok(true) => Trial::Fails,
-                Ok(false) => Trial::Passes,
-                Err(error) => Trial::Untried(format!("{error:#}")),
-            });
+        let comparison = Comparison::new(&old, &new, |file, other, search| {
+            self.try_on(&file, other, search).unwrap_or_else(|error| Trial::Untried(format!("{error:#}")))
+        });
         say(&comparison.to_string());
         if json {
             comparison.measurements.iter().try_for_each(json::print)?;
@@ -48,13 +48,9 @@ impl Args {
     }
 
     /// Whether the failure in `file` also happens with the build and the parameters of another sweep.
-    fn fails_on(&self, file: &Path, sweep: &SweepFolder, search: Search) -> anyhow::Result<bool> {
-        let mut trace = Trace::read(file)?;
-        if search == Search::Wide
-            && let Some(own) = Build::beside(file, &trace)?
-        {
-            Runner::start(&own, self.limits.options())?.measure_luck(&mut trace)?;
-        }
+    fn try_on(&self, file: &Path, sweep: &SweepFolder, search: Search) -> anyhow::Result<Trial> {
+        let (mut stored, options) = (Trace::read(file)?, self.effort.options(&self.limits));
+        let mut trace = stored.clone();
         let subject = &sweep.record.subject;
         let build = Build::kept_in(&sweep.path, subject.build.parse()?)?;
         let build = build.with_context(|| format!("it is not in {}", sweep.path.join("builds").display()))?;
@@ -64,16 +60,30 @@ impl Args {
             ensure!(search == Search::Wide || is_alike, "its parameters differ");
             trace.run.parameters = parameters;
         }
-        // The question is whether the other sweep has the bug, with whatever defaults it has.
-        trace.artifact_mut().into_iter().for_each(|artifact| artifact.referents.defaults.clear());
+        forget_defaults(&mut trace);
         let (own, other) = (trace.limits, subject.limits);
         trace.limits = RaisedLimits { time: own.time.max(other.time), memory: own.memory.max(other.memory) };
-        let mut runner = Runner::start(&build, self.limits.options())?;
-        Ok(match search {
-            Search::Close => runner.fails_in_same_race(&trace)?,
-            Search::Wide => runner.can_reproduce(&trace)?,
+        let mut runner = Runner::start(&build, options.clone())?;
+        if search == Search::Close {
+            return Ok(if runner.fails_in_same_race(&trace)? { Trial::Fails } else { Trial::Passes });
+        }
+        let own = Build::beside(file, &stored)?;
+        let presence = runner.look_for(&mut trace, &BTreeMap::new(), |trace| {
+            own.map_or(Ok(()), |own| Runner::start(&own, options)?.measure(&mut stored, self.effort.time()))?;
+            trace.evidence = stored.evidence;
+            forget_defaults(trace);
+            Ok(())
+        })?;
+        Ok(match presence {
+            Presence::Found => Trial::Fails,
+            Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}")),
         })
     }
+}
+
+/// The question is whether the other sweep has the bug, with whatever defaults it has.
+fn forget_defaults(trace: &mut Trace) {
+    trace.artifact_mut().into_iter().flat_map(|it| &mut it.exposure).for_each(|it| it.defaults.clear());
 }
 
 /// What the reports of a sweep that began at `date` say about it, for people and for a later comparison.

@@ -1,21 +1,36 @@
 //! `seedbed keep`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use seedbed_format::{Trace, Which};
-use seedbed_report::{json, say};
-use seedbed_runner::{Build, Options, Package, Regressions, Runner, Staleness};
+use seedbed_format::{Rate, Trace, Which};
+use seedbed_report::{Status, json, say};
+use seedbed_runner::{Build, Error, Package, Presence, Regressions, Runner, Staleness};
 
-use crate::args::{BuildArgs, origin};
+use crate::args::{BuildArgs, LimitArgs, origin};
+use crate::changed::{Changed, EffortArgs};
 use crate::exit::BadInput;
+
+const EXAMPLES: &str = "\
+Examples:
+  seedbed keep target/seedbed/network-17-5be0c41a93d7e2f6.seedbed
+  seedbed keep --confirm seedbed-regressions/scenarios/network-17-0c41a93d7e2f65be.seedbed";
 
 /// Turn a failure into a regression that `cargo test` tries before any seed
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  seedbed keep target/seedbed/network-17-5be0c41a93d7e2f6.seedbed")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The failure's artifact
+    /// The failure's artifact, or a kept regression
     file: PathBuf,
+    /// Record that the present code has the fix, although the regression is stale. It is red again if it fails, or if
+    /// its scenario tests less than it does now
+    #[arg(long)]
+    confirm: bool,
+    #[command(flatten)]
+    effort: EffortArgs,
+    #[command(flatten)]
+    limits: LimitArgs,
     #[command(flatten)]
     build: BuildArgs,
 }
@@ -23,30 +38,31 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let mut trace = Trace::read(&self.file)?;
-        let build = self.build.resolve_for(&self.file, &trace)?;
+        let build = match self.confirm {
+            true => Changed::new(&self.file, &trace, &self.build, false)?.build,
+            false => self.build.resolve_for(&self.file, &trace)?,
+        };
         let origin = origin(&build, &trace)?;
-        // The build that was named may have the fix already.
-        let own = Build::beside(&self.file, &trace)?.filter(|own| own.digest() != build.digest());
-        for build in own.iter().chain([&build]) {
-            let mut runner = Runner::start(build, Options::default())?;
-            runner.restore(&mut trace, Which::Shrunk)?;
-            runner.measure_luck(&mut trace)?;
-        }
-        match trace.artifact() {
-            Some(artifact) if artifact.needs_rare_values() => say(&format!(
-                "warning: this failure needs such rare random values that its schedule will be stale once it passes. {}",
-                Staleness::RareValues.advice()
-            )),
-            Some(artifact) if artifact.luck.is_none() => say(
-                "warning: no build here can measure how much this failure owes to random values, so each test will try \
-                 thousands. To spare them that, keep it again with --package while the code has the bug.",
-            ),
-            _ => {}
-        }
         let package = Package::find(origin.package.as_deref())?;
         if package.skips_tests_of(&origin.target) {
             let why = Package::why_skipped(&origin.target);
             return Err(BadInput(format!("nothing would try this regression, because {why}")).into());
+        }
+        // The build that was named may have the fix already.
+        let own = Build::beside(&self.file, &trace)?;
+        for build in own.iter().chain([&build]) {
+            let mut runner = Runner::start(build, self.effort.options(&self.limits))?;
+            runner.restore(&mut trace, Which::Shrunk)?;
+            let was = trace.artifact().and_then(|artifact| artifact.rate.clone());
+            runner.measure(&mut trace, self.effort.time())?;
+            if trace.artifact().is_some_and(|artifact| artifact.rate != was) {
+                break;
+            }
+        }
+        if !self.confirm {
+            trace.artifact().into_iter().for_each(|artifact| tell_rate(artifact.rate.as_ref()));
+        } else if let Some(refusal) = self.accept(&build, &mut trace)? {
+            return Ok(refusal.into());
         }
         let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
         say(&format!(
@@ -57,5 +73,42 @@ impl Args {
             json::print(&serde_json::json!({"type": "kept", "path": kept.to_string_lossy()}))?;
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Records that `build` has the fix. If it fails or hangs, gives the status to exit with.
+    fn accept(&self, build: &Build, trace: &mut Trace) -> Result<Option<Status>, Error> {
+        let mut runner = self.effort.start(&self.limits, build)?;
+        runner.accept(trace)?;
+        match runner.look_for(trace, &BTreeMap::new(), |_| Ok(())) {
+            Ok(Presence::Found) => {
+                say("FAIL this code still has the failure, which `seedbed replay --adapt --shrunk` shows.");
+                return Ok(Some(Status::Failed));
+            }
+            Ok(Presence::Absent(ruled_out)) => {
+                say(&format!("Confirmed on your word. The failure was {ruled_out}."))
+            }
+            Err(Error::Undecided(Staleness::OutsideSearch(_))) => say("Confirmed on your word."),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+}
+
+/// Says what confirming a fix of a failure with this rate will take.
+fn tell_rate(rate: Option<&Rate>) {
+    match rate.and_then(|rate| Some((rate, rate.runs_due()?))) {
+        Some((Rate { failures, runs, .. }, due)) => {
+            say(&format!(
+                "It fails {failures} of {runs} fresh runs, so each test of a fix will pass at least {due}."
+            ));
+        }
+        None => {
+            let why = Staleness::Unmeasured(rate.cloned());
+            say(&format!(
+                "warning: this regression will be stale once it passes: {why}. {} Or fix it, and then use \
+                 `seedbed keep --confirm`.",
+                why.advice()
+            ));
+        }
     }
 }

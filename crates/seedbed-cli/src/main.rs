@@ -7,6 +7,7 @@
 
 mod args;
 mod build;
+mod changed;
 mod compare;
 mod debug;
 mod diff;

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use seedbed_format::{Ending, Evidence, Recipe, RunOutcome, Trace, Which};
+use seedbed_format::{Ending, Evidence, RunOutcome, Trace, Which};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
-use seedbed_runner::{Adapted, Build, FailureAlarm, Package, Runner, Staleness, Target};
+use seedbed_runner::{Adapted, Build, FailureAlarm, Presence, Runner, Staleness};
 
-use crate::args::{SetArgs, TraceArgs, origin};
+use crate::args::{SetArgs, TraceArgs};
+use crate::changed::{Changed, EffortArgs};
 use crate::exit::{self, BadInput};
 use crate::out::{save_as, spare_input};
 
@@ -51,6 +52,8 @@ pub struct Args {
     out: Option<PathBuf>,
     #[command(flatten)]
     set: SetArgs,
+    #[command(flatten)]
+    effort: EffortArgs,
     #[command(flatten)]
     stored: TraceArgs,
 }
@@ -145,10 +148,10 @@ impl Args {
         let Changed { build: changed, recipe, is_guessed } = self.changed_build(&trace)?;
         let own = self.own_runner(&mut trace, &changed, self.stored.which())?;
         let (mut runner, which, changes) =
-            (limits.start(&changed)?, self.stored.which(), self.changes(&trace));
+            (self.effort.start(limits, &changed)?, self.stored.which(), self.changes(&trace));
         let adapted = if self.without.is_empty() {
             runner.adapt_and_measure(&mut trace, which, &changes, |trace| {
-                own.map_or(Ok(()), |mut own| own.measure_luck(trace))
+                own.map_or(Ok(()), |mut own| own.measure(trace, self.effort.time()))
             })?
         } else {
             runner.adapt_without(&trace, which, &changes, &self.without)?
@@ -169,21 +172,23 @@ impl Args {
             }
             Adapted::FailNearby(ending, failing) => {
                 say(&story(failing, self.out.as_deref()));
-                say("The stored schedule no longer has its failure, but this one near it does.");
+                say("The stored schedule no longer has its failure, but this other one does.");
                 (failing.outcome().to_string(), failing.outcome().into(), ending)
             }
-            Adapted::Pass(ending) if is_guessed => {
+            Adapted::Pass(ending, _) if is_guessed => {
                 say(&format!("STALE nothing failed, but {UNKNOWN_FEATURES}."));
                 ("stale".into(), Status::Inconclusive, ending)
             }
-            Adapted::Pass(ending) if ending.unmatched > 0 => {
-                say(
-                    "PASS every check held. Some decisions found no event, but none that the failure can still need.",
-                );
+            Adapted::Pass(ending, _) if !self.without.is_empty() => {
+                say("PASS every check held under the rest of the schedule. No other schedule was tried.");
                 ("pass".into(), Status::Passed, ending)
             }
-            Adapted::Pass(ending) => {
-                say("PASS every decision of the schedule took effect, and every check held.");
+            Adapted::Pass(ending, ruled_out) => {
+                let is_accepted = trace.artifact().is_some_and(|it| it.acceptance.is_some());
+                let accepted = if is_accepted { " Its fix was accepted with `keep --confirm`." } else { "" };
+                say(&format!(
+                    "PASS every check held under the schedule, and the failure was {ruled_out}.{accepted}"
+                ));
                 ("pass".into(), Status::Passed, ending)
             }
             Adapted::Stale(ending, why @ Staleness::OutsideSearch(_)) => {
@@ -196,8 +201,8 @@ impl Args {
             }
             Adapted::Stale(ending, why) => {
                 say(&format!(
-                    "STALE the failure did not happen, but the schedule does not show a fix: {why}. No schedule near it \
-                     was seen to fail in the same way. Run the scenario over many seeds to confirm the fix."
+                    "STALE the failure did not happen, but the schedule does not show a fix: {why}. {}",
+                    why.advice()
                 ));
                 ("stale".into(), Status::Inconclusive, ending)
             }
@@ -214,28 +219,20 @@ impl Args {
     fn bisect(&self) -> anyhow::Result<ExitCode> {
         let mut trace = Trace::read(&self.stored.file)?;
         ensure!(trace.outcome() == RunOutcome::Fail, BadInput("only a failure can be bisected".into()));
-        let mut has_bug = || {
+        let mut look = || {
             let Changed { build, is_guessed, .. } = self.changed_build(&trace)?;
             let own = self.own_runner(&mut trace, &build, Which::Shrunk)?;
-            let changed = |trace: &Trace| {
-                let mut changed = trace.clone();
-                changed.run.parameters.extend(self.changes(trace));
-                changed
-            };
-            let mut runner = self.stored.limits.start(&build)?;
-            if runner.fails_as_stored(&changed(&trace))? {
-                return Ok(true);
-            }
-            if let Some(mut own) = own {
-                own.measure_luck(&mut trace)?;
-            }
-            let has_bug = runner.can_reproduce(&changed(&trace))?;
-            ensure!(has_bug || !is_guessed, UNKNOWN_FEATURES);
-            Ok(has_bug)
+            let (mut runner, changes) =
+                (self.effort.start(&self.stored.limits, &build)?, self.changes(&trace));
+            let presence = runner.look_for(&mut trace, &changes, |trace| {
+                own.map_or(Ok(()), |mut own| own.measure(trace, self.effort.time()))
+            })?;
+            ensure!(presence == Presence::Found || !is_guessed, UNKNOWN_FEATURES);
+            Ok(presence)
         };
-        let (status, text) = match has_bug() {
-            Ok(true) => (BAD, "FAIL this code has the failure".into()),
-            Ok(false) => (GOOD, "PASS neither the schedule nor any near it has the failure".into()),
+        let (status, text) = match look() {
+            Ok(Presence::Found) => (BAD, "FAIL this code has the failure".into()),
+            Ok(Presence::Absent(ruled_out)) => (GOOD, format!("PASS the failure was {ruled_out}")),
             Err(error) => (SKIP, format!("INCONCLUSIVE this code cannot be tested: {error:#}")),
         };
         say(&text);
@@ -248,13 +245,13 @@ impl Args {
         settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect()
     }
 
-    /// Starts the failure's own build, which can measure its luck, and has it restore a schedule that is stored as its digest.
+    /// Starts the failure's own build, which can measure it, and has it restore a schedule that is stored as its digest.
     fn own_runner(&self, trace: &mut Trace, changed: &Build, which: Which) -> anyhow::Result<Option<Runner>> {
         let TraceArgs { file, limits, shrunk, .. } = &self.stored;
         let own =
             if changed.digest() == trace.build { Some(changed.clone()) } else { Build::beside(file, trace)? };
         if let Some(own) = own {
-            let mut runner = Runner::start(&own, limits.options())?;
+            let mut runner = Runner::start(&own, self.effort.options(limits))?;
             runner.restore(trace, which)?;
             return Ok(Some(runner));
         }
@@ -271,42 +268,11 @@ impl Args {
         Ok(None)
     }
 
-    /// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.
-    /// Away from that code, the kept build will do for changing parameters.
     fn changed_build(&self, trace: &Trace) -> anyhow::Result<Changed> {
         let TraceArgs { file, build, .. } = &self.stored;
-        if build.build.is_some() {
-            return Ok(Changed { build: build.resolve()?, recipe: None, is_guessed: false });
-        }
-        let kept = Build::beside(file, trace)?;
-        let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
-        let target = origin.clone().map(Target::from).unwrap_or_default();
-        let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
         let only_sets = !self.bisect && !build.is_given() && !self.set.settings().is_empty();
-        if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
-            say("note: using the build that made the file; run this in its project to try changed code");
-            return Ok(Changed { build: kept, recipe: trace.recipe.clone(), is_guessed: false });
-        }
-        let guess = || {
-            let profile =
-                origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
-            Recipe { profile: profile.map(String::from), ..Recipe::default() }
-        };
-        let is_told = trace.recipe.is_some() || build.package.is_some() || build.chooses_features();
-        let is_guessed = !is_told && package?.has_features_around;
-        let recipe = trace.recipe.clone().unwrap_or_else(guess);
-        let compiled = build.resolve_as(target.clone(), &recipe)?;
-        let recipe = Some(build.amend(&recipe, target.package.as_deref())).filter(|_| !is_guessed);
-        Ok(Changed { build: compiled, recipe, is_guessed })
+        Changed::new(file, trace, build, only_sets)
     }
-}
-
-/// The build on which a failure is tried.
-struct Changed {
-    build: Build,
-    recipe: Option<Recipe>,
-    /// Whether the failure's build may have had other features, so that a pass shows nothing.
-    is_guessed: bool,
 }
 
 fn failed_check(ending: &Ending) -> Option<&str> {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::log::Entry;
 use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
 use crate::{
-    Attempt, Choices, Ending, EventId, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary,
-    Participant, Referents, Run, Shrunk, StoredSchedule, Timing, Until, Varied,
+    Acceptance, Attempt, Choices, Ending, EventId, Exposure, Failure, FailureSummary, Former, GroupId,
+    Horizon, LogSummary, Participant, Rate, Run, Shrunk, StoredSchedule, Until,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -35,58 +35,15 @@ pub struct Artifact {
     /// The followers of this failure, in a version 2 file. They had no artifacts of their own then.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consequences: Vec<Failure>,
-    /// How much the shrunk schedule owes to the nodes' random values. It is measured when a failure is kept or adapted.
+    /// How much the scenario had tested when the shrunk schedule failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub luck: Option<Luck>,
-    /// The same for the scenario's random values.
+    pub exposure: Option<Exposure>,
+    /// How often fresh runs have the failure. It is measured when a failure is kept or adapted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub scenario_luck: Option<Luck>,
-    /// The same for the writes that its crashes keep, if they keep any.
+    pub rate: Option<Rate>,
+    /// Present if a user has confirmed its fix.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub crash_luck: Option<Luck>,
-    /// The same for those writes and the nodes' values at once, if it needs both.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub joint_luck: Option<Luck>,
-    /// The same for all that the seed decides, such as ties and the losses of links.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seed_luck: Option<Luck>,
-    /// How often other seeds have the failure with schedules of their own, if its own suits too few of the nodes' values.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub fresh_luck: Option<Luck>,
-    /// When its faults must come. It is measured with its luck.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub timing: Option<Timing>,
-    /// Those of the declared faults that it needs, if other dice seldom have it. Such faults cannot be moved.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub aims: Vec<crate::Aim>,
-    /// What the shrunk schedule's ids stood for.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub referents: Referents,
-}
-
-fn is_default(referents: &Referents) -> bool {
-    *referents == Referents::default()
-}
-
-/// How often a schedule had its failure again with other random values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Luck {
-    /// How often it failed.
-    pub failures: u32,
-    /// How often it was tried.
-    pub tries: u32,
-}
-
-impl Luck {
-    /// Whether so few tries failed that the odds are unknown, and no number of passes confirms a fix.
-    pub fn is_too_rare(self) -> bool {
-        self.failures < 3
-    }
-
-    /// Whether every try failed, so that these values do not seem to matter.
-    pub fn is_needless(self) -> bool {
-        self.failures == self.tries
-    }
+    pub acceptance: Option<Acceptance>,
 }
 
 /// A schedule, and the failure that it produces.
@@ -184,33 +141,10 @@ impl Artifact {
             is_out_of_budget: false,
             is_follower: false,
             consequences: Vec::new(),
-            luck: None,
-            scenario_luck: None,
-            crash_luck: None,
-            joint_luck: None,
-            seed_luck: None,
-            fresh_luck: None,
-            timing: None,
-            aims: Vec::new(),
-            referents: Referents::default(),
+            exposure: None,
+            rate: None,
+            acceptance: None,
         }
-    }
-
-    /// How much the shrunk schedule owes to these values, if that has been measured.
-    pub fn luck_of(&self, varied: Varied) -> Option<Luck> {
-        match varied {
-            Varied::Nodes => self.luck,
-            Varied::Scenario => self.scenario_luck,
-            Varied::Crashes => self.crash_luck,
-            Varied::NodesAndCrashes => self.joint_luck,
-            Varied::Seed => self.seed_luck,
-            Varied::Everything => self.fresh_luck,
-        }
-    }
-
-    /// Whether it needs values of the nodes that no tries find often enough to confirm a fix.
-    pub fn needs_rare_values(&self) -> bool {
-        self.luck.is_some_and(Luck::is_too_rare) && self.fresh_luck.is_none_or(Luck::is_too_rare)
     }
 
     /// Keeps those of `events` that are not among the last events, with long texts cut.

@@ -221,11 +221,9 @@ pub struct Ending {
     /// Whether the scenario had allowed faults, and had stopped allowing any.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_calm_again: bool,
-    /// A digest of what the scenario drew from its dice before each of the first waits that followed a draw.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub draws: Vec<u64>,
     /// Present when the attempt failed or was asked for its log, except from a build of an earlier release.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    // Version 0.3.0 has another shape under the field's own name.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "legs")]
     pub pace: Option<Pace>,
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]

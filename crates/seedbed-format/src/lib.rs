@@ -16,18 +16,17 @@ mod decisions;
 mod digest;
 mod duration;
 pub mod encoding;
+mod exposure;
 mod extent;
 mod file;
 mod group;
 mod hazards;
-mod leeway;
 pub mod log;
 mod measurement;
-mod pace;
 mod plan;
 pub mod protocol;
 mod provenance;
-mod referents;
+mod rate;
 mod run;
 pub mod schedule;
 pub mod search;
@@ -42,23 +41,22 @@ mod until;
 mod v1;
 mod verdict;
 
-pub use artifact::{Artifact, Divergence, Luck, Reproduction, Side, Which};
+pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
 pub use attempt::{
     Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
     Participant, Sending, Sketch, Survey, Varied, Workload,
 };
 pub use digest::Digest;
 pub use duration::parse_duration;
+pub use exposure::{Exposure, Leg, Pace};
 pub use extent::Extent;
 pub use file::{DecodeError, ReadError, write_whole};
 pub use group::{BadGroupId, Former, GroupId, Signature};
-pub use leeway::{Aim, Leeway, Moved, Timing};
 pub use log::{EventId, NodeId};
 pub use measurement::{Measurement, Unit};
-pub use pace::{Leg, Pace, Position};
 pub use plan::{Plan, Series, TooManyRuns};
 pub use provenance::{Provenance, Recipe};
-pub use referents::{NamedDatagram, Place, Progress, Referents, Remark, Speaker, Transcript};
+pub use rate::{Acceptance, Rate};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};

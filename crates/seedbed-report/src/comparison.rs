@@ -47,6 +47,13 @@ pub enum Trial {
     Passes,
     /// It could not be tried, for this reason.
     Untried(String),
+    /// Enough fresh runs lack the failure too, as this clause says. Its JSON is that of [`Passes`](Self::Passes).
+    #[serde(untagged)]
+    RuledOut(#[serde(serialize_with = "as_passes")] String),
+}
+
+fn as_passes<S: serde::Serializer>(_: &str, to: S) -> Result<S::Ok, S::Error> {
+    Trial::Passes.serialize(to)
 }
 
 /// What became of a group.
@@ -176,7 +183,7 @@ impl ComparedGroup {
             _ if findings.hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
             (None, _) if !old.lists(group) => Change::New,
-            (_, None) if trial == Some(Trial::Passes) => Change::Gone,
+            (_, None) if matches!(trial, Some(Trial::RuledOut(_))) => Change::Gone,
             _ => Change::Still,
         };
         // Runs of a scenario that never has the group would only dilute its share.
@@ -251,6 +258,9 @@ impl fmt::Display for ComparedGroup {
             Some(Trial::Fails) => writeln!(f, "  its example fails on the {other} build too")?,
             Some(Trial::Passes) => {
                 writeln!(f, "  its example does not fail in this way on the {other} build")?
+            }
+            Some(Trial::RuledOut(clause)) => {
+                writeln!(f, "  its example does not fail in this way on the {other} build: {clause}")?;
             }
             Some(Trial::Untried(why)) => {
                 writeln!(f, "  its example was not tried on the {other} build: {}", printable(why))?;
@@ -485,6 +495,9 @@ mod tests {
         old.record.status = Some(107);
         assert_eq!(compare(&old, &new).status(), Status::Inconclusive);
         new.record.groups.clear();
-        assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), Status::Passed);
+        assert_eq!(
+            Comparison::new(&old, &new, |_, _, _| Trial::RuledOut(String::new())).status(),
+            Status::Passed
+        );
     }
 }

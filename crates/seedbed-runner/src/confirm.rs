@@ -148,11 +148,7 @@ impl Runner {
         let evidence = match (divergence, stored) {
             (Some(divergence), _) => Evidence::Diverged(divergence),
             (None, Some(stored)) => {
-                let mut artifact = stored.into_artifact(&ending);
-                let declared = self.scenario(&attempt.run.scenario)?.parameters.iter();
-                let unset = declared.filter(|it| !attempt.run.parameters.contains_key(&it.name));
-                artifact.referents.defaults = unset.map(|it| (it.name.clone(), it.default.clone())).collect();
-                Evidence::failed(artifact)
+                Evidence::failed(stored.into_artifact(&ending, self.defaults(&attempt.run)?))
             }
             (None, None) => Evidence::Passed(execution.log),
         };

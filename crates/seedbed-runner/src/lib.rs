@@ -19,12 +19,12 @@
 
 mod build;
 mod cargo;
-mod census;
 mod confirm;
 mod dispute;
 mod divergence;
 mod ending_cache;
 mod error;
+mod fix;
 mod interruption;
 mod jobs;
 mod judge;
@@ -47,10 +47,11 @@ pub use build::Build;
 pub use cargo::{Features, Package, Target, recipe_of_this_test};
 pub use dispute::{Dispute, DisputeRole};
 pub use error::Error;
+pub use fix::{Adapted, Presence, RuledOut, Staleness};
 pub use jobs::Jobs;
 pub use judge::JudgedRun;
 pub use regressions::Regressions;
-pub use replay::{Adapted, Replay, Staleness, StoredLog};
+pub use replay::{Replay, StoredLog};
 pub use runner::{Options, Runner};
 pub use search::Search;
 pub use server::Cancel;

@@ -35,18 +35,37 @@ impl Regressions {
 
     /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,
     /// which can be a thousand times larger, is left out. A digested schedule must first be
-    /// [restored](crate::Runner::restore) and its [luck measured](crate::Runner::measure_luck), since the file will outlive its build.
+    /// [restored](crate::Runner::restore) and [measured](crate::Runner::measure), since the file will outlive its build.
+    ///
+    /// It replaces a file of the same run and schedule, and takes over what only that one has recorded.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
-        let evidence = Evidence::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });
-        let kept = trace.with_evidence(evidence);
+        let mut artifact = Artifact { original: artifact.shrunk.clone(), ..artifact.clone() };
+        let mut replaced = Vec::new();
+        for path in files_under(&self.directory)? {
+            if let Ok(old) = Trace::read(&path)
+                && let Some(was) =
+                    old.artifact().filter(|it| old.run == trace.run && it.shrunk == artifact.shrunk)
+            {
+                let rates = [artifact.rate.take(), was.rate.clone()].into_iter().flatten();
+                artifact.rate = rates.max_by_key(|rate| rate.failures);
+                artifact.exposure = artifact.exposure.or(was.exposure.clone());
+                artifact.acceptance = artifact.acceptance.or(was.acceptance.clone());
+                replaced.push(path);
+            }
+        }
+        let decisions = artifact.shrunk.schedule.decisions();
+        let kept = trace.with_evidence(Evidence::failed(artifact));
         if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
             return Err(Error::Input(format!(
-                "shrinking left {} decisions, which are too many to keep; find the failure in a smaller run",
-                artifact.shrunk.schedule.decisions()
+                "shrinking left {decisions} decisions, which are too many to keep; find the failure in a smaller run"
             )));
         }
-        kept.save_in(&self.directory).map_err(|error| Error::Io(self.directory.clone(), error))
+        let path = kept.save_in(&self.directory).map_err(|error| Error::Io(self.directory.clone(), error))?;
+        for old in replaced.into_iter().filter(|old| *old != path) {
+            fs::remove_file(&old).map_err(|error| Error::Io(old, error))?;
+        }
+        Ok(path)
     }
 
     /// Every kept failure, in the order of their paths. A file that cannot be read is an error,

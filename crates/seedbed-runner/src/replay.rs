@@ -1,23 +1,10 @@
-//! Executing a stored trace again: to show it, to regenerate its log, or to try a fix.
+//! Executing a stored trace again, exactly: to show it, or to regenerate its log.
 //!
-//! All but those that try a fix, such as [`Runner::adapt`], refuse any build but the trace's own. A schedule that is
-//! stored as its digest is first regenerated from the run's strategy, and then replayed like any other.
+//! This refuses any build but the trace's own. A schedule that is stored as its digest is first regenerated from the
+//! run's strategy, and then replayed like any other.
 
-mod adapt;
-mod aims;
 mod diff;
-mod excuse;
-mod leeway;
-mod luck;
-mod nearby;
-mod options;
 mod printing;
-mod progress;
-mod retiming;
-mod searched;
-mod stale;
-mod transcript;
-mod wanted;
 
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{
@@ -25,10 +12,7 @@ use seedbed_format::{
     StoredSchedule, Trace, Until, VirtualTime, Which,
 };
 
-pub use self::adapt::Adapted;
 pub use self::diff::StoredLog;
-pub(crate) use self::progress::Tracker;
-pub use self::stale::Staleness;
 use crate::dispute::expect_log;
 use crate::divergence::Execution;
 use crate::runner::{On, decided};

@@ -34,10 +34,10 @@ impl Runner {
             let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, deadline)?;
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
-                Some(Artifact { shrunk, last_events, key_events, referents, is_follower, .. }) => {
-                    best = Artifact { shrunk, last_events, key_events, referents, is_follower, ..best };
-                    // It names the decisions of the former schedule.
-                    (best.timing, fruitless) = (None, 0);
+                Some(Artifact { shrunk, last_events, key_events, exposure, is_follower, .. }) => {
+                    best = Artifact { shrunk, last_events, key_events, exposure, is_follower, ..best };
+                    // It was measured among the former schedule's nodes.
+                    (best.rate, fruitless) = (None, 0);
                     on_gain(&best);
                 }
                 None => fruitless += u32::from(!is_out_of_budget),

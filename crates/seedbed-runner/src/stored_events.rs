@@ -10,7 +10,7 @@ use std::mem::discriminant;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, Ending, NodeId, Reproduction};
 
-use crate::census::Census;
+use crate::fix::Tracker;
 
 /// How much of the end of the log is kept.
 const LAST_EVENTS: usize = 1000;
@@ -32,18 +32,18 @@ pub(crate) struct StoredEvents {
     essential: Vec<Entry>,
     /// For each [`sort`], how many entries there have been, and those that are kept.
     by_sort: BTreeMap<u64, (usize, Vec<Entry>)>,
-    census: Census,
+    tracker: Tracker,
 }
 
 impl StoredEvents {
     pub fn new(failed: Reproduction) -> Self {
-        let census = Census::of_failure(&failed);
-        Self { failed, last: VecDeque::new(), essential: Vec::new(), by_sort: BTreeMap::new(), census }
+        let tracker = Tracker::of(&failed.failure.check);
+        Self { failed, last: VecDeque::new(), essential: Vec::new(), by_sort: BTreeMap::new(), tracker }
     }
 
     /// Takes the log's next entry.
     pub fn push(&mut self, entry: Entry) {
-        self.census.push(&entry);
+        self.tracker.push(&entry);
         let Reproduction { schedule, failure, log, .. } = &self.failed;
         let is_told = entry.decided && schedule.decisions() <= Artifact::TOLD_DECISIONS_MAX;
         let is_logged = log.nodes <= NODES_LOGGED_MAX || concerns(&entry, &failure.nodes);
@@ -79,8 +79,9 @@ impl StoredEvents {
         }
     }
 
-    /// An artifact in which the failure's schedule is both the original and the shrunk one. `ending` is that of the log.
-    pub fn into_artifact(self, ending: &Ending) -> Artifact {
+    /// An artifact in which the failure's schedule is both the original and the shrunk one. `ending` is that of the log,
+    /// and `defaults` are the values of the parameters that its run did not set.
+    pub fn into_artifact(self, ending: &Ending, defaults: BTreeMap<String, String>) -> Artifact {
         let mut sorted: Vec<_> = self.by_sort.into_values().flat_map(|(_, kept)| kept).collect();
         sorted.sort_by_key(|entry| entry.index);
         sorted.dedup_by_key(|entry| entry.index);
@@ -90,12 +91,12 @@ impl StoredEvents {
         events.dedup_by_key(|entry| entry.index);
         let mut artifact = Artifact::of_one(self.failed, self.last.into());
         artifact.keep_key_events(events);
-        artifact.referents = self.census.into_referents(ending);
+        artifact.exposure = Some(self.tracker.at_failure(ending, defaults));
         artifact
     }
 }
 
-pub(crate) fn is_input(entry: &Entry) -> bool {
+fn is_input(entry: &Entry) -> bool {
     matches!(entry.what, What::Deliver(_) | What::Timer(..) | What::Command(_))
 }
 

@@ -5,7 +5,6 @@
 //! traces depend on every value here.
 
 use seedbed_format::EventId;
-use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
@@ -86,51 +85,28 @@ const fn follow_numbered(cause: EventId, branch: u64, which: u64) -> EventId {
     }
 }
 
-thread_local! {
-    /// The sum of what the scenario has drawn. Dice hold no pointer to it, since a node's configuration may have some.
-    static DRAWN: Cell<u64> = const { Cell::new(0) };
-}
-
-/// A digest of what the scenario has drawn since the last call, if it has drawn anything.
-pub(crate) fn take_drawn() -> Option<u64> {
-    Some(DRAWN.take()).filter(|&sum| sum != 0)
-}
-
 /// A stream of random choices that is the same on every machine and in every release.
 #[derive(Clone, Debug)]
 pub struct Dice {
     state: SplitMix64,
-    is_scenarios: bool,
 }
 
 impl Dice {
     /// The stream for one purpose. Streams for different purposes do not affect each other.
     pub fn new(seed: u64, purpose: &str) -> Self {
-        Self {
-            state: SplitMix64(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes())),
-            is_scenarios: false,
-        }
-    }
-
-    /// The same stream, whose draws [`take_drawn`] counts.
-    pub(crate) fn of_scenario(seed: u64, purpose: &str) -> Self {
-        Self { is_scenarios: true, ..Self::new(seed, purpose) }
+        Self { state: SplitMix64(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes())) }
     }
 
     /// A separate stream for item `index`, such as a node, that does not advance this one.
     #[must_use]
     pub fn fork(&self, index: u64) -> Self {
-        Self { state: SplitMix64(mix(!self.state.0, index)), ..*self }
+        Self { state: SplitMix64(mix(!self.state.0, index)) }
     }
 
     /// 64 random bits.
     #[inline]
     pub fn bits(&mut self) -> u64 {
-        let bits = self.state.next_u64();
-        if self.is_scenarios {
-            DRAWN.set(DRAWN.get().wrapping_add(bits));
-        }
-        bits
+        self.state.next_u64()
     }
 
     /// Random bytes.
@@ -184,7 +160,7 @@ mod tests {
 
     #[test]
     fn bits_are_the_published_splitmix64_sequence() {
-        let mut dice = Dice { state: SplitMix64(1_234_567), is_scenarios: false };
+        let mut dice = Dice { state: SplitMix64(1_234_567) };
         let expected = [6457827717110365317, 3203168211198807973, 9817491932198370423];
         assert_eq!([dice.bits(), dice.bits(), dice.bits()], expected);
         assert_eq!(mix(1_234_567, 2), expected[2]);

@@ -6,11 +6,11 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Happening, Link, LinkQuality, Monitor, Review, Seen, Tokio, TokioNode};
-use seedbed_format::{Luck, Strategy, Timing, Trace};
+use seedbed_format::{Rate, Strategy, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
-use crate::trials::{adapt, failure};
+use crate::trials::{RED, adapt, failure, keep, set_in};
 
 kinds! { Ask, Answer }
 
@@ -467,19 +467,33 @@ fn short_spin(sim: &mut Sim<Tokio<Spinner>>) -> Outcome {
 #[test]
 fn a_fix_may_meet_a_deadline_or_open_a_window_sooner() {
     let project = Project::new();
-    for how in [
-        "response",
-        "monitor",
-        "opener",
-        "opener-and-pause",
-        "lasting",
-        "in-wait",
-        "poll",
-        "poll-alone",
-        "poll-and-window",
-    ] {
+    for how in ["response", "monitor", "opener", "opener-and-pause", "lasting", "in-wait"] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, "code=fixed").exits(0);
+    }
+}
+
+#[test]
+fn a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed() {
+    for (how, code) in
+        [("poll", "fixed"), ("poll-alone", "fixed"), ("poll-and-window", "fixed"), ("leak", "idle")]
+    {
+        let project = Project::new();
+        let kept = keep(&project, &failure(&project, &format!("one_job --set how={how}")));
+        let test = || project.test_at("", "edits::kept_regressions_of_one_job");
+        project.sh(&format!("seedbed keep --confirm {kept} --build ./build")).exits(100);
+        set_in(&kept, "code", code);
+        let confirm =
+            format!("{} --build ./build --json", test().exits(RED).says("is stale").offered("confirm"));
+        let kept = project.sh(&confirm).exits(0).last("kept")["path"].as_str().unwrap().to_owned();
+        test().exits(0);
+        if how == "poll-and-window" {
+            set_in(&kept, "length", "1s");
+            test().exits(RED).says("judged only until");
+            set_in(&kept, "length", "4s");
+        }
+        set_in(&kept, "code", "");
+        test().exits(RED).says("is back");
     }
 }
 
@@ -505,16 +519,14 @@ fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
         "lasting",
     ] {
         let file = failure(&project, &format!("one_job --set how={how}"));
-        adapt(&project, &file, "length=1s").exits(106).says("judged only until");
+        adapt(&project, &file, "length=1s").exits(106).says("Let the scenario test as much");
     }
 }
 
 #[test]
-fn a_fix_may_open_a_window_later_or_skip_a_check_and_outlives_one_more_node() {
+fn a_fix_may_open_a_window_later_and_outlives_one_more_node() {
     let project = Project::new();
-    for (how, code) in
-        [("done-too-soon", "patient"), ("leak", "idle"), ("in-wait", "fixed,idler"), ("poll", "fixed,idler")]
-    {
+    for (how, code) in [("done-too-soon", "patient"), ("in-wait", "fixed,idler")] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, &format!("code={code}")).exits(0);
     }
@@ -525,7 +537,7 @@ fn a_window_that_now_opens_after_the_failure_confirms_no_fix() {
     let project = Project::new();
     let file = failure(&project, "one_job --set how=later-window");
     adapt(&project, &file, "length=9s").exits(106).says("no longer checked");
-    adapt(&project, &file, "length=9s --set code=fixed").exits(0);
+    adapt(&project, &file, "code=fixed").exits(0);
 }
 
 #[test]
@@ -535,8 +547,9 @@ fn a_new_default_confirms_no_fix_while_the_former_one_fails() {
     let mut trace = Trace::read(&project.path(&file)).unwrap();
     // As if the default had been this, and the present one were never reached.
     trace.run.parameters.clear();
-    trace.artifact_mut().unwrap().referents.defaults.insert("bad".into(), "20".into());
-    trace.run.strategy = Strategy::Exhaustive;
+    let artifact = trace.artifact_mut().unwrap();
+    artifact.exposure.as_mut().unwrap().defaults.insert("bad".into(), "20".into());
+    artifact.rate = Some(Rate { failures: 5, runs: 10, ..Rate::default() });
     fs::write(project.path(&file), trace.encode()).unwrap();
     project
         .sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build"))
@@ -561,7 +574,7 @@ fn a_panic_whose_id_an_edit_has_changed_is_not_gone() {
     let project = Project::new();
     let file = failure(&project, "saves --strategy dense");
     project.sh(&format!("seedbed replay {file} --bisect --build ./build --set code=extracted")).exits(125);
-    adapt(&project, &file, "code=extracted,later").exits(106).says("under another id");
+    adapt(&project, &file, "code=extracted,later").exits(106).says("may hide its own");
     adapt(&project, &file, "code=extracted,later,fixed").exits(0);
 }
 
@@ -569,10 +582,7 @@ fn a_panic_whose_id_an_edit_has_changed_is_not_gone() {
 fn a_race_that_needs_a_value_is_found_after_an_edit_of_both() {
     let project = Project::new();
     let file = failure(&project, "saves --strategy dense --set code=lucky");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.run.strategy = Strategy::Plain;
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "code=lucky,draws,later").exits(106).says("other random values");
+    adapt(&project, &file, "code=lucky,draws,later").exits(100);
     adapt(&project, &file, "code=lucky,draws,later,fixed").exits(0);
 }
 
@@ -580,7 +590,7 @@ fn a_race_that_needs_a_value_is_found_after_an_edit_of_both() {
 fn a_bug_that_has_moved_to_another_option_of_a_choice_is_found() {
     let project = Project::new();
     let file = failure(&project, "chosen_crash");
-    adapt(&project, &file, "code=later").exits(100).says("this one near it does");
+    adapt(&project, &file, "code=later").exits(100).says("this other one does");
     adapt(&project, &file, "code=later,fixed").exits(0);
 }
 
@@ -595,19 +605,11 @@ fn a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things() {
 }
 
 #[test]
-fn a_race_that_has_moved_to_one_of_many_like_inputs_is_found_or_leaves_a_doubt() {
+fn a_race_that_has_moved_to_one_of_many_like_inputs_is_found() {
     let project = Project::new();
     let file = failure(&project, "ticks --strategy dense --set bad=50");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    // Its new schedules have no restart, so only a move can find the race.
-    trace.run.strategy = Strategy::Plain;
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "bad=350").exits(100).says("this one near it does");
+    adapt(&project, &file, "bad=350").exits(100).says("this other one does");
     adapt(&project, &file, "bad=0").exits(0);
-
-    trace.artifact_mut().unwrap().timing = Some(Timing { leeways: Vec::new(), is_cut_short: true });
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "bad=0").exits(106).says("may have moved");
 }
 
 #[test]
@@ -616,11 +618,11 @@ fn a_race_that_a_timer_has_moved_is_found_where_it_is_now() {
     for how in ["restart", "late"] {
         // This strategy aims at nothing, so its faults have plain times. The new schedules of the other seldom meet the race.
         let file = failure(&project, &format!("clerks --set how={how} --strategy dense"));
+        adapt(&project, &file, "code=later,fixed").exits(0);
         let mut trace = Trace::read(&project.path(&file)).unwrap();
         trace.run.strategy = Strategy::Plain;
         fs::write(project.path(&file), trace.encode()).unwrap();
-        adapt(&project, &file, "code=later").exits(100).says("this one near it does");
-        adapt(&project, &file, "code=later,fixed").exits(0);
+        adapt(&project, &file, "code=later --effort 1ms").exits(100).says("this other one does");
     }
 }
 
@@ -638,36 +640,7 @@ fn a_failure_that_needs_a_links_loss_or_a_tie_outlives_other_ids() {
 }
 
 #[test]
-fn a_failure_that_needs_a_very_rare_loss_confirms_a_fix_only_while_that_loss_happens() {
-    let project = Project::new();
-    let file = failure(&project, "clerks --set how=loss --set code=retries");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.artifact_mut().unwrap().seed_luck = Some(Luck { failures: 0, tries: 2500 });
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "code=retries,fixed").exits(0);
-    adapt(&project, &file, "code=retries,metrics,fixed").exits(106).says("a link's loss");
-}
-
-#[test]
-fn a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order() {
-    let project = Project::new();
-    let file = failure(&project, "clerks --set how=tie --strategy dense");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.artifact_mut().unwrap().seed_luck = Some(Luck { failures: 0, tries: 2500 });
-    trace.run.strategy = Strategy::Plain;
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "code=fixed").exits(0);
-    for timers in 1..=2 {
-        assert_ne!(
-            adapt(&project, &file, &format!("code={}", ",metrics".repeat(timers))).status,
-            0,
-            "{timers}"
-        );
-    }
-}
-
-#[test]
-fn a_scenario_with_less_time_or_other_numbers_confirms_no_fix() {
+fn a_scenario_with_less_time_confirms_no_fix_and_other_numbers_hide_no_bug() {
     let project = Project::new();
     let file = failure(&project, "clerks --set how=tie");
     adapt(&project, &file, "length=4s").exits(106).says("judged only until 4.000000s");
@@ -675,7 +648,8 @@ fn a_scenario_with_less_time_or_other_numbers_confirms_no_fix() {
     adapt(&project, &file, "length=5500ms --set code=fixed").exits(0);
 
     let file = failure(&project, "clerks --set how=restart --strategy dense");
-    adapt(&project, &file, "code=observer,fixed").exits(106).says("`ada` now has another");
+    adapt(&project, &file, "code=observer").exits(100);
+    adapt(&project, &file, "code=observer,fixed").exits(0);
 }
 
 #[test]

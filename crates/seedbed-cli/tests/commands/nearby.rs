@@ -44,12 +44,14 @@ fn cargo_test_searches_near_a_kept_regression() {
     let adapt = |file: &String| {
         project.sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build --set boot_wait=3"))
     };
-    let file =
-        failures(&project, "polls").into_iter().find(|file| adapt(file).stderr.contains("near it")).unwrap();
+    let file = failures(&project, "polls")
+        .into_iter()
+        .find(|file| adapt(file).stderr.contains("this other one"))
+        .unwrap();
     let mut trace = Trace::read(&project.path(file)).unwrap();
     trace.run.parameters.insert("boot_wait".into(), "3".into());
     Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
-    project.test_at("", "pollers::polls").exits(101).says("is back").says("a schedule near it");
+    project.test_at("", "pollers::polls").exits(101).says("is back").says("another schedule");
 }
 
 /// Each commit holds the settings that stand in for its code.

@@ -1,13 +1,11 @@
 //! Trying failures whose faults cannot simply be given another time: a search's, those of a user's strategy, declared
 //! ones, losses and prompts.
 
-use std::fs;
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::strategy::{Move, Outgoing, RunView, Step, Trigger};
 use seedbed::{Action, Dice, SearchLimits, Strategy};
-use seedbed_format::{Luck, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
@@ -184,16 +182,11 @@ fn keeps_restarting(sim: &mut Sim<Store>) -> Outcome {
 }
 
 #[test]
-fn a_rare_race_with_a_declared_fault_confirms_a_fix_only_while_the_fault_keeps_its_place() {
+fn a_race_with_a_declared_fault_is_found_where_an_edit_has_moved_it() {
     let project = Project::new();
     let file = failure(&project, "keeps_restarting");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    // As in a run that is too large for many tries.
-    let (artifact, rare) = (trace.artifact_mut().unwrap(), Some(Luck { failures: 0, tries: 15 }));
-    (artifact.scenario_luck, artifact.seed_luck) = (rare, rare);
-    fs::write(project.path(&file), trace.encode()).unwrap();
     for code in ["long-batch", "no-batch"] {
-        assert_ne!(adapt(&project, &file, &format!("code={code}")).status, 0, "{code}");
+        adapt(&project, &file, &format!("code={code}")).exits(100);
     }
     adapt(&project, &file, "code=fixed").exits(0);
     adapt(&project, &file, "code=fixed,metrics").exits(0);

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use seedbed::Dice;
 use seedbed::prelude::*;
-use seedbed_format::Trace;
+use seedbed_format::{Rate, Trace};
 use seedbed_runner::Regressions;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::fixture::{Project, Said};
 kinds! { Ask, Part, Beat }
 
 /// libtest's status when a test fails.
-const RED: i32 = 101;
+pub const RED: i32 = 101;
 const SUM: u8 = 3;
 const SAVED: u64 = 1;
 
@@ -309,13 +309,23 @@ pub fn bisect(project: &Project, file: &str, code: &str) -> i32 {
         .status
 }
 
+/// Keeps a failure, and gives the kept file.
+pub fn keep(project: &Project, file: &str) -> String {
+    let kept = project.sh(&format!("seedbed keep {file} --json")).exits(0).last("kept");
+    kept["path"].as_str().unwrap().into()
+}
+
+/// Changes a parameter of a kept run, which stands in for changing the code.
+pub fn set_in(kept: &str, name: &str, value: &str) -> Trace {
+    let mut trace = Trace::read(kept.as_ref()).unwrap();
+    trace.run.parameters.insert(name.into(), value.into());
+    fs::write(kept, trace.encode()).unwrap();
+    trace
+}
+
 /// Keeps a failure, and tries it on other code.
 fn regression(project: &Project, file: &str, code: &str) -> Said {
-    let kept = project.sh(&format!("seedbed keep {file} --json")).exits(0).last("kept");
-    let kept = kept["path"].as_str().unwrap();
-    let mut trace = Trace::read(kept.as_ref()).unwrap();
-    trace.run.parameters.insert("code".into(), code.into());
-    fs::write(kept, trace.encode()).unwrap();
+    let trace = set_in(&keep(project, file), "code", code);
     project.test_at("", &format!("trials::kept_regressions_of_{}", trace.run.scenario))
 }
 
@@ -341,7 +351,7 @@ fn another_failure_is_excused_only_if_it_comes_from_the_nodes_that_were_left_out
 }
 
 #[test]
-fn a_decision_that_now_names_another_thing_confirms_no_fix() {
+fn a_decision_that_now_names_another_thing_hides_no_bug() {
     let project = Project::new();
     for (how, bug, edit) in [
         ("order", "ends-at-part-2", "swaps-parts"),
@@ -358,7 +368,7 @@ fn a_decision_that_now_names_another_thing_confirms_no_fix() {
         assert_eq!(bisect(&project, &file, &format!("{bug},{edit}")), 1, "{how}");
         if !bug.is_empty() {
             adapt(&project, &file, "code=longer-note").exits(0);
-            adapt(&project, &file, &format!("code={edit}")).exits(106).says("now ");
+            adapt(&project, &file, &format!("code={edit}")).exits(0);
         }
     }
 }
@@ -372,50 +382,52 @@ fn a_failure_that_needs_a_random_value_outlives_another_draw_but_not_its_fix() {
     adapt(&project, &file, "code=draws-more").exits(0);
     regression(&project, &file, "mishandles-small-id,draws-more").exits(RED);
     regression(&project, &file, "draws-more").exits(0);
-
-    let (_, mut trace) = Regressions::of(&project.path(""), "commands").load().unwrap().remove(0);
-    let luck = trace.artifact_mut().unwrap().luck.as_mut().unwrap();
-    assert!(luck.tries > 10 * luck.failures, "{luck:?}");
-    luck.failures = 0;
-    trace.artifact_mut().unwrap().fresh_luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
-    fs::write(project.path("rare"), trace.encode()).unwrap();
-    adapt(&project, "rare", "code=").exits(106).says("rare random values");
 }
 
 #[test]
-fn a_common_bug_whose_schedule_suits_few_values_is_tried_with_new_schedules() {
+fn a_pass_says_what_it_rules_out_and_needs_a_measurement() {
     let project = Project::new();
     let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "code=draws-more").exits(0);
-
-    // Without other seeds in the search, only these tries can find it.
-    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
-    trace.artifact_mut().unwrap().fresh_luck = Some(seedbed_format::Luck { failures: 5, tries: 320 });
-    fs::write(project.path("alone"), trace.encode()).unwrap();
+    let kept = keep(&project, &file);
+    let Rate { failures, runs, .. } = set_in(&kept, "how", "mint").artifact().unwrap().rate.clone().unwrap();
+    assert!(failures >= 5 && runs > 10 * failures, "{failures} of {runs}");
     edit_build(&project);
-    let line =
-        "seedbed replay alone --adapt --shrunk --build ./edited --set code=mishandles-small-id,draws-more";
-    project.sh(line).exits(106).says("other random values");
+    let on_fix = |file: &str, more: &str| {
+        project.sh(&format!("seedbed replay {file} {more} --build ./edited --set code=draws-more"))
+    };
+    let ruled_out = format!("not found in {} runs; the old build failed {failures} of {runs}", 3 * runs);
+    for file in [&file, &kept] {
+        on_fix(file, "--adapt --shrunk --jobs 1").exits(0).says(&ruled_out);
+        on_fix(file, "--bisect --jobs 4").exits(0).says(&ruled_out);
+    }
+
+    on_fix(&file, "--adapt --shrunk --effort 1ms").exits(106).says("passing runs show nothing");
+    on_fix(&file, "--bisect --effort 1ms").exits(125);
+    fs::copy(project.path(&file), project.path("alone")).unwrap();
+    on_fix("alone", "--adapt --shrunk").exits(106).says("has measured");
+    on_fix("alone", "--bisect").exits(125);
 }
 
 #[test]
-fn a_decision_long_before_the_failure_is_compared_too() {
+fn a_failure_that_is_too_rare_to_measure_is_red_until_its_fix_is_confirmed() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+    let said = project.sh(&format!("seedbed keep {file} --effort 1ms --json")).exits(0).says("will be stale");
+    let kept = said.last("kept")["path"].as_str().unwrap().to_owned();
+    let test = || project.test_at("", "trials::kept_regressions_of_steps");
+    set_in(&kept, "code", "");
+    project.sh(&format!("{} --build ./build", test().exits(RED).offered("confirm"))).exits(0);
+    test().exits(0);
+    let [(kept, _)] = &Regressions::of(&project.path(""), "commands").load().unwrap()[..] else { panic!() };
+    set_in(kept.to_str().unwrap(), "code", "mishandles-small-id,draws-more");
+    test().exits(RED).says("is back");
+}
+
+#[test]
+fn a_decision_long_before_the_failure_that_names_another_datagram_hides_no_bug() {
     let project = Project::new();
     let file = failure(&project, "steps --set how=audit --set code=counts-note-twice");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    // A file of an earlier release has only its events.
-    trace.artifact_mut().unwrap().referents = Default::default();
-    fs::write(project.path("earlier"), trace.encode()).unwrap();
-    for file in [&file, "earlier"] {
-        adapt(&project, file, "code=").exits(0);
-        adapt(&project, file, "code=greets").exits(106).says("another datagram");
-    }
-    adapt(&project, &file, "code=longer-note").exits(0);
-
-    let file = failure(&project, "steps --set how=audit --set code=counts-note-twice,greets");
+    adapt(&project, &file, "code=counts-note-twice,greets").exits(100);
     adapt(&project, &file, "code=greets").exits(0);
 }
 
@@ -426,24 +438,11 @@ fn a_failure_that_needs_one_of_the_scenarios_values_outlives_another_draw_but_no
         let file = failure(&project, &format!("steps --set how={how} --set code=mishandles-small-id"));
         let mut trace = Trace::read(&project.path(&file)).unwrap();
         adapt(&project, &file, "code=draws-more").exits(0);
-        // The search near a schedule of an exhaustive test tries no other seeds, which find so common a value too.
+        adapt(&project, &file, "code=mishandles-small-id,draws-more").exits(100);
         trace.run.strategy = seedbed_format::Strategy::Exhaustive;
         fs::write(project.path("searched"), trace.encode()).unwrap();
-        adapt(&project, "searched", "code=mishandles-small-id,draws-more").exits(106).says("other random");
+        adapt(&project, "searched", "code=mishandles-small-id,draws-more").exits(100);
     }
-}
-
-#[test]
-fn a_failure_that_needs_very_rare_dice_confirms_a_fix_only_while_the_scenario_draws_the_same() {
-    let project = Project::new();
-    let file = failure(&project, "steps --set how=dice --set code=mishandles-small-id");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    let rare = Some(seedbed_format::Luck { failures: 0, tries: 2500 });
-    let artifact = trace.artifact_mut().unwrap();
-    (artifact.scenario_luck, artifact.seed_luck) = (rare, rare);
-    fs::write(project.path("rare"), trace.encode()).unwrap();
-    adapt(&project, "rare", "code=").exits(0);
-    adapt(&project, "rare", "code=draws-more").exits(106).says("now draws others");
 }
 
 /// The build with another digest, as after an edit.
@@ -452,22 +451,18 @@ fn edit_build(project: &Project) {
 }
 
 #[test]
-fn luck_is_measured_whichever_build_keep_is_given_and_is_not_assumed_without_one() {
-    let project = Project::new();
-    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
-    edit_build(&project);
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
-    fs::write(project.path("alone"), trace.encode()).unwrap();
-    for file in [&file, "alone"] {
-        let kept = project.sh(&format!("seedbed keep {file} --build ./edited --json")).exits(0).last("kept");
-        let kept = Trace::read(kept["path"].as_str().unwrap().as_ref()).unwrap();
-        assert!(kept.artifact().unwrap().luck.is_some_and(|luck| luck.tries > 10 * luck.failures));
+fn a_failure_is_measured_by_whichever_build_has_it() {
+    for is_alone in [false, true] {
+        let project = Project::new();
+        let mut file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+        edit_build(&project);
+        if is_alone {
+            fs::copy(project.path(&file), project.path("alone")).unwrap();
+            file = "alone".into();
+        }
+        let kept = Trace::read(keep(&project, &format!("{file} --build ./edited")).as_ref()).unwrap();
+        assert!(kept.artifact().unwrap().rate.as_ref().is_some_and(|it| it.runs > 10 * it.failures));
     }
-
-    let line = "seedbed replay alone --adapt --shrunk --build ./edited --set code=draws-more";
-    project.sh(line).exits(0);
-    project.sh(&format!("{line},mishandles-small-id")).exits(106).says("other random values");
 }
 
 #[test]
@@ -475,13 +470,6 @@ fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_t
     let project = Project::new();
     let file = failure(&project, "steps --set how=crash");
     regression(&project, &file, "indexes-after-sync,counts-saves").exits(0);
-    // It needs a value too, and the two together are too rare to try.
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 5, tries: 6 });
-    trace.artifact_mut().unwrap().joint_luck = Some(seedbed_format::Luck { failures: 0, tries: 25_000 });
-    fs::write(project.path("lucky"), trace.encode()).unwrap();
-    adapt(&project, "lucky", "code=indexes-after-sync").exits(106).says("no longer finds the writes");
-    assert_eq!(bisect(&project, "lucky", "indexes-after-sync"), 125);
     let file = failure(&project, "steps --set 'how=any crash'");
     adapt(&project, &file, "code=indexes-after-sync").exits(0);
     adapt(&project, &file, "code=indexes-later").exits(100);
@@ -491,13 +479,7 @@ fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_t
 fn a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix() {
     let project = Project::new();
     let file = failure(&project, "steps --set how=crash --set code=spares-large-ids");
-    let mut trace = Trace::read(&project.path(&file)).unwrap();
-    // Its search tries no other seeds, which find so common a bug too.
-    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
-    fs::write(project.path(&file), trace.encode()).unwrap();
-    adapt(&project, &file, "code=spares-large-ids,counts-saves,draws-more")
-        .exits(106)
-        .says("other random values");
+    adapt(&project, &file, "code=spares-large-ids,counts-saves,draws-more").exits(100);
     adapt(&project, &file, "code=spares-large-ids,indexes-after-sync").exits(0);
 }
 

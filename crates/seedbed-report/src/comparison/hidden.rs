@@ -85,7 +85,7 @@ impl Findings {
             for file in examples.iter().map(|name| own.path.join(name)) {
                 match try_example(file.clone(), other, Search::Close) {
                     Trial::Untried(why) => tried.untried.push(why),
-                    Trial::Passes => tried.missed.push(file),
+                    Trial::Passes | Trial::RuledOut(_) => tried.missed.push(file),
                     Trial::Fails => {}
                 }
             }

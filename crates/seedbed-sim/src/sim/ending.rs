@@ -203,7 +203,6 @@ impl<L: Launch> Sim<L> {
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             is_calm_again: world.scheduler.is_calm_again(),
             path,
-            draws: std::mem::take(&mut self.draws),
             pace: (is_described && self.pace.legs.len() <= Pace::LEGS_MAX)
                 .then(|| std::mem::take(&mut self.pace)),
             rules: RULES,

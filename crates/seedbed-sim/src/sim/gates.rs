@@ -95,7 +95,6 @@ impl<L: Launch> Sim<L> {
     /// As [`release`](Self::release), in an order that is a decision of the schedule.
     pub fn release_in_any_order(&mut self, gate: Gate) {
         let mut held = self.remove_gate(gate);
-        // A replay draws nothing here, so these are not the scenario's own dice, whose draws are counted.
         let dice = crate::Dice::new(self.seed(), "release").fork(gate.0 as u64);
         self.act(|world| world.scheduler.choose_order(&mut held, dice, &world.network, &mut world.timeline));
         self.deliver(&held);

@@ -28,7 +28,7 @@ pub use waits::Wait;
 pub use watches::Watch;
 pub use windows::Window;
 
-use crate::dice::{Branch, follow, take_drawn};
+use crate::dice::{Branch, follow};
 use crate::entries::Entries;
 use crate::prompter::Prompting;
 use crate::record::RecordKind;
@@ -42,7 +42,6 @@ use seedbed_format::{
     Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, Varied,
     VirtualTime,
 };
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
@@ -88,11 +87,7 @@ pub struct Sim<L: Launch> {
     choice_counts: BTreeMap<String, u64>,
     /// For each node, how many more upgrades the scenario has offered than it has asked for.
     upgrades_left: BTreeMap<NodeId, u32>,
-    /// See [`Ending::draws`](seedbed_format::Ending::draws).
-    draws: Vec<u64>,
     pace: Pace,
-    /// Whether the view has been read since the latest pause.
-    has_looked: Cell<bool>,
     uses_scenarios_heap: bool,
 }
 
@@ -133,13 +128,9 @@ impl<L: Launch> Sim<L> {
             actions: 0,
             choice_counts: BTreeMap::new(),
             upgrades_left: BTreeMap::new(),
-            draws: Vec::new(),
             pace: Pace::default(),
-            has_looked: Cell::new(false),
             uses_scenarios_heap: false,
         };
-        // An earlier attempt of this thread may have left some.
-        take_drawn();
         if let Choices::Recorded(schedule)
         | Choices::Sketched(Sketch { schedule, .. })
         | Choices::Search { network: schedule, .. } = &attempt.choices
@@ -181,7 +172,6 @@ impl<L: Launch> Sim<L> {
 
     /// The state of the run: addresses, published values, who is up.
     pub fn view(&self) -> View<'_> {
-        self.has_looked.set(true);
         View(&self.world)
     }
 
@@ -204,7 +194,7 @@ impl<L: Launch> Sim<L> {
 
     /// Random choices for the scenario's own use, fixed by the run's seed and `purpose`.
     pub fn dice(&self, purpose: &str) -> Dice {
-        Dice::of_scenario(self.seed, purpose)
+        Dice::new(self.seed, purpose)
     }
 
     /// The value of a parameter.

@@ -1,14 +1,10 @@
 //! Letting the world move on, one entry of the log at a time. `docs/order.md` has the rules.
 
 use super::{Outcome, Sim};
-use crate::dice::take_drawn;
 use crate::world::Basis;
 use crate::{Launch, View};
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
-
-/// How many digests of the scenario's draws an attempt reports.
-const DRAWS_MAX: usize = 64;
 
 /// How far time may pass, and whether a later wait still sees what happens meanwhile.
 #[derive(Clone, Copy)]
@@ -45,15 +41,9 @@ impl<L: Launch> Sim<L> {
     /// Lets a time pass that the scenario has chosen, and notes it as a pause.
     fn pass_time(&mut self, until: TimeLimit) -> Outcome {
         let (began, is_pause) = (self.now(), self.proceed().is_ok() && self.pace.returned_at.is_none());
-        let has_looked = self.has_looked.get();
         let outcome = self.advance(until, || false);
-        self.has_looked.set(false);
         if is_pause {
-            self.pace.last_leg.may_poll |= has_looked && self.pace.last_leg.pauses > 0;
-            let length = self.now() - began;
-            self.pace.last_leg.pauses += 1;
-            self.pace.last_leg.paused += length;
-            self.pace.is_pausing = outcome.is_err();
+            self.pace.paused += self.now() - began;
         }
         outcome
     }
@@ -79,7 +69,6 @@ impl<L: Launch> Sim<L> {
     }
 
     fn step_until(&mut self, until: TimeLimit, done: impl Fn(&Self) -> bool) -> Outcome {
-        self.draws.extend(take_drawn().filter(|_| self.draws.len() < DRAWS_MAX));
         let (end, limit) = match until {
             TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end, _) => (end, end),
             TimeLimit::FixedTime(end) => (end.max(self.now()), end.max(self.now())),

@@ -59,11 +59,10 @@ impl<L: Launch> Sim<L> {
         Watch(watched): &Watch<L::Event, T>,
         deadline: VirtualTime,
     ) -> Outcome<Option<T>> {
-        let began = self.now();
         self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some())?;
-        let met_at = Some(self.now()).filter(|&now| now > began && watched.borrow().result.is_some());
         if self.pace.legs.len() <= Pace::LEGS_MAX {
-            self.pace.legs.push(Leg { met_at, ..std::mem::take(&mut self.pace.last_leg) });
+            let (paused, is_met) = (std::mem::take(&mut self.pace.paused), watched.borrow().result.is_some());
+            self.pace.legs.push(Leg { paused, ended_at: self.now(), is_met });
         }
         let Some((output, position)) = watched.borrow_mut().result.take() else { return Ok(None) };
         self.missed.end_wait();

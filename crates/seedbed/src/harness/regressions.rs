@@ -6,7 +6,10 @@ use std::path::Path;
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
-use seedbed_runner::{Adapted, Build, Error, Options, Runner, Staleness, Target, recipe_of_this_test};
+use seedbed_report::shell_word;
+use seedbed_runner::{
+    Adapted, Build, Error, Options, Presence, Runner, Staleness, Target, recipe_of_this_test,
+};
 
 use super::environment::Environment;
 use super::kept::{self, Kept};
@@ -71,40 +74,48 @@ impl Regression<'_> {
     }
 
     fn find_fault_in(&self, build: &Build) -> Result<Option<Red>, Error> {
-        let mut runner = Runner::start(build, Options::from_environment())?;
+        let options = Options { cores: self.environment.jobs, ..Options::from_environment() };
+        let mut runner = Runner::start(build, options)?;
         let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
-            Adapted::Pass(_) => return Ok(None),
-            Adapted::Stale(_, Staleness::Alike(other)) if self.excuses_summary(&other) => return Ok(None),
+            Adapted::Pass(..) => return Ok(None),
             Adapted::Stale(_, why) => return Err(Error::Undecided(why)),
             Adapted::Fail(_, again) => (again, ""),
-            Adapted::FailNearby(_, again) => (again, ", under a schedule near it,"),
+            Adapted::FailNearby(_, again) => (again, ", under another schedule,"),
         };
         let is_own =
             |trace: &Trace| trace.artifact().is_some_and(|it| it.shrunk.fails_like(&self.artifact.shrunk));
         let may_be_excused =
             self.fails.is_some() || !self.environment.kept.known.of_scenario(self.test.scenario).0.is_empty();
-        let others = match again.artifact() {
-            Some(failed) if is_own(&again) => {
-                // Its schedule is not shrunk, so the kept one says better which fault it needs.
-                if !self.excuses(self.artifact) && !self.excuses(failed) {
-                    // In other words it may be a known bug that does not need that fault.
-                    let is_in_doubt =
-                        may_be_excused && failed.shrunk.wording() != self.artifact.shrunk.wording();
-                    if !is_in_doubt || runner.can_reproduce(self.trace)? {
-                        return Ok(Some(self.red(build, &again, &format!("{place} is back"))));
-                    }
-                    return Ok(self.first_new(build, &runner.failures_under(self.trace, false)?));
-                }
-                match runner.failures_under(self.trace, true) {
+        let is_back = || Ok(Some(self.red(build, &again, &format!("{place} is back"))));
+        match again.artifact() {
+            // Its schedule is not shrunk, so the kept one says better which fault it needs.
+            Some(failed) if is_own(&again) && (self.excuses(self.artifact) || self.excuses(failed)) => {
+                let others = match runner.failures_under(self.trace) {
                     // The regression has just found its bug, so it is not stale.
                     Err(Error::Undecided(_)) => Vec::new(),
                     all => all?.into_iter().filter(|other| !is_own(other)).collect(),
-                }
+                };
+                return Ok(self.first_new(build, &others));
             }
-            Some(_) if may_be_excused => runner.failures_under(self.trace, false)?,
-            _ => vec![*again],
-        };
-        Ok(self.first_new(build, &others))
+            // In other words it may be a known bug that does not need that fault.
+            Some(failed)
+                if is_own(&again)
+                    && (!may_be_excused || failed.shrunk.wording() == self.artifact.shrunk.wording()) =>
+            {
+                return is_back();
+            }
+            Some(_) if may_be_excused => {}
+            _ => return Ok(self.first_new(build, &[*again])),
+        }
+        // An excused failure is no evidence that the kept one is gone.
+        let presence = runner.look_for(&mut self.trace.clone(), &BTreeMap::new(), |_| Ok(()));
+        if matches!(presence, Ok(Presence::Found)) {
+            return is_back();
+        }
+        match self.first_new(build, &runner.failures_under(self.trace)?) {
+            None => presence.map(|_| None),
+            red => Ok(red),
+        }
     }
 
     /// The first of some other failures that is neither expected nor known.
@@ -129,10 +140,7 @@ impl Regression<'_> {
 
     /// Whether a failure is expected or known.
     fn excuses(&self, artifact: &Artifact) -> bool {
-        self.excuses_summary(&FailureSummary::from(artifact))
-    }
-
-    fn excuses_summary(&self, failure: &FailureSummary) -> bool {
+        let failure = &FailureSummary::from(artifact);
         if self.fails.is_some_and(|check| failure.is_of(check)) {
             return true;
         }
@@ -153,10 +161,12 @@ impl Regression<'_> {
     }
 
     fn stale(&self, why: &Staleness) -> Red {
+        let file = self.file.display().to_string();
         Red(format!(
-            "error: the kept regression {} is stale: {why}. It cannot show that its bug is gone. {}",
-            self.file.display(),
-            why.advice()
+            "error: the kept regression {file} is stale: {why}. It cannot show that its bug is gone. {}\n\
+             If you have confirmed the fix in another way, record that:\n  confirm   seedbed keep --confirm {}",
+            why.advice(),
+            shell_word(&file)
         ))
     }
 }

@@ -29,7 +29,7 @@ fn its_failures_are_stored_replayed_and_shrunk_to_one_copy() {
         assert!(artifact.original.schedule.decisions() > 1, "seed {seed}");
         assert_eq!(artifact.shrunk.schedule.decisions(), 1, "seed {seed}");
         assert!(matches!(runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()), Ok(Adapted::Fail(..))));
-        assert!(matches!(runner.adapt(&trace, Which::Shrunk, &fix), Ok(Adapted::Pass(_))));
+        assert!(matches!(runner.adapt(&trace, Which::Shrunk, &fix), Ok(Adapted::Pass(..))));
 
         let fixed = Attempt::new(Run { parameters: fix.clone(), ..run }, Choices::Strategy);
         assert_eq!(runner.attempt(&fixed, drop).unwrap().conclusion, Conclusion::Passed);

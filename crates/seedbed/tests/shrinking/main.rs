@@ -42,7 +42,7 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
         let unchanged = runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()).unwrap();
         assert!(matches!(unchanged, Adapted::Fail(..)), "seed {seed} no longer fails with its bug");
         match runner.adapt(&trace, Which::Shrunk, &fix).unwrap() {
-            Adapted::Pass(_) => {}
+            Adapted::Pass(..) => {}
             Adapted::Stale(..) => tally.stale += 1,
             Adapted::Fail(ending, _) | Adapted::FailNearby(ending, _) => {
                 tally.wrong.push((seed, ending.conclusion.failure().unwrap().check.clone()));

@@ -112,7 +112,7 @@ fn a_failure_that_needs_only_losses_keeps_the_peers_that_its_fix_needs() {
             let mut traces = (0..2000).map(|seed| runner.run(&Run { seed, ..run.clone() }).unwrap().trace);
             let trace = traces.find(|trace| trace.artifact().is_some()).expect(fault);
             let adapted = runner.adapt_without(&trace, Which::Shrunk, &fix, &[]).unwrap();
-            assert!(matches!(adapted, Adapted::Pass(_)), "{bug}, after a {fault}");
+            assert!(matches!(adapted, Adapted::Pass(..)), "{bug}, after a {fault}");
         }
     }
 }

@@ -10,41 +10,48 @@ use std::time::Duration;
 
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{Attempt, Choices, EventId, Moved, NodeId, Strategy, VirtualTime};
+use seedbed_format::{Attempt, Choices, EventId, NodeId, Strategy, VirtualTime};
 
-use super::nearby::cost;
 use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
 
-const RETIMING_EVENTS: u64 = 400_000;
-/// Where the [moves that are due](super::leeway) are unknown, this many are tried, within far more events.
-const UNMEASURED_MOVES_MIN: usize = 200;
-const UNMEASURED_EVENTS: u64 = 50_000_000;
-/// Only this many of the schedule's faults are moved by guess.
+/// This many of the likeliest moves are tried within the first budget of events, and more within the second.
+const LIKELIEST_MOVES: usize = 200;
+const RETIMING_EVENTS: [u64; 2] = [5_000_000, 400_000];
+/// Only this many of the schedule's faults are moved.
 const FAULTS_MAX: usize = 8;
 /// A sort of input that a node has at most this often is rare.
 const RARE: usize = 6;
 
 /// The moment just after an input.
-pub(super) struct Opening {
-    pub time: VirtualTime,
-    /// It leaves out a timer's token, which an edit may change.
-    pub sort: String,
-    pub is_rare: bool,
+struct Opening {
+    time: VirtualTime,
+    is_rare: bool,
+}
+
+/// The part of a fault that is given another time.
+#[derive(Clone, Copy, PartialEq)]
+enum Moved {
+    /// A datagram's arrival, a command's moment, or a step.
+    Start,
+    /// A step, and all the later ones by as much.
+    StartAndRest,
+    /// The end of an outage.
+    End,
 }
 
 /// The times to which one part of a fault can be moved.
-pub(super) struct Moves {
+struct Moves {
     /// The decision's place in the schedule.
-    pub place: usize,
-    pub moved: Moved,
+    place: usize,
+    moved: Moved,
     /// When the datagram is sent, or the step is taken.
     origin: VirtualTime,
     /// The time that it has in the schedule.
-    pub was: VirtualTime,
+    was: VirtualTime,
     /// In the order of time.
-    pub openings: Vec<Opening>,
+    openings: Vec<Opening>,
     /// For a fault that is [passed on](is_passed_on), the datagram of each opening.
     datagrams: BTreeMap<VirtualTime, EventId>,
 }
@@ -54,22 +61,22 @@ impl Runner {
     pub(super) fn search_retimed(&mut self, wanted: &Wanted<'_>) -> Result<Option<Attempt>, Error> {
         let mut faults = Vec::new();
         for place in movable_faults(wanted).into_iter().take(FAULTS_MAX) {
-            faults.push(self.moves_of(wanted, place)?.0);
+            faults.push(self.moves_of(wanted, place)?);
         }
         let mut ranked = Vec::from_iter(faults.iter().flat_map(|ways| likeliest_first(ways).enumerate()));
         ranked.sort_by_key(|&(rank, _)| rank);
         let mut attempts = ranked.into_iter().map(|(_, (moves, to))| moves.attempt(wanted, to));
-        let least = if wanted.artifact.timing.is_none() { UNMEASURED_MOVES_MIN } else { 0 };
-        match self.first_failing(wanted, attempts.by_ref().take(least), UNMEASURED_EVENTS)? {
-            None => self.first_failing(wanted, attempts, RETIMING_EVENTS),
+        let likeliest = Vec::from_iter(attempts.by_ref().take(LIKELIEST_MOVES));
+        match self.first_failing(wanted, likeliest, RETIMING_EVENTS[0])? {
+            None => self.first_failing(wanted, attempts, RETIMING_EVENTS[1]),
             found => Ok(found),
         }
     }
 
-    /// The ways to move a fault, and about what an attempt costs. They come from what happens at its node, and at those
+    /// The ways to move a fault. They come from what happens at its node, and at those
     /// of the failure, if that fault does not.
-    pub(super) fn moves_of(&mut self, wanted: &Wanted<'_>, place: usize) -> Result<(Vec<Moves>, u64), Error> {
-        let Some(decision) = wanted.schedule.decisions.get(place) else { return Ok((Vec::new(), 0)) };
+    fn moves_of(&mut self, wanted: &Wanted<'_>, place: usize) -> Result<Vec<Moves>, Error> {
+        let decision = &wanted.schedule.decisions[place];
         let attempt = wanted.without(place);
         let attempt = Attempt {
             log: Some(Filter { nodes: nodes_of(wanted, decision), ..Filter::default() }),
@@ -77,37 +84,31 @@ impl Runner {
             ..attempt
         };
         let mut log = Vec::new();
-        let ending = self.execute(On::First, &self.as_understood(attempt), &mut |entry| {
+        self.execute(On::First, &self.as_understood(attempt), &mut |entry| {
             if sort_of_input(&entry).is_some() || matches!(entry.what, What::Send(..)) {
                 log.push(entry);
             }
         })?;
-        Ok((ways_to_move(wanted, place, decision, &log), cost(&ending)))
+        Ok(ways_to_move(wanted, place, decision, &log))
     }
 }
 
-/// The places of the faults that have a time. Steps come first, since few are strays, and then the latest.
-pub(super) fn movable_faults(wanted: &Wanted<'_>) -> Vec<usize> {
+/// The places of the faults that can be moved. Those with a time come first, then steps, since few are strays, and then the latest.
+fn movable_faults(wanted: &Wanted<'_>) -> Vec<usize> {
+    // Where the scenario declares its work, its checks may rely on the time of a prompt.
+    let is_free_prompt = |decision: &Decision| {
+        matches!(decision, Decision::Step(Step { action: Action::Prompt(_), .. }))
+            && !wanted.has_declared_workload()
+    };
     let mut faults = Vec::from_iter(wanted.schedule.decisions.iter().enumerate());
     faults.retain(|(_, decision)| {
         // Any other strategy may have limits of its own on the times of faults.
         Strategy::ALL.contains(&wanted.run.strategy)
             && !matches!(decision, Decision::Step(step) if wanted.stored.spare_steps.contains(&step.id))
-            && node_of(decision).is_some()
+            && (node_of(decision).is_some() || is_passed_on(decision) || is_free_prompt(decision))
     });
-    faults.sort_by_key(|(_, decision)| matches!(decision, Decision::Step(_)));
+    faults.sort_by_key(|(_, decision)| (node_of(decision).is_some(), matches!(decision, Decision::Step(_))));
     faults.into_iter().rev().map(|(place, _)| place).collect()
-}
-
-/// The places of the losses, damage, forgeries and prompts, the latest first. A schedule has many of these, and correct
-/// code may rely on a prompt, so one is moved only if the failure has been seen to need it.
-pub(super) fn movable_if_needed(wanted: &Wanted<'_>) -> impl Iterator<Item = usize> {
-    let is_such = |decision: &Decision| {
-        matches!(decision, Decision::Step(Step { action: Action::Prompt(_), .. })) || is_passed_on(decision)
-    };
-    let decisions = wanted.schedule.decisions.iter().enumerate();
-    let such = decisions.filter(|(_, it)| Strategy::ALL.contains(&wanted.run.strategy) && is_such(it));
-    Vec::from_iter(such.map(|(place, _)| place)).into_iter().rev()
 }
 
 /// Whether it is a fault that has no time of its own, and is moved by giving it to another datagram.
@@ -115,13 +116,8 @@ fn is_passed_on(decision: &Decision) -> bool {
     matches!(decision, Decision::Datagram { fate: Fate::Drop | Fate::Damage(_) | Fate::Forge(..), .. })
 }
 
-/// Whether one of the schedule's faults has a time, and so can miss a race that has moved.
-pub(super) fn has_timed_fault(wanted: &Wanted<'_>) -> bool {
-    wanted.schedule.decisions.iter().any(|decision| node_of(decision).is_some())
-}
-
 /// The node that a fault is aimed at, if the fault has a time that can be moved.
-pub(super) fn node_of(decision: &Decision) -> Option<NodeId> {
+fn node_of(decision: &Decision) -> Option<NodeId> {
     match decision {
         Decision::Datagram { to, fate: Fate::Arrive(_) | Fate::Duplicate(_), .. } => Some(*to),
         Decision::Moment { node, .. } => Some(*node),
@@ -151,7 +147,7 @@ fn nodes_of(wanted: &Wanted<'_>, decision: &Decision) -> Vec<NodeId> {
 }
 
 /// Its sort, if a race can open at this entry.
-pub(super) fn sort_of_input(entry: &Entry) -> Option<String> {
+fn sort_of_input(entry: &Entry) -> Option<String> {
     Some(match &entry.what {
         What::Deliver(datagram) => format!("datagram {}", datagram.label.kind.name()),
         What::Timer(..) => "timer".into(),
@@ -198,7 +194,7 @@ fn to_like_datagrams(place: usize, id: EventId, log: &[Entry]) -> Option<Moves> 
     }
     let was = *datagrams.iter().find(|(_, each)| **each == id)?.0;
     let is_rare = datagrams.len() <= RARE;
-    let openings = datagrams.keys().map(|&time| Opening { time, sort: "send".into(), is_rare }).collect();
+    let openings = datagrams.keys().map(|&time| Opening { time, is_rare }).collect();
     Some(Moves { place, moved: Moved::Start, origin: was, was, openings, datagrams })
 }
 
@@ -251,11 +247,7 @@ fn ways_to_move(wanted: &Wanted<'_>, place: usize, decision: &Decision, log: &[E
     inputs.iter().for_each(|(_, key)| *counts.entry(key).or_default() += 1);
     let moves = |(moved, was, earliest)| {
         let possible = inputs.iter().filter(|&&(time, _)| time > earliest);
-        let openings = possible.map(|(time, key)| Opening {
-            time: *time,
-            sort: key.0.clone(),
-            is_rare: counts[key] <= RARE,
-        });
+        let openings = possible.map(|(time, key)| Opening { time: *time, is_rare: counts[key] <= RARE });
         Moves { place, moved, origin, was, openings: openings.collect(), datagrams: BTreeMap::new() }
     };
     ways.into_iter().map(moves).collect()
@@ -275,7 +267,7 @@ fn likeliest_first(ways: &[Moves]) -> impl Iterator<Item = (&Moves, VirtualTime)
 }
 
 impl Moves {
-    pub fn attempt(&self, wanted: &Wanted<'_>, to: VirtualTime) -> Attempt {
+    fn attempt(&self, wanted: &Wanted<'_>, to: VirtualTime) -> Attempt {
         let &Self { place, moved, origin, .. } = self;
         let mut schedule = wanted.schedule.clone();
         match &mut schedule.decisions[place] {

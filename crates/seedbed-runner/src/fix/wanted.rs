@@ -1,6 +1,5 @@
 //! A stored failure, as the source of the attempts that look for it in changed code.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -8,9 +7,12 @@ use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, FailureSummary, Horizon, Label, NamedDatagram, Reproduction,
-    Run, Schedule, Sending, Shrunk, Sketch, Strategy, Until, Varied, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, Reproduction, Run, Schedule, Sending, Sketch, Strategy,
+    Trace, Until, Varied, VirtualTime,
 };
+
+use crate::Error;
+use crate::replay::only_failures;
 
 /// How much later than the stored failure an attempt may fail.
 const EXTRA_TIME: Duration = Duration::from_secs(6);
@@ -18,7 +20,6 @@ const EXTRA_TIME: Duration = Duration::from_secs(6);
 /// A deadline may have been raised, so an attempt that looks for a missed one may fail this many times later.
 const DEADLINE_FACTOR: u32 = 10;
 
-#[derive(Clone)]
 pub(super) struct Wanted<'a> {
     pub run: &'a Run,
     pub artifact: &'a Artifact,
@@ -27,45 +28,20 @@ pub(super) struct Wanted<'a> {
     pub schedule: Schedule,
     /// The datagrams that were sent under the schedule, as far as the artifact has them.
     sends: Vec<Sending>,
-    /// The [salt](Attempt::random_salt) of its attempts.
-    pub salt: u32,
-    /// The first failure that an attempt had, and that may be the wanted one under another id.
-    pub alike: OnceCell<FailureSummary>,
 }
 
 impl<'a> Wanted<'a> {
     pub fn new(run: &'a Run, artifact: &'a Artifact) -> Self {
         let stored = &artifact.shrunk;
         let schedule = stored.schedule.whole().cloned().unwrap_or_default();
-        let mut sends = Vec::from_iter(artifact.last_events.iter().filter_map(sending));
-        let last = BTreeSet::from_iter(sends.iter().map(|send| send.id));
-        let earlier = artifact.referents.datagrams.iter().filter(|(id, _)| !last.contains(id));
-        sends.extend(earlier.filter_map(|&(id, NamedDatagram { place, sent, .. })| {
-            let label = Label { part: place.part, ..Label::new(place.kind) };
-            Some(Sending { id, from: place.from, to: place.to?, label, at: sent })
-        }));
-        Self { run, artifact, stored, schedule, sends, salt: 0, alike: OnceCell::new() }
+        let mut seen = BTreeSet::new();
+        let sends = artifact.events().iter().filter_map(sending).filter(|it| seen.insert(it.id)).collect();
+        Self { run, artifact, stored, schedule, sends }
     }
 
-    /// Remembers a failure of `ending` that is [akin](Reproduction::is_akin) to the wanted one.
-    pub fn note_alike(&self, ending: &Ending) {
-        let mut failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
-        if let Some(Failure { check, cause, circumstances, message, .. }) =
-            failures.find(|failure| self.stored.is_akin(failure)).cloned()
-        {
-            // It has not been shrunk, so the fault that it needs is unknown, as a follower's is.
-            let shrunk = Shrunk { nodes: ending.nodes, decisions: 0 };
-            let summary = FailureSummary {
-                check,
-                cause,
-                circumstances,
-                is_follower: true,
-                former: None,
-                message,
-                shrunk,
-            };
-            _ = self.alike.set(summary);
-        }
+    /// The first failure of `trace`.
+    pub fn of(run: &'a Run, trace: &'a Trace) -> Result<Self, Error> {
+        Ok(Self::new(run, trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?))
     }
 
     /// How late an attempt may fail, unless the failure is a missed deadline.
@@ -94,7 +70,6 @@ impl<'a> Wanted<'a> {
     pub fn attempt(&self, choices: Choices) -> Attempt {
         let factor = if self.stored.failure.is_overdue() { DEADLINE_FACTOR } else { 0 };
         Attempt {
-            random_salt: self.salt,
             until: Until::Failure(self.stored.failure.signature()),
             horizon: self.stored.horizon,
             give_up_at: self
@@ -109,6 +84,11 @@ impl<'a> Wanted<'a> {
         self.attempt(Choices::Recorded(self.schedule.clone()))
     }
 
+    /// The same, to the end of the run.
+    pub fn whole(&self) -> Attempt {
+        Attempt { give_up_at: VirtualTime::NEVER, ..self.itself() }
+    }
+
     /// The schedule without the decision at this place.
     pub fn without(&self, place: usize) -> Attempt {
         let mut decisions = Vec::from_iter(self.schedule.decisions.stream());
@@ -121,39 +101,20 @@ impl<'a> Wanted<'a> {
         self.schedule.decisions.iter().any(|decision| matches!(decision, Decision::Kept { .. }))
     }
 
-    /// The schedule with other random values. Tries are numbered from 1.
-    pub fn salted(&self, varied: Varied, number: u32) -> Attempt {
-        let mut schedule = self.schedule.clone();
-        let mut horizon = self.stored.horizon;
-        match varied {
-            Varied::Everything => return self.other_seed(number.into()),
-            // With other values the scenario may declare other nodes and steps, and rely on those.
-            Varied::Scenario | Varied::Seed if self.has_declared_workload() => {
-                (schedule.absent, horizon) = (Vec::new(), Some(Horizon::default()));
-            }
-            // Changed code may write a little later. A restart that the scenario declares keeps its time in any case.
-            Varied::Crashes | Varied::NodesAndCrashes
-                if number.is_multiple_of(2) && self.run.strategy != Strategy::Exhaustive =>
-            {
-                let rng = &mut Rng::with_seed(number.into());
-                for decision in schedule.decisions.iter_mut() {
-                    if let Decision::Step(Step { when, action: Action::Restart { .. }, .. }) = decision {
-                        match when {
-                            Trigger::At(at) | Trigger::InPlaceOf { at, .. } => *at = *at + span(rng),
-                            Trigger::After { delay, .. } => *delay += span(rng),
-                        }
-                    }
+    /// The schedule with other writes surviving its crashes. Tries are numbered from 1.
+    pub fn other_crashes(&self, number: u32) -> Attempt {
+        let (mut schedule, rng) = (self.schedule.clone(), &mut Rng::with_seed(number.into()));
+        // Changed code may write a little later. A restart that the scenario declares keeps its time in any case.
+        let is_moved = number.is_multiple_of(2) && self.run.strategy != Strategy::Exhaustive;
+        for decision in schedule.decisions.iter_mut().filter(|_| is_moved) {
+            if let Decision::Step(Step { when, action: Action::Restart { .. }, .. }) = decision {
+                match when {
+                    Trigger::At(at) | Trigger::InPlaceOf { at, .. } => *at = *at + span(rng),
+                    Trigger::After { delay, .. } => *delay += span(rng),
                 }
             }
-            _ => {}
         }
-        if varied == Varied::Seed {
-            let run = Run { seed: self.run.seed.wrapping_add(number.into()), ..self.run.clone() };
-            let (sends, slack) = (self.sends.clone(), EXTRA_TIME);
-            let sketch = Sketch { schedule, sends, slack, keep_arrivals: false, drop_others: false };
-            return Attempt { run, horizon, ..self.attempt(Choices::Sketched(sketch)) };
-        }
-        Attempt { random_salt: varied.salt(number), horizon, ..self.attempt(Choices::Recorded(schedule)) }
+        Attempt { random_salt: Varied::Crashes.salt(number), ..self.attempt(Choices::Recorded(schedule)) }
     }
 
     /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.
@@ -185,26 +146,25 @@ impl<'a> Wanted<'a> {
         self.attempt(Choices::Sketched(Sketch { schedule, sends, slack, keep_arrivals, drop_others: false }))
     }
 
-    /// The run's own strategy on the schedule's network. Every second attempt goes on twice as long, and so on.
-    pub fn new_schedule(&self, salt: u64) -> Attempt {
-        let absent = if self.has_declared_workload() { Vec::new() } else { self.schedule.absent.clone() };
-        let network = Schedule { absent, latency: self.schedule.latency, ..Schedule::default() };
-        let attempt = self.attempt(Choices::Search { network, salt });
-        Attempt {
-            horizon: None,
-            give_up_at: attempt.give_up_at + EXTRA_TIME * ((1 << salt.trailing_zeros()) - 1),
-            ..attempt
-        }
+    /// Whether most fresh runs have only the schedule's nodes.
+    pub fn leaves_nodes_out(&self) -> bool {
+        !self.has_declared_workload()
+            && !self.schedule.absent.is_empty()
+            && self.run.strategy != Strategy::Exhaustive
     }
 
-    /// The same under another seed, which also makes the choices that no strategy makes, such as the order of a release.
-    pub fn other_seed(&self, number: u64) -> Attempt {
-        let run = Run { seed: self.run.seed.wrapping_add(number), ..self.run.clone() };
-        Attempt { run, ..self.new_schedule(number) }
-    }
-
-    pub fn whole_run(&self) -> Attempt {
-        Attempt { horizon: None, give_up_at: VirtualTime::NEVER, ..self.attempt(Choices::Strategy) }
+    /// The run's own strategy, under the seed that is this much higher. If nodes can be left out, so few runs have them
+    /// all that those take about half of the time.
+    pub fn fresh(&self, number: u32) -> Attempt {
+        let period = 1 + self.schedule.absent.len().div_ceil(self.stored.participants.len().max(1));
+        let choices = if self.leaves_nodes_out() && !(number as usize).is_multiple_of(period) {
+            let network = Schedule { absent: self.schedule.absent.clone(), ..Schedule::default() };
+            Choices::Search { network, salt: 0 }
+        } else {
+            Choices::Strategy
+        };
+        let run = Run { seed: self.run.seed.wrapping_add(number.into()), ..self.run.clone() };
+        Attempt { run, horizon: None, give_up_at: VirtualTime::NEVER, ..self.attempt(choices) }
     }
 }
 
@@ -214,13 +174,13 @@ fn span(rng: &mut Rng) -> Duration {
     Duration::from_micros(rng.u64(least..2 * least))
 }
 
+/// The send that an entry is about. A long log keeps only the entry of its fate.
 fn sending(entry: &Entry) -> Option<Sending> {
-    let What::Send(datagram, _) = &entry.what else { return None };
-    Some(Sending {
-        id: entry.id,
-        from: datagram.from,
-        to: datagram.to?,
-        label: datagram.label,
-        at: entry.time,
-    })
+    let datagram = entry.what.datagram()?;
+    let id = match entry.what {
+        What::Send(..) | What::Drop(..) | What::Delay(..) | What::Hold(_) => entry.id,
+        What::Duplicate(_) | What::Forge(..) => entry.cause?,
+        _ => return None,
+    };
+    Some(Sending { id, from: datagram.from, to: datagram.to?, label: datagram.label, at: datagram.sent })
 }

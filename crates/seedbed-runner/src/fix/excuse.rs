@@ -8,6 +8,7 @@ use seedbed_format::schedule::{Action, Decision, Step};
 use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Ending, Failure, Horizon, Schedule, Which};
 
 use super::Staleness;
+use super::wanted::Wanted;
 use crate::{Error, Runner};
 
 /// The checks that correct code passes whatever is left out.
@@ -44,8 +45,11 @@ impl Runner {
             return Ok(Excuse::None);
         }
         // The shrinker saw every check hold up to the schedule's own failure. The next one need not come at a later time.
-        if ending.time <= own.log.time && !self.track(adapted.clone(), artifact)?.0.has_held(artifact) {
-            return Ok(Excuse::None);
+        if ending.time <= own.log.time {
+            let (tracker, _) = self.track(&Wanted::new(&adapted.run, artifact), adapted.clone())?;
+            if tracker.held.len() as u64 <= artifact.exposure.as_ref().map_or(0, |it| it.holds) {
+                return Ok(Excuse::None);
+            }
         }
         let whole = Attempt {
             choices: Choices::Recorded(Schedule { absent: Vec::new(), ..schedule.clone() }),
@@ -70,7 +74,9 @@ impl Runner {
         Ok(if without_faults.conclusion.failure().is_some_and(|it| it.signature() == failure.signature()) {
             Excuse::LeftOut(whole)
         } else {
-            Excuse::Unclear(whole, Staleness::LeftOut(failure.check.clone()))
+            let why =
+                format!("`{}`, which may be due to the nodes and steps that it leaves out", failure.check);
+            Excuse::Unclear(whole, Staleness::Hidden(why))
         })
     }
 }

@@ -1,41 +1,23 @@
 //! Trying a failure that an exhaustive search found.
 //!
 //! Only the search knows where its test lets a fault fall, and how many there may be. So its faults are not moved, as a
-//! strategy's are. It is made again, to its end, and is also the judge of whether a schedule still suits the test.
+//! strategy's are. A fresh run of it is a whole search, which is also the judge of whether a schedule still suits the test.
 
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Ending, Failure, Reproduction, Run, Strategy};
 
 use super::Staleness;
 use super::excuse::UNCONDITIONAL;
-use super::retiming::has_timed_fault;
-use super::wanted::Wanted;
 use crate::{Error, Runner, Search};
 
 /// What came of looking for something in the attempts of a search.
-enum Sought<T> {
+pub(super) enum Sought<T> {
     Found(T),
     Absent,
     CutShort,
 }
 
 impl Runner {
-    /// A replay that has the wanted failure, if an attempt of its search does.
-    pub(super) fn search_again(&mut self, wanted: &Wanted<'_>) -> Result<Option<Attempt>, Error> {
-        let sought = self.seek(wanted.run, |runner, attempt, ending| match wanted.failure_in(ending) {
-            Some(_) => runner.same_group(wanted, attempt, ending.clone(), &mut 0),
-            None => {
-                wanted.note_alike(ending);
-                Ok(None)
-            }
-        })?;
-        match sought {
-            Sought::Found(replay) => Ok(Some(replay)),
-            Sought::CutShort if has_timed_fault(wanted) => Err(Error::Undecided(Staleness::SearchCutShort)),
-            Sought::CutShort | Sought::Absent => Ok(None),
-        }
-    }
-
     /// Why the failure at which a replay ended may be none of its test's. The searched part moves with the code, and the
     /// stored faults stay where they were.
     pub(super) fn doubt_about_part(
@@ -66,22 +48,8 @@ impl Runner {
         }
     }
 
-    /// The same for a replay that has the wanted failure. The doubt is an [`Error::Undecided`].
-    pub(super) fn demand_within_search(
-        &mut self,
-        wanted: &Wanted<'_>,
-        replay: &Attempt,
-    ) -> Result<(), Error> {
-        if wanted.run.strategy != Strategy::Exhaustive {
-            return Ok(());
-        }
-        let ending = self.try_near(replay)?;
-        self.doubt_about_part(wanted.run, wanted.stored, &ending)?
-            .map_or(Ok(()), |why| Err(Error::Undecided(why)))
-    }
-
     /// Searches `run` until `find` gets something from an attempt.
-    fn seek<T>(
+    pub(super) fn seek<T>(
         &mut self,
         run: &Run,
         mut find: impl FnMut(&mut Self, &Attempt, &Ending) -> Result<Option<T>, Error>,

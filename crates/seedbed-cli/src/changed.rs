@@ -1,0 +1,82 @@
+//! What the commands that try a stored failure on changed code have in common.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use seedbed_format::{Recipe, Trace};
+use seedbed_report::say;
+use seedbed_runner::{Build, Error, Options, Package, Runner, Target};
+
+use crate::args::{BuildArgs, LimitArgs, origin, positive_duration};
+
+/// How much work a trial of changed code may do.
+#[derive(clap::Args, Clone, Debug)]
+pub struct EffortArgs {
+    /// The processor time for measuring how often the failure's own build fails. If it fails too seldom in that time, no
+    /// fix can be confirmed [default: 2m]
+    #[arg(long, value_name = "TIME", value_parser = positive_duration)]
+    effort: Option<Duration>,
+    /// How many fresh runs execute at once [default: one per core]
+    #[arg(long, short, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+}
+
+impl EffortArgs {
+    /// The processor time for measuring.
+    pub fn time(&self) -> Duration {
+        self.effort.unwrap_or(Runner::EFFORT_DEFAULT)
+    }
+
+    /// A runner's options for a trial.
+    pub fn options(&self, limits: &LimitArgs) -> Options {
+        let options = limits.options();
+        let cores = self.jobs.or(thread::available_parallelism().ok()).unwrap_or(options.cores);
+        Options { cores, ..options }
+    }
+
+    /// Starts `build` for a trial, and names any guard that the kernel withholds from it.
+    pub fn start(&self, limits: &LimitArgs, build: &Build) -> Result<Runner, Error> {
+        let runner = Runner::start(build, self.options(limits))?;
+        runner.warnings().for_each(|warning| say(&warning));
+        Ok(runner)
+    }
+}
+
+/// The build on which a failure is tried.
+pub struct Changed {
+    pub build: Build,
+    pub recipe: Option<Recipe>,
+    /// Whether the failure's build may have had other features, so that a pass shows nothing.
+    pub is_guessed: bool,
+}
+
+impl Changed {
+    /// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.
+    /// Away from that code, the kept build will do if the user `only_sets` parameters.
+    pub fn new(file: &Path, trace: &Trace, build: &BuildArgs, only_sets: bool) -> anyhow::Result<Self> {
+        if build.build.is_some() {
+            return Ok(Self { build: build.resolve()?, recipe: None, is_guessed: false });
+        }
+        let kept = Build::beside(file, trace)?;
+        let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
+        let target = origin.clone().map(Target::from).unwrap_or_default();
+        let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
+        if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
+            say("note: using the build that made the file; run this in its project to try changed code");
+            return Ok(Self { build: kept, recipe: trace.recipe.clone(), is_guessed: false });
+        }
+        let guess = || {
+            let profile =
+                origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
+            Recipe { profile: profile.map(String::from), ..Recipe::default() }
+        };
+        let is_told = trace.recipe.is_some() || build.package.is_some() || build.chooses_features();
+        let is_guessed = !is_told && package?.has_features_around;
+        let recipe = trace.recipe.clone().unwrap_or_else(guess);
+        let compiled = build.resolve_as(target.clone(), &recipe)?;
+        let recipe = Some(build.amend(&recipe, target.package.as_deref())).filter(|_| !is_guessed);
+        Ok(Self { build: compiled, recipe, is_guessed })
+    }
+}

@@ -1,0 +1,72 @@
+//! What a later build needs to confirm a fix: how often the failure's own build had it, or a user's word.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Exposure, GroupId};
+
+/// How often fresh runs had a failure, on a build that has its bug.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rate {
+    /// How many had it.
+    pub failures: u32,
+    /// How many there were.
+    pub runs: u32,
+    /// For each other failure that may have kept a run from it, how many had that one in its place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hiders: BTreeMap<GroupId, u32>,
+}
+
+impl Rate {
+    /// How many runs a fix must pass. There is no such number if the failure was seen fewer than three times.
+    ///
+    /// The true rate is unknown. But if it is unchanged, then each of the first `k` failures among all the runs of both
+    /// builds falls to the old one with a chance of `1 / (1 + margin)`. The margin is at least 3, and brings the chance
+    /// that all of them do down to 1 in 1,000.
+    pub fn runs_due(&self) -> Option<u32> {
+        let margin = match self.failures {
+            0..=2 => return None,
+            3 => 9,
+            4 => 5,
+            _ => 3,
+        };
+        Some(self.runs.saturating_mul(margin))
+    }
+}
+
+/// A user's word that some build has fixed a failure, although its schedule was stale there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// How much the scenario tested on that build.
+    pub exposure: Exposure,
+    /// How many decisions found no event.
+    pub unmatched: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The exact chance that a bug of this rate is measured up to its `failures`th failure, and then passes the due runs.
+    fn chance_of_a_false_pass(rate: f64, failures: u32) -> f64 {
+        let (mut exactly, mut total) = (rate.powi(failures as i32), 0.0);
+        for runs in failures..100_000 {
+            let due = Rate { failures, runs, hiders: BTreeMap::new() }.runs_due().unwrap();
+            total += exactly * (1.0 - rate).powi(due as i32);
+            exactly *= (1.0 - rate) * f64::from(runs) / f64::from(runs + 1 - failures);
+        }
+        total
+    }
+
+    #[test]
+    fn a_bug_whose_rate_is_unchanged_passes_at_most_once_in_a_thousand_times() {
+        for rate in [0.9, 0.3, 0.05, 0.001] {
+            for failures in [3, 4, 5, 20] {
+                assert!(chance_of_a_false_pass(rate, failures) <= 0.001, "{rate}, {failures}");
+            }
+        }
+        assert!(chance_of_a_false_pass(0.001, 5) > 0.0009);
+        assert_eq!(Rate { failures: 2, runs: 2, hiders: BTreeMap::new() }.runs_due(), None);
+    }
+}

@@ -1,0 +1,29 @@
+//! Telling whether changed code still has a stored failure.
+//!
+//! No schedule can show that a bug is gone, since any edit may move its race. So "fixed" rests on two things, whichever
+//! command asks:
+//!
+//! - [`rediscovery`]: the failure's own build shows how often fresh runs have it, and the changed build passes many
+//!   more runs than that takes;
+//! - [`exposure`]: the scenario still tests what it did.
+//!
+//! The stored schedule and the search [`nearby`] can only find the failure. They come first because they are quick, and
+//! find a race that an edit has made rarer. [`trial`] puts these together, and [`adapt`] adds what a user sees.
+
+mod adapt;
+mod excuse;
+mod exposure;
+mod nearby;
+mod pool;
+mod rediscovery;
+mod retiming;
+mod searched;
+mod stale;
+mod trial;
+mod wanted;
+
+pub use self::adapt::Adapted;
+pub(crate) use self::exposure::Tracker;
+pub use self::rediscovery::RuledOut;
+pub use self::stale::Staleness;
+pub use self::trial::Presence;

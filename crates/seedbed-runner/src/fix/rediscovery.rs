@@ -1,0 +1,243 @@
+//! Fresh runs: how often they have a failure on its own build, and how many a changed build must pass.
+//!
+//! A fresh run has another seed, takes nothing from the stored schedule, and goes on to its end. So it is as likely to
+//! find a race wherever an edit has moved it. A rate that was measured near the schedule would not carry over. Where the
+//! scenario's checks hold among any nodes, most fresh runs have only those of the shrunk schedule, which is cheaper.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use seedbed_format::{Attempt, Conclusion, Ending, Extent, Failure, Rate, Signature, Strategy, Trace, Which};
+
+use super::Staleness;
+use super::nearby::cost;
+use super::searched::Sought;
+use super::trial::Finding;
+use super::wanted::Wanted;
+use crate::later_failures::extent_of;
+use crate::runner::decided;
+use crate::{Error, Runner};
+
+/// Measuring ends at the first of these many failures if it has used [`MEASURING_EVENTS`], and else at the second.
+const FAILURES_WANTED: [u32; 2] = [5, 20];
+const MEASURING_EVENTS: u64 = 2_000_000;
+/// A changed build's runs go on for this many events even if fewer would do, since an edit may make a failure rarer.
+const PASSING_EVENTS_MIN: u64 = 500_000;
+/// What starting an attempt costs besides the processor time that it reports.
+const ATTEMPT_TIME: Duration = Duration::from_micros(300);
+
+/// What a trial that did not find a failure has shown. It displays as a clause, which with `#` does not call the
+/// failure's build the old one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RuledOut {
+    /// How many fresh runs did not have the failure.
+    pub runs: u32,
+    /// How many of those had another.
+    pub other_failures: u32,
+    /// How often the old build had it.
+    pub old: Option<Rate>,
+}
+
+impl fmt::Display for RuledOut {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "not found in {} runs", self.runs)?;
+        if self.other_failures > 0 {
+            write!(f, ", of which {} failed in other ways", self.other_failures)?;
+        }
+        let build = if f.alternate() { "its own build" } else { "the old build" };
+        match &self.old {
+            Some(Rate { failures, runs, .. }) => write!(f, "; {build} failed {failures} of {runs}"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// What one fresh run showed.
+#[derive(Default)]
+struct Fresh {
+    /// A replay that has the wanted failure.
+    found: Option<Attempt>,
+    has_other_failure: bool,
+    /// Those of its other failures that may have kept it from the wanted one.
+    hiders: BTreeSet<Signature>,
+    /// Why it was not judged to its end.
+    unfinished: Option<String>,
+    events: u64,
+    time: Duration,
+}
+
+impl Fresh {
+    /// Notes an attempt that does not have the wanted signature.
+    fn note_others(&mut self, ending: &Ending) {
+        let Conclusion::Failed(failures) = &ending.conclusion else { return };
+        self.has_other_failure = true;
+        // A panic is a crash too, and may take the race's events with it.
+        let panics = failures.iter().filter(|failure| failure.check == Failure::NO_PANIC);
+        let last = (extent_of(ending) != Extent::Whole).then(|| failures.last());
+        // An edit may change the circumstances of a failure that both builds have.
+        let name = |failure: &Failure| Signature { circumstances: Vec::new(), ..failure.signature() };
+        self.hiders.extend(panics.chain(last).map(name));
+    }
+}
+
+impl Runner {
+    /// The processor time for measuring a failure, unless a user chooses another.
+    pub const EFFORT_DEFAULT: Duration = Duration::from_secs(120);
+
+    /// Records in a failure's artifact what a later build needs to confirm a fix. It does nothing unless the shrunk
+    /// schedule has its failure on this build, and ends once it has used `effort` of processor time.
+    pub fn measure(&mut self, trace: &mut Trace, effort: Duration) -> Result<(), Error> {
+        if trace.artifact().is_none_or(|it| it.rate.as_ref().is_some_and(|rate| rate.runs_due().is_some())) {
+            return Ok(());
+        }
+        if trace.build == self.build.digest() {
+            self.restore(trace, Which::Shrunk)?;
+        }
+        self.adopt_limits(trace);
+        let run = trace.run.clone();
+        let artifact = trace.artifact_mut().expect("it is a failure");
+        let wanted = Wanted::new(&run, artifact);
+        let (tracker, ending) = self.track(&wanted, wanted.itself())?;
+        if wanted.failure_in(&ending).is_none() {
+            return Ok(());
+        }
+        let exposure = tracker.at_failure(&ending, self.defaults(&run)?);
+        let rate = self.rate(&wanted, effort)?;
+        artifact.exposure.get_or_insert(exposure);
+        artifact.rate = Some(rate);
+        Ok(())
+    }
+
+    fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
+        let (mut rate, mut events, mut time) = (Rate::default(), 0, Duration::ZERO);
+        // The failure's own seed was chosen for failing, so it is no sample.
+        self.execute_each(
+            1..,
+            |runner, number| runner.fresh(wanted, number),
+            |fresh| {
+                rate.runs += 1;
+                if fresh.found.is_some() {
+                    rate.failures += 1;
+                } else {
+                    fresh.hiders.iter().for_each(|it| *rate.hiders.entry(it.group()).or_default() += 1);
+                }
+                (events, time) = (events + fresh.events, time + fresh.time);
+                let is_enough = rate.failures >= FAILURES_WANTED[usize::from(events < MEASURING_EVENTS)];
+                if is_enough || time >= effort { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            },
+        )?;
+        Ok(rate)
+    }
+
+    /// Looks for the wanted failure in as many fresh runs as its rate demands.
+    pub(super) fn rediscover(&mut self, wanted: &Wanted<'_>) -> Result<Finding, Error> {
+        let old = wanted.artifact.rate.as_ref();
+        let (due, is_accepted) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.is_some());
+        let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
+        let (mut hiders, mut events) = (BTreeMap::<_, u32>::new(), 0);
+        let ended = self.execute_each(
+            0..,
+            |runner, number| runner.fresh(wanted, number),
+            |fresh| {
+                if let Some(found) = fresh.found {
+                    return ControlFlow::Break(Some(Finding::Found(found.into())));
+                }
+                if let Some(why) = fresh.unfinished {
+                    return ControlFlow::Break(Some(Finding::Unknown(Staleness::Unfinished(why))));
+                }
+                ruled_out.runs += 1;
+                ruled_out.other_failures += u32::from(fresh.has_other_failure);
+                fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
+                events += fresh.events;
+                let due = due.unwrap_or_default();
+                let is_enough = ruled_out.runs >= due && events >= PASSING_EVENTS_MIN;
+                if is_enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
+            },
+        )?;
+        let doubt = || match old.filter(|_| due.is_some()) {
+            _ if is_accepted => None,
+            None => Some(Staleness::Unmeasured(old.cloned())),
+            Some(old) => hider(old, &hiders, ruled_out.runs).map(|it| Staleness::Hidden(it.to_string())),
+        };
+        Ok(ended.flatten().or_else(|| doubt().map(Finding::Unknown)).unwrap_or(Finding::Absent(ruled_out)))
+    }
+
+    /// Executes the fresh run with this number. That of an exhaustive test is a whole search.
+    fn fresh(&mut self, wanted: &Wanted<'_>, number: u32) -> Result<Fresh, Error> {
+        let (attempt, mut fresh, cpu) = (wanted.fresh(number), Fresh::default(), self.usage.cpu);
+        let mut judge = |runner: &mut Self, attempt: &Attempt, ending: &Ending| {
+            fresh.events += cost(ending);
+            fresh.time += ATTEMPT_TIME;
+            if wanted.failure_in(ending).is_none() {
+                fresh.note_others(ending);
+                return Ok(None);
+            }
+            let found = runner.same_group(wanted, attempt, ending.clone(), &mut fresh.events)?;
+            fresh.has_other_failure |= found.is_none();
+            Ok(found)
+        };
+        let sought = match attempt.run.strategy {
+            Strategy::Exhaustive => self.seek(&attempt.run, judge),
+            _ => (self.try_near(&attempt).and_then(decided))
+                .and_then(|ending| judge(self, &attempt, &ending))
+                .map(|found| found.map_or(Sought::Absent, Sought::Found)),
+        };
+        let in_run = |why: &str| Some(format!("in seed {}, {why}", attempt.run.seed));
+        match sought {
+            Ok(Sought::Found(replay)) => fresh.found = Some(replay),
+            Ok(Sought::CutShort) if wanted.artifact.acceptance.is_none() => {
+                fresh.unfinished = in_run("the search was cut short before it had tried every order");
+            }
+            Ok(Sought::Absent | Sought::CutShort) => {}
+            Err(Error::Unfinished(why)) => {
+                fresh.unfinished = in_run(&why);
+                // An attempt that is stuck uses no processor time, and must not be repeated without end.
+                fresh.time += self.limits(&attempt).stuck / 4;
+            }
+            Err(error) => return Err(error),
+        }
+        fresh.time += self.usage.cpu - cpu;
+        Ok(fresh)
+    }
+}
+
+/// The failure that may have taken the wanted one's place, given how many of a changed build's `runs` each cut short.
+///
+/// Such runs count as far as the old build had them too, since its rate was measured among them. Any beyond that, and
+/// beyond chance, might all have had the wanted failure. That matters once they are a third of what its rate predicts.
+fn hider<'a>(old: &Rate, hiders: &'a BTreeMap<Signature, u32>, runs: u32) -> Option<&'a Signature> {
+    let runs = f64::from(runs);
+    let excess = |(signature, &count): (&'a Signature, &u32)| {
+        let was = f64::from(old.hiders.get(&signature.group()).copied().unwrap_or(0));
+        let share = (was + 2.0 * was.sqrt()) / f64::from(old.runs - old.failures).max(1.0);
+        (signature, (f64::from(count) - share * runs).max(0.0))
+    };
+    let excesses = Vec::from_iter(hiders.iter().map(excess));
+    let predicted = runs * f64::from(old.failures) / f64::from(old.runs);
+    let matters = excesses.iter().map(|it| it.1).sum::<f64>() >= predicted / 3.0;
+    excesses.into_iter().max_by(|one, other| one.1.total_cmp(&other.1)).filter(|_| matters).map(|it| it.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_hidden(old: &[(&str, u32)], new: &[(&str, u32)]) -> bool {
+        let named = |check: &str| Signature { check: check.into(), cause: "".into(), circumstances: vec![] };
+        let hiders = old.iter().map(|&(check, count)| (named(check).group(), count)).collect();
+        let new = new.iter().map(|&(check, count)| (named(check), count)).collect();
+        hider(&Rate { failures: 5, runs: 100, hiders }, &new, 300).is_some()
+    }
+
+    #[test]
+    fn another_failure_hides_only_if_it_has_grown_by_a_good_part_of_the_wanted_ones_rate() {
+        assert!(is_hidden(&[], &[("new", 15)]));
+        assert!(is_hidden(&[], &[("new", 3), ("newer", 3)]));
+        assert!(is_hidden(&[("known", 50)], &[("known", 150), ("new", 15)]));
+        assert!(is_hidden(&[("known", 5)], &[("known", 300)]));
+        assert!(!is_hidden(&[], &[("rare", 2)]));
+        assert!(!is_hidden(&[("known", 50)], &[("known", 170)]));
+    }
+}

@@ -1,0 +1,62 @@
+//! Why a trial cannot tell.
+
+use seedbed_format::Rate;
+
+/// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Staleness {
+    /// Nothing says how many runs would find the failure. This is the measurement, if there is one.
+    #[error("{}", unmeasured(.0.as_ref()))]
+    Unmeasured(Option<Rate>),
+    /// This many decisions found no event.
+    #[error("{0} of its decisions found no event")]
+    Unmatched(u32),
+    /// The scenario tests less than it did, as this clause says.
+    #[error("{0}")]
+    Weakened(String),
+    /// This failure may come in the place of the stored one.
+    #[error("another failure may hide its own: {0}")]
+    Hidden(String),
+    /// An attempt hung, died or stopped early, for this reason.
+    #[error("an attempt did not finish: {0}")]
+    Unfinished(String),
+    /// This check fails, but only with a fault that the test's exhaustive search does not place.
+    #[error(
+        "`{0}` fails under it but in no attempt of its search, so one of its faults may now fall outside the searched part"
+    )]
+    OutsideSearch(String),
+}
+
+fn unmeasured(rate: Option<&Rate>) -> String {
+    match rate {
+        Some(Rate { failures, runs, .. }) => {
+            format!("the old build failed only {failures} of {runs} fresh runs, so passing runs show nothing")
+        }
+        None => "no build that has its failure has measured how often fresh runs find it".into(),
+    }
+}
+
+impl Staleness {
+    /// Whether an attempt failed or hung, which no pass of another build makes up for.
+    pub fn shows_bug(&self) -> bool {
+        matches!(self, Self::Hidden(_) | Self::Unfinished(_))
+    }
+
+    /// What would let a trial tell.
+    pub fn advice(&self) -> &'static str {
+        match self {
+            Self::Unmeasured(Some(_)) => {
+                "Measure for longer with --effort, or find the failure in a smaller run."
+            }
+            Self::Unmeasured(None) => {
+                "Measuring needs the failure's build in `builds/` beside its artifact, or `seedbed keep` while the code has the bug."
+            }
+            Self::Unmatched(_) | Self::OutsideSearch(_) => {
+                "A fix that changes the conversation can be right: run the scenario over many seeds."
+            }
+            Self::Weakened(_) => "Let the scenario test as much as it did.",
+            Self::Hidden(_) => "Mend that failure first.",
+            Self::Unfinished(_) => "Mend that, or raise the limit that it met.",
+        }
+    }
+}

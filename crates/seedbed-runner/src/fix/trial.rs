@@ -1,0 +1,127 @@
+//! The one rule by which a build has a stored failure, lacks it, or cannot be told to.
+
+use std::collections::BTreeMap;
+
+use seedbed_format::{Attempt, Failure, Run, Trace, Until};
+
+use super::wanted::Wanted;
+use super::{RuledOut, Staleness};
+use crate::replay::only_failures;
+use crate::{Error, Runner};
+
+/// What came of looking for a failure.
+pub(super) enum Finding {
+    /// This replay has it.
+    Found(Box<Attempt>),
+    Absent(RuledOut),
+    Unknown(Staleness),
+}
+
+/// Whether a build has a stored failure's bug.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// A schedule has a failure of the same group.
+    Found,
+    /// None was found, on this evidence.
+    Absent(RuledOut),
+}
+
+impl Runner {
+    /// Whether this build has the bug of a trace's failure. Failures of other groups do not count, and nor do decisions
+    /// that find no event. If that cannot be told, the error is [`Error::Undecided`].
+    ///
+    /// `measure` is called if the failure is not found near its schedule, and should have its own build
+    /// [measure](Self::measure) it. It gets the trace without the `changes`.
+    pub fn look_for(
+        &mut self,
+        trace: &mut Trace,
+        changes: &BTreeMap<String, String>,
+        measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
+    ) -> Result<Presence, Error> {
+        let run = self.changed_run(trace, changes)?;
+        match self.try_for(trace, &run, measure)? {
+            Finding::Found(_) => Ok(Presence::Found),
+            Finding::Absent(ruled_out) => Ok(Presence::Absent(ruled_out)),
+            Finding::Unknown(why) => Err(Error::Undecided(why)),
+        }
+    }
+
+    /// Whether this build fails in the very race of a trace's failure: under its schedule, or with the timing changed.
+    /// A fresh run might find another bug of the same group. So `false` is no evidence of a fix.
+    pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::of(&run, trace)?;
+        let finding = self.search_near(&wanted).and_then(|found| match found {
+            Some(found) => Ok(Finding::Found(found.into())),
+            None => self.unless_obstructed(&wanted, Finding::Absent(RuledOut::default())),
+        });
+        match self.settle(&wanted, finding)? {
+            Finding::Unknown(why) => Err(Error::Undecided(why)),
+            finding => Ok(matches!(finding, Finding::Found(_))),
+        }
+    }
+
+    /// Looks for the failure of `trace` in `run`: near its schedule, and then in fresh runs.
+    pub(super) fn try_for(
+        &mut self,
+        trace: &mut Trace,
+        run: &Run,
+        measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
+    ) -> Result<Finding, Error> {
+        let wanted = Wanted::of(run, trace)?;
+        if let Some(near) = self.search_near(&wanted).transpose() {
+            return self.settle(&wanted, near.map(|found| Finding::Found(found.into())));
+        }
+        measure(trace)?;
+        if trace.build == self.build.digest() && trace.artifact().is_some_and(|it| it.rate.is_none()) {
+            self.measure(trace, Self::EFFORT_DEFAULT)?;
+        }
+        self.adopt_limits(trace);
+        let wanted = Wanted::of(run, trace)?;
+        let finding = self.rediscover(&wanted).and_then(|finding| self.unless_obstructed(&wanted, finding));
+        self.settle(&wanted, finding)
+    }
+
+    /// The finding, unless the failure was not found and something keeps its schedule from it.
+    fn unless_obstructed(&mut self, wanted: &Wanted<'_>, finding: Finding) -> Result<Finding, Error> {
+        if matches!(finding, Finding::Found(_) | Finding::Unknown(Staleness::Unfinished(_))) {
+            return Ok(finding);
+        }
+        // A panic is a crash too, and may take the race's events with it.
+        if wanted.stored.until == Until::FirstFailure && wanted.artifact.acceptance.is_none() {
+            let so_far = self.try_near(&Attempt { give_up_at: wanted.stored.log.time, ..wanted.itself() })?;
+            let mut failures = so_far.conclusion.earlier_failures().iter().chain(so_far.conclusion.failure());
+            if let Some(panic) = failures.find(|failure| failure.check == Failure::NO_PANIC) {
+                return Ok(Finding::Unknown(Staleness::Hidden(panic.signature().to_string())));
+            }
+        }
+        Ok(self.doubt_about_exposure(wanted)?.map_or(finding, Finding::Unknown))
+    }
+
+    /// Takes a hang for no answer, and so a failure that its exhaustive test would not have.
+    fn settle(&mut self, wanted: &Wanted<'_>, finding: Result<Finding, Error>) -> Result<Finding, Error> {
+        match finding {
+            Ok(Finding::Found(replay)) => {
+                let ending = self.try_near(&replay)?;
+                let doubt = self.doubt_about_part(&replay.run, wanted.stored, &ending)?;
+                Ok(doubt.map_or(Finding::Found(replay), Finding::Unknown))
+            }
+            Err(Error::Unfinished(why)) => Ok(Finding::Unknown(Staleness::Unfinished(why))),
+            other => other,
+        }
+    }
+
+    /// The run of a failure with other parameters. The runner gets that run's limits.
+    pub(super) fn changed_run(
+        &mut self,
+        trace: &Trace,
+        changes: &BTreeMap<String, String>,
+    ) -> Result<Run, Error> {
+        trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
+        self.adopt_limits(trace);
+        let mut run = trace.run.clone();
+        run.parameters.extend(changes.clone());
+        self.check_names(&run.scenario, run.parameters.keys())?;
+        Ok(run)
+    }
+}

@@ -38,6 +38,12 @@ pub trait Host {
     /// Allocates from now on from the scenario's own heap, or else from the simulator's.
     fn use_scenarios_heap(&self, _is_used: bool) {}
 
+    /// Why node code that gets past the host could reach a real network, if the host is meant to prevent that and cannot.
+    /// Nodes are then refused any address outside 127.0.0.0/8.
+    fn isolation_gap(&self) -> Option<String> {
+        None
+    }
+
     /// Whether the nodes of this attempt may share the results of pure functions.
     fn allows_sharing(&self) -> bool {
         true

@@ -139,6 +139,10 @@ impl Host for SealedHost {
         if is_used { Heap::SCENARIO } else { Heap::SIMULATOR }.select();
     }
 
+    fn isolation_gap(&self) -> Option<String> {
+        super::isolation::gap()
+    }
+
     fn allows_sharing(&self) -> bool {
         self.allows_sharing
     }

@@ -7,6 +7,7 @@
 mod child;
 mod clock;
 mod greeting;
+mod isolation;
 mod start;
 mod watch;
 
@@ -23,6 +24,7 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// Answers the runner until it closes stdin.
 fn serve(mut withheld: Vec<Guard>) -> Result<()> {
+    isolation::isolate();
     let (requests, mut replies) =
         (take_descriptor(libc::STDIN_FILENO)?, take_descriptor(libc::STDOUT_FILENO)?);
     // From here on, not even a stray print can reach the runner.

@@ -39,6 +39,9 @@ pub struct Trace {
     /// How the build of a failure was compiled, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recipe: Option<Recipe>,
+    /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_places: bool,
 }
 
 /// Those of a run's limits that the user set above the usual ones.
@@ -116,6 +119,7 @@ impl Trace {
             extent: Extent::Unknown,
             limits: RaisedLimits::default(),
             recipe: None,
+            has_places: false,
         }
     }
 
@@ -175,6 +179,7 @@ impl Trace {
         Self {
             limits: self.limits,
             recipe: self.recipe.clone(),
+            has_places: self.has_places,
             ..Self::new(self.build, self.run.clone(), evidence)
         }
     }

@@ -29,8 +29,8 @@ pub enum Input<'a> {
     Command(&'a [u8]),
     /// A signal from the scenario.
     Signal(Signal),
-    /// A datagram whose sender wanted errors found nothing to receive it.
-    PortClosed(ClosedPort),
+    /// A datagram whose sender wanted errors found nothing to receive it. The answer holds the start of its bytes.
+    PortClosed(ClosedPort, &'a [u8]),
     /// The stall of the thread with this number has ended.
     EndOfStall(u32),
     /// The sync with this token failed. Only the sync of a file or directory can.
@@ -142,7 +142,7 @@ impl<N: Node> Process for NodeProcess<N> {
             Input::Datagram { from, payload, .. } => self.node.on_datagram(cx, from, payload),
             Input::Timer(token) => self.node.on_timer(cx, token),
             Input::Synced(token) => self.node.on_synced(cx, token),
-            Input::PortClosed(_) => unreachable!("such a node asks for no errors"),
+            Input::PortClosed(..) => unreachable!("such a node asks for no errors"),
             Input::EndOfStall(_) => unreachable!("a node without threads reports no stall"),
             Input::SyncFailed(_) => unreachable!("a sync of named values never fails"),
             Input::Command(bytes) => self.node.on_command(cx, decode(bytes)),

@@ -38,6 +38,7 @@ impl World {
 
     /// Cuts the node's power, which takes its process and its unsynced writes, and cancels its next boot.
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
+        self.network.closed_ports.set_powered(node, false);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.cut_disk_power(node, id);
             self.end_process(node, waiting);
@@ -51,6 +52,7 @@ impl World {
     /// Ends only the node's process, and cancels its next boot.
     pub fn kill(&mut self, node: NodeId, id: EventId, decided: bool) {
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
+            self.network.closed_ports.set_powered(node, true);
             self.keep_disk_powered(node, id, decided);
             self.end_process(node, waiting);
         }
@@ -67,8 +69,8 @@ impl World {
                 Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
                 Waiting::Datagram(slot) => self.network.lose(slot, Loss::Down, false, &mut self.timeline),
                 Waiting::Command { id, .. } => commands.push(id),
-                Waiting::PortClosed(..)
-                | Waiting::Timer(..)
+                Waiting::PortClosed(id, _) => _ = self.network.closed_ports.take_returned(id),
+                Waiting::Timer(..)
                 | Waiting::EndOfStall(_)
                 | Waiting::Synced { .. }
                 | Waiting::Signal(..) => {}

@@ -25,7 +25,9 @@ impl World {
     #[inline]
     pub fn arrive(&mut self, slot: u32) {
         let loss = match self.network.arrive(slot, &self.routes, &self.impairments, self.timeline.now()) {
-            Ok(to) if !self.nodes[to.index()].up => Loss::Down,
+            Ok(to) if !self.nodes[to.index()].up => {
+                return self.network.refuse_while_down(slot, to, &mut self.timeline);
+            }
             Ok(_) if self.network.flight(slot).is_orphan => Loss::Dropped,
             Ok(to) => return self.deliver(slot, to),
             Err(loss) => loss,
@@ -92,9 +94,9 @@ impl World {
     }
 
     pub(super) fn report_closed_port(&mut self, node: NodeId, id: EventId, closed: ClosedPort) {
-        if self.nodes[node.index()].up
-            && !self.nodes.keep_if_paused(node, self.now(), || Waiting::PortClosed(id, closed))
-        {
+        if !self.nodes[node.index()].up {
+            self.network.closed_ports.take_returned(id);
+        } else if !self.nodes.keep_if_paused(node, self.now(), || Waiting::PortClosed(id, closed)) {
             self.timeline.record(id, None, node, false, RecordKind::PortClosed(closed.destination.into()));
             self.start_turn(node, id, InputKind::PortClosed(closed));
         }
@@ -163,6 +165,7 @@ impl World {
         if self.recorder.is_some() {
             self.record_turn(node, matches!(input, InputKind::Timer(..)));
         }
+        let returned;
         let input = match input {
             InputKind::Boot => Input::Boot,
             InputKind::Datagram(slot) => {
@@ -176,7 +179,10 @@ impl World {
             InputKind::Timer(token, _) => Input::Timer(token),
             InputKind::Synced(token) => Input::Synced(token),
             InputKind::Signal(signal) => Input::Signal(signal),
-            InputKind::PortClosed(closed) => Input::PortClosed(closed),
+            InputKind::PortClosed(closed) => {
+                returned = self.network.closed_ports.take_returned(id);
+                Input::PortClosed(closed, &returned)
+            }
             InputKind::EndOfStall(thread) => Input::EndOfStall(thread),
             InputKind::SyncFailed(token) => Input::SyncFailed(token),
             InputKind::Command(bytes) => Input::Command(self.timeline.log.bytes.get(bytes)),

@@ -2,6 +2,7 @@
 
 mod busy_loops;
 mod classifiers;
+mod closed_ports;
 mod crashes;
 mod files;
 mod fixture;

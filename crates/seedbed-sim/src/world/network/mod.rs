@@ -3,6 +3,7 @@
 //! A datagram is named by the slot of its [`Flight`]. The network chooses no fault, and carries out those it is given.
 //! A parameter called `decided` is true if a decision of the schedule is the cause, and false if the scenario is.
 
+mod closed_ports;
 mod cuts;
 mod forgeries;
 mod gates;
@@ -21,13 +22,12 @@ use crate::log_hash::fold;
 use crate::message::encode;
 use crate::queue::Task;
 use crate::record::{NO_NODE, RecordKind};
-use crate::{ClosedPort, Datagram, Faults, LinkQuality, Links, Loss, Packets};
+use crate::{Datagram, Faults, LinkQuality, Links, Loss, Packets};
 use cuts::Cuts;
 use gates::GateState;
 use order::{LinkEnds, Order};
 use rustc_hash::FxHashMap;
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use std::net::{IpAddr, SocketAddrV4};
 use std::time::Duration;
 
 /// The smallest step of virtual time.
@@ -36,6 +36,7 @@ pub(super) const TICK: Duration = Duration::from_nanos(1);
 #[derive(Default)]
 pub(crate) struct Network {
     pub links: Links,
+    pub closed_ports: closed_ports::ClosedPorts,
     pub unheard: unheard::Tally,
     /// The schedule's constant base latency, if it has one.
     pub constant_latency: Option<Duration>,
@@ -229,27 +230,6 @@ impl Network {
         let flight = &mut self.flights[slot];
         flight.local_port = impairments.admit(&flight.datagram, receiver, spared, routes, now)?;
         Ok(receiver)
-    }
-
-    /// Has the sender be told if the datagram's port is closed.
-    pub(super) fn report_errors(&mut self, slot: u32, source_port: u16) {
-        self.flights[slot].errors_to = Some(source_port);
-    }
-
-    /// Loses a datagram that nothing in its receiver takes. If its sender wants errors, the news travels back with a base
-    /// latency, unless a partition lies in its way now. No other fault touches it.
-    pub(super) fn refuse(&mut self, slot: u32, receiver: NodeId, timeline: &mut Timeline) {
-        let Flight { id, datagram: Datagram { from, destination, .. }, errors_to, .. } = self.flights[slot];
-        if let Some(source_port) = errors_to
-            && !self.cuts.block(receiver, from)
-            && let IpAddr::V4(ip) = destination.ip().to_canonical()
-        {
-            let closed = ClosedPort { source_port, destination: SocketAddrV4::new(ip, destination.port()) };
-            let news = follow(id, Branch::End, 0);
-            let latency = self.draw_latency(news, self.latencies_between((receiver, from)));
-            timeline.schedule(timeline.now() + latency, news, Task::PortClosed(from, closed));
-        }
-        self.lose(slot, Loss::Unreachable, false, timeline);
     }
 
     /// Ends the flight of a datagram that its receiver has handled.

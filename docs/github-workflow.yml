@@ -96,14 +96,18 @@ jobs:
         env:
           GH_TOKEN: ${{ github.token }}
         run: |
+          # Each answer of `gh` is assigned by itself, since the shell ignores a failure inside a list or a condition.
+          nights=$(gh run list --workflow seedbed.yml --event schedule --status completed --limit 10 \
+            --json databaseId --jq '.[].databaseId')
           # A night that did not compile has no report, so the one before it is taken.
-          for night in $(gh run list --workflow seedbed.yml --event schedule --status completed --limit 10 \
-            --json databaseId --jq '.[].databaseId'); do
+          for night in $nights; do
+            kept=$(gh api "repos/{owner}/{repo}/actions/runs/$night/artifacts?name=seedbed-out" \
+              --jq '.artifacts[] | select(.expired | not) | .id')
+            [ -n "$kept" ] || continue
             rm -rf last
-            if gh run download "$night" --name seedbed-out --dir last && tar -xzf last/seedbed-out.tar.gz -C last &&
-              [ -f last/out/report.json ]; then
-              break
-            fi
+            gh run download "$night" --name seedbed-out --dir last
+            tar -xzf last/seedbed-out.tar.gz -C last
+            [ ! -f last/out/report.json ] || break
           done
           unset GH_TOKEN
           if [ ! -f last/out/report.json ]; then

@@ -56,16 +56,13 @@ impl Build {
         open().map_err(|error| Error::Unusable(path.into(), error))
     }
 
-    /// Opens an executable that cargo has just compiled, and takes in the shared libraries that it compiled for it. Those
-    /// are in the `directories` that lie under `build/` beside the executable's own directory.
+    /// Opens an executable that cargo has just compiled, and takes in the shared libraries that it names, from
+    /// `directories` of cargo's output.
     pub fn open_compiled(path: &Path, directories: impl IntoIterator<Item = PathBuf>) -> Result<Self, Error> {
-        if let Some(outputs) = path.ancestors().nth(2).map(|profile| profile.join("build")) {
-            let directories =
-                Vec::from_iter(directories.into_iter().filter(|each| each.starts_with(&outputs)));
-            if !directories.is_empty() {
-                let gathered = Libraries::used_by(path, &directories).and_then(|used| used.put_beside(path));
-                gathered.map_err(|error| Error::Unusable(path.into(), error))?;
-            }
+        let directories = Vec::from_iter(directories);
+        if !directories.is_empty() {
+            let gathered = Libraries::used_by(path, &directories).and_then(|used| used.put_beside(path));
+            gathered.map_err(|error| Error::Unusable(path.into(), error))?;
         }
         Self::open(path)
     }

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use memchr::memmem;
 use seedbed_format::write_whole;
 
 /// Where the loader looks first.
@@ -40,9 +41,15 @@ impl Libraries {
         let (mut used, mut unread) = (BTreeMap::new(), vec![executable.to_owned()]);
         while let Some(user) = unread.pop().filter(|_| !candidates.is_empty()) {
             let code = fs::read(user)?;
-            let code = String::from_utf8_lossy(&code);
+            // There may be hundreds of candidates, so the code is searched once for what their names have in common.
+            let marks = Vec::from_iter(memmem::find_iter(&code, ".so"));
+            let is_named = |path: &mut PathBuf| {
+                let name = name_of(path).as_encoded_bytes();
+                let stem = memmem::find(name, b".so").unwrap_or_default();
+                marks.iter().any(|mark| code[mark.saturating_sub(stem)..].starts_with(name))
+            };
             // The loader is told a library's name, and so is `dlopen`.
-            for path in candidates.extract_if(.., |path| code.contains(&*name_of(path).to_string_lossy())) {
+            for path in candidates.extract_if(.., is_named) {
                 if !used.contains_key(name_of(&path)) {
                     used.insert(name_of(&path).to_owned(), fs::read(&path)?);
                     unread.push(path);

@@ -119,11 +119,11 @@ fn a_kept_failure_whose_target_is_gone_is_red() {
 
     // While that target exists, the file is its business, unless the scenario may have moved here.
     project.sh("mkdir tests && touch tests/old-target.rs").exits(0);
-    project.test("", "lucky").exits(0).says("If `duplicate` has moved here");
+    project.test("env -u CARGO", "lucky").exits(0).says("If `duplicate` has moved here");
     fs::remove_file(kept).unwrap();
     trace.run.scenario = "its_own".into();
     Regressions::of(&project.path(""), "old_target").keep(&trace).unwrap();
-    assert!(!project.test("", "lucky").exits(0).stderr.contains("old_target"));
+    assert!(!project.test("env -u CARGO", "lucky").exits(0).stderr.contains("old_target"));
 
     project.sh("mv seedbed-regressions/old_target/* seedbed-regressions").exits(0);
     project.test("", "lucky").exits(RED).says("it is in no test target's directory");
@@ -145,8 +145,8 @@ fn a_test_that_should_fail_tries_its_kept_failures_too() {
 #[test]
 fn artifacts_go_to_a_target_directory_that_cargo_did_not_make() {
     let project = Project::new();
-    let script = "rm CACHEDIR.TAG && mkdir -p member volume/debug/deps && ln build volume/debug/deps && cd member && \
-                  ../volume/debug/deps/build --include-ignored --nocapture --exact planted::red";
+    let script = "rm CACHEDIR.TAG && mkdir -p member volume/any/shape && ln build volume/any/shape && cd member && \
+                  CARGO_TARGET_DIR=../volume ../volume/any/shape/build --include-ignored --nocapture --exact planted::red";
     let said = project.sh(script).exits(RED);
     assert!(project.path("volume/seedbed/builds").exists());
     project.sh(said.offered("replay")).exits(100);

@@ -9,19 +9,6 @@ use crate::fixture::Project;
 const RED: i32 = 101;
 
 #[test]
-fn a_kept_failure_whose_target_has_lost_its_last_scenario_is_red() {
-    let project = Project::new();
-    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
-    trace.run.scenario = "its_own".into();
-    Regressions::of(&project.path(""), "other").keep(&trace).unwrap();
-    project.sh("mkdir tests && touch -d @1 tests/other.rs && cargo test --no-run --test other").exits(0);
-    let test = "ln -f build target/debug/deps && target/debug/deps/build --nocapture --exact planted::lucky";
-    project.sh(test).exits(RED).says("the test target `other` has no scenario");
-    // An executable that is older than its source says nothing.
-    project.sh(&format!("touch -d tomorrow tests/other.rs && {test}")).exits(0);
-}
-
-#[test]
 fn a_kept_failure_whose_target_cargo_does_not_test_is_red_and_no_more_are_kept() {
     let project = Project::new();
     let file = project.catch("").1;
@@ -29,7 +16,7 @@ fn a_kept_failure_whose_target_cargo_does_not_test_is_red_and_no_more_are_kept()
     trace.run.scenario = "its_own".into();
     Regressions::of(&project.path(""), "other").keep(&trace).unwrap();
     project.sh("mkdir tests && touch tests/other.rs").exits(0);
-    project.test("", "lucky").exits(0);
+    project.test("env -u CARGO", "lucky").exits(0);
     project.sh(r#"printf '\n[[test]]\nname = "other"\ntest = false\n' >> Cargo.toml"#).exits(0);
     project.test("", "lucky").exits(RED).says("leaves out the target `other`");
 

@@ -27,7 +27,7 @@ fn compiled_with(profiles: &str, config: &str, variables: &str) -> [String; 2] {
         fs::write(project.path(name), text).unwrap();
     }
     project.sh(&format!("{variables} seedbed build")).says("[optimized + debuginfo]").says("found no");
-    let optimised = "$(find target/seedbed-run/deps -name 'node-*' -executable) --nocapture";
+    let optimised = "$(find target/seedbed-run -name 'node-*' -type f -executable) --nocapture";
     [&format!("{variables} cargo test --lib -- --nocapture"), optimised].map(|line| {
         let said = project.sh(&format!("{line} --quiet")).exits(0);
         Vec::from_iter(said.stdout.lines().filter(|line| line.ends_with("true") || line.ends_with("false")))

@@ -27,13 +27,10 @@ fn project() -> Project {
 fn a_failure_of_cargo_test_is_tried_again_with_its_packages_features_and_profile() {
     let project = project();
     // A shell called `cargo` is the test's parent, with the script `test` and cargo's flags as its arguments.
-    fs::write(
-        project.path("test"),
-        "release/deps/build --include-ignored --nocapture --exact planted::red; exit",
-    )
-    .unwrap();
-    project.sh("mkdir -p release/deps bin && ln build release/deps && ln -s /bin/sh bin/cargo").exits(0);
-    let said = project.sh("bin/cargo test --workspace -F strict").exits(101);
+    fs::write(project.path("test"), "./build --include-ignored --nocapture --exact planted::red; exit")
+        .unwrap();
+    project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
+    let said = project.sh("bin/cargo test -r --workspace -F strict").exits(101);
     assert!(
         said.offered("rerun").contains("cargo test --release --workspace '--features=strict' --"),
         "{said:?}"
@@ -44,6 +41,18 @@ fn a_failure_of_cargo_test_is_tried_again_with_its_packages_features_and_profile
     for flag in ["--workspace", "--features=strict", "--profile=release"] {
         assert!(asked.contains(flag) && !asked.contains("--package"), "{asked}");
     }
+}
+
+#[test]
+fn a_file_that_has_a_hash_for_its_profile_is_compiled_with_the_same_assertions() {
+    let project = project();
+    let file = project.catch("").1;
+    let recipe = Some(Recipe { profile: Some("98cdba58932227ca".into()), ..Recipe::default() });
+    let trace = Trace { recipe, ..Trace::read(&project.path(&file)).unwrap() };
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    project.sh(&format!("CARGO=./cargo seedbed replay {file} --adapt")).exits(100);
+    let profile = if cfg!(debug_assertions) { "--profile=test" } else { "--profile=release" };
+    assert!(fs::read_to_string(project.path("asked")).unwrap().contains(profile));
 }
 
 #[test]

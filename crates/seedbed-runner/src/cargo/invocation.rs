@@ -1,10 +1,11 @@
 //! How cargo compiled the test executable that is running.
 //!
-//! Cargo tells a test neither its features nor the packages that were chosen with it, whose features are unified with its
-//! own. But cargo, or nextest, is the test's parent process, and has both on its command line.
+//! Cargo tells a test neither its profile, nor its features, nor the packages that were chosen with it, whose features are
+//! unified with its own. But cargo, or nextest, is the test's parent process, and has them on its command line.
 
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::{env, fs};
 
 use seedbed_format::Recipe;
@@ -16,66 +17,104 @@ use crate::Error;
 const FLAGS: [&str; 6] =
     ["--features", "--all-features", "--no-default-features", "--package", "--workspace", "--exclude"];
 
+/// A command line of `cargo test` or nextest.
+#[derive(Debug, Default)]
+pub(super) struct Invocation {
+    pub recipe: Recipe,
+    /// Where it was given.
+    pub directory: PathBuf,
+    /// The flags that configure cargo itself. They can run any program, so they are never stored.
+    pub configuration: Vec<String>,
+    /// The value of `--target`.
+    pub platform: Option<String>,
+    /// The value of `--target-dir`.
+    pub target_directory: Option<PathBuf>,
+    /// Whether it names single targets, and so leaves out the others.
+    pub names_targets: bool,
+}
+
+impl Invocation {
+    /// The one that has started this process, if any.
+    pub fn of_this_test() -> Option<Self> {
+        let parent = PathBuf::from(format!("/proc/{}", parent_id()));
+        let line = String::from_utf8(fs::read(parent.join("cmdline")).ok()?).ok()?;
+        let here = fs::read_link(parent.join("cwd")).ok()?;
+        let package = fs::canonicalize(env::var_os("CARGO_MANIFEST_DIR")?).ok()?;
+        let is_root = package.join("Cargo.lock").exists();
+        let parsed = parse(&line, |directory| !is_root && here.join(directory).starts_with(&package))?;
+        let target_directory = parsed.target_directory.as_ref().map(|directory| here.join(directory));
+        Some(Self { directory: here, target_directory, ..parsed })
+    }
+
+    /// Cargo, in the same directory and with the same configuration.
+    pub fn cargo(&self) -> Command {
+        let mut cargo = super::cargo();
+        cargo.current_dir(Path::new(".").join(&self.directory)).args(&self.configuration);
+        cargo.envs(self.target_directory.iter().map(|directory| ("CARGO_TARGET_DIR", directory)));
+        cargo.envs(self.platform.iter().map(|platform| ("CARGO_BUILD_TARGET", platform)));
+        cargo
+    }
+}
+
 /// How this process's executable was compiled, if `cargo test` or nextest has started it.
 pub fn recipe_of_this_test() -> Option<Recipe> {
-    let parent = PathBuf::from(format!("/proc/{}", parent_id()));
-    let line = String::from_utf8(fs::read(parent.join("cmdline")).ok()?).ok()?;
-    let (here, executable) = (fs::read_link(parent.join("cwd")).ok()?, env::current_exe().ok()?);
-    let package = fs::canonicalize(env::var_os("CARGO_MANIFEST_DIR")?).ok()?;
-    let is_root = package.join("Cargo.lock").exists();
-    // Each profile has its own directory, which holds `deps`.
-    let profile = match executable.ancestors().nth(2)?.file_name()?.to_str()? {
-        "debug" => "test",
-        other => other,
-    };
-    let recipe = parse(&line, |directory| !is_root && here.join(directory).starts_with(&package))?;
-    Some(Recipe { profile: Some(profile.into()), ..recipe })
+    Invocation::of_this_test().map(|invocation| invocation.recipe)
 }
 
 /// Reads a command line whose words end in zero bytes. `is_in_member` says whether cargo, started in a directory, would
 /// choose the test's package by itself.
-fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Recipe> {
+fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Invocation> {
     let mut words = line.split_terminator('\0').take_while(|&word| word != "--");
     let program = Path::new(words.next()?).file_name()?.to_str()?;
     if !["cargo", "cargo-nextest"].contains(&program) {
         return None;
     }
-    // Any other name may be an alias with flags of its own, and that includes `t`.
-    loop {
-        match words.next()? {
-            "test" | "nextest" => break,
-            "--color" | "--config" | "-C" | "-Z" => _ = words.next(),
-            flag if flag.starts_with(['-', '+']) => {}
-            _ => return None,
-        }
-    }
+    let (mut subcommand, mut invocation, mut profile) = (None, Invocation::default(), "test");
     let (mut features, mut packages, mut directory) = (Features::default(), Vec::new(), Path::new(""));
     while let Some(word) = words.next() {
         // Short flags can share a dash, as in `-qF`.
         let short = word.strip_prefix('-').map(|letters| letters.trim_start_matches(['q', 'r', 'v']));
+        if short.is_some_and(|rest| word[..word.len() - rest.len()].contains('r')) {
+            profile = "release";
+        }
         let (flag, attached) = match short.and_then(|letters| letters.split_at_checked(1)) {
-            Some((letter @ ("F" | "p"), rest)) => (
-                if letter == "F" { "--features" } else { "--package" },
-                (!rest.is_empty()).then(|| rest.trim_start_matches('=')),
-            ),
+            Some((letter @ ("F" | "p" | "Z"), rest)) => {
+                (letter, (!rest.is_empty()).then(|| rest.trim_start_matches('=')))
+            }
             _ => word.split_once('=').map_or((word, None), |(flag, value)| (flag, Some(value))),
         };
         let mut value = || attached.or_else(|| words.next());
         match flag {
-            "--features" => features.features.push(value()?.into()),
+            "--features" | "F" => features.features.push(value()?.into()),
             "--all-features" => features.all_features = true,
             "--no-default-features" => features.no_default_features = true,
-            "--package" => packages.push(format!("--package={}", value()?)),
+            "--package" | "p" => packages.push(format!("--package={}", value()?)),
             "--exclude" => packages.push(format!("--exclude={}", value()?)),
             "--workspace" | "--all" => packages.push("--workspace".into()),
             "--manifest-path" => directory = Path::new(value()?).parent()?,
+            "--release" => profile = "release",
+            // Nextest has profiles of its own.
+            "--profile" if subcommand == Some("test") => profile = value()?,
+            "--cargo-profile" => profile = value()?,
+            "--config" => invocation.configuration.push(format!("--config={}", value()?)),
+            "Z" => invocation.configuration.push(format!("-Z{}", value()?)),
+            "--offline" | "--locked" | "--frozen" => invocation.configuration.push(flag.into()),
+            "--target" => invocation.platform = Some(value()?.into()),
+            "--target-dir" => invocation.target_directory = Some(value()?.into()),
+            "--lib" | "--bin" | "--test" | "--example" | "--bench" => invocation.names_targets = true,
+            "--color" | "-C" => _ = value(),
             // Another command has compiled what these run.
             "--archive-file" | "--binaries-metadata" => return None,
-            _ => {}
+            _ if subcommand.is_some() || word.starts_with(['-', '+']) => {}
+            "test" | "nextest" => subcommand = Some(word),
+            // Any other name may be an alias with flags of its own, and that includes `t`.
+            _ => return None,
         }
     }
+    subcommand?;
     let packages = (!packages.is_empty() || !is_in_member(directory)).then_some(packages);
-    Some(Recipe { profile: None, features: features.flags(), packages })
+    let recipe = Recipe { profile: Some(profile.into()), features: features.flags(), packages };
+    Some(Invocation { recipe, ..invocation })
 }
 
 /// Refuses a recipe that has a flag which seedbed would not have put there.
@@ -96,7 +135,8 @@ mod tests {
     /// The recipe's flags, if cargo is started in the member `sim` or else at the root.
     fn flags(line: &str, starts_in_member: bool) -> Option<String> {
         let recipe =
-            parse(&line.replace(' ', "\0"), |directory| starts_in_member || directory.ends_with("sim"))?;
+            parse(&line.replace(' ', "\0"), |directory| starts_in_member || directory.ends_with("sim"))?
+                .recipe;
         check(&recipe).unwrap();
         Some([recipe.packages.unwrap_or(vec!["alone".into()]), recipe.features].concat().join(" "))
     }
@@ -131,6 +171,22 @@ mod tests {
             "cargo-nextest nextest run --archive-file a.tar.zst",
         ] {
             assert_eq!(flags(line, true), None, "{line}");
+        }
+    }
+
+    #[test]
+    fn a_command_line_gives_its_profile() {
+        for (line, expected) in [
+            ("cargo test -p rust -Fr -- --release", "test"),
+            ("cargo test --release", "release"),
+            ("cargo test -qrp sim", "release"),
+            ("cargo test --profile fuzz", "fuzz"),
+            ("cargo-nextest nextest run --profile ci", "test"),
+            ("cargo-nextest nextest run -r --profile=ci", "release"),
+            ("cargo-nextest nextest run --cargo-profile=fuzz -P ci", "fuzz"),
+        ] {
+            let recipe = parse(&line.replace(' ', "\0"), |_| true).unwrap().recipe;
+            assert_eq!(recipe.profile.as_deref(), Some(expected), "{line}");
         }
     }
 

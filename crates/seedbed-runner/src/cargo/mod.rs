@@ -2,7 +2,9 @@
 
 mod blocks;
 mod invocation;
+mod output;
 mod profile;
+mod running_test;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -10,12 +12,13 @@ use std::process::{Command, Output, Stdio};
 use std::{env, fs};
 
 use seedbed_format::protocol::{BuildOrigin, ProtocolError};
-use seedbed_format::{Provenance, Recipe, suggest};
+use seedbed_format::{Recipe, suggest};
 use serde::Deserialize;
 
 use crate::{Build, Error, Options, Runner};
 use blocks::Blocks;
 pub use invocation::recipe_of_this_test;
+use output::Directories;
 
 /// A test target of this name is taken to hold the scenarios, which saves compiling the others.
 const USUAL_TARGET: &str = "scenarios";
@@ -65,6 +68,8 @@ impl Features {
 pub struct Package {
     /// Its name.
     pub name: String,
+    /// What cargo calls it. Its name may also be that of a dependency, such as its own last release.
+    id: String,
     /// Its edition of Rust.
     pub edition: String,
     /// Its `Cargo.toml`.
@@ -81,7 +86,7 @@ pub struct Package {
     metadata: serde_json::Value,
     /// Where its workspace is compiled to.
     #[serde(skip)]
-    target_directory: PathBuf,
+    directories: Directories,
     /// Whether any member of its workspace has features.
     #[serde(skip)]
     pub has_features_around: bool,
@@ -98,45 +103,21 @@ struct CargoTarget {
     name: String,
     kind: Vec<String>,
     test: bool,
-    #[serde(default)]
-    src_path: PathBuf,
 }
 
 #[derive(Deserialize)]
 struct Metadata {
     packages: Vec<Package>,
     workspace_root: PathBuf,
-    target_directory: PathBuf,
-}
-
-/// The part of cargo's `compiler-artifact` message that announces an executable.
-#[derive(Deserialize)]
-struct Compiled {
-    target: CargoTarget,
-    profile: CargoProfile,
-    features: Vec<String>,
-    executable: PathBuf,
-    manifest_path: Option<PathBuf>,
-}
-
-/// What cargo says of a build script.
-#[derive(Deserialize)]
-struct ScriptOutput {
-    /// Each is a directory, perhaps after a kind such as `native=`.
-    linked_paths: Vec<String>,
-}
-
-#[derive(Deserialize)]
-struct CargoProfile {
-    test: bool,
+    #[serde(flatten)]
+    directories: Directories,
 }
 
 impl Package {
     /// The package called `name`; without one, the only package, or else the one around the current directory.
     pub fn find(name: Option<&str>) -> Result<Self, Error> {
         let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
-        let Ok(Metadata { packages, workspace_root, target_directory }) =
-            serde_json::from_slice(&output.stdout)
+        let Ok(Metadata { packages, workspace_root, directories }) = serde_json::from_slice(&output.stdout)
         else {
             let why = String::from_utf8_lossy(&output.stderr);
             return Err(Error::Input(format!(
@@ -161,7 +142,7 @@ impl Package {
         };
         let has_features_around = packages.iter().any(|package| !package.features.is_empty());
         found
-            .map(|package| Self { workspace_root, target_directory, has_features_around, ..package.clone() })
+            .map(|package| Self { workspace_root, directories, has_features_around, ..package.clone() })
             .map_err(Error::Input)
     }
 
@@ -200,12 +181,6 @@ impl Package {
         )
     }
 
-    /// The root source file of each of its targets whose crate has this name.
-    pub fn crate_roots<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Path> {
-        let named = self.targets.iter().filter(move |target| target.name.replace('-', "_") == name);
-        named.map(|target| target.src_path.as_path())
-    }
-
     /// The git commit that is checked out around it, if there is one.
     fn commit(&self) -> Option<String> {
         let mut git = Command::new("git");
@@ -226,10 +201,23 @@ impl Package {
     /// The names of the packages that its tests may use, its own included.
     fn packages_used(&self) -> Result<Vec<String>, Error> {
         let mut tree = cargo();
-        tree.args(["tree", "--all-features", "--prefix=none", "--package", &self.name])
+        tree.args(["tree", "--all-features", "--prefix=none", "--package", &self.id])
             .stderr(Stdio::inherit());
         let lines = String::from_utf8_lossy(&output(&mut tree)?.stdout).into_owned();
         Ok(lines.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect())
+    }
+
+    /// Has `cargo` compile some of its test targets with a recipe's features. The profile is left to the caller.
+    fn test_command(&self, mut cargo: Command, recipe: &Recipe, selection: &[&str]) -> Command {
+        cargo.args(["test", "--no-run", "--message-format=json-render-diagnostics"]);
+        match &recipe.packages {
+            Some(flags) => cargo.args(flags),
+            None => cargo.args(["--package", &self.id]),
+        };
+        let manifest = if recipe.packages.is_some() { &self.workspace_root } else { self.directory() };
+        cargo.arg("--manifest-path").arg(manifest.join("Cargo.toml"));
+        cargo.args(selection).args(&recipe.features);
+        cargo
     }
 
     /// Cargo's flags for the test target called `name`, or whose crate is.
@@ -237,9 +225,13 @@ impl Package {
         let tested = || self.targets.iter().filter(|target| target.test);
         let named = tested().filter(|target| target.name == name || target.name.replace('-', "_") == name);
         match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
-            Some(target) if target.kind == ["test"] => Ok(vec!["--test", &target.name]),
-            Some(target) if target.kind == ["bin"] => Ok(vec!["--bin", &target.name]),
-            Some(_) => Ok(vec!["--lib"]),
+            Some(target) => Ok(match target.kind.first().map(String::as_str) {
+                Some("test") => vec!["--test", &target.name],
+                Some("bin") => vec!["--bin", &target.name],
+                Some("example") => vec!["--example", &target.name],
+                Some("bench") => vec!["--bench", &target.name],
+                _ => vec!["--lib"],
+            }),
             None => {
                 let hint = suggest(name, tested().map(|target| target.name.as_str()));
                 Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
@@ -265,6 +257,16 @@ impl Target {
         self.compile_as(&Recipe { profile, features: features.flags(), packages: None })
     }
 
+    /// A stored profile. Under cargo 1.100, releases up to 0.3.0 stored one of cargo's hashes in its place.
+    fn mend<'a>(&self, profile: &'a str) -> &'a str {
+        if profile.len() != 16 || !profile.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return profile;
+        }
+        let alike = if self.debug { "test" } else { "release" };
+        eprintln!("note: the file does not say its profile, so `{alike}` is used");
+        alike
+    }
+
     /// Compiles it as another build was compiled. The recipe's profile counts, and not [`debug`](Self::debug).
     pub fn compile_as(&self, recipe: &Recipe) -> Result<Build, Error> {
         invocation::check(recipe)?;
@@ -273,47 +275,19 @@ impl Target {
             Some(test) => package.select(test)?,
             None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
         };
-        let mut command = cargo();
-        command
-            .args(["test", "--no-run", "--message-format=json-render-diagnostics"])
-            .stderr(Stdio::inherit());
-        match &recipe.packages {
-            Some(flags) => {
-                command.args(flags).arg("--manifest-path").arg(package.workspace_root.join("Cargo.toml"))
-            }
-            None => command.args(["--package", &package.name]),
-        };
-        command.args(selection).args(&recipe.features);
+        let mut command = package.test_command(cargo(), recipe, &selection);
+        command.stderr(Stdio::inherit());
         if let Some(profile) = &recipe.profile {
-            command.arg(format!("--profile={profile}"));
+            command.arg(format!("--profile={}", self.mend(profile)));
         } else {
             let blocks = Blocks::read(&package.metadata, || package.packages_used())?;
-            blocks.configure(&mut command, &package.target_directory)?;
+            blocks.configure(&mut command, &package.directories.target_directory)?;
             let manifest = package.workspace_manifest()?;
             command.args(profile::flags(&blocks.profile_suffix(), &manifest, |name| env::var(name).ok()));
             // The build reads these as it is compiled, and reports them in its `BuildOrigin`.
             command.env("SEEDBED_OPTIMISED", "1").env("SEEDBED_FEATURES", recipe.features.join(" "));
         }
-        let output = output(&mut command)?;
-        if !output.status.success() {
-            return Err(Error::Compile(package.name));
-        }
-
-        let scripts =
-            output.stdout.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<ScriptOutput>);
-        let linked = scripts.flat_map(|script| script.linked_paths);
-        let linked = Vec::from_iter(linked.filter_map(|path| Some(PathBuf::from(&path[path.find('/')?..]))));
-        let mut builds = Vec::new();
-        let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
-        let is_ours =
-            |it: &Compiled| it.manifest_path.as_ref().is_none_or(|path| *path == package.manifest_path);
-        for compiled in messages.flatten().filter(|compiled| compiled.profile.test && is_ours(compiled)) {
-            let mut build = Build::open_compiled(&compiled.executable, linked.clone())?;
-            build.provenance = Provenance { commit: package.commit(), features: Some(compiled.features) };
-            if build.holds_scenarios()? {
-                builds.push((compiled.target.name, build));
-            }
-        }
+        let mut builds = package.compile_builds(&mut command)?;
         builds.sort_by(|(one, _), (other, _)| one.cmp(other));
         match &builds[..] {
             [(_, build)] => Ok(build.clone()),
@@ -342,7 +316,15 @@ impl Build {
 }
 
 fn cargo() -> Command {
-    Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    // Cargo gives these to a test. Some build scripts watch them, and everything above those would be compiled again.
+    let is_for_test = |name: &str| {
+        name == "OUT_DIR" || ["CARGO_PKG_", "CARGO_MANIFEST_"].iter().any(|prefix| name.starts_with(prefix))
+    };
+    for (name, _) in env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_for_test)) {
+        cargo.env_remove(name);
+    }
+    cargo
 }
 
 fn output(command: &mut Command) -> Result<Output, Error> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::env;
 use std::fmt::Display;
 use std::num::{NonZeroU16, NonZeroUsize};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::thread;
 
@@ -58,19 +58,9 @@ impl Environment {
                 warn(&format!("warning: tests do not read {name}; {}", suggest(&name, VARIABLES)));
             }
         }
-        let executable = env::current_exe()?;
-        // Cargo tells a test where its shared libraries are.
-        let libraries = env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
-        let build = Build::open_compiled(&executable, env::split_paths(&libraries))?;
+        let (build, target) = Build::of_this_test()?;
         let runner = Runner::start(&build, Options::default())?;
         runner.warnings().for_each(|warning| warn(&warning));
-        // Cargo marks a target directory that it has made as a cache, and puts a test in `TARGET/PROFILE/deps` in any case.
-        let marked = executable.ancestors().find(|directory| directory.join("CACHEDIR.TAG").exists());
-        let above_deps = executable
-            .parent()
-            .filter(|deps| deps.ends_with("deps"))
-            .and_then(|deps| deps.parent()?.parent());
-        let target = above_deps.or(marked).unwrap_or(Path::new("target"));
         let cores = thread::available_parallelism()?;
         Ok(Self {
             out: std::path::absolute(target.join("seedbed"))?,

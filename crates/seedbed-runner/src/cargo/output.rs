@@ -1,0 +1,78 @@
+//! What cargo has compiled, and where. The layout of its directories is its own affair and changes, so nothing is read
+//! from the shape of a path.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use seedbed_format::Provenance;
+use serde::Deserialize;
+
+use super::{CargoTarget, Package, output};
+use crate::{Build, Error};
+
+/// The part of `cargo metadata` that says where a workspace is compiled to.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub(super) struct Directories {
+    pub target_directory: PathBuf,
+    /// Where intermediate files and tests go, which is the same unless it is configured.
+    pub build_directory: PathBuf,
+}
+
+impl Directories {
+    /// Whether `path` exists, and is in one of them.
+    pub fn hold(&self, path: &Path) -> bool {
+        let mut roots =
+            [&self.target_directory, &self.build_directory].into_iter().flat_map(|it| it.canonicalize());
+        path.canonicalize().is_ok_and(|path| roots.any(|root| path.starts_with(root)))
+    }
+}
+
+/// The part of cargo's `compiler-artifact` message that announces an executable.
+#[derive(Deserialize)]
+struct Compiled {
+    target: CargoTarget,
+    profile: CargoProfile,
+    features: Vec<String>,
+    executable: PathBuf,
+    manifest_path: Option<PathBuf>,
+}
+
+/// What cargo says of a build script.
+#[derive(Deserialize)]
+struct ScriptOutput {
+    /// Each is a directory, perhaps after a kind such as `native=`.
+    linked_paths: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct CargoProfile {
+    test: bool,
+}
+
+impl Package {
+    /// Runs a [`test_command`](Self::test_command), and returns the executables of this package that hold scenarios, each
+    /// with its target's name.
+    pub(super) fn compile_builds(&self, command: &mut Command) -> Result<Vec<(String, Build)>, Error> {
+        let output = output(command)?;
+        if !output.status.success() {
+            return Err(Error::Compile(self.name.clone()));
+        }
+        let lines = || output.stdout.split(|byte| *byte == b'\n');
+        let linked = lines().flat_map(serde_json::from_slice::<ScriptOutput>).flat_map(|it| it.linked_paths);
+        let linked = linked.filter_map(|path| Some(PathBuf::from(&path[path.find('/')?..])));
+        let linked = Vec::from_iter(linked.filter(|directory| self.directories.hold(directory)));
+        let is_ours =
+            |it: &Compiled| it.manifest_path.as_ref().is_none_or(|path| *path == self.manifest_path);
+        let mut builds = Vec::new();
+        for compiled in
+            lines().flat_map(serde_json::from_slice).filter(|it: &Compiled| it.profile.test && is_ours(it))
+        {
+            let mut build = Build::open_compiled(&compiled.executable, linked.clone())?;
+            build.provenance = Provenance { commit: self.commit(), features: Some(compiled.features) };
+            if build.holds_scenarios()? {
+                builds.push((compiled.target.name, build));
+            }
+        }
+        Ok(builds)
+    }
+}

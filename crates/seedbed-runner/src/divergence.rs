@@ -16,6 +16,9 @@ use crate::{Error, Runner};
 
 /// How many fresh pairs of attempts are logged, at most, in the hope that the difference recurs.
 const PAIRS: usize = 6;
+/// To show that only sharing makes two logs differ, each side is repeated for about this many events, and this often.
+const STEADY_EVENTS: u64 = 200_000;
+const STEADY_REPEATS: (u64, u64) = (1, 16);
 /// Entries kept on either side of the first difference.
 const CONTEXT: usize = 20;
 /// Entries kept from the window when the difference does not recur here.
@@ -63,17 +66,50 @@ impl Runner {
     }
 
     /// Describes how the logs of two attempts differ, if they do.
+    ///
+    /// If only sharing makes them differ, the node is deterministic, but nothing shows which log it would really have.
+    /// The try is then [`Error::Unfinished`].
     pub(crate) fn compare(
         &mut self,
         first: &Execution,
         second: &Execution,
     ) -> Result<Option<Box<Divergence>>, Error> {
         let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };
+        if matches!(second.on, On::SecondUnshared) && self.do_both_repeat(first, second)? {
+            // No verdict may rest on the side that had sharing on, so this is no attempt that a run can do without.
+            self.was_interrupted = true;
+            return Err(Error::Unfinished(self.blame_sharing(&divergence.window)));
+        }
         self.has_differed = true;
         match self.locate(&mut divergence, &first.attempt, &second.attempt, second.on) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether an attempt with sharing and one without each have their own log again and again, on one server.
+    fn do_both_repeat(&mut self, shared: &Execution, unshared: &Execution) -> Result<bool, Error> {
+        let repeats = (STEADY_EVENTS / shared.log.events.max(1)).clamp(STEADY_REPEATS.0, STEADY_REPEATS.1);
+        for (on, side) in (0..repeats).flat_map(|_| [(On::Second, shared), (On::SecondUnshared, unshared)]) {
+            match self.execute(on, &side.attempt, &mut drop) {
+                Ok(again) if again.log_hash == side.log.hash => {}
+                Ok(_) | Err(Error::Unfinished(_)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    fn blame_sharing(&self, window: &Range<u64>) -> String {
+        let hooked = self.shared_functions().iter().filter(|function| function.problem.is_none());
+        let hooked = String::from_iter(hooked.map(|function| format!("`{}`, ", function.name)));
+        let or = if hooked.is_empty() { "" } else { "or " };
+        format!(
+            "it repeats with sharing on and with sharing off, but the two logs part between events {} and {}. A shared \
+             function is not pure, or leaves something behind: {hooked}{or}one that is given to `cx.shared`. Stop sharing \
+             it, or set `sharing=false`",
+            window.start, window.end
+        )
     }
 
     /// Looks for the first difference in fresh pairs of attempts on this machine.

@@ -221,8 +221,13 @@ fn impure_in_a_later_attempt(sim: &mut Sim<Impure>) -> Outcome {
 
 #[test]
 fn a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass() {
-    let verdict = runner().run(&run("impure_in_a_later_attempt", &[])).unwrap().verdict;
-    assert_eq!(verdict.outcome, RunOutcome::Diverged);
+    let judged = runner().run(&run("impure_in_a_later_attempt", &[])).unwrap();
+    assert_eq!(judged.verdict.outcome, RunOutcome::Inconclusive);
+    assert!(
+        judged.unfinished.iter().all(|why| why.contains("`cx.shared`") && why.contains("`sharing=false`"))
+    );
+    let unshared = runner().run(&run("impure_in_a_later_attempt", &[("sharing", "false")])).unwrap();
+    assert_eq!(unshared.verdict.outcome, RunOutcome::Fail);
 }
 
 /// Asks a thousand times at its boot for one result, which takes about a millisecond.

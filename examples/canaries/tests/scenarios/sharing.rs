@@ -11,7 +11,7 @@ use std::sync::{LazyLock, Mutex, OnceLock};
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
-use seedbed_format::RunOutcome::{Diverged, Fail, Inconclusive, Pass};
+use seedbed_format::RunOutcome::{Fail, Inconclusive, Pass};
 use seedbed_format::{Conclusion, Evidence, Plan, Seeds, Series, Which};
 use seedbed_runner::{Build, Jobs, Options};
 
@@ -132,8 +132,12 @@ fn a_hook_notices_that_its_function_is_not_pure() {
 #[test]
 fn a_failure_is_repeated_without_sharing() {
     let judged = runner().run(&run("slow_counter", &[("fails", "true")])).unwrap();
-    let Evidence::Diverged(divergence) = judged.trace.evidence else { panic!("{:?}", judged.verdict) };
-    assert_eq!(divergence.second.description, "its replay without sharing");
+    assert_eq!(judged.verdict.outcome, Inconclusive);
+    assert!(judged.unfinished.iter().all(|why| blames_sharing(why) && why.contains("`it fails on purpose`")));
+}
+
+fn blames_sharing(reason: &str) -> bool {
+    reason.contains("`count_slowly`") && reason.contains("`sharing=false`")
 }
 
 #[test]
@@ -159,10 +163,13 @@ fn slow_counter(sim: &mut Sim<Caller>) -> Outcome {
 #[test]
 fn a_short_pass_is_repeated_without_sharing() {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
-    for (scenario, expected) in [("callers", Pass), ("slow_counter", Diverged)] {
+    for (scenario, expected) in [("callers", Pass), ("slow_counter", Inconclusive)] {
         let plan = Plan::new(vec![Series::new(scenario, Seeds::only(1))]).unwrap();
         let judge = |_, judged: seedbed_runner::JudgedRun| {
             assert_eq!(judged.verdict.outcome, expected);
+            if let Evidence::Inconclusive(reasons) = &judged.trace.evidence {
+                assert!(blames_sharing(&reasons[0]), "{reasons:?}");
+            }
             Ok::<_, seedbed_runner::Error>(())
         };
         Jobs::new(NonZeroUsize::new(2).unwrap()).execute(&build, &Options::default(), &plan, judge).unwrap();
@@ -175,12 +182,27 @@ fn an_audit_repeats_a_short_pass_without_sharing() {
     for (scenario, differs) in [("callers", false), ("slow_counter", true)] {
         let trace = runner.run(&run(scenario, &[])).unwrap().trace;
         assert_eq!(trace.outcome(), Pass);
-        let dispute = runner.audit(&trace).unwrap();
-        assert_eq!(
-            dispute.is_some_and(|found| found.turn().is_none() && found.divergence.at.is_some()),
-            differs
-        );
+        match runner.audit(&trace) {
+            Ok(dispute) => assert!(dispute.is_none() && !differs),
+            Err(error) => assert!(blames_sharing(&error.to_string()) && differs, "{error}"),
+        }
     }
+}
+
+/// The same, with enough events and work that it is no short pass.
+#[seedbed::scenario]
+fn long_slow_counter(sim: &mut Sim<Caller>) -> Outcome {
+    let node = sim.start("ada", "count_slowly".into());
+    (0..60_000).for_each(|_| sim.command(node, ()));
+    (0..1_000_000_000_u64).for_each(|step| _ = black_box(step));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn an_audit_repeats_a_long_pass_without_sharing_if_it_is_asked_to() {
+    let mut runner = runner();
+    let trace = runner.run(&run("long_slow_counter", &[])).unwrap().trace;
+    assert!(blames_sharing(&runner.audit_unshared(&trace, true).unwrap_err().to_string()));
 }
 
 #[test]

@@ -65,7 +65,7 @@ const ALLOWED: &[i64] = {
         // Memory.
         SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_mincore, SYS_msync,
         SYS_memfd_create, SYS_membarrier,
-        // Descriptors. Landlock decides what may be opened.
+        // Descriptors. Landlock decides what may be opened, and `opening_filter` with which flags.
         SYS_open, SYS_openat, SYS_close, SYS_close_range, SYS_read, SYS_readv, SYS_pread64, SYS_write,
         SYS_writev, SYS_pwrite64, SYS_lseek, SYS_ftruncate, SYS_fcntl, SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe,
         SYS_pipe2, SYS_sendto, SYS_sendmsg, SYS_recvfrom, SYS_recvmsg, SYS_shutdown, SYS_stat, SYS_lstat,
@@ -210,7 +210,7 @@ fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
         files != RulesetStatus::NotEnforced,
         "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled"
     );
-    seccompiler::apply_filter(&system_call_filter()?).context("cannot apply seccomp")?;
+    restrict_calls().context("cannot apply seccomp")?;
     ensure!(File::open(secret).is_err(), "runs could read {}; move it or make it private", secret.display());
     Ok(())
 }
@@ -246,12 +246,33 @@ fn restrict_files(build: Option<&File>) -> Result<RulesetStatus, landlock::Rules
     Ok(status.ruleset)
 }
 
+/// These filters alone keep files from being changed in the ways that some version of Landlock does not see.
+fn restrict_calls() -> Result<()> {
+    seccompiler::apply_filter(&opening_filter()?)?;
+    Ok(seccompiler::apply_filter(&system_call_filter()?)?)
+}
+
+/// Refuses the flags with which opening a file is itself a change. Landlock judges only the access that is asked for, which
+/// may be reading or nothing: it sees truncation only from Linux 6.2 on, and never the making of a file that has no name.
+fn opening_filter() -> Result<BpfProgram> {
+    let changes = |argument| {
+        let flags = [libc::O_TRUNC, libc::O_TMPFILE].map(|flag| flag as u64);
+        let rules = flags.into_iter().map(|flag| when(argument, SeccompCmpOp::MaskedEq(flag), flag));
+        rules.collect::<Result<Vec<_>>>()
+    };
+    let rules = BTreeMap::from([(libc::SYS_open, changes(1)?), (libc::SYS_openat, changes(2)?)]);
+    let refuse = SeccompAction::Errno(libc::EACCES as u32);
+    Ok(SeccompFilter::new(rules, SeccompAction::Allow, refuse, std::env::consts::ARCH.try_into()?)?
+        .try_into()?)
+}
+
+fn when(argument: u8, test: SeccompCmpOp, value: u64) -> Result<SeccompRule> {
+    Ok(SeccompRule::new(vec![SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)?])?)
+}
+
 /// Anything unlisted fails with `ENOSYS`, which libc answers by trying an older call.
 fn system_call_filter() -> Result<BpfProgram> {
     use SeccompCmpOp::{Eq, MaskedEq};
-    let when = |argument, test, value: u64| {
-        SeccompRule::new(vec![SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)?])
-    };
     let socket_type = |kind: i32| when(1, MaskedEq(0xf), kind as u64);
     let request = |request: libc::Ioctl| when(1, Eq, request);
 
@@ -268,4 +289,41 @@ fn system_call_filter() -> Result<BpfProgram> {
     let refuse = SeccompAction::Errno(libc::ENOSYS as u32);
     let filter = SeccompFilter::new(rules, refuse, SeccompAction::Allow, std::env::consts::ARCH.try_into()?)?;
     Ok(filter.try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, open, openat, openat2};
+
+    use super::*;
+
+    /// It applies no Landlock, and so shows what holds on any kernel. A filter binds only the thread that applies it.
+    #[test]
+    fn opening_a_file_cannot_change_it_whatever_landlock_knows() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        let ways: [fn(&Path, OFlags) -> bool; 3] = [
+            |path, flags| open(path, flags, Mode::empty()).is_ok(),
+            |path, flags| openat(CWD, path, flags, Mode::empty()).is_ok(),
+            |path, flags| openat2(CWD, path, flags, Mode::empty(), ResolveFlags::empty()).is_ok(),
+        ];
+        let confined = |act: &(dyn Fn() -> bool + Sync)| {
+            std::thread::scope(|scope| {
+                scope.spawn(|| restrict_calls().map(|()| act())).join().unwrap().unwrap()
+            })
+        };
+        for way in ways {
+            // The last asks for neither reading nor writing.
+            for access in [OFlags::RDONLY, OFlags::WRONLY, OFlags::RDWR, OFlags::ACCMODE] {
+                std::fs::write(&path, "kept").unwrap();
+                assert!(!confined(&|| way(&path, access | OFlags::TRUNC)), "{access:?}");
+                assert!(!confined(&|| way(directory.path(), access | OFlags::TMPFILE)), "{access:?}");
+                assert_eq!(std::fs::read(&path).unwrap(), b"kept");
+
+                assert!(way(&path, access | OFlags::TRUNC));
+                assert_eq!(std::fs::read(&path).unwrap(), b"", "{access:?} does no harm even unconfined");
+            }
+        }
+        assert!(confined(&|| ways[0](&path, OFlags::RDONLY) && ways[1](directory.path(), OFlags::DIRECTORY)));
+    }
 }

@@ -140,8 +140,14 @@ impl StatusArgs {
 
 fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus) -> String {
     let Some(load) = load else { return ledger.to_string() };
+    let slots = match load.seconds_behind {
+        0 => format!("{} of {} slots busy", load.slots_busy, load.slots),
+        seconds => {
+            format!("{} slots that may be idle, since their reports have waited {seconds}s", load.slots)
+        }
+    };
     format!(
-        "{ledger}\n  {} workers ({} benched), {} of {} slots busy, {} sweeps open with {} runs and audits to go",
-        load.workers, load.workers_benched, load.slots_busy, load.slots, load.sweeps, load.jobs
+        "{ledger}\n  {} workers ({} benched), {slots}, {} sweeps open with {} runs and audits to go",
+        load.workers, load.workers_benched, load.sweeps, load.jobs
     )
 }

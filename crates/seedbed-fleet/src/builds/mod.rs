@@ -17,8 +17,9 @@ mod transfer;
 pub use cache::{Cache, CachedBuild};
 pub use distributor::Distributor;
 pub use glibc::{Glibc, GlibcTooOld};
-pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError};
+pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError, PackLayout};
 pub use sources::{BuildSource, Sources, TREE_LIFETIME};
+pub(crate) use transfer::serve_chunks;
 pub use transfer::serve_pack;
 
 /// An executable's stand-in that spans several chunks and compresses about as well.

@@ -4,6 +4,7 @@
 //! manifest's digest is known only on unpacking, which checks it.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use bytes::Bytes;
 use seedbed_format::Digest;
@@ -58,6 +59,56 @@ impl ChunkName {
     }
 }
 
+/// Where the chunks lie in a pack's [bytes](Pack::bytes), so that they can be read one at a time.
+#[derive(Clone, Debug)]
+pub struct PackLayout {
+    /// The pack's manifest.
+    pub manifest: Manifest,
+    /// Where the first chunk starts, and then where each ends.
+    bounds: Vec<u64>,
+}
+
+impl PackLayout {
+    /// Every manifest lies within this many bytes of its pack's start.
+    pub const HEAD_BYTES: u64 = 128 << 10;
+
+    /// Reads the start of a pack that has `length` bytes in all.
+    pub fn parse(head: &[u8], length: u64) -> Result<Self, PackError> {
+        let body = head.strip_prefix(MAGIC).ok_or(PackError::Damaged("it is not a pack of this version"))?;
+        let (manifest, rest) = compact::decode_prefix::<Manifest>(body)
+            .map_err(|_| PackError::Damaged("its manifest is unreadable"))?;
+        if within_limit(manifest.size)?.div_ceil(CHUNK_SIZE as u64) != manifest.chunks.len() as u64
+            || manifest
+                .chunks
+                .iter()
+                .any(|name| name.length as usize > zstd::zstd_safe::compress_bound(CHUNK_SIZE))
+        {
+            return Err(PackError::Damaged("its chunks do not fit its size"));
+        }
+        let mut end = (head.len() - rest.len()) as u64;
+        let mut bounds = vec![end];
+        for name in &manifest.chunks {
+            end += u64::from(name.length);
+            bounds.push(end);
+        }
+        if end > length {
+            return Err(PackError::Damaged("it is cut short"));
+        }
+        Ok(Self { manifest, bounds })
+    }
+
+    /// The place of the chunk with this index, unless it is past the last.
+    pub fn chunk(&self, index: usize) -> Option<Range<u64>> {
+        Some(*self.bounds.get(index)?..*self.bounds.get(index + 1)?)
+    }
+
+    /// Checks what was found at a chunk's place.
+    pub fn check(&self, index: usize, chunk: Bytes) -> Result<Bytes, PackError> {
+        let is_sound = ChunkName::of(&chunk) == self.manifest.chunks[index];
+        is_sound.then_some(chunk).ok_or(PackError::Damaged("a chunk differs from its digest"))
+    }
+}
+
 /// A compressed build.
 #[derive(Clone, Debug)]
 pub struct Pack {
@@ -80,22 +131,12 @@ impl Pack {
 
     /// Reads what [`Pack::bytes`] wrote, checking every chunk.
     pub fn parse(bytes: Bytes) -> Result<Self, PackError> {
-        let body = bytes.strip_prefix(MAGIC).ok_or(PackError::Damaged("it is not a pack of this version"))?;
-        let (manifest, mut rest) = compact::decode_prefix::<Manifest>(body)
-            .map_err(|_| PackError::Damaged("its manifest is unreadable"))?;
-        if within_limit(manifest.size)?.div_ceil(CHUNK_SIZE as u64) != manifest.chunks.len() as u64 {
-            return Err(PackError::Damaged("its chunks do not fit its size"));
-        }
-        let mut chunks = Vec::new();
-        for name in &manifest.chunks {
-            let chunk =
-                rest.split_off(..name.length as usize).ok_or(PackError::Damaged("it is cut short"))?;
-            if ChunkName::of(chunk) != *name {
-                return Err(PackError::Damaged("a chunk differs from its digest"));
-            }
-            chunks.push(bytes.slice_ref(chunk));
-        }
-        Ok(Self { manifest, chunks })
+        let layout = PackLayout::parse(&bytes, bytes.len() as u64)?;
+        let chunks = (0..).map_while(|index| {
+            let Range { start, end } = layout.chunk(index)?;
+            Some(layout.check(index, bytes.slice(start as usize..end as usize)))
+        });
+        Ok(Self { chunks: chunks.collect::<Result<_, _>>()?, manifest: layout.manifest })
     }
 
     /// The pack as one string of bytes, for the ledger.
@@ -155,6 +196,14 @@ mod tests {
             let stored = Pack::new(&build).unwrap().bytes();
             assert!(Pack::parse(stored.into()).unwrap().unpack().unwrap() == build, "{size} bytes");
         }
+    }
+
+    #[test]
+    fn the_largest_builds_manifest_lies_within_the_head() {
+        let name = ChunkName { length: 2 * CHUNK_SIZE as u32, digest: Digest([u8::MAX; 32]) };
+        let chunks = vec![name; BUILD_SIZE_MAX as usize / CHUNK_SIZE];
+        let manifest = Manifest { digest: name.digest, size: BUILD_SIZE_MAX, chunks };
+        assert!(Pack { manifest, chunks: Vec::new() }.bytes().len() as u64 <= PackLayout::HEAD_BYTES);
     }
 
     #[test]

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::stream::{Stream, StreamExt, try_unfold};
 use seedbed_format::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -43,22 +44,33 @@ pub(super) async fn serve<F>(connection: Connection, find: impl FnOnce(Digest) -
 where
     F: Future<Output = Option<Relay>>,
 {
+    serve_chunks(connection, async |file, from_chunk| {
+        // Holding the relay itself would keep the caller waiting for a transfer that was abandoned.
+        let progress = find(file).await.context("no such build here")?.0.subscribe();
+        Ok(try_unfold((progress, from_chunk), async |(mut progress, index)| {
+            let arrived = progress.wait_for(|progress| progress.complete || index < progress.chunks.len());
+            let chunk = arrived.await.context("the transfer was abandoned")?.chunks.get(index).cloned();
+            Ok(chunk.map(|chunk| (chunk, (progress, index + 1))))
+        }))
+    })
+    .await
+}
+
+/// Answers one caller with the chunks that `open` gives for a file, from an index on. It takes one at a time.
+pub(crate) async fn serve_chunks<F, S>(
+    connection: Connection,
+    open: impl FnOnce(Digest, usize) -> F,
+) -> Result<()>
+where
+    F: Future<Output = Result<S>>,
+    S: Stream<Item = Result<Bytes>>,
+{
     let Connection { mut sender, mut receiver } = connection;
     receiver.limit_silence(CHUNK_TIME_MAX);
     let Pull { file, from_chunk } = receiver.recv().await?;
-    // Holding the relay itself would keep the caller waiting for a transfer that was abandoned.
-    let mut progress =
-        with_heartbeats(&mut sender, find(file)).await?.context("no such build here")?.0.subscribe();
-    for index in from_chunk.. {
-        let arrived = async {
-            let progress = progress.wait_for(|progress| progress.complete || index < progress.chunks.len());
-            progress.await.map(|progress| progress.chunks.get(index).cloned())
-        };
-        match with_heartbeats(&mut sender, arrived).await? {
-            Ok(Some(chunk)) => timeout(CHUNK_TIME_MAX, sender.send(&chunk)).await??,
-            Ok(None) => break,
-            Err(_) => bail!("the transfer was abandoned"),
-        }
+    let mut chunks = std::pin::pin!(with_heartbeats(&mut sender, open(file, from_chunk)).await??);
+    while let Some(chunk) = with_heartbeats(&mut sender, chunks.next()).await? {
+        timeout(CHUNK_TIME_MAX, sender.send(&chunk?)).await??;
     }
     Ok(())
 }

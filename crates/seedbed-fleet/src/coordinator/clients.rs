@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::unfold;
 use seedbed_format::{Digest, Plan};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -35,19 +35,29 @@ const LINGER_MAX: Duration = Duration::from_secs(1);
 /// Answers a client's requests in order, until it hangs up.
 pub(super) async fn serve(term: &Term, key: KeyId, connection: Connection) -> anyhow::Result<()> {
     // A client may stay silent for any time, since it may be stopped or blocked on its own output.
-    let Connection { mut sender, mut receiver } = connection;
+    let Connection { mut sender, receiver } = connection;
     let (responses, mut outbox) = mpsc::unbounded_channel::<Response>();
-    let answer = async {
-        let mut under_way = FuturesOrdered::new();
-        loop {
-            tokio::select! {
-                ask = receiver.recv(), if under_way.len() < REQUESTS_AT_ONCE => {
-                    let RequestEnvelope { seen, request } = ask?;
-                    under_way.push_back(Session { term, key, seen }.respond(request));
-                }
-                Some(response) = under_way.next() => responses.send(response?)?,
+    // A client is read no further while its chunks wait for memory.
+    let requests = unfold(receiver, |mut receiver| async move {
+        let asked = receiver.recv::<RequestEnvelope>().await;
+        let reservation = match &asked {
+            Ok(RequestEnvelope { request: ClientRequest::PutChunks { chunks, .. }, .. }) => {
+                Some(term.reserve_for_upload(chunks.iter().map(Bytes::len).sum()).await)
             }
+            _ => None,
+        };
+        Some(((asked, reservation), receiver))
+    });
+    let under_way = requests.map(|(asked, reservation)| async move {
+        let (RequestEnvelope { seen, request }, _reservation) = (asked?, reservation);
+        anyhow::Ok(Session { term, key, seen }.respond(request).await?)
+    });
+    let mut answers = under_way.buffered(REQUESTS_AT_ONCE).boxed();
+    let answer = async {
+        while let Some(response) = answers.next().await {
+            responses.send(response?)?;
         }
+        Ok(())
     };
     tokio::select! {
         ended = answer => ended,
@@ -161,11 +171,11 @@ impl Session<'_> {
         }
         self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
         self.write(vec![Command::SealFile { file, bytes: build_file_bytes }]).await?;
-        let pack = self.term.packs.get(file).await.map_err(|error| match error.downcast() {
+        let manifest = self.term.packs.verify(file).await.map_err(|error| match error.downcast() {
             Ok(error) => RequestError::Ledger(error),
             Err(error) => Rejection::BadBuild(format!("{error:#}")).into(),
         })?;
-        if pack.manifest().digest != build {
+        if manifest.digest != build {
             return Err(Rejection::BadBuild("it is not the build that the sweep names".into()).into());
         }
         self.change_sweeps(command).await

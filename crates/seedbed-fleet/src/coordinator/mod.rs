@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::builds::serve_pack;
+use crate::builds::serve_chunks;
 use crate::config::CoordinatorConfig;
 use crate::descriptors::DescriptorBudget;
 use crate::ledger::{Leadership, Ledger, LedgerConfig, LedgerPhase};
@@ -157,7 +157,9 @@ impl Coordinator {
                 let ledger = self.ledger.clone();
                 self.replication.spawn(async move { ledger.serve_peer(peer, connection).await }).await?;
             }
-            Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
+            Service::Builds => {
+                serve_chunks(connection, |file, first| self.packs.download(file, first)).await?
+            }
             Service::Backup => {
                 forwarding::serve_backup(&self.ledger, &self.endpoint, caller, connection).await?
             }

@@ -1,12 +1,13 @@
 //! One term of leadership: the [`Leader`], and the task that feeds it events and carries out its effects.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use metrics::gauge;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::commits::commit_all;
@@ -22,6 +23,9 @@ use crate::protocol::work::ToWorker;
 /// Results waiting for the ledger may take this many bytes, encoded, and about ten times as much memory.
 /// Beyond it, workers are no longer read.
 const UNSAVED_BYTES_MAX: usize = 8 << 20;
+/// The chunks of builds that are on their way to the ledger may take this many bytes, however many clients upload.
+/// Results share the log with them, so this also bounds what one waits behind.
+const UPLOADED_BYTES_MAX: usize = 12 << 20;
 /// The effects of this many events are carried out together, at most.
 const EVENTS_AT_ONCE: usize = 256;
 
@@ -32,12 +36,17 @@ pub(super) struct Term {
     pub(super) packs: Packs,
     events: mpsc::UnboundedSender<LeaderEvent>,
     unsaved_bytes: Arc<Semaphore>,
+    uploaded_bytes: Semaphore,
     outboxes: Mutex<Outboxes>,
     sources: Mutex<Sources>,
     /// The C library of each connected worker, if it knows.
     glibcs: Mutex<HashMap<SessionId, Option<Glibc>>>,
     /// As of the latest tick.
     load: Mutex<FleetLoad>,
+    /// Notified when the leader has handled a tick.
+    ticked: Notify,
+    /// Every report that had arrived by then has been handled.
+    heard_until: Mutex<Instant>,
     ended: CancellationToken,
 }
 
@@ -74,10 +83,13 @@ impl Term {
             packs,
             events,
             unsaved_bytes: Arc::new(Semaphore::new(UNSAVED_BYTES_MAX)),
+            uploaded_bytes: Semaphore::new(UPLOADED_BYTES_MAX),
             outboxes: Mutex::default(),
             sources: Mutex::new(Sources::new(coordinators)),
             glibcs: Mutex::default(),
             load: Mutex::new(leader.load(Instant::now())),
+            ticked: Notify::new(),
+            heard_until: Mutex::new(Instant::now()),
             ended: CancellationToken::new(),
         });
         let handle = term.clone();
@@ -88,7 +100,7 @@ impl Term {
             let answer = |ticket, answer| term.tell(LeaderEvent::Committed(ticket, answer));
             tokio::select! {
                 Err(error) = term.drive(leader, inbox, commands) => tracing::info!("the term ends: {error}"),
-                _ = async { tokio::join!(commit_all(&term.ledger, queued, answer), term.tick(), term.recall_costs()) } => {}
+                _ = async { tokio::join!(commit_all(&term.ledger, queued, answer), term.tick(), term.measure_lag(), term.recall_costs()) } => {}
             }
         };
         (handle, work)
@@ -135,6 +147,12 @@ impl Term {
         Arc::new(permits.await.expect("it is never closed"))
     }
 
+    /// Waits until there is memory for a client's chunks of this size.
+    pub(super) async fn reserve_for_upload(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let permits = self.uploaded_bytes.acquire_many(bytes.min(UPLOADED_BYTES_MAX) as u32);
+        permits.await.expect("it is never closed")
+    }
+
     pub(super) fn glibcs(&self) -> MutexGuard<'_, HashMap<SessionId, Option<Glibc>>> {
         lock(&self.glibcs)
     }
@@ -150,7 +168,7 @@ impl Term {
     }
 
     pub(super) fn load(&self) -> FleetLoad {
-        *lock(&self.load)
+        FleetLoad { seconds_behind: lock(&self.heard_until).elapsed().as_secs(), ..*lock(&self.load) }
     }
 
     /// Runs the leader until this coordinator's copy of the ledger fails. The leader reads that copy as it goes, so it
@@ -183,15 +201,32 @@ impl Term {
             }
             if has_ticked {
                 *lock(&self.load) = leader.load(Instant::now());
-                publish(self.load());
+                self.ticked.notify_waiters();
             }
         }
     }
 
+    /// Only one tick waits at a time. Were each to take longer than the time between them, reports would otherwise queue
+    /// behind ever more.
     async fn tick(&self) {
         loop {
             sleep(TICK).await;
+            let mut handled = pin!(self.ticked.notified());
             self.tell(LeaderEvent::Tick);
+            while timeout(TICK, handled.as_mut()).await.is_err() {
+                publish(self.load());
+            }
+            publish(self.load());
+        }
+    }
+
+    /// Waits in the queues that a report waits in: for memory, and then for the leader.
+    async fn measure_lag(&self) {
+        loop {
+            let arrived_at = Instant::now();
+            self.reserve(1).await;
+            self.ticked.notified().await;
+            *lock(&self.heard_until) = arrived_at;
         }
     }
 
@@ -213,6 +248,7 @@ pub(super) fn publish(load: FleetLoad) {
     gauge!("seedbed_workers_benched").set(load.workers_benched as f64);
     gauge!("seedbed_slots").set(load.slots as f64);
     gauge!("seedbed_slots_busy").set(load.slots_busy as f64);
+    gauge!("seedbed_leader_seconds_behind").set(load.seconds_behind as f64);
     gauge!("seedbed_sweeps_open").set(load.sweeps as f64);
     gauge!("seedbed_jobs_open").set(load.jobs as f64);
     gauge!("seedbed_second_copies").set(load.second_copies as f64);

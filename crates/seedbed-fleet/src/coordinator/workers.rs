@@ -103,13 +103,10 @@ async fn receive_messages(
 }
 
 async fn name_source(term: Arc<Term>, session: SessionId, serves_at: SocketAddr, file: Digest, failed: bool) {
-    match term.packs.get(file).await {
-        Ok(pack) => {
+    match term.packs.manifest(file).await {
+        Ok(manifest) => {
             let source = term.sources().choose(Instant::now(), file, serves_at, failed);
-            term.send(
-                session,
-                ToWorker::BuildSource { build_file: file, manifest: pack.manifest().clone(), source },
-            );
+            term.send(session, ToWorker::BuildSource { build_file: file, manifest, source });
         }
         Err(error) => tracing::warn!("cannot offer build {file:.8}: {error:#}"),
     }

@@ -14,15 +14,16 @@ use seedbed_format::protocol::Limits;
 use seedbed_runner::{Dispute, TRIES};
 
 use super::costs::{Class, Cost, Costs};
+use super::line::{Team, Turn};
 use super::location::{WorkerKey, WorkerLocation};
 use super::placement::AUDIT_WAIT_MAX;
 use crate::ledger::{Pending, Sweep, SweepId};
 use crate::protocol::work::Job;
 
-/// Sorting a million runs at once would hold up a failover, so the rest are sorted a few each tick. A run counts
-/// once more for each KiB of its parameters.
+/// Sorting a million runs at once would hold up a failover, so the rest are sorted a few at a time: for one sweep at
+/// each tick, and for any that has run out. A run counts once more for each KiB of its parameters.
 const SORTED_AT_FIRST: usize = 1 << 16;
-const SORTED_PER_TICK: usize = 1 << 13;
+const SORTED_AT_A_TIME: usize = 1 << 13;
 /// How far to look past urgent jobs that would be better done elsewhere.
 const URGENT_LOOKAHEAD: usize = 32;
 
@@ -49,6 +50,8 @@ pub(super) struct JobProgress {
     /// Whether a copy's pass was discarded because of those alarms. No further copy is started, as it would pass
     /// too.
     pub(super) pass_discarded: bool,
+    /// Whether an attempt at it has been stopped to make way for another sweep. No second one ever is.
+    pub(super) has_made_way: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<WorkerLocation>,
     /// Who was lost while it had started the job.
@@ -68,6 +71,14 @@ pub(super) struct JobProgress {
 }
 
 impl JobProgress {
+    /// Whether nothing in its past makes one worker suit it better than another.
+    pub(super) fn is_plain(&self) -> bool {
+        self.holders.len() <= 1
+            && self.failed_on.is_empty()
+            && self.lost_on.is_empty()
+            && self.author.or(self.assignee).is_none()
+    }
+
     pub(super) fn note_loss(&mut self, location: WorkerLocation, now: Instant) {
         self.lost_on.push(location);
         self.lost_between.get_or_insert((now, now)).1 = now;
@@ -102,6 +113,14 @@ pub struct Backlog {
     pub(super) parked: HashSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
     pub(super) weight: Duration,
+    /// How many leases it has, and how many of those have started.
+    pub(super) leases: usize,
+    pub(super) running: usize,
+    /// Since when it has had nothing running.
+    pub(super) idle_since: Option<Instant>,
+    pub(super) team: Team,
+    /// When it last started an attempt, or was opened.
+    pub(super) turn: Turn,
     /// The expected time of the untouched runs, as of the last reordering. One of unknown cost counts as a second.
     pub(super) untouched_time: Duration,
     /// When the sweep was opened. It is cleared once the sweep gets a slot, or other runs are stopped to make
@@ -140,6 +159,11 @@ impl Backlog {
             progress: HashMap::new(),
             parked: HashSet::new(),
             weight: Duration::ZERO,
+            leases: 0,
+            running: 0,
+            idle_since: None,
+            team: None,
+            turn: 0,
             untouched_time: Duration::MAX,
             waiting_since: None,
             time_short_of_workers: Duration::ZERO,
@@ -154,8 +178,19 @@ impl Backlog {
     /// Takes in what the ledger says of the sweep.
     pub fn of(mut self, sweep: &Sweep) -> Backlog {
         self.wall_limit = sweep.spec.wall_limit.unwrap_or(self.wall_limit);
+        self.team = sweep.spec.submitter;
         self.has_started = sweep.totals.saved() > sweep.totals.inconclusive;
         self
+    }
+
+    /// Whether every untouched run is in a queue.
+    pub(super) fn is_sorted(&self) -> bool {
+        self.unsorted_from == self.untouched.len()
+    }
+
+    /// Puts a few more runs into their queues, which then need [reordering](Self::reorder).
+    pub(super) fn sort_some(&mut self) {
+        self.sort_more(SORTED_AT_A_TIME);
     }
 
     /// Puts the next `count` untouched runs into their classes' queues.
@@ -204,6 +239,13 @@ impl Backlog {
 
     pub(super) fn progress(&self, job: Job) -> Option<&JobProgress> {
         self.progress.get(&job)
+    }
+
+    /// Every lease on its jobs.
+    pub(super) fn leased(&self) -> impl Iterator<Item = (WorkerKey, Job)> {
+        self.progress
+            .iter()
+            .flat_map(|(&job, progress)| progress.holders.iter().map(move |&worker| (worker, job)))
     }
 
     /// The job's progress, which is created if the job is an untouched run. It is `None` if the job needs no
@@ -270,15 +312,18 @@ impl Backlog {
 
     /// Refreshes the estimates and the order, and returns the expected time of the untouched runs of known cost.
     pub(super) fn reorder(&mut self, costs: &Costs) -> Duration {
-        self.sort_more(SORTED_PER_TICK);
         self.queues.retain(|queue| !queue.runs.is_empty());
         self.queues.iter_mut().for_each(|queue| queue.cost = costs.estimate(queue.class));
         self.queues.sort_by_key(|queue| (queue.cost.time.unwrap_or(Duration::MAX), queue.class.size));
+        // The runs that are not sorted yet are taken to be like the others.
+        let sorted: usize = self.queues.iter().map(|queue| queue.runs.len()).sum();
+        let scale = (self.untouched_count as f64 / sorted.max(1) as f64).max(1.0);
         let total = |if_unknown| {
-            self.queues
+            let times = self
+                .queues
                 .iter()
-                .map(|queue| queue.cost.time.unwrap_or(if_unknown) * queue.runs.len() as u32)
-                .sum()
+                .map(|queue| queue.cost.time.unwrap_or(if_unknown) * queue.runs.len() as u32);
+            times.sum::<Duration>().mul_f64(scale)
         };
         self.untouched_time = total(Duration::from_secs(1));
         total(Duration::ZERO)
@@ -291,7 +336,14 @@ impl Backlog {
         suits: impl Fn(&JobProgress, Cost) -> bool,
     ) -> Option<Job> {
         let urgent = self.take_urgent(|progress| suits(progress, costs.estimate(progress.class)));
-        urgent.or_else(|| self.take_untouched(|cost| suits(&JobProgress::default(), cost)))
+        urgent.or_else(|| {
+            let job = self.take_untouched(|cost| suits(&JobProgress::default(), cost));
+            if !self.is_sorted() && self.queues.iter().all(|queue| queue.runs.is_empty()) {
+                self.sort_some();
+                self.reorder(costs);
+            }
+            job
+        })
     }
 
     /// Whether [`take_next`](Self::take_next) would find a job.

@@ -3,17 +3,20 @@
 //! An audit that waited for its run's verdict would take as long again, and those of the longest runs would end the
 //! sweep. So it starts beside the run, and the two results are compared.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
 use super::holder::HeldLease;
+use super::location::WorkerKey;
 
 /// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
 const AUDIT_EARLY_AFTER: Duration = Duration::from_secs(1);
 
 impl Dispatcher {
-    pub(super) fn start_early_audits(&mut self, now: Instant) {
-        for holder in self.holders.values() {
+    pub(super) fn start_early_audits(&mut self, inspected: &[WorkerKey], now: Instant) {
+        let mut audited = BTreeSet::new();
+        for holder in inspected.iter().map(|worker| &self.holders[worker]) {
             let is_long = |held: &&HeldLease| !held.job.is_audit() && now - held.since > AUDIT_EARLY_AFTER;
             for HeldLease { job, .. } in holder.running.iter().filter(is_long) {
                 let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
@@ -22,8 +25,10 @@ impl Dispatcher {
                     && self.holders.values().any(|other| !other.location.shares_machine_with(holder.location))
                 {
                     backlog.audit(job.run, holder.location);
+                    audited.insert(job.sweep);
                 }
             }
         }
+        audited.into_iter().for_each(|sweep| self.line_up(sweep));
     }
 }

@@ -78,6 +78,14 @@ impl HeldLease {
     }
 }
 
+/// A lease that has ended.
+pub(super) struct Removed {
+    pub(super) held: HeldLease,
+    pub(super) was_running: bool,
+    /// The queued job that has started in its slot.
+    pub(super) successor: Option<Job>,
+}
+
 pub(super) struct LeaseHolder {
     pub(super) location: WorkerLocation,
     pub(super) slots: usize,
@@ -86,7 +94,11 @@ pub(super) struct LeaseHolder {
     pub(super) queued: VecDeque<HeldLease>,
     /// How many times their estimates its recent runs took.
     pub(super) slowness: f64,
+    /// How many of its running leases were stragglers when it was last inspected.
+    pub(super) stragglers: usize,
     queued_weight: Duration,
+    /// How many leases each sweep has in the queue, if it has any.
+    queued_by_sweep: BTreeMap<SweepId, usize>,
     /// Whether its latest report was of an unfinished attempt.
     failed_last_job: bool,
     /// For runs that died here, and that others finished.
@@ -108,7 +120,9 @@ impl LeaseHolder {
             running: Vec::new(),
             queued: VecDeque::new(),
             slowness: 1.0,
+            stragglers: 0,
             queued_weight: Duration::ZERO,
+            queued_by_sweep: BTreeMap::new(),
             failed_last_job: false,
             bench: Bench::default(),
             sweep_benches: BTreeMap::new(),
@@ -117,31 +131,43 @@ impl LeaseHolder {
         }
     }
 
-    pub(super) fn add(&mut self, held: HeldLease) {
-        if self.running.len() < self.slots {
+    /// Returns whether the lease starts at once.
+    pub(super) fn add(&mut self, held: HeldLease) -> bool {
+        let starts = self.running.len() < self.slots;
+        if starts {
             self.running.push(held);
         } else {
             self.queued_weight += held.weight();
+            *self.queued_by_sweep.entry(held.job.sweep).or_default() += 1;
             self.queued.push_back(held);
         }
+        starts
     }
 
-    pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<HeldLease> {
+    pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<Removed> {
         let Some(index) = self.running.iter().position(|held| held.job == job) else {
             // Queues are taken back from their ends, and may be long.
             let last = self.queued.back().filter(|held| held.job == job).map(|_| self.queued.len() - 1);
-            return self.dequeue(last.or_else(|| self.queued.iter().position(|held| held.job == job))?);
+            let held = self.dequeue(last.or_else(|| self.queued.iter().position(|held| held.job == job))?)?;
+            return Some(Removed { held, was_running: false, successor: None });
         };
         let next = if self.spare_slots_in_use() == 0 { self.dequeue(0) } else { None };
         self.running.extend(next.map(|held| HeldLease { since: now, ..held }));
-        Some(self.running.swap_remove(index))
+        let held = self.running.swap_remove(index);
+        Some(Removed { held, was_running: true, successor: next.map(|next| next.job) })
     }
 
     /// Moves a queued lease to a spare slot.
     pub(super) fn start_in_spare_slot(&mut self, job: Job, now: Instant) {
-        let index = self.queued.iter().position(|held| held.job == job);
-        let held = index.and_then(|index| self.dequeue(index));
-        self.running.extend(held.map(|held| HeldLease { since: now, ..held }));
+        let index = self.queued.iter().rposition(|held| held.job == job);
+        let held = index.and_then(|index| self.dequeue(index)).expect("the job is queued here");
+        self.running.push(HeldLease { since: now, ..held });
+    }
+
+    /// A sweep's first lease in the queue.
+    pub(super) fn first_queued(&self, sweep: SweepId) -> Option<&HeldLease> {
+        self.queued_by_sweep.get(&sweep)?;
+        self.queued.iter().find(|held| held.job.sweep == sweep)
     }
 
     pub(super) fn spare_slots_in_use(&self) -> usize {
@@ -170,7 +196,14 @@ impl LeaseHolder {
     }
 
     fn dequeue(&mut self, index: usize) -> Option<HeldLease> {
-        self.queued.remove(index).inspect(|held| self.queued_weight -= held.weight())
+        let held = self.queued.remove(index)?;
+        self.queued_weight -= held.weight();
+        let count = self.queued_by_sweep.get_mut(&held.job.sweep).expect("each queued lease is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.queued_by_sweep.remove(&held.job.sweep);
+        }
+        Some(held)
     }
 
     pub(super) fn jobs(&self) -> impl Iterator<Item = Job> {
@@ -195,7 +228,13 @@ impl LeaseHolder {
     /// Whether an attempt of this cost fits in memory beside the largest of those that it might run with.
     pub(super) fn has_room_for(&self, cost: Cost) -> bool {
         let neighbours = self.running.iter().chain(self.queued.iter().rev().take(self.slots));
-        let mut sizes: Vec<u64> = neighbours.map(|held| held.cost.memory).collect();
+        let sizes = neighbours.map(|held| held.cost.memory);
+        // Memory is seldom short, and then no sorting is needed to tell.
+        let largest = sizes.clone().fold(cost.memory, u64::max);
+        if largest.saturating_mul(self.slots as u64) <= self.memory {
+            return true;
+        }
+        let mut sizes: Vec<u64> = sizes.collect();
         sizes.sort_unstable();
         let beside = sizes.into_iter().rev().take(self.slots - 1).fold(0, u64::saturating_add);
         beside == 0 || beside.saturating_add(cost.memory) <= self.memory
@@ -219,7 +258,7 @@ impl LeaseHolder {
         ]
     }
 
-    fn takes_leases(&self, now: Instant) -> bool {
+    pub(super) fn takes_leases(&self, now: Instant) -> bool {
         !self.is_draining && !self.bench.holds(now)
     }
 
@@ -240,6 +279,11 @@ impl LeaseHolder {
         self.serves(sweep, now)
             && self.reserved_for.is_none_or(|reserved| reserved == sweep)
             && !(is_on_trial && self.jobs().any(|job| job.sweep == sweep))
+    }
+
+    /// The sweeps from which it is benched for faults of its own.
+    pub(super) fn benched_from(&self, now: Instant) -> impl Iterator<Item = SweepId> {
+        self.sweep_benches.iter().filter(move |(_, bench)| bench.holds(now)).map(|(&sweep, _)| sweep)
     }
 
     /// Whether it is benched, even if only from one sweep.

@@ -4,20 +4,26 @@
 //! ledger keeps the first result for each run whoever held what. A new leader starts from the ledger's
 //! pending runs and from what the workers say that they hold.
 //!
-//! - **Fair shares.** The next lease goes to the sweep that occupies least of the fleet.
+//! - **Fair shares.** The next lease goes to the team, and then the sweep, that occupies least of the fleet: see `line`.
+//!   Every sweep makes progress, however many others come.
 //! - **Order** within a sweep is `backlog`'s, from the estimates in `costs`.
 //! - **Leases are sized by time.** Up to two seconds of work waits behind each slot, and less as the
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
 //!   A copy that passes does not count against one that has already seen the run fail or diverge.
 //! - **Long runs** are audited as they go, and share their cores with other sweeps: see `early_audits` and `sharing`.
+//!
+//! An event costs time for the leases that it ends and grants, each at its own worker. A tick looks once at each sweep and
+//! each worker, and at the leases of a few workers: see `patrol`.
 
 mod backlog;
 mod bench;
 mod costs;
 mod early_audits;
 mod holder;
+mod line;
 mod location;
+mod patrol;
 mod placement;
 mod sharing;
 mod stragglers;
@@ -33,8 +39,10 @@ use seedbed_runner::{Dispute, TRIES};
 pub use backlog::Backlog;
 use backlog::JobProgress;
 use costs::{Class, Cost, Costs};
-use holder::{HeldLease, LeaseHolder, QUEUE_TIME_MAX};
+use holder::{HeldLease, LeaseHolder, QUEUE_TIME_MAX, Removed};
+use line::{Line, Standing, Turn};
 pub use location::{WorkerKey, WorkerLocation};
+use patrol::Patrol;
 use placement::Placement;
 
 use crate::ledger::SweepId;
@@ -86,6 +94,10 @@ pub struct FleetLoad {
     pub jobs: u64,
     /// Further copies of stragglers that this leader has started.
     pub second_copies: u64,
+    /// For how many whole seconds workers' reports have waited to be read. Unless it is 0, `slots_busy` counts slots
+    /// that may have been idle for that long.
+    #[serde(default)]
+    pub seconds_behind: u64,
 }
 
 /// One leader's view of the work and the workers.
@@ -93,6 +105,13 @@ pub struct FleetLoad {
 pub struct Dispatcher {
     backlogs: BTreeMap<SweepId, Backlog>,
     holders: BTreeMap<WorkerKey, LeaseHolder>,
+    /// Who gets the next lease, by the weight of the leases that each has.
+    line: Line<Duration>,
+    /// Who gets the next spare slot, by the attempts that each has running. Queued leases do not count, because they
+    /// do not advance while spare slots are in use.
+    spare_line: Line<usize>,
+    last_turn: Turn,
+    patrol: Patrol,
     costs: Costs,
     orders: BTreeMap<WorkerKey, WorkerOrders>,
     /// The workers whose running jobs may have changed.
@@ -125,18 +144,23 @@ impl Dispatcher {
     /// Starts dispatching a sweep, in place of any earlier backlog of it.
     pub fn open(&mut self, mut backlog: Backlog, now: Instant) {
         self.close(backlog.sweep, now);
-        backlog.waiting_since = Some(now);
-        self.backlogs.insert(backlog.sweep, backlog);
+        (backlog.waiting_since, backlog.idle_since) = (Some(now), Some(now));
+        self.last_turn += 1;
+        backlog.turn = self.last_turn;
+        let sweep = backlog.sweep;
+        self.backlogs.insert(sweep, backlog);
+        self.line_up(sweep);
+        self.patrol.visit_all();
     }
 
     /// Stops dispatching a sweep and cancels its leases.
     pub fn close(&mut self, sweep: SweepId, now: Instant) {
-        let leases =
-            self.holders.iter().flat_map(|(&worker, holder)| holder.jobs().map(move |job| (worker, job)));
-        for (worker, job) in leases.filter(|(_, job)| job.sweep == sweep).collect::<Vec<_>>() {
+        let Some(backlog) = self.backlogs.get(&sweep) else { return };
+        for (worker, job) in backlog.leased().collect::<BTreeSet<_>>() {
             self.cancel(worker, job, now);
         }
         self.backlogs.remove(&sweep);
+        self.line_up(sweep);
         self.holders.values_mut().for_each(|holder| holder.forget(sweep));
     }
 
@@ -304,6 +328,7 @@ impl Dispatcher {
         if let Some(backlog) = self.backlogs.get_mut(&job.sweep) {
             backlog.make_urgent(job);
         }
+        self.line_up(job.sweep);
     }
 
     /// Like [`requeue`](Self::requeue), for a job that had [`finished`](Self::finished).
@@ -323,6 +348,7 @@ impl Dispatcher {
     /// Queues a run's audit, preferably for another machine than that of `author`, which gave the verdict.
     pub fn audit(&mut self, sweep: SweepId, run: u64, author: WorkerLocation) {
         self.backlogs.entry(sweep).and_modify(|backlog| backlog.audit(run, author));
+        self.line_up(sweep);
     }
 
     /// Asks for an ordinary audit in place of a worker's early one, which turned out to be on the `author`'s machine.
@@ -371,7 +397,7 @@ impl Dispatcher {
         while self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now) {}
         self.fill_spare_slots(worker, now);
         // Waiting until the queue is half empty lets many short runs share a message.
-        if self.holders[&worker].runs_dry_within(self.queue_time / 2, now) {
+        if !self.line.is_empty() && self.holders[&worker].runs_dry_within(self.queue_time / 2, now) {
             while self.holders[&worker].runs_dry_within(self.queue_time, now) && self.lease_next(worker, now)
             {
             }
@@ -384,25 +410,30 @@ impl Dispatcher {
         if Some(now) < self.held_until || self.backlogs.is_empty() {
             return;
         }
+        let unsorted = self.backlogs.values_mut().filter(|backlog| !backlog.is_sorted());
+        if let Some(backlog) = unsorted.min_by_key(|backlog| backlog.unsorted_from) {
+            backlog.sort_some();
+        }
         let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
         self.slots = self.holders.values().map(|holder| holder.slots).sum();
         self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * self.slots.max(1) as u32));
-        self.shorten_queues(now);
-        self.start_early_audits(now);
+        let inspected = self.patrol.next(&self.holders);
+        self.shorten_queues(&inspected, now);
+        self.start_early_audits(&inspected, now);
         self.make_way(now);
         self.reserve_memory(now);
 
         // Give each worker one lease in turn, so that the longest runs are spread over machines.
-        let workers: Vec<WorkerKey> = self.holders.keys().copied().collect();
-        let mut turn = workers.clone();
-        while !turn.is_empty() {
-            turn.retain(|&worker| self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now));
+        let free = self.holders.iter().filter(|(_, holder)| holder.has_free_slot(now));
+        let free: Vec<WorkerKey> = free.map(|(&worker, _)| worker).collect();
+        let mut round = free.clone();
+        while !round.is_empty() {
+            round.retain(|&worker| self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now));
         }
-        for &worker in &workers {
+        for &worker in &inspected {
             self.top_up(worker, now);
         }
-        self.use_idle_slots(workers, now);
-        self.copy_for_small_sweeps(now);
+        self.relieve(&inspected, free, now);
     }
 
     /// What workers are to be told as a result of the calls so far.
@@ -437,32 +468,65 @@ impl Dispatcher {
             sweeps: self.backlogs.len() as u64,
             jobs: self.backlogs.values().map(Backlog::open_jobs).sum(),
             second_copies: self.second_copies,
+            seconds_behind: 0,
         }
     }
 
     /// Advances each sweep's [`Backlog::time_short_of_workers`].
     fn time_shortages(&mut self, now: Instant) {
         let step = self.ticked_at.replace(now).map_or(Duration::ZERO, |last| now - last);
-        for backlog in self.backlogs.values_mut() {
-            let is_benched = |holder: &LeaseHolder| !holder.is_draining && !holder.serves(backlog.sweep, now);
-            if Some(now) < self.expects_machines_until || self.holders.values().any(is_benched) {
-                backlog.time_short_of_workers += step;
-            }
+        let staying = || self.holders.values().filter(|holder| !holder.is_draining);
+        let all_are_short =
+            Some(now) < self.expects_machines_until || staying().any(|holder| !holder.takes_leases(now));
+        let short: BTreeSet<SweepId> = staying().flat_map(|holder| holder.benched_from(now)).collect();
+        for backlog in self.backlogs.values_mut().filter(|it| all_are_short || short.contains(&it.sweep)) {
+            backlog.time_short_of_workers += step;
         }
     }
 
-    /// Leases one job from the least served sweep that has one for this worker.
+    /// Brings a sweep's places in the lines up to date. Whatever changes its leases or gives it a job must call this.
+    fn line_up(&mut self, sweep: SweepId) {
+        let backlog = self.backlogs.get(&sweep);
+        let by_weight = backlog.map(|it @ &Backlog { team, turn, .. }| Standing {
+            team,
+            share: it.weight,
+            turn,
+            is_waiting: it.waiting_jobs() > 0,
+        });
+        let by_attempts = backlog.map(|it @ &Backlog { team, turn, .. }| Standing {
+            team,
+            share: it.running,
+            turn,
+            is_waiting: it.waiting_jobs() > 0 || it.leases > it.running,
+        });
+        self.line.place(sweep, by_weight);
+        self.spare_line.place(sweep, by_attempts);
+    }
+
+    /// Counts an attempt that has started, which sends its sweep behind its equals.
+    fn note_start(&mut self, sweep: SweepId) {
+        let backlog = self.backlogs.get_mut(&sweep).expect("a leased job's sweep is open");
+        self.last_turn += 1;
+        (backlog.running, backlog.turn) = (backlog.running + 1, self.last_turn);
+        (backlog.waiting_since, backlog.idle_since) = (None, None);
+        self.line_up(sweep);
+    }
+
+    /// Leases one job from the first sweep in line that has one for this worker.
     fn lease_next(&mut self, worker: WorkerKey, now: Instant) -> bool {
         let (holders, holder) = (&self.holders, &self.holders[&worker]);
         let expects_machines = Some(now) < self.expects_machines_until;
-        let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
-        backlogs.sort_by_key(|backlog| backlog.weight);
-        let job = backlogs.into_iter().find_map(|backlog| {
-            let Backlog { sweep, time_short_of_workers, .. } = *backlog;
+        let mut exhausted = Vec::new();
+        let job = self.line.iter().filter(|&sweep| holder.welcomes(sweep, now)).find_map(|sweep| {
+            let backlog = self.backlogs.get_mut(&sweep).expect("only open sweeps are in line");
+            let time_short_of_workers = backlog.time_short_of_workers;
             let placement =
                 Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
-            backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost))
+            let job = backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost));
+            exhausted.extend((backlog.waiting_jobs() == 0).then_some(sweep));
+            job
         });
+        exhausted.into_iter().for_each(|sweep| self.line_up(sweep));
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
     }
 
@@ -505,7 +569,11 @@ impl Dispatcher {
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();
-            self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held);
+            backlog.leases += 1;
+            match self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held) {
+                true => self.note_start(job.sweep),
+                false => self.line_up(job.sweep),
+            }
             self.changed.insert(worker);
         }
         Some(held.cost)
@@ -513,13 +581,17 @@ impl Dispatcher {
 
     /// Undoes [`hold`](Self::hold), if it was done, and withdraws the lease if it has not been sent.
     fn release(&mut self, worker: WorkerKey, job: Job, now: Instant) {
-        let Some(held) = self.holders.get_mut(&worker).and_then(|holder| holder.remove(job, now)) else {
-            return;
-        };
+        let removed = self.holders.get_mut(&worker).and_then(|holder| holder.remove(job, now));
+        let Some(Removed { held, was_running, successor }) = removed else { return };
         self.orders.entry(worker).and_modify(|orders| orders.lease.retain(|grant| grant.job != job));
         self.changed.insert(worker);
         let backlog = self.backlogs.get_mut(&job.sweep).expect("closing a sweep releases its jobs first");
         backlog.weight -= held.weight();
+        backlog.leases -= 1;
+        backlog.running -= usize::from(was_running);
+        if was_running && backlog.running == 0 {
+            backlog.idle_since = Some(now);
+        }
         if let Some(progress) = backlog.touch(job) {
             progress.holders.retain(|&holder| holder != worker);
             progress.alarmed.retain(|&holder| holder != worker);
@@ -527,6 +599,10 @@ impl Dispatcher {
             if progress.holders.is_empty() {
                 progress.dead_copies = 0;
             }
+        }
+        self.line_up(job.sweep);
+        if let Some(successor) = successor {
+            self.note_start(successor.sweep);
         }
     }
 }

@@ -2,12 +2,15 @@
 //!
 //! Fair shares take effect only as slots come free, which takes minutes when long runs fill them all. So each long run
 //! may share its core with one run of another sweep, in a *spare slot*. The long run is slowed meanwhile, and no work is
-//! lost. Only if a new sweep gets no slot of either kind, usually for want of memory, are runs stopped to make way.
+//! lost. Only if a new sweep gets no slot of either kind, usually for want of memory, are runs stopped to make way,
+//! and no run twice.
 //! A sweep whose runs need more memory than one freed slot leaves has workers reserved for it.
 
 use std::time::{Duration, Instant};
 
+use super::backlog::{Backlog, JobProgress};
 use super::holder::HeldLease;
+use super::line::Team;
 use super::location::WorkerKey;
 use super::{Dispatcher, Grant, Placement};
 use crate::ledger::SweepId;
@@ -15,25 +18,42 @@ use crate::protocol::work::Job;
 
 /// A sweep is small if the whole fleet could do its waiting runs in this time. It may then use every spare slot.
 const SMALL_SWEEP_TIME: Duration = Duration::from_secs(30);
-/// A larger sweep uses spare slots only while it has this many times less of the fleet than the sweep in its way.
+/// A larger sweep uses spare slots only while it has this many times fewer attempts running than the sweep in its way.
 /// That leaves most of them for small sweeps.
-const LARGE_SWEEP_DIVISOR: u32 = 4;
+const LARGE_SWEEP_DIVISOR: usize = 4;
 /// How long a new sweep waits for its first slot before runs are stopped.
 const WAIT_FOR_A_SLOT: Duration = Duration::from_secs(2);
 
+/// How many attempts a sweep has running, and how many its team has.
+#[derive(Clone, Copy)]
+struct Occupancy {
+    sweep: SweepId,
+    attempts: usize,
+    team: Team,
+    team_attempts: usize,
+}
+
+impl Occupancy {
+    /// Sweeps of different teams are compared by their teams, so that splitting a sweep gains nothing.
+    fn is_far_ahead_of(self, other: Occupancy) -> bool {
+        match self.team == other.team {
+            true => self.attempts > other.attempts * LARGE_SWEEP_DIVISOR,
+            false => self.team_attempts > other.team_attempts * LARGE_SWEEP_DIVISOR,
+        }
+    }
+}
+
 impl Dispatcher {
-    /// Fills a worker's spare slots, serving the sweep that occupies least of the fleet first.
+    /// Fills a worker's spare slots, in the order of their line.
     pub(super) fn fill_spare_slots(&mut self, worker: WorkerKey, now: Instant) {
-        while self.backlogs.len() > 1 && self.holders[&worker].has_spare_slot(now) {
-            let mut sweeps: Vec<SweepId> =
-                self.backlogs.keys().copied().filter(|&sweep| self.may_share(worker, sweep, now)).collect();
-            sweeps.sort_by_key(|sweep| self.backlogs[sweep].weight);
-            let Some(job) = sweeps.into_iter().find_map(|sweep| self.next_to_share(worker, sweep, now))
-            else {
-                return;
-            };
+        while self.backlogs.len() > 1
+            && !self.spare_line.is_empty()
+            && self.holders[&worker].has_spare_slot(now)
+            && let Some(job) = self.next_to_share(worker, now)
+        {
             let cost = self.hold(worker, job, now).expect("only needed jobs are leased");
             self.holders.entry(worker).and_modify(|holder| holder.start_in_spare_slot(job, now));
+            self.note_start(job.sweep);
             self.orders.entry(worker).or_default().lease.push(Grant {
                 job,
                 memory: cost.memory,
@@ -42,59 +62,90 @@ impl Dispatcher {
         }
     }
 
-    /// Whether a long run on this worker, which shares its core with nothing yet, should share it with `sweep`.
-    fn may_share(&self, worker: WorkerKey, sweep: SweepId, now: Instant) -> bool {
-        let (holder, backlog) = (&self.holders[&worker], &self.backlogs[&sweep]);
-        let is_small = backlog.untouched_time <= SMALL_SWEEP_TIME * self.slots as u32;
-        let is_in_the_way = |held: &&HeldLease| {
-            let is_ahead = self.backlogs[&held.job.sweep].weight > backlog.weight * LARGE_SWEEP_DIVISOR;
-            held.job.sweep != sweep && held.is_long(now) && (is_small || is_ahead)
+    /// The job with which one more of this worker's long runs should share its core. It is a sweep's first in the worker's
+    /// queue, or else its next, and it must fit in memory beside all that runs.
+    fn next_to_share(&mut self, worker: WorkerKey, now: Instant) -> Option<Job> {
+        let (holders, holder) = (&self.holders, &self.holders[&worker]);
+        let (room, shared) = (holder.free_memory(), holder.spare_slots_in_use());
+        let occupancy = |&Backlog { sweep, running, team, .. }: &Backlog| Occupancy {
+            sweep,
+            attempts: running,
+            team,
+            team_attempts: self.spare_line.share_of(team),
         };
-        holder.running.iter().filter(is_in_the_way).count() > holder.spare_slots_in_use()
-    }
-
-    /// The sweep's first job in this worker's queue, or else its next, if that fits in memory beside all that runs.
-    fn next_to_share(&mut self, worker: WorkerKey, sweep: SweepId, now: Instant) -> Option<Job> {
-        let holder = &self.holders[&worker];
-        let room = holder.free_memory();
-        if let Some(queued) = holder.queued.iter().find(|held| held.job.sweep == sweep) {
-            return (queued.cost.memory <= room).then_some(queued.job);
-        }
+        let long = holder.running.iter().filter(|held| held.is_long(now));
+        let mut long =
+            Vec::from_iter(long.map(|held| (occupancy(&self.backlogs[&held.job.sweep]), held.since)));
         let expects_machines = Some(now) < self.expects_machines_until;
-        let backlog = self.backlogs.get_mut(&sweep)?;
-        let (holders, time_short_of_workers) = (&self.holders, backlog.time_short_of_workers);
-        let placement = Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
-        backlog
-            .take_next(&self.costs, |progress, cost| cost.memory <= room && placement.suits(progress, cost))
+        for sweep in self.spare_line.iter() {
+            if long.len() <= shared {
+                break;
+            }
+            let backlog = self.backlogs.get_mut(&sweep).expect("only open sweeps are in line");
+            let (queued, own) = (holder.first_queued(sweep), occupancy(backlog));
+            let is_small = backlog.untouched_time <= SMALL_SWEEP_TIME * self.slots as u32;
+            let mut in_the_way = long
+                .iter()
+                .filter(|(other, _)| other.sweep != sweep && (is_small || other.is_far_ahead_of(own)));
+            if (queued.is_none() && backlog.waiting_jobs() == 0) || in_the_way.nth(shared).is_none() {
+                continue;
+            }
+            let time_short_of_workers = backlog.time_short_of_workers;
+            let placement =
+                Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
+            let suits = |progress: &JobProgress, cost| placement.suits(progress, cost);
+            let job = match queued {
+                Some(queued) => (queued.cost.memory <= room).then_some(queued.job),
+                None => backlog
+                    .take_next(&self.costs, |progress, cost| cost.memory <= room && suits(progress, cost)),
+            };
+            if job.is_some() {
+                return job;
+            }
+            // This sweep needs an ordinary slot, and none comes free while runs in spare slots are shared in their
+            // turn. So those behind it may pass only the runs that it found there.
+            if let Some(idle_since) = backlog.idle_since
+                && (queued.is_some() || backlog.has_next(&self.costs, suits))
+            {
+                long.retain(|&(_, since)| since <= idle_since);
+            }
+        }
+        None
     }
 
     /// Keeps workers for each sweep that has less than its share, and whose runs do not fit in their memory. Smaller
-    /// runs would otherwise fill each slot as it came free, for ever.
+    /// runs would otherwise fill each slot as it came free, for ever. The sweep that has waited longest chooses first,
+    /// and no later one can reserve the workers that it has chosen, even if it needs no reservation itself.
     pub(super) fn reserve_memory(&mut self, now: Instant) {
         self.holders.values_mut().for_each(|holder| holder.reserved_for = None);
         let share = self.fair_share();
-        for backlog in self.backlogs.values().filter(|backlog| backlog.weight < share) {
+        let waiting =
+            self.backlogs.values().filter(|backlog| backlog.weight < share && backlog.waiting_jobs() > 0);
+        let mut waiting: Vec<&Backlog> = waiting.collect();
+        waiting.sort_unstable_by_key(|backlog| backlog.turn);
+        let mut unchosen: Vec<WorkerKey> = self.holders.keys().copied().collect();
+        let mut reservations = Vec::new();
+        for backlog @ &Backlog { sweep, .. } in waiting {
             let wanted = (self.holders.len() / self.backlogs.len()).min(backlog.waiting_jobs()).max(1);
-            let sweep = backlog.sweep;
-            let blocked: Vec<WorkerKey> = (self.holders.keys())
-                .map(|&worker| self.placement(worker, sweep, now))
-                .filter(|place| backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost)))
-                .take(wanted)
-                .filter(|place| !backlog.has_next(&self.costs, |progress, cost| place.suits(progress, cost)))
-                .map(|place| place.holder.location.worker)
-                .collect();
-            for worker in blocked {
-                self.holders.entry(worker).and_modify(|holder| holder.reserved_for = Some(sweep));
+            let is_best = |worker: &mut WorkerKey| {
+                let place = self.placement(*worker, sweep, now);
+                backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost))
+            };
+            for worker in unchosen.extract_if(.., is_best).take(wanted) {
+                let place = self.placement(worker, sweep, now);
+                if !backlog.has_next(&self.costs, |progress, cost| place.suits(progress, cost)) {
+                    reservations.push((worker, sweep));
+                }
             }
+        }
+        for (worker, sweep) in reservations {
+            self.holders.entry(worker).and_modify(|holder| holder.reserved_for = Some(sweep));
         }
     }
 
-    /// Stops runs for each new sweep that has had no slot, once, and up to its share. The oldest runs go on, so all
-    /// finish in the end.
+    /// Stops runs for each new sweep that has had no slot, once, and up to its share. No job is stopped twice, so each
+    /// finishes in the end.
     pub(super) fn make_way(&mut self, now: Instant) {
-        for held in self.holders.values().flat_map(|holder| &holder.running) {
-            self.backlogs.entry(held.job.sweep).and_modify(|backlog| backlog.waiting_since = None);
-        }
         let share = (self.slots / self.backlogs.len()).max(1);
         let overdue = self.backlogs.values_mut().map(|backlog| backlog.take_overdue(WAIT_FOR_A_SLOT, now));
         let wanted: usize = overdue.map(|jobs| share.min(jobs as usize)).sum();
@@ -102,19 +153,23 @@ impl Dispatcher {
             return;
         }
         for (worker, job) in self.least_advanced(now).into_iter().take(wanted) {
+            let progress = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job));
+            progress.expect("a leased job has progress").has_made_way = true;
             self.cancel(worker, job, now);
             self.requeue(job);
         }
     }
 
-    /// The running leases that are not known to be halfway and have found nothing: youngest first, then shortest.
+    /// The running leases that are not known to be halfway, have found nothing and have not made way before: youngest
+    /// first, then shortest.
     fn least_advanced(&self, now: Instant) -> Vec<(WorkerKey, Job)> {
         let mut leases = Vec::new();
         for (&worker, holder) in &self.holders {
             for &HeldLease { job, class, since, .. } in &holder.running {
                 let progress = self.backlogs[&job.sweep].progress(job).expect("a leased job has progress");
                 let time = self.costs.estimate(class).time.unwrap_or(Duration::MAX);
-                if now - since < time / 2 && progress.alarmed.is_empty() && progress.assignee.is_none() {
+                let has_found_nothing = progress.alarmed.is_empty() && progress.assignee.is_none();
+                if now - since < time / 2 && has_found_nothing && !progress.has_made_way {
                     leases.push(((now - since).as_secs(), time, worker, job));
                 }
             }

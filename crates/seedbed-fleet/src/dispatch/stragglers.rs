@@ -1,74 +1,122 @@
 //! Getting work away from the workers on which it would be late.
 
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
-use super::holder::{HeldLease, LeaseHolder, QUEUE_TIME_MAX};
+use super::holder::{HeldLease, QUEUE_TIME_MAX};
 use super::location::WorkerKey;
+use crate::ledger::SweepId;
+
+/// The kinds of [plain](super::backlog::JobProgress::is_plain) job, by sweep and memory, that no worker would take. Such
+/// jobs are all alike, so the workers are asked about only one.
+type Refused = HashSet<(SweepId, u64)>;
 
 impl Dispatcher {
+    /// Moves or copies the leases that would be late on the `inspected` workers. The `idle` ones may have free slots.
+    pub(super) fn relieve(&mut self, inspected: &[WorkerKey], idle: Vec<WorkerKey>, now: Instant) {
+        self.use_idle_slots(inspected, idle, now);
+        let mut stragglers = Vec::new();
+        for &worker in inspected {
+            let late = self.holders[&worker].running.iter().filter(|&&held| self.straggles(held, 1.0, now));
+            let before = stragglers.len();
+            stragglers.extend(late.map(|&held| (worker, held)));
+            self.holders.entry(worker).and_modify(|holder| holder.stragglers = stragglers.len() - before);
+        }
+        if !stragglers.is_empty() {
+            self.copy_for_small_sweeps(stragglers, now);
+        }
+    }
+
     /// Idle workers take over queued leases, and then start second copies.
-    pub(super) fn use_idle_slots(&mut self, mut idle: Vec<WorkerKey>, now: Instant) {
+    fn use_idle_slots(&mut self, inspected: &[WorkerKey], mut idle: Vec<WorkerKey>, now: Instant) {
         idle.retain(|worker| self.holders[worker].has_free_slot(now));
         if idle.is_empty() {
             return;
         }
         idle.sort_by(|one, other| self.holders[one].slowness.total_cmp(&self.holders[other].slowness));
+        let holders = inspected.iter().map(|&from| (from, &self.holders[&from]));
         // The lease at the back of a queue has the longest to wait.
-        let queued = self.holders.iter().flat_map(|(&from, holder)| {
+        let queued = holders.clone().flat_map(|(from, holder)| {
             holder.queued.iter().rev().take(holder.slots).map(move |&held| (from, held, true))
         });
-        let running = self.running_leases().map(|(from, held)| (from, held, false));
+        let running =
+            holders.flat_map(|(from, holder)| holder.running.iter().map(move |&held| (from, held, false)));
+        let mut refused = Refused::new();
         for (from, held, is_queued) in queued.chain(running).collect::<Vec<_>>() {
             let Some(fastest) = idle.first() else { return };
             let handicap = self.holders[&from].slowness / self.holders[fastest].slowness;
             if !is_queued && !self.straggles(held, handicap, now) {
                 continue;
             }
-            let Some(index) = idle.iter().position(|&to| self.may_take_over(to, from, held, now)) else {
-                continue;
-            };
+            let takers = idle.iter().copied().zip(0..);
+            let Some((to, index)) = self.find_taker(takers, from, held, &mut refused, now) else { continue };
             if is_queued {
                 self.cancel(from, held.job, now)
             } else {
                 self.second_copies += 1
             }
-            self.lease(idle[index], held.job, now);
-            if !self.holders[&idle[index]].has_free_slot(now) {
+            self.lease(to, held.job, now);
+            if !self.holders[&to].has_free_slot(now) {
                 idle.remove(index);
             }
         }
     }
 
-    /// Queues second copies for each sweep that has less than its share, and only stragglers to wait for. Beside a
-    /// large sweep no slot is ever idle.
-    pub(super) fn copy_for_small_sweeps(&mut self, now: Instant) {
+    /// Queues second copies for each sweep that has only stragglers to wait for, up to its share. Beside a large sweep no
+    /// slot is ever idle. The copies go round the workers that have the fewest stragglers of their own.
+    fn copy_for_small_sweeps(&mut self, stragglers: Vec<(WorkerKey, HeldLease)>, now: Instant) {
         let share = self.fair_share();
-        let is_small = |held: &HeldLease| {
+        let ranks = self.holders.iter().map(|(&worker, holder)| ((holder.stragglers, 0), worker));
+        let (mut takers, mut refused) = (BTreeSet::from_iter(ranks), Refused::new());
+        for (from, held) in stragglers {
             let backlog = &self.backlogs[&held.job.sweep];
-            backlog.weight < share && backlog.untouched_time.is_zero()
-        };
-        for (from, held) in Vec::from_iter(self.running_leases().filter(|(_, held)| is_small(held))) {
-            if !self.straggles(held, 1.0, now) {
+            // It may have got a copy just now, for its lease on another worker.
+            if backlog.weight >= share || !backlog.untouched_time.is_zero() || !self.straggles(held, 1.0, now)
+            {
                 continue;
             }
-            let others = self.holders.iter().filter(|&(&to, _)| self.may_take_over(to, from, held, now));
-            let rank = |holder: &LeaseHolder| {
-                let late = holder.running.iter().filter(|&&its| self.straggles(its, 1.0, now)).count();
-                (late, holder.jobs().filter(|job| job.sweep == held.job.sweep).count())
-            };
-            if let Some((&to, _)) = others.min_by_key(|(_, holder)| rank(holder)) {
+            let in_order = takers.iter().map(|&(rank, worker)| (worker, rank));
+            if let Some((to, (late, copies))) = self.find_taker(in_order, from, held, &mut refused, now) {
+                takers.remove(&((late, copies), to));
+                takers.insert(((late, copies + 1), to));
                 self.second_copies += 1;
                 self.lease(to, held.job, now);
             }
         }
     }
 
+    /// The first of `takers` that suits a job which `from` holds.
+    fn find_taker<Label>(
+        &self,
+        mut takers: impl Iterator<Item = (WorkerKey, Label)>,
+        from: WorkerKey,
+        held: HeldLease,
+        refused: &mut Refused,
+        now: Instant,
+    ) -> Option<(WorkerKey, Label)> {
+        let progress = self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
+        let kind = progress.is_plain().then_some((held.job.sweep, held.cost.memory));
+        if kind.is_some_and(|kind| refused.contains(&kind)) {
+            return None;
+        }
+        let mut suits_its_holder = false;
+        let taker = takers.find(|&(to, _)| {
+            suits_its_holder |=
+                to == from && self.placement(to, held.job.sweep, now).suits(progress, held.cost);
+            self.may_take_over(to, from, held, now)
+        });
+        // Its holder could take another's job of this kind.
+        refused.extend(kind.filter(|_| taker.is_none() && !suits_its_holder));
+        taker
+    }
+
     /// Takes back the queued leases that have turned out to be more than [`QUEUE_TIME_MAX`] of work, as when a new
     /// build is slower than the last. Other sweeps would wait behind them all.
-    pub(super) fn shorten_queues(&mut self, now: Instant) {
+    pub(super) fn shorten_queues(&mut self, inspected: &[WorkerKey], now: Instant) {
         let mut surplus = Vec::new();
-        for (&worker, holder) in &self.holders {
+        for &worker in inspected {
+            let holder = &self.holders[&worker];
             let weight =
                 |held: &HeldLease| HeldLease { cost: self.costs.estimate(held.class), ..*held }.weight();
             if holder.queued.front().is_some_and(|next| weight(next) > next.weight() * 2) {
@@ -88,12 +136,6 @@ impl Dispatcher {
     /// The mean of the sweeps' weights.
     pub(super) fn fair_share(&self) -> Duration {
         self.backlogs.values().map(|backlog| backlog.weight).sum::<Duration>() / self.backlogs.len() as u32
-    }
-
-    fn running_leases(&self) -> impl Iterator<Item = (WorkerKey, HeldLease)> {
-        self.holders
-            .iter()
-            .flat_map(|(&worker, holder)| holder.running.iter().map(move |&held| (worker, held)))
     }
 
     fn straggles(&self, held: HeldLease, handicap: f64, now: Instant) -> bool {

@@ -50,10 +50,14 @@ impl Leader {
         for (ended, _) in self.sweeps.extract_if(.., |id, _| !open.contains(id)) {
             self.dispatcher.close(ended, context.now);
         }
+        let mut has_opened = false;
         for id in open {
             if !self.sweeps.contains_key(&id) || !(self.dispatcher.has_work(id) || self.is_writing_to(id)) {
-                found(self.open(id, context))?;
+                has_opened |= found(self.open(id, context))?.is_some();
             }
+        }
+        if has_opened {
+            self.dispatcher.tick(context.now);
         }
         Ok(())
     }
@@ -69,7 +73,6 @@ impl Leader {
         for run in pending.audits {
             self.pursue_audit(Job::audit(id, run), context)?;
         }
-        self.dispatcher.tick(now);
         Ok(())
     }
 

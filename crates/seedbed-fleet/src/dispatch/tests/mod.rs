@@ -1,5 +1,6 @@
 //! All times here are virtual. `--nocapture` prints the figures that the journal quotes.
 
+mod fairness;
 mod model;
 
 use std::cmp::Reverse;

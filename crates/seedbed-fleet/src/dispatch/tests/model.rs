@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use seedbed_format::{Coverage, Digest, Plan, Run, RunOutcome, Suite, Verdict};
 use seedbed_runner::TRIES;
 
+use crate::dispatch::line::Team;
 use crate::dispatch::{Backlog, Dispatcher, Grant, TICK, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::{Job, Join};
@@ -116,6 +117,7 @@ pub struct Model {
     events_made: u64,
     workers: BTreeMap<WorkerKey, Worker>,
     plans: BTreeMap<SweepId, Arc<Plan>>,
+    teams: BTreeMap<SweepId, Team>,
     /// What the ledger would say is pending.
     needed: BTreeSet<Job>,
     pub is_audited: fn(u64) -> bool,
@@ -142,6 +144,7 @@ impl Model {
             events_made: 0,
             workers: BTreeMap::new(),
             plans: BTreeMap::new(),
+            teams: BTreeMap::new(),
             needed: BTreeSet::new(),
             is_audited: |_| false,
             early: BTreeMap::new(),
@@ -211,7 +214,11 @@ impl Model {
     }
 
     pub fn submit(&mut self, plan: Plan) -> SweepId {
-        let sweep = SweepId(self.plans.len() as u64);
+        self.submit_as(SweepId(self.plans.len() as u64), None, plan)
+    }
+
+    pub fn submit_as(&mut self, sweep: SweepId, team: Team, plan: Plan) -> SweepId {
+        self.teams.insert(sweep, team);
         self.needed.extend((0..plan.len()).map(|run| Job::run(sweep, run)));
         self.plans.insert(sweep, Arc::new(plan));
         self.open(sweep);
@@ -223,8 +230,9 @@ impl Model {
             self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.is_audit());
         let pending =
             Pending { runs: runs.iter().map(|job| job.run..job.run + 1).collect(), ..Pending::default() };
-        self.dispatcher
-            .open(Backlog::new(sweep, self.plans[&sweep].clone(), &pending, self.is_audited), self.now());
+        let mut backlog = Backlog::new(sweep, self.plans[&sweep].clone(), &pending, self.is_audited);
+        backlog.team = self.teams[&sweep];
+        self.dispatcher.open(backlog, self.now());
         for job in audits {
             self.dispatcher.audit(
                 sweep,
@@ -248,6 +256,12 @@ impl Model {
 
     pub fn run_of(&self, job: Job) -> Run {
         self.plans[&job.sweep].run(job.run).unwrap()
+    }
+
+    /// How many of a sweep's runs lack a verdict.
+    pub fn runs_left(&self, sweep: SweepId) -> usize {
+        let jobs = self.needed.range(Job::run(sweep, 0)..).take_while(|job| job.sweep == sweep);
+        jobs.filter(|job| !job.is_audit()).count()
     }
 
     pub fn run_for(&mut self, duration: Duration) {

@@ -209,6 +209,19 @@ impl<'a> LedgerView<'a> {
         Ok(self.rows.required(&schema::chunks(file).at(index.into()))?)
     }
 
+    /// Some bytes of a sealed file, or fewer if it ends sooner. It reads only the chunks that hold them.
+    pub fn file_part(&self, file: Digest, bytes: Range<u64>) -> Result<Bytes, QueryError> {
+        let Range { start, end } = bytes;
+        let (end, chunk_bytes) = (end.min(self.sealed(file)?.bytes), CHUNK_BYTES as u64);
+        let mut part = Vec::with_capacity(end.saturating_sub(start) as usize);
+        for index in start / chunk_bytes..end.div_ceil(chunk_bytes) {
+            let (chunk, offset) = (self.chunk(file, index as u32)?, index * chunk_bytes);
+            let within = |place: u64| (place.saturating_sub(offset) as usize).min(chunk.len());
+            part.extend_from_slice(&chunk[within(start.min(end))..within(end)]);
+        }
+        Ok(part.into())
+    }
+
     /// A whole sealed file, checked against its digest.
     pub fn file(&self, file: Digest) -> Result<Bytes, QueryError> {
         let bytes = self.sealed(file)?.bytes as usize;

@@ -1,0 +1,116 @@
+//! Every sweep makes progress, and every team gets its share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
+use super::{fleet_without_spare_memory, networks, series};
+use crate::dispatch::line::Team;
+use crate::ledger::SweepId;
+use crate::protocol::work::Job;
+
+fn team(number: u8) -> Team {
+    Some(format!("{number:016x}").parse().unwrap())
+}
+
+/// Closes each of the `open` sweeps that has all its results, as the leader does.
+fn close_finished(fleet: &mut Model, open: &mut Vec<SweepId>) {
+    for sweep in Vec::from_iter(open.extract_if(.., |sweep| !fleet.dispatcher.has_work(*sweep))) {
+        fleet.dispatcher.close(sweep, fleet.now());
+    }
+}
+
+#[test]
+fn a_stream_of_small_sweeps_stops_no_long_run_twice() {
+    let mut fleet = fleet_without_spare_memory(3);
+    let (long, mut open) = (fleet.submit(plan(&series("long", 3))), Vec::new());
+    let longest = (0..3).map(|run| time_of(&fleet.run_of(Job::run(long, run)))).max().unwrap();
+    while fleet.runs_left(long) > 0 {
+        assert!(fleet.time < longest + secs(15.0), "the long runs are starved");
+        fleet.run_for(secs(5.0));
+        close_finished(&mut fleet, &mut open);
+        open.extend([(); 3].map(|()| fleet.submit(plan(&series("tiny", 5)))));
+    }
+    assert!(fleet.wasted > Duration::ZERO, "no run ever made way");
+}
+
+#[test]
+fn a_sweep_is_not_passed_for_ever_by_sweeps_with_lower_ids() {
+    let mut fleet = Model::with_workers(1);
+    let mut open = vec![fleet.submit(plan(&networks(1, "30")))];
+    fleet.run_for(secs(0.15));
+    let last = fleet.submit_as(SweepId(u64::MAX), None, plan(&networks(10, "30")));
+    while fleet.runs_left(last) > 0 {
+        assert!(fleet.time < secs(30.0), "the sweep is starved");
+        close_finished(&mut fleet, &mut open);
+        open.extend((open.len()..5).map(|_| fleet.submit(plan(&networks(1, "30")))));
+        fleet.run_for(secs(0.05));
+    }
+}
+
+#[test]
+fn a_team_with_one_sweep_gets_as_much_as_a_team_with_nine() {
+    for nodes in ["10", "300"] {
+        let mut fleet = Model::with_workers(20);
+        let sweeps = [1, 2, 2, 2, 2, 2, 2, 2, 2, 2].into_iter().zip(0..);
+        for (number, id) in sweeps {
+            fleet.submit_as(SweepId(id), team(number), plan(&networks(20_000, nodes)));
+        }
+        fleet.run_for(secs(60.0));
+
+        let own = fleet.starts.iter().filter(|start| start.job.sweep == SweepId(0)).count();
+        let share = own as f64 / fleet.starts.len() as f64;
+        assert!((0.4..0.6).contains(&share), "{share:.2} with {nodes} nodes");
+    }
+}
+
+/// Whenever a sweep ends another takes its place, so no sweep is ever left alone.
+#[test]
+fn every_sweep_gets_its_next_verdict_within_a_round_however_many_others_come() {
+    const LONGEST_RUN: Duration = Duration::from_secs(24);
+    for seed in 0..150 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut fleet = Model::with_workers(0);
+        fleet.is_audited = if random.bool() { |run| run % 3 == 0 } else { |_| false };
+        fleet.download_time = secs(random.f64());
+        for machine in 0..random.u32(1..4) {
+            let memory = [GIB / 4, GIB, GIB + GIB / 16, 4 * GIB][random.usize(..4)];
+            fleet.add(&format!("m{machine}"), Kind { slots: random.u32(1..4), memory, ..PLAIN });
+        }
+        let table = |kind, runs| match kind {
+            0 => series("storm", runs),
+            1 => series("tiny", runs),
+            2 => networks(runs, "50"),
+            _ => networks(runs, "250"),
+        };
+        let (at_once, teams, kinds) = (random.usize(2..7), random.u8(1..4), [random.u8(..4), random.u8(..4)]);
+        // Each other sweep may go first with a run and its audit, at half speed, and one attempt may be stopped.
+        let round = LONGEST_RUN * 4 * (at_once as u32 + 1);
+        let (mut open, mut last_verdicts) = (Vec::new(), BTreeMap::new());
+        while fleet.time < round * 3 / 2 {
+            close_finished(&mut fleet, &mut open);
+            while open.len() < at_once {
+                let suite = match random.u8(..8) == 0 || last_verdicts.len() == 1 {
+                    true => table(random.u8(..4), random.u32(1..30)),
+                    false => table(kinds[random.usize(..2)], random.u32(1..4)),
+                };
+                let sweep = fleet.submit_as(SweepId(random.u64(..)), team(random.u8(..teams)), plan(&suite));
+                open.push(sweep);
+                last_verdicts.insert(sweep, (u64::MAX, fleet.time));
+            }
+            fleet.run_for(secs(0.3));
+            for sweep in &open {
+                let runs = fleet.runs_left(*sweep) as u64;
+                let left = if runs > 0 { runs << 32 } else { fleet.dispatcher.backlogs[sweep].open_jobs() };
+                let (before, at) = last_verdicts.get_mut(sweep).unwrap();
+                if std::mem::replace(before, left) != left {
+                    *at = fleet.time;
+                }
+                assert!(
+                    fleet.time - *at < round,
+                    "seed {seed}: sweep {sweep} has had no result since {at:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,6 +1,6 @@
 # K22. Two bugs that look alike share a group
 
-Status: open
+Status: limit
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -16,7 +16,8 @@ Five finer ids were [tried on 14 defects](../finer-and-coarser-ids.md). Today's 
 
 What could be mended has been: failures that differ in their assertion or their wait have ids of their own, and every distinct failure of a run is
 listed. One gap lies between. A run looks only at the first instance of each signature, so a later instance that needs another fault gets its id only
-in runs where it comes first. Shrinking every instance would cost a run's length for each of thousands. Two panics of one file in the same words of the user's, and one wait in a helper that is called twice, look alike too.
+in runs where it comes first. Shrinking every instance would cost a run's length for each of thousands. One panic or wait in a helper that is called twice looks alike too.
+Evidence that seedbed does hold [is no longer passed over](../known-needs-evidence.md): a group that grows, a night that was in doubt, and a scenario that no run finished.
 `compare` has both builds, and remains the only way to see a new bug inside an old group. Since [TF6](TF6-compare-passes-a-replaced-bug.md) that holds even if the old bug was fixed on the same day.
 
-**Test.** None can pass. The two bugs above are kept as a case that is expected to fail.
+**Test.** None can pass for the two bugs above. `known::evidence` and the tests of `comparison.rs` cover the rest.

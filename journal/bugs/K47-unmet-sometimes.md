@@ -1,6 +1,6 @@
 # K47. An unmet `sometimes` was green in two ways
 
-Status: open
+Status: limit
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -10,16 +10,10 @@ Status: open
 
 **Fix.** An unmet `sometimes` has an id to list, and no other excuse. A team whose every run has a known failure may have to list some.
 
-The attribute also registers the names in functions and methods that only this scenario uses. At first it read only private functions of its own file. It now counts
-uses by name over the scenario's crate ([TL2](TL2-unrelated-file-drops-a-sometimes.md)), so public helpers and those of `common/mod.rs` count too. That also mends a false alarm: a private function that a
-child module's scenario used as well was taken for this one's own. The crate is parsed once for all its scenarios.
+The attribute [demands every name that the scenario may reach](../finding-sometimes.md) in its crate, even in a shared helper's branch, and `sometimes_if_reached` waives one. A run that reaches a literal name which the
+attribute could not see is refused until it is declared.
 
-A function that others use too now counts with the checks that every call reaches: those that are statements of its body, before any `return` or `?`. If no run reaches one of those, the branch that was not taken is the scenario's own. A type's functions are left out, since their names may be another type's.
+**The limit:** a name that no run has ever reached, and that is in another crate, in a constant, or in a function that a macro writes. An attribute gets tokens before names are resolved, and the executable does not say
+which scenario can reach a call. Counting users by name was tried for a release, and gave [TL2](TL2-unrelated-file-drops-a-sometimes.md) among others. A name that is computed exists only once it is reached.
 
-**Still open:** a `sometimes` that no run reaches, inside a branch of a function that several scenarios use, in a type's shared function, or in another crate. For the first, no fix is possible from the source. Take
-`if has_restarted { sim.sometimes(…) }` in a shared function. A scenario without restarts rightly never reaches it, and one whose restarts a mistake has turned off
-wrongly never does, and the two can be the same text. Demanding it fails the first. Demanding it of some scenario of the sweep fails any test or suite that runs only the first. The
-attribute's `sometimes = […]` says which is meant.
-
-**Test.** `a_sometimes_that_never_held_is_excused_only_by_its_own_id`, `a_sometimes_that_no_run_reaches_is_unmet`, and the tests of `helpers.rs` in `seedbed-macros`. A shared
-function is kept as a case that is expected to fail.
+**Test.** `a_sometimes_that_never_held_is_excused_only_by_its_own_id`, `a_sometimes_that_no_run_reaches_is_unmet`, `known::sometimes`, and the tests of `helpers.rs` in `seedbed-macros`.

@@ -1,8 +1,6 @@
 # TL4. A panic's id under `cargo test` can be another's under `run`
 
-Status: open
-
-No id is another panic's any more. One panic can still have two ids, which makes a listed bug red.
+Status: fixed
 
 **Found by** a tester of the fixes, in TG2's.
 
@@ -10,12 +8,6 @@ No id is another panic's any more. One panic can still have two ids, which makes
 
 **Cause.** Like places are numbered among those that survive optimisation. A place whose every instruction is merged away also loses its function.
 
-**Fix.** The number now has the count with it: "number 2 of 3" under `cargo test`, and "number 1 of 2" under `run`. If a profile loses a like place, every id of that function and column changes, and none becomes another's. That also mends [TR4](TR4-new-unwrap-takes-an-id.md). By reading, two
-profiles that each lose another place could still clash.
+**Fix.** A count beside the number first kept one id from becoming another's, but left a panic with two. The id now takes its place from [a digest of the source line](../sites.md), which the build carries.
 
-**What is left.** The two commands give such a panic different ids. Three other ways to tell like places apart were worked through, and not built. The distance to the previous or the first like place depends on the optimiser too. The line itself is
-sound, but any edit above would change the id of most bare assertions in `async` code. The line's text would be best, but only the source has it, which is not on a worker, and the attribute sees only the test's own crate. Both ids can be listed, and a message of the user's own gives one id everywhere.
-
-**Cost.** The first of several like places now changes its id with the profile too, if a later one is optimised away.
-
-**Test.** `panics::ids::each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values` in the canaries. Expected to fail: `tests/open-bugs/ids/ids-differ-by-profile.sh`, whose control is now that neither id hides the other bug.
+**Test.** `each_site_has_an_id_of_its_own_which_is_the_same_in_every_profile` pins the ids of that function, and `a_site_takes_the_place_of_what_the_optimiser_decides` has the causes of both profiles.

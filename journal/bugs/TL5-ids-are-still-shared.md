@@ -1,6 +1,6 @@
 # TL5. Plainly different panics and waits still shared ids
 
-Status: open
+Status: limit
 
 **Found by** a tester of the fixes, in TG2's and TG3's.
 
@@ -12,13 +12,14 @@ in one function.
 **Fix.** Any word without a digit continues a stretch of the template, if the executable has the whole stretch. Only words of up to three letters are taken for hexadecimal. An earlier wait for a variable counts as a like one unless the run has shown
 otherwise, so a wait can have two ids where it had shared one.
 
-**Still open:** a panic inside the standard library has no location of the user's. Its place comes from the stack, where the optimiser may have merged the two calls into one instruction. The case's function was compiled by itself: at levels 1 and 3 its two
+Every panic and unnamed wait now has [a site](../sites.md), so those of different lines differ whatever their words.
+
+**The limit:** a panic inside the standard library has no location of the user's. Its place comes from the stack, where the optimiser may have merged the two calls into one instruction. The case's function was compiled by itself: at levels 1 and 3 its two
 subtractions share their calls, so the two panics have the same stack and the same message, and no fix is possible inside the process.
 
 Stopping the merge was tried. `-C llvm-args=-enable-tail-merge=false` does keep the calls apart. But cargo's stable profiles cannot hold that flag, so seedbed could give it only to its own builds, and every such panic would then have another id under `cargo test`, where the two would
 still share one. It was not kept.
 
-Two calls that are not merged share an id too, if they have one column and function. They were numbered for a while, by the lines that have code in that column. But the line tables do not say which lines can panic, so every statement counted: a tester showed that a function's only such panic then had
-one id under `run` and another under `cargo test`, and changed it with any new statement. That was worse than the bug, and was undone.
+Calls that are not merged have the site of the user's line. One that only the optimised profile merges can have two ids.
 
-**Test.** The two tests of `panics::ids` in the canaries have these pairs. Expected to fail: `tests/open-bugs/ids/library-panics.sh`.
+**Test.** The two tests of `panics::ids` in the canaries have these pairs, and `known::sites` has more.

@@ -33,10 +33,29 @@ pub struct Signature {
 impl Signature {
     /// The id of the group of failures that have this signature.
     ///
-    /// Users keep ids in their lists of known failures, so the way in which one is computed must not change.
+    /// Users keep ids in their lists of known failures, so the way in which one is computed must not change. A
+    /// [site](Failure::AT_SITE) says where a failure is, so the id then leaves out what the check and the cause say of that.
     pub fn group(&self) -> GroupId {
-        let Digest(digest) = Digest::of(&compact::encode(&(&self.check, &self.cause, &self.circumstances)));
+        let Self { check, cause, circumstances } = self;
+        let Digest(digest) = Digest::of(&match self.site() {
+            Some(_) => compact::encode(&(without_number(check), without_place(cause), circumstances)),
+            None => compact::encode(&(check, cause, circumstances)),
+        });
         GroupId(digest[..GroupId::BYTES].iter().fold(0, |id, &byte| id << 8 | u64::from(byte)))
+    }
+
+    /// The circumstance that names its [site](Failure::AT_SITE), if it has one.
+    pub fn site(&self) -> Option<&String> {
+        self.circumstances.first().filter(|first| first.starts_with(Failure::AT_SITE))
+    }
+
+    /// The signature that release 0.3.0 gave the same failure. It may outlive an edit of the failure's own line.
+    #[must_use]
+    pub fn without_site(&self) -> Self {
+        Self {
+            circumstances: self.circumstances[usize::from(self.site().is_some())..].into(),
+            ..self.clone()
+        }
     }
 
     /// Whether `other` may be the same bug. Version 1 recorded no circumstances, so a signature without any
@@ -45,6 +64,22 @@ impl Signature {
         (&self.check, &self.cause) == (&other.check, &other.cause)
             && (self.circumstances.is_empty() || self.circumstances == other.circumstances)
     }
+}
+
+/// A wait's name without its number among like waits, which can depend on those that a run reaches.
+fn without_number(check: &str) -> &str {
+    check.strip_suffix(" of its kind)").and_then(|it| it.rsplit_once(" (number ")).map_or(check, |it| it.0)
+}
+
+/// The parts of a panic's cause, apart from its file, function, column and number, which depend on the optimiser.
+fn without_place(cause: &str) -> Vec<&str> {
+    let cause = cause.trim_end_matches(']');
+    let after_file = cause.strip_prefix("a node panicked in ").and_then(|it| it.split_once(": "));
+    let parts = after_file.map_or(cause, |it| it.1).split(" [").flat_map(|text| text.split(", "));
+    let is_place = |part: &&str| {
+        part.ends_with('/') || ["in `", "at column ", "number "].iter().any(|it| part.starts_with(it))
+    };
+    parts.flat_map(|text| text.split(": ")).filter(|part| !is_place(part)).collect()
 }
 
 impl fmt::Display for Signature {
@@ -60,7 +95,7 @@ impl fmt::Display for Signature {
     }
 }
 
-/// The check and cause that earlier releases gave a failure. Users have listed the ids that those led to.
+/// The check and cause that release 0.2.0 gave a failure. Users have listed the ids that those led to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Former {
     /// The check's name.
@@ -79,21 +114,36 @@ impl Former {
             cause: self.cause.clone(),
             circumstances: circumstances.into(),
         }
+        .without_site()
     }
 }
 
 impl FailureSummary {
     /// For a follower, an id that covers every follower with its check and cause, and no failure that stands alone.
     pub fn wide_group(&self) -> Option<GroupId> {
-        let wide = || Signature { circumstances: vec![AFTER_FAILURE.into()], ..self.signature() }.group();
-        self.is_follower.then(wide)
+        self.wide_group_of(self.signature())
+    }
+
+    fn wide_group_of(&self, signature: Signature) -> Option<GroupId> {
+        let circumstances = signature.site().cloned().into_iter().chain([AFTER_FAILURE.into()]).collect();
+        self.is_follower.then(|| Signature { circumstances, ..signature }.group())
     }
 
     /// Every id that covers it in a list of known failures, starting with its own.
     pub fn covering_groups(&self) -> Vec<GroupId> {
         let mut groups = self.groups_of(self.signature());
         groups.extend(self.wide_group());
-        groups.extend(self.former_groups(true));
+        groups.extend(self.outdated_groups());
+        groups
+    }
+
+    /// The ids of earlier releases that still cover it, although they may cover other sites too.
+    pub fn outdated_groups(&self) -> Vec<GroupId> {
+        let mut groups = self.former_groups(true);
+        if self.signature().site().is_some() {
+            let signature = self.signature().without_site();
+            groups.extend(self.groups_of(signature.clone()).into_iter().chain(self.wide_group_of(signature)));
+        }
         groups
     }
 
@@ -133,8 +183,13 @@ impl Reproduction {
         other.is_like(&self.failure, self.former.as_ref(), self.rules)
     }
 
-    /// The same for a failure of a build with these rules. Version 1 recorded no circumstances.
+    /// The same for a failure of a build with these rules. Version 1 recorded no circumstances. An edit may have changed
+    /// either the site or the cause, so one of them is enough.
     pub fn is_like(&self, failure: &Failure, former: Option<&Former>, rules: u32) -> bool {
+        let (own, other) = (self.failure.signature(), failure.signature());
+        if own.group() == other.group() {
+            return true;
+        }
         let is_named = |check: &String, cause: &String| {
             (check, cause) == (&self.failure.check, &self.failure.cause)
                 || self
@@ -144,25 +199,9 @@ impl Reproduction {
         };
         (is_named(&failure.check, &failure.cause)
             || former.is_some_and(|former| self.rules < rules && is_named(&former.check, &former.cause)))
-            && (self.rules == 0 || rules == 0 || failure.circumstances == self.failure.circumstances)
-    }
-
-    /// Whether a panic may be its own after an edit that moved the call: it differs only in its place.
-    pub fn is_akin(&self, other: &Failure) -> bool {
-        fn words(failure: &Failure) -> Vec<&str> {
-            let cause = failure.cause.trim_end_matches(']');
-            let after_file = cause.strip_prefix("a node panicked in ").and_then(|it| it.split_once(": "));
-            let parts = after_file.map_or(cause, |it| it.1).split(" [").flat_map(|text| text.split(", "));
-            let is_place = |part: &&str| {
-                part.ends_with('/') || ["in `", "at column ", "number "].iter().any(|it| part.starts_with(it))
-            };
-            parts.filter(|part| !is_place(part)).collect()
-        }
-        let own = &self.failure;
-        [&own.check, &other.check] == [Failure::NO_PANIC; 2]
-            && own.cause != other.cause
-            && own.circumstances == other.circumstances
-            && words(own) == words(other)
+            && (self.rules == 0
+                || rules == 0
+                || own.without_site().circumstances == other.without_site().circumstances)
     }
 
     /// The [wording](Failure::wording) of its failure.
@@ -186,6 +225,10 @@ impl Reproduction {
 }
 
 impl Failure {
+    /// How the first circumstance of a panic or of an unnamed wait begins. The rest names its line and column, in a way
+    /// that depends on no profile and outlives edits of other lines.
+    pub const AT_SITE: &str = "at site ";
+
     /// The words of its message, without numbers, ids or the names of these nodes. Two failures of a scenario's own check
     /// that differ in these may be two bugs, although they have one signature.
     pub fn wording(&self, nodes: &[Participant]) -> BTreeSet<String> {

@@ -30,11 +30,12 @@ impl Until {
         if comes_after_others { Self::Failure(failure.signature()) } else { Self::FirstFailure }
     }
 
-    /// Whether an attempt stops at a failure with this signature, although it could go on.
+    /// Whether an attempt stops at a failure with this signature, although it could go on. A wanted signature that has
+    /// no site stands for every site.
     pub fn stops_at(&self, signature: &Signature) -> bool {
         match self {
             Self::FirstFailure => true,
-            Self::Failure(wanted) => wanted == signature,
+            Self::Failure(wanted) => wanted == signature || *wanted == signature.without_site(),
             Self::End => false,
         }
     }

@@ -88,3 +88,19 @@ fn a_version_1_failure_is_grouped_by_check_and_cause_and_matches_any_circumstanc
     assert!(old.matches(&new) && !new.matches(&old));
     assert!(!old.matches(&signature(&old.check, "another cause", &[])));
 }
+
+#[test]
+fn a_site_takes_the_place_of_what_the_optimiser_decides() {
+    let panic = |detail: &str, site: &[&str]| {
+        signature("no-panic", &format!("a node panicked in a.rs: index out of bounds [{detail}]"), site)
+    };
+    let details = ["in `decode`, at column 16, number 2 of 3", "in `decode`, at column 16", "at column 20"];
+    let [one, other] = [["at site 0123abcd:12"], ["at site 4567abcd:12"]];
+    for detail in details {
+        assert_eq!(panic(detail, &one).group(), panic(details[0], &one).group());
+        assert_ne!(panic(detail, &one).group(), panic(detail, &other).group());
+        assert_eq!(panic(detail, &one).without_site(), panic(detail, &[]));
+    }
+    let wait = |name| signature(name, "the deadline passed", &one).group();
+    assert_eq!(wait("wait for 1"), wait("wait for 1 (number 2 of its kind)"));
+}

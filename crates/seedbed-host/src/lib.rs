@@ -34,7 +34,7 @@ pub mod sharing;
 
 pub use hosted::{Blocking, BlockingNode, Classifier, Link, Linked, Tokio, TokioNode};
 #[doc(hidden)]
-pub use {linkme, registry::Registered, registry::SCENARIOS};
+pub use {linkme, registry::Registered, registry::SCENARIOS, registry::is_literal};
 
 /// The same as `N`. Every node has private memory, so `Sim<Private<N>>` can be written `Sim<N>`.
 pub type Private<N> = N;

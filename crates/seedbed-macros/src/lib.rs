@@ -6,6 +6,7 @@
 mod helpers;
 mod modules;
 mod options;
+mod sites;
 mod sometimes;
 mod strategy;
 mod waits;
@@ -45,6 +46,7 @@ fn expand(options: Tokens, item: Tokens, form: fn(Options, ItemFn) -> Result<Tok
         check_signature(&function)?;
         form(Options::parse(options, &function.sig.ident)?, function)
     });
+    let expanded = expanded.map(|expanded| Tokens::from_iter([sites::register(), expanded]));
     expanded.unwrap_or_else(|error| {
         // Keeping the function spares the user a second error for each of its imports.
         let error = error.into_compile_error();
@@ -137,13 +139,25 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
 }
 
 fn register(options: &Options, function: &ItemFn) -> Tokens {
-    let Options { name, faults, parameters, inherited, sometimes: declared, .. } = options;
+    let Options {
+        name,
+        faults,
+        parameters,
+        inherited,
+        sometimes: declared,
+        sometimes_if_reached: waived,
+        ..
+    } = options;
     let ident = &function.sig.ident;
-    let (code, watched) = helpers::inlined(function);
-    let found = sometimes::names(code);
+    let found = helpers::sometimes_of(function);
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
-        |stage| stage.with_waits(&[#(#waits),*]).play_expecting(&[#(#declared,)* #(#found),*], #ident)
+        |stage| stage.with_waits(&[#(#waits),*]).play_declaring(
+            &[#(#declared,)* #(#found),*],
+            &[#(#waived),*],
+            ::seedbed::harness::is_literal,
+            #ident,
+        )
     };
     let (names, defaults): (Vec<_>, Vec<_>) =
         parameters.iter().map(|(name, default)| (name, default)).unzip();
@@ -152,7 +166,6 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
         |limit| quote!(|_| ::core::option::Option::Some(#limit)),
     );
     quote! {
-        #watched
         ::seedbed::harness::register!(@with ::seedbed::backend::Scenario {
             name: #name,
             parameters: || ::seedbed::harness::parameters(

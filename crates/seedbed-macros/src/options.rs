@@ -11,8 +11,8 @@ use syn::parse::{ParseStream, Parser};
 use syn::spanned::Spanned;
 use syn::{Error, Expr, ExprArray, Ident, LitStr, Result, Token, bracketed, parenthesized};
 
-const KEYS: &str =
-    "`seeds`, `faults`, `strategy`, `exhaustive`, `params`, `sometimes`, `wall_limit`, `name` or `fails`";
+const KEYS: &str = "`seeds`, `faults`, `strategy`, `exhaustive`, `params`, `sometimes`, `sometimes_if_reached`, `wall_limit`, \
+     `name` or `fails`";
 
 #[derive(Default)]
 pub(crate) struct Options {
@@ -31,6 +31,8 @@ pub(crate) struct Options {
     pub inherited: Vec<Expr>,
     /// The names of `sometimes` checks that the function's own code does not show.
     pub sometimes: Vec<Expr>,
+    /// The names of those that no run needs to reach.
+    pub sometimes_if_reached: Vec<Expr>,
     /// An expression of type `Duration`.
     pub wall_limit: Option<Expr>,
     pub fails: Option<Expr>,
@@ -66,7 +68,8 @@ impl Options {
             "name" => self.name = meta.value()?.parse::<LitStr>()?.value(),
             "faults" => self.faults = faults(meta.value()?)?,
             "params" => self.parse_parameters(meta.input)?,
-            "sometimes" => self.sometimes = meta.value()?.parse::<ExprArray>()?.elems.into_iter().collect(),
+            "sometimes" => self.sometimes = list(meta)?,
+            "sometimes_if_reached" => self.sometimes_if_reached = list(meta)?,
             "seeds" => {
                 self.seeds = Some(match meta.value()?.parse()? {
                     Expr::Range(range) => quote!(#range),
@@ -107,6 +110,10 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn list(meta: &ParseNestedMeta<'_>) -> Result<Vec<Expr>> {
+    Ok(meta.value()?.parse::<ExprArray>()?.elems.into_iter().collect())
 }
 
 /// `[drop, reorder]`, or `all`.

@@ -1,39 +1,54 @@
-//! Finds the `sometimes` checks in a scenario's code, so that they are known even if no run reaches them.
+//! Finds the `sometimes` checks in a piece of code, so that they are known even if no run reaches them.
 //!
-//! It reads tokens and not syntax, so that it also finds calls inside the arguments of macros.
+//! It reads tokens and not syntax, so that it also finds calls inside macros.
+
+use std::collections::BTreeSet;
 
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
-use quote::{ToTokens, quote};
+use quote::quote;
 use syn::LitStr;
 
-/// A name, which is demanded only where its call is compiled. It expands to an element of an array.
-pub(crate) struct Found {
-    name: LitStr,
-    /// The predicates of the `cfg`s around the call.
-    conditions: Vec<TokenStream>,
+/// The predicates of the `cfg`s around something. Tokens do not outlive one expansion, so they are text.
+pub(crate) type Conditions = BTreeSet<String>;
+
+/// How a name is written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Form {
+    Bare,
+    /// After `::`.
+    Path,
+    /// After a dot, and before arguments.
+    Method,
 }
 
-impl ToTokens for Found {
-    fn to_tokens(&self, tokens: &mut TokenStream) {
-        let Self { name, conditions } = self;
-        tokens.extend(quote!(#(#[cfg(#conditions)])* #name));
+/// What a piece of code has.
+#[derive(Default)]
+pub(crate) struct Scan {
+    /// The literal name in each call of `sometimes`.
+    pub names: Vec<(String, Conditions)>,
+    /// Every identifier but those of fields.
+    pub mentions: BTreeSet<(String, Form, Conditions)>,
+}
+
+impl Scan {
+    pub fn of(code: TokenStream) -> Self {
+        let mut found = Self::default();
+        scan(code, &[], &mut found);
+        found
     }
 }
 
-/// The names in every call of the form `.sometimes("name", …)`.
-pub(crate) fn names(code: TokenStream) -> Vec<Found> {
-    let mut found = Vec::new();
-    scan(code, &[], &mut found);
-    found
-}
-
-fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
+fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Scan) {
     let tokens: Vec<_> = code.into_iter().collect();
     // Those of the present statement, item or arm.
     let mut conditions = outer.to_vec();
     for (index, token) in tokens.iter().enumerate() {
         let (before, next) = (&tokens[..index], tokens.get(index + 1));
+        let texts = |conditions: &[TokenStream]| conditions.iter().map(ToString::to_string).collect();
         let TokenTree::Group(group) = token else {
+            if let (TokenTree::Ident(name), Some(form)) = (token, form(before, next)) {
+                found.mentions.insert((name.to_string(), form, texts(&conditions)));
+            }
             if is(token, ";") || (is(token, ",") && !is_inner_comma(before)) {
                 conditions.truncate(outer.len());
             }
@@ -43,12 +58,12 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
             conditions.extend(predicate_of_attribute(group));
             continue;
         }
-        if let [.., dot, method] = before
-            && is(dot, ".")
+        if let [.., mark, method] = before
             && is(method, "sometimes")
-            && let Some(name) = literal_first_argument(group.stream())
+            && let Some(place) = [".", ":"].iter().position(|text| is(mark, text))
+            && let Some(name) = literal_argument(group.stream(), place)
         {
-            found.push(Found { name, conditions: conditions.clone() });
+            found.names.push((name.value(), texts(&conditions)));
         }
         let is_block = group.delimiter() == Delimiter::Brace;
         let terms = if is_block { terms_of_if(before) } else { Vec::new() };
@@ -61,6 +76,19 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
         } else if is_block && !next.is_some_and(|next| [".", "?", "="].iter().any(|text| is(next, text))) {
             conditions.truncate(outer.len());
         }
+    }
+}
+
+/// The form of an identifier between these tokens, unless it is a field's.
+fn form(before: &[TokenTree], next: Option<&TokenTree>) -> Option<Form> {
+    let is_called = next.is_some_and(|next| {
+        is(next, ":") || matches!(next, TokenTree::Group(it) if it.delimiter() == Delimiter::Parenthesis)
+    });
+    match before {
+        [.., one, other] if is(one, ":") && is(other, ":") => Some(Form::Path),
+        [.., one, other] if is(one, ".") && is(other, ".") => Some(Form::Bare),
+        [.., dot] if is(dot, ".") => is_called.then_some(Form::Method),
+        _ => Some(Form::Bare),
     }
 }
 
@@ -128,8 +156,9 @@ fn terms_of_if(before_block: &[TokenTree]) -> Vec<Option<TokenStream>> {
     condition.split(|token| is(token, "&")).filter(|term| !term.is_empty()).map(predicate).collect()
 }
 
-fn literal_first_argument(arguments: TokenStream) -> Option<LitStr> {
-    syn::parse2(arguments.into_iter().take_while(|token| !is(token, ",")).collect()).ok()
+fn literal_argument(arguments: TokenStream, place: usize) -> Option<LitStr> {
+    let tokens = Vec::from_iter(arguments);
+    syn::parse2(tokens.split(|token| is(token, ",")).nth(place)?.iter().cloned().collect()).ok()
 }
 
 #[cfg(test)]
@@ -137,7 +166,10 @@ mod tests {
     use super::*;
 
     fn expansion(code: TokenStream) -> String {
-        let found = names(code);
+        let found = Scan::of(code).names.into_iter().map(|(name, conditions)| {
+            let conditions = conditions.into_iter().map(|text| text.parse::<TokenStream>().unwrap());
+            quote!(#(#[cfg(#conditions)])* #name)
+        });
         quote!(#(#found),*).to_string()
     }
 
@@ -151,8 +183,9 @@ mod tests {
             sim.sometimes(&format!("made {}", 1), true);
             sim.sometimes("cut short".trim_end_matches("short"), true);
             sometimes("a free function", true);
+            Sim::sometimes(sim, "by its path", true);
         };
-        assert_eq!(expansion(code), quote!("plain", r"nested").to_string());
+        assert_eq!(expansion(code), quote!("plain", "nested", "by its path").to_string());
     }
 
     #[test]

@@ -61,6 +61,9 @@ impl Tally {
                 counted(runs, "run")
             )
         });
+        let outdated = self.known.outdated.iter().map(|(old, new)| {
+            format!("warning: {old} is an id of an earlier release, which can cover several places; list {new} instead")
+        });
         let unmatched = self.unmatched_known().into_iter().map(|entry| {
             format!(
                 "warning: no run had the known failure {} ({}); remove it if it is fixed",
@@ -71,6 +74,7 @@ impl Tally {
             .chain(unjudged)
             .chain(open)
             .chain(ended)
+            .chain(outdated)
             .chain(unmatched)
             .map(|line| printable(&line))
             .collect()
@@ -144,8 +148,9 @@ impl fmt::Display for Tally {
             writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
         }
         for (scenario, name) in self.unmet() {
+            let waiver = printable(&waiver_of(name));
             let (id, name, scenario) = (GroupId::of_sometimes(name), printable(name), printable(scenario));
-            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n  id: {id}\n")?;
+            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n  id: {id}\n  {waiver}\n")?;
         }
         write_some(f, self.undecided().into_iter(), |f, example| {
             writeln!(f, "{} {}", example.status().word(), printable(&example.title()))?;
@@ -166,6 +171,13 @@ impl fmt::Display for Tally {
         })?;
         writeln!(f, "{} {}", self.status().word(), self.headline())
     }
+}
+
+/// What to do about an unmet `sometimes` that is not meant for its scenario.
+pub fn waiver_of(name: &str) -> String {
+    format!(
+        "If a helper has it only for other scenarios, add `sometimes_if_reached = [{name:?}]` to the attribute"
+    )
 }
 
 fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result {

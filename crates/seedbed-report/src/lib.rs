@@ -40,6 +40,7 @@ mod wording;
 #[cfg(feature = "cli")]
 pub use capture::Capture;
 #[cfg(feature = "cli")]
+pub use closing::waiver_of;
 pub use comparison::{ComparedGroup, Comparison, Search, SweepFolder, Trial};
 #[cfg(feature = "cli")]
 pub use measurements::{ComparedMeasurement, Distribution};

@@ -2,6 +2,12 @@
 //!
 //! It must tell different bugs apart, and outlive seeds and most edits. So it has the message's opening words, and no
 //! line or value. Where those words say too little, a detail follows in brackets. Release 0.2.0 had no such detail.
+//!
+//! Its group's id takes the place from its [site](sites). The function, column and number of the detail are for
+//! people, and for the ids that release 0.3.0 gave.
+
+#[doc(hidden)]
+pub mod sites;
 
 use seedbed_format::{Failure, Former, Location};
 use serde::{Deserialize, Serialize};
@@ -65,6 +71,11 @@ pub trait Code {
     /// The user's call, if the location is inside the standard library, tokio or seedbed.
     fn caller(&self, _location: &Location) -> Option<Site> {
         None
+    }
+
+    /// The location, or the line of that call if it has one.
+    fn own_line(&self, location: Location) -> Location {
+        location
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::host::panic_message;
 use crate::strategy::StrategyError;
 use crate::{Faults, Host, Launch, Outcome, Sim, WrittenWait, panics};
-use seedbed_format::{Attempt, Choices, Ending, Failure, Location, Parameter, Strategy};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Location, Parameter, Strategy};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -51,8 +51,24 @@ impl Stage<'_> {
         sometimes: &[&str],
         script: impl FnOnce(&mut Sim<L>) -> Outcome,
     ) -> Ending {
+        self.play_declaring(sometimes, &[], |_| false, script)
+    }
+
+    /// The same, but it does not expect the `waived` ones, and it refuses to pass a run that reaches a literal name which was not declared.
+    #[doc(hidden)]
+    pub fn play_declaring<L: Launch>(
+        self,
+        demanded: &[&str],
+        waived: &[&str],
+        is_literal: fn(&str) -> bool,
+        script: impl FnOnce(&mut Sim<L>) -> Outcome,
+    ) -> Ending {
+        // A schedule that is replayed or shrunk is asked only whether it fails.
+        let is_own_run =
+            self.attempt.choices == Choices::Strategy || self.attempt.run.strategy == Strategy::Exhaustive;
+        let scenario = self.scenario.name;
         let mut sim = ManuallyDrop::new(Sim::new(self));
-        sometimes.iter().for_each(|name| sim.expect_sometimes(name));
+        sim.declare_sometimes(demanded, waived, is_literal);
         let played = catch_unwind(AssertUnwindSafe(|| {
             sim.use_scenarios_heap(true);
             let outcome = sim.proceed().and_then(|()| script(&mut sim));
@@ -72,23 +88,26 @@ impl Stage<'_> {
             let text = if reader.is_some() { "a value is read as another type" } else { &message };
             let (location, code) = sim.world.host.latest_panic().unzip();
             let location = reader.or(location);
-            let failure = Failure {
+            let code = code.as_deref().unwrap_or(&panics::Unknown);
+            let mut failure = Failure {
                 check: "scenario-completes".into(),
-                cause: panics::of_scenario(
-                    text,
-                    location.as_ref(),
-                    code.as_deref().unwrap_or(&panics::Unknown),
-                ),
+                cause: panics::of_scenario(text, location.as_ref(), code),
                 circumstances: Vec::new(),
                 subject: None,
                 message,
                 nodes: Vec::new(),
-                location,
+                location: location.map(|at| code.own_line(at)),
             };
+            panics::sites::add_to(&mut failure);
             let former = panics::former(&failure);
             sim.world.fail_for_good(failure, former);
         }
         let mut ending = sim.ending();
+        if is_own_run && ending.conclusion == Conclusion::Passed {
+            ending.conclusion = sim
+                .undeclared_sometimes(&[demanded, waived].concat(), scenario)
+                .map_or(Conclusion::Passed, Conclusion::Rejected);
+        }
         ending.coverage.shorten_sometimes();
         ending
     }

@@ -2,6 +2,8 @@
 
 mod evidence;
 mod needs;
+mod sites;
+mod sometimes;
 
 use std::fs;
 

@@ -1,6 +1,6 @@
 //! What a list of known failures changes in a tally.
 
-use super::{FailureGroup, Saved, Tally};
+use super::{FailureGroup, KEPT_MAX, Saved, Tally};
 use seedbed_format::{GroupId, KnownFailure, KnownFailures};
 use std::collections::BTreeSet;
 
@@ -10,10 +10,18 @@ pub(crate) struct Known {
     pub list: KnownFailures,
     /// Positions in the list.
     matched: BTreeSet<usize>,
+    /// The first ids of earlier releases that have excused a failure, each with that failure's own id.
+    pub outdated: BTreeSet<(GroupId, GroupId)>,
 }
 
 impl Known {
     pub fn add(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
+        for failure in &verdict.failures {
+            let listed = self.list.entry_for(&run.scenario, failure).map(|entry| entry.group);
+            let old =
+                listed.filter(|id| self.outdated.len() < KEPT_MAX && failure.outdated_groups().contains(id));
+            self.outdated.extend(old.map(|old| (old, failure.group())));
+        }
         for group in verdict.failures.iter().flat_map(|failure| failure.covering_groups()) {
             let entries = self.list.0.iter().enumerate();
             self.matched
@@ -26,12 +34,12 @@ impl Tally {
     /// Keeps the failures that `list` names from making the status red. They are still counted and shown.
     #[must_use]
     pub fn with_known(self, list: KnownFailures) -> Self {
-        Self { known: Known { list, matched: BTreeSet::new() }, ..self }
+        Self { known: Known { list, ..Known::default() }, ..self }
     }
 
     /// The entries of the list that no run has matched. It is empty while a run is pending, since that run may match.
     pub fn unmatched_known(&self) -> Vec<&KnownFailure> {
-        let Known { list, matched } = &self.known;
+        let Known { list, matched, .. } = &self.known;
         let unmatched =
             list.0.iter().enumerate().filter(|(at, _)| self.pending() == 0 && !matched.contains(at));
         let unjudged = self.unjudged();

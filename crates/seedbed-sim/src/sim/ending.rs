@@ -133,7 +133,7 @@ impl<L: Launch> Sim<L> {
     /// A node that boots is always checked, at least for panics and escapes.
     fn checked_nothing(&self) -> bool {
         let view = self.view();
-        let judged = self.has_reached_a_sometimes || self.coverage.exercised.values().any(|&count| count > 0);
+        let judged = self.sometimes.any || self.coverage.exercised.values().any(|&count| count > 0);
         !judged && !view.nodes().any(|node| view.has_booted(node)) && !view.leaves_nodes_out()
     }
 

@@ -14,6 +14,7 @@ mod monitors;
 mod nodes;
 mod responses;
 mod search;
+mod sometimes;
 mod stepping;
 mod wait_names;
 mod waits;
@@ -81,7 +82,7 @@ pub struct Sim<L: Launch> {
     /// Where a wait or window was begun and never given its deadline or length.
     incomplete: Vec<Location>,
     coverage: Coverage,
-    has_reached_a_sometimes: bool,
+    sometimes: sometimes::Reached,
     actions: u64,
     /// How many choices the scenario has offered under each name.
     choice_counts: BTreeMap<String, u64>,
@@ -124,7 +125,7 @@ impl<L: Launch> Sim<L> {
             surveyor: attempt.survey.clone().map(Surveyor::new),
             incomplete: Vec::new(),
             coverage: Coverage::default(),
-            has_reached_a_sometimes: false,
+            sometimes: sometimes::Reached::default(),
             actions: 0,
             choice_counts: BTreeMap::new(),
             upgrades_left: BTreeMap::new(),
@@ -269,26 +270,6 @@ impl<L: Launch> Sim<L> {
                 Ok(())
             }
         }
-    }
-
-    /// Notes something that must be true in at least one run of a test or sweep.
-    ///
-    /// # Panics
-    /// If the run has over 50,000 different names, which no verdict could hold.
-    #[track_caller]
-    pub fn sometimes(&mut self, name: &str, holds: bool) {
-        self.has_reached_a_sometimes = true;
-        *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
-        let limit = Coverage::SOMETIMES_MAX;
-        assert!(
-            self.coverage.sometimes.len() <= limit,
-            "a run may have at most {limit} different `sometimes`"
-        );
-    }
-
-    /// Notes a `sometimes` that the scenario has, whether or not this run reaches it.
-    pub(crate) fn expect_sometimes(&mut self, name: &str) {
-        self.coverage.sometimes.entry(name.into()).or_default();
     }
 
     /// Counts a situation, such as a race, for the sweep's report.

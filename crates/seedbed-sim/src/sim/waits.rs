@@ -150,7 +150,11 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
             former = Some(Former { check, cause: MISSED.into(), is_accepted: own.is_described_uniquely });
         }
         let subject = subject.map(|position| position as u64);
-        sim.world.fail_as(Failure { subject, ..failure(&check, MISSED, message, location) }, former);
+        let mut failure = Failure { subject, ..failure(&check, MISSED, message, location) };
+        if !is_named {
+            crate::panics::sites::add_to(&mut failure);
+        }
+        sim.world.fail_as(failure, former);
         Err(Stopped(()))
     }
 

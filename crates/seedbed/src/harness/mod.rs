@@ -15,12 +15,13 @@ use std::time::Duration;
 
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
-use seedbed_report::{Saved, Tally, UnreachedEnd, shell_word, story, without_ci_commands};
+use seedbed_report::{Saved, Tally, UnreachedEnd, shell_word, story, waiver_of, without_ci_commands};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 
 use crate::discovery::Network;
 use environment::Environment;
-pub use seedbed_host::{linkme, register};
+pub use seedbed_host::{is_literal, linkme, register};
+pub use seedbed_sim::panics::sites::{SOURCES, Sources};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
 
 /// The seeds of a test that names none.
@@ -160,7 +161,11 @@ impl Test {
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let unmet = tally.unmet().into_iter().filter(|_| environment.seed.is_none());
         let unmet = unmet.map(|(_, name)| {
-            format!("FAIL sometimes {name:?} held in no run (id {})", GroupId::of_sometimes(name))
+            format!(
+                "FAIL sometimes {name:?} held in no run (id {})\n  {}",
+                GroupId::of_sometimes(name),
+                waiver_of(name)
+            )
         });
         let ends = tally.ends_hidden_by_known().into_iter();
         let ends = ends.map(|end| format!("INCONCLUSIVE {end}\n  {}", UnreachedEnd::ADVICE));

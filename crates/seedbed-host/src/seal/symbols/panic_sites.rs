@@ -38,6 +38,12 @@ impl Code for Panicked {
         let find_once = || remembered(("caller", Vec::from_iter(self.0.addresses())), find);
         source::is_plumbing(location).then(|| outside(|| unsealed(find_once))).flatten()
     }
+
+    fn own_line(&self, location: Location) -> Location {
+        let find =
+            || remembered(("own line", Vec::from_iter(self.0.addresses())), || self.0.source()?.line());
+        source::is_plumbing(&location).then(|| outside(|| unsealed(find))).flatten().unwrap_or(location)
+    }
 }
 
 /// Whether the executable has this text before a byte that `may_follow`.

@@ -145,8 +145,9 @@ impl Fault {
             Self::Panic { message, location, backtrace } => {
                 let location =
                     location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
-                let cause = panics::of_node(&message, location.as_ref(), &Panicked(backtrace));
-                (Failure::NO_PANIC, cause, message, location)
+                let code = Panicked(backtrace);
+                let cause = panics::of_node(&message, location.as_ref(), &code);
+                (Failure::NO_PANIC, cause, message, location.map(|at| panics::Code::own_line(&code, at)))
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =

@@ -1,0 +1,104 @@
+//! Panics and unnamed waits that are alike in all but their places have ids of their own.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::hint::black_box;
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+
+use crate::fixture::Project;
+
+struct Decoder;
+
+/// An optimiser drops the first of the three bounds checks, or does not.
+fn decode(packet: &[u8]) -> u8 {
+    let mut sum = 0;
+    for at in (0..packet.len()).rev() {
+        sum ^= packet[at];
+    }
+    let hops = packet[1];
+    black_box(hops);
+    let port = packet[2];
+    sum ^ hops ^ port
+}
+
+impl Node for Decoder {
+    type Config = ();
+    type Command = usize;
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_command(&mut self, _: &mut Context<()>, bug: usize) {
+        black_box(decode(black_box(&vec![0; bug])));
+        black_box((bug != 3).then_some(())).expect("it is there");
+        black_box((bug != 4).then_some(())).expect("it is there");
+    }
+}
+
+fn await_one(sim: &mut Sim<Decoder>) -> Outcome {
+    sim.wait(event!(())).within(secs(1)).map(drop)
+}
+
+fn await_other(sim: &mut Sim<Decoder>) -> Outcome {
+    sim.wait(event!(())).within(secs(1)).map(drop)
+}
+
+/// Each digit of `bugs` is a failure.
+#[seedbed::scenario(params(bugs = "1"))]
+fn alike_failures(sim: &mut Sim<Decoder>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for bug in sim.param::<String>("bugs")?.bytes().map(|digit| usize::from(digit - b'0')) {
+        match bug {
+            5 => await_one(sim)?,
+            6 => await_other(sim)?,
+            7 => panic!("the scenario gives up"),
+            8 => panic!("the scenario gives up"),
+            _ => sim.command(ada, bug),
+        }
+        sim.run_for(secs(2))?;
+    }
+    Ok(())
+}
+
+fn group_of(project: &Project, bug: u8) -> String {
+    let said = project.run(&format!("alike_failures --seed 0 --set bugs={bug}")).exits(100);
+    said.last("group")["id"].as_str().unwrap().into()
+}
+
+fn run_knowing(project: &Project, group: &str, bugs: &str) -> crate::fixture::Said {
+    fs::write(project.path("known.toml"), format!("[[known]]\ngroup = '{group}'\nreason = 'later'")).unwrap();
+    project.run(&format!("alike_failures --seed 0 --known known.toml --set bugs={bugs}"))
+}
+
+#[test]
+fn each_site_has_an_id_of_its_own_which_is_the_same_in_every_profile() {
+    let project = Project::new();
+    let groups = Vec::from_iter((1..=8).map(|bug| group_of(&project, bug)));
+    assert_eq!(BTreeSet::from_iter(&groups).len(), groups.len(), "{groups:?}");
+    assert_eq!(groups[..2], ["2ca9599880", "9d9e996412"]);
+}
+
+#[test]
+fn a_listed_panic_hides_no_other_in_the_same_words_even_later_in_its_run() {
+    let project = Project::new();
+    let listed = group_of(&project, 3);
+    run_knowing(&project, &listed, "3").exits(0);
+    run_knowing(&project, &listed, "4").exits(100);
+    assert_eq!(run_knowing(&project, &listed, "34").exits(100).all("group").len(), 2);
+}
+
+#[test]
+fn an_id_of_release_0_3_0_still_counts_and_its_successor_is_named() {
+    let project = Project::new();
+    let (check, cause) = ("no-panic".into(), "a node panicked in sites.rs: it is there".into());
+    let old = seedbed_format::Signature { check, cause, circumstances: Vec::new() }.group();
+    run_knowing(&project, &old.to_string(), "3")
+        .exits(0)
+        .says(&format!("list {} instead", group_of(&project, 3)));
+}

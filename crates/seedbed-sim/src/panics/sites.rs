@@ -1,0 +1,42 @@
+//! The site of a panic or of an unnamed wait, which tells it from every other in its group's id.
+//!
+//! What the optimiser keeps differs between profiles, and a line's number moves with most edits. So a site is named by a
+//! digest of its line's text, from a table that the scenario's attribute puts in the build.
+
+use seedbed_format::{Failure, Location};
+use std::path::{Component, Path, PathBuf};
+
+/// A table from each crate of the executable that has scenarios.
+#[linkme::distributed_slice]
+pub static SOURCES: [Sources];
+
+/// The lines of a crate's package, and of the packages that it depends on by path.
+pub struct Sources {
+    /// The folder from which the compiler's relative paths count.
+    pub root: &'static str,
+    /// Whether it is the test target's, which is compiled last and so is up to date.
+    pub is_test: bool,
+    /// Each file's path, and for each of its lines the indentation and four bytes of digest.
+    pub files: &'static [(&'static str, &'static [u8])],
+}
+
+impl Sources {
+    fn site(&self, at: &Location) -> Option<String> {
+        let mut path = PathBuf::new();
+        for part in Path::new(self.root).join(&at.file).components() {
+            if part == Component::ParentDir { _ = path.pop() } else { path.push(part) }
+        }
+        let (_, lines) = self.files.iter().find(|(file, _)| Path::new(file) == path)?;
+        let &[indentation, digest @ ..] = lines.as_chunks::<5>().0.get(at.line.checked_sub(1)? as usize)?;
+        Some(format!("{:08x}:{}", u32::from_be_bytes(digest), at.column.saturating_sub(indentation.into())))
+    }
+}
+
+/// Adds the site of a failure's location to its circumstances. Downloaded code never changes, so its line's number serves.
+pub(crate) fn add_to(failure: &mut Failure) {
+    let Some(at) = &failure.location else { return };
+    let mut tables = SOURCES.iter().filter(|it| it.is_test).chain(SOURCES.iter().filter(|it| !it.is_test));
+    let site = tables.find_map(|table| table.site(at));
+    let site = site.unwrap_or_else(|| format!("{}:{}:{}", super::short_path(&at.file).1, at.line, at.column));
+    failure.circumstances.insert(0, format!("{}{site}", Failure::AT_SITE));
+}

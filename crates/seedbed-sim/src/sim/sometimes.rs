@@ -1,0 +1,67 @@
+//! Things that must be true in at least one run.
+//!
+//! A name that no run reaches is known only if the scenario's attribute has it. So runs check that declaration: once a
+//! literal name has been reached it must be declared, and it cannot go silent later.
+
+use super::Sim;
+use crate::Launch;
+use seedbed_format::Coverage;
+use std::collections::BTreeSet;
+
+/// The `sometimes` checks that a run has reached.
+pub(super) struct Reached {
+    pub any: bool,
+    literals: BTreeSet<String>,
+    /// Whether a name is written in the code. One that a run makes up cannot be declared.
+    is_literal: fn(&str) -> bool,
+}
+
+impl Default for Reached {
+    fn default() -> Self {
+        Self { any: false, literals: BTreeSet::new(), is_literal: |_| false }
+    }
+}
+
+impl<L: Launch> Sim<L> {
+    /// Notes something that must be true in at least one run of a test or sweep.
+    ///
+    /// # Panics
+    /// If the run has over 50,000 different names, which no verdict could hold.
+    #[track_caller]
+    pub fn sometimes(&mut self, name: &str, holds: bool) {
+        self.sometimes.any = true;
+        if (self.sometimes.is_literal)(name) {
+            self.sometimes.literals.insert(name.into());
+        }
+        *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
+        let limit = Coverage::SOMETIMES_MAX;
+        assert!(
+            self.coverage.sometimes.len() <= limit,
+            "a run may have at most {limit} different `sometimes`"
+        );
+    }
+
+    /// Notes the names that the scenario has, whether or not this run reaches them.
+    pub(crate) fn declare_sometimes(
+        &mut self,
+        demanded: &[&str],
+        waived: &[&str],
+        is_literal: fn(&str) -> bool,
+    ) {
+        self.sometimes.is_literal = is_literal;
+        let demanded = demanded.iter().filter(|name| !waived.contains(name));
+        self.coverage.sometimes.extend(demanded.map(|&name| (name.into(), false)));
+    }
+
+    /// Says which edit the attribute needs, if the run has reached names that it lacks.
+    pub(crate) fn undeclared_sometimes(&self, declared: &[&str], scenario: &str) -> Option<String> {
+        let names =
+            Vec::from_iter(self.sometimes.literals.iter().filter(|name| !declared.contains(&name.as_str())));
+        (!names.is_empty()).then(|| {
+            format!(
+                "`{scenario}` reaches a `sometimes` that its attribute cannot see, so nothing would notice if no run \
+                 reached it any more. Add `sometimes = {names:?}` to the attribute"
+            )
+        })
+    }
+}

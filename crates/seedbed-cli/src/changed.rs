@@ -33,7 +33,7 @@ impl EffortArgs {
     pub fn options(&self, limits: &LimitArgs) -> Options {
         let options = limits.options();
         let cores = self.jobs.or(thread::available_parallelism().ok()).unwrap_or(options.cores);
-        Options { cores, ..options }
+        Options { cores, say: Some(say), ..options }
     }
 
     /// Starts `build` for a trial, and names any guard that the kernel withholds from it.

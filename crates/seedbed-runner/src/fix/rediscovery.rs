@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::ControlFlow;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seedbed_format::{Attempt, Conclusion, Ending, Extent, Failure, Rate, Signature, Strategy, Trace, Which};
 
@@ -27,6 +27,7 @@ const MEASURING_EVENTS: u64 = 2_000_000;
 const PASSING_EVENTS_MIN: u64 = 500_000;
 /// What starting an attempt costs besides the processor time that it reports.
 const ATTEMPT_TIME: Duration = Duration::from_micros(300);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a trial that did not find a failure has shown. It displays as a clause, which with `#` does not call the
 /// failure's build the old one.
@@ -112,6 +113,7 @@ impl Runner {
 
     fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
         let (mut rate, mut events, mut time) = (Rate::default(), 0, Duration::ZERO);
+        let mut tell = self.teller();
         // The failure's own seed was chosen for failing, so it is no sample.
         self.execute_each(
             1..,
@@ -124,6 +126,10 @@ impl Runner {
                     fresh.hiders.iter().for_each(|it| *rate.hiders.entry(it.group()).or_default() += 1);
                 }
                 (events, time) = (events + fresh.events, time + fresh.time);
+                tell(format_args!(
+                    "measuring: the failure's build has failed {} of {} runs",
+                    rate.failures, rate.runs
+                ));
                 let is_enough = rate.failures >= FAILURES_WANTED[usize::from(events < MEASURING_EVENTS)];
                 if is_enough || time >= effort { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             },
@@ -136,7 +142,7 @@ impl Runner {
         let old = wanted.artifact.rate.as_ref();
         let (due, is_accepted) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.is_some());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
-        let (mut hiders, mut events) = (BTreeMap::<_, u32>::new(), 0);
+        let (mut hiders, mut events, mut tell) = (BTreeMap::<_, u32>::new(), 0, self.teller());
         let ended = self.execute_each(
             0..,
             |runner, number| runner.fresh(wanted, number),
@@ -152,6 +158,7 @@ impl Runner {
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
                 events += fresh.events;
                 let due = due.unwrap_or_default();
+                tell(format_args!("confirming: not found in {} of at least {due} runs", ruled_out.runs));
                 let is_enough = ruled_out.runs >= due && events >= PASSING_EVENTS_MIN;
                 if is_enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
@@ -200,6 +207,17 @@ impl Runner {
         }
         fresh.time += self.usage.cpu - cpu;
         Ok(fresh)
+    }
+
+    /// Passes on a line of progress now and then.
+    fn teller(&self) -> impl FnMut(fmt::Arguments<'_>) + use<> {
+        let (say, mut told) = (self.options.say, Instant::now());
+        move |line| {
+            if let Some(say) = say.filter(|_| told.elapsed() >= PROGRESS_INTERVAL) {
+                say(&line.to_string());
+                told = Instant::now();
+            }
+        }
     }
 }
 

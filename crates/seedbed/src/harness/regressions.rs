@@ -74,7 +74,8 @@ impl Regression<'_> {
     }
 
     fn find_fault_in(&self, build: &Build) -> Result<Option<Red>, Error> {
-        let options = Options { cores: self.environment.jobs, ..Options::from_environment() };
+        let options =
+            Options { cores: self.environment.jobs, say: Some(warn), ..Options::from_environment() };
         let mut runner = Runner::start(build, options)?;
         let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
             Adapted::Pass(..) => return Ok(None),

@@ -47,6 +47,8 @@ pub struct Options {
     pub cancel: Cancel,
     /// Gets the seed and the virtual time of each long attempt, about once a second.
     pub progress: Option<Sender<(u64, VirtualTime)>>,
+    /// Gets a line of progress now and then, while a failure is measured or its fix is confirmed.
+    pub say: Option<fn(&str)>,
     /// Collects the shared functions that no attempt has called.
     pub uncalled: Uncalled,
 }
@@ -63,6 +65,7 @@ impl Default for Options {
             cores: NonZeroUsize::MIN,
             cancel: Cancel::default(),
             progress: None,
+            say: None,
             uncalled: Uncalled::default(),
         }
     }

@@ -23,6 +23,7 @@ mod planted;
 mod pollers;
 mod profile;
 mod recipes;
+mod rediscovery;
 mod repeats;
 mod replay;
 mod run;

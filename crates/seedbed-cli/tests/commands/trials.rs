@@ -122,7 +122,12 @@ impl Node for Peer {
                 if self.has("draws-more") {
                     cx.random::<8>();
                 }
-                if cx.random::<1>()[0] < 4 && self.has("mishandles-small-id") {
+                let is_small = cx.random::<1>()[0] < 4;
+                assert!(!(is_small && self.has("panics-at-small-id")));
+                while is_small && self.has("hangs-at-small-id") {
+                    std::hint::spin_loop();
+                }
+                if is_small && self.has("mishandles-small-id") {
                     cx.emit(&Event::Wrong);
                 }
             }
@@ -395,11 +400,12 @@ fn a_pass_says_what_it_rules_out_and_needs_a_measurement() {
     let on_fix = |file: &str, more: &str| {
         project.sh(&format!("seedbed replay {file} {more} --build ./edited --set code=draws-more"))
     };
-    let ruled_out = format!("not found in {} runs; the old build failed {failures} of {runs}", 3 * runs);
-    for file in [&file, &kept] {
-        on_fix(file, "--adapt --shrunk --jobs 1").exits(0).says(&ruled_out);
-        on_fix(file, "--bisect --jobs 4").exits(0).says(&ruled_out);
-    }
+    let measured = format!(" runs; the old build failed {failures} of {runs}");
+    let passed = [(&file, "--adapt --shrunk --jobs 1"), (&kept, "--bisect --jobs 4")].map(|(file, more)| {
+        let said = on_fix(file, more).exits(0).says(&measured).stderr;
+        said.split_once(&measured).unwrap().0.rsplit(' ').next().unwrap().parse::<u32>().unwrap()
+    });
+    assert!(passed[0] == passed[1] && passed[0] >= 3 * runs, "{passed:?}");
 
     on_fix(&file, "--adapt --shrunk --effort 1ms").exits(106).says("passing runs show nothing");
     on_fix(&file, "--bisect --effort 1ms").exits(125);
@@ -500,10 +506,13 @@ fn a_failure_without_circumstances_is_not_one_that_has_some() {
     let project = Project::new();
     let [command, datagram] = ["command", "datagram"]
         .map(|place| failure(&project, &format!("two_panics --set code=panics-in-{place}")));
-    assert_eq!(bisect(&project, &command, "panics-in-datagram"), 0);
+    // The old build lacked that panic, so no run shows that it hides nothing.
+    assert_eq!(bisect(&project, &command, "panics-in-datagram"), 125);
     list_as_known(&project, &datagram);
-    regression(&project, &command, "panics-in-datagram").exits(0).says("KNOWN");
     regression(&project, &command, "panics-in-datagram,panics-in-command").exits(RED).says("is back");
+    let said = regression(&project, &command, "panics-in-datagram").exits(RED).says("may hide its own");
+    project.sh(&format!("{} --build ./build", said.offered("confirm"))).exits(0);
+    project.test_at("", "trials::kept_regressions_of_two_panics").exits(0).says("KNOWN");
 }
 
 #[test]
@@ -540,13 +549,23 @@ fn code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it() {
 }
 
 #[test]
+fn a_failure_that_only_fresh_runs_have_in_the_place_of_the_stored_one_shows_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+    let code = "mishandles-small-id,draws-more,panics-at-small-id";
+    adapt(&project, &file, &format!("code={code}")).exits(106).says("may hide its own: no-panic");
+    assert_eq!(bisect(&project, &file, code), 125);
+    assert_eq!(bisect(&project, &file, "mishandles-small-id,draws-more,hangs-at-small-id"), 125);
+}
+
+#[test]
 fn a_regression_that_a_known_failure_keeps_from_its_race_is_red() {
     let project = Project::new();
     let file = failure(&project, "steps --set code=takes-late-note");
     list_as_known(&project, &failure(&project, "steps --set code=stays-silent"));
     regression(&project, &file, "takes-late-note,stays-silent")
         .exits(RED)
-        .says("fails before it gets as far");
+        .says("may hide its own: it is tidy");
 }
 
 #[test]

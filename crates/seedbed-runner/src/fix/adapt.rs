@@ -68,19 +68,19 @@ impl Runner {
             }
             why => Adapted::Stale(ending, why),
         };
-        let applied = self.apply(trace, artifact, which, &run)?;
-        let ending = match &applied {
-            Adapted::Fail(ending, failing) | Adapted::FailNearby(ending, failing) => {
-                if let Some(why) = self.doubt_about_part(&run, stored, ending)? {
-                    return Ok(outside(ending.clone(), why));
-                }
-                if failing.artifact().is_none_or(|it| it.shrunk.fails_like(stored)) {
-                    return Ok(applied);
-                }
-                ending.clone()
+        let mut applied = self.apply(trace, artifact, which, &run)?;
+        let (Adapted::Fail(ending, _)
+        | Adapted::FailNearby(ending, _)
+        | Adapted::Pass(ending, _)
+        | Adapted::Stale(ending, _)) = &applied;
+        let ending = ending.clone();
+        if let Adapted::Fail(_, failing) = &applied {
+            if let Some(why) = self.doubt_about_part(&run, stored, &ending)? {
+                applied = outside(ending.clone(), why);
+            } else if failing.artifact().is_none_or(|it| it.shrunk.fails_like(stored)) {
+                return Ok(applied);
             }
-            Adapted::Pass(ending, _) | Adapted::Stale(ending, _) => ending.clone(),
-        };
+        }
         Ok(match (self.try_for(trace, &run, measure)?, applied) {
             (Finding::Found(found), _) => match self.execute_twice(&found, "the other schedule")? {
                 (ending, Evidence::Passed(_)) => Adapted::Stale(
@@ -91,7 +91,9 @@ impl Runner {
             },
             (Finding::Absent(ruled_out), Adapted::Pass(..)) => Adapted::Pass(ending, ruled_out),
             (Finding::Unknown(why), Adapted::Pass(..)) => outside(ending, why),
-            (Finding::Unknown(why), Adapted::Stale(..)) if why.shows_bug() => Adapted::Stale(ending, why),
+            (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(_))) if why.shows_bug() => {
+                Adapted::Stale(ending, why)
+            }
             (_, applied) => applied,
         })
     }

@@ -20,11 +20,11 @@ use crate::later_failures::extent_of;
 use crate::runner::decided;
 use crate::{Error, Runner};
 
-/// Measuring ends at the first of these many failures if it has used [`MEASURING_EVENTS`], and else at the second.
-const FAILURES_WANTED: [u32; 2] = [5, 20];
-const MEASURING_EVENTS: u64 = 2_000_000;
-/// A changed build's runs go on for this many events even if fewer would do, since an edit may make a failure rarer.
-const PASSING_EVENTS_MIN: u64 = 500_000;
+/// Measuring ends after this many failures.
+const FAILURES_WANTED: u32 = 5;
+/// An edit may make a failure rarer. So a changed build's runs go on past those that are due: for this many events, and
+/// within the second budget to three times their number.
+const EXTRA_EVENTS: [u64; 2] = [500_000, 2_000_000];
 /// What starting an attempt costs besides the processor time that it reports.
 const ATTEMPT_TIME: Duration = Duration::from_micros(300);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -112,7 +112,7 @@ impl Runner {
     }
 
     fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
-        let (mut rate, mut events, mut time) = (Rate::default(), 0, Duration::ZERO);
+        let (mut rate, mut time) = (Rate::default(), Duration::ZERO);
         let mut tell = self.teller();
         // The failure's own seed was chosen for failing, so it is no sample.
         self.execute_each(
@@ -125,12 +125,12 @@ impl Runner {
                 } else {
                     fresh.hiders.iter().for_each(|it| *rate.hiders.entry(it.group()).or_default() += 1);
                 }
-                (events, time) = (events + fresh.events, time + fresh.time);
+                time += fresh.time;
                 tell(format_args!(
                     "measuring: the failure's build has failed {} of {} runs",
                     rate.failures, rate.runs
                 ));
-                let is_enough = rate.failures >= FAILURES_WANTED[usize::from(events < MEASURING_EVENTS)];
+                let is_enough = rate.failures >= FAILURES_WANTED;
                 if is_enough || time >= effort { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             },
         )?;
@@ -159,7 +159,8 @@ impl Runner {
                 events += fresh.events;
                 let due = due.unwrap_or_default();
                 tell(format_args!("confirming: not found in {} of at least {due} runs", ruled_out.runs));
-                let is_enough = ruled_out.runs >= due && events >= PASSING_EVENTS_MIN;
+                let is_enough =
+                    ruled_out.runs >= due && events >= EXTRA_EVENTS[usize::from(ruled_out.runs / 3 < due)];
                 if is_enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
         )?;

@@ -113,9 +113,9 @@ impl Regression<'_> {
         if matches!(presence, Ok(Presence::Found)) {
             return is_back();
         }
-        match self.first_new(build, &runner.failures_under(self.trace)?) {
-            None => presence.map(|_| None),
-            red => Ok(red),
+        match runner.failures_under(self.trace).map(|others| self.first_new(build, &others)) {
+            Ok(Some(red)) => Ok(Some(red)),
+            nothing_new => presence.and(nothing_new),
         }
     }
 

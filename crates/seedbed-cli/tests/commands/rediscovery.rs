@@ -1,0 +1,165 @@
+//! Edits that only fresh runs, or only the scenario's exposure, tell from a fix.
+
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::Project;
+use crate::trials::{RED, adapt, failure, keep, set_in};
+
+kinds! { Beat }
+
+const BEAT: u64 = 0;
+const AUDIT: u64 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Code {
+    audit_ms: u64,
+    version: u8,
+    /// An id that the scenario has drawn, or else the node draws one.
+    id: Option<u8>,
+    /// `copies` or `ids`.
+    bug: String,
+}
+
+/// At its audit it miscounts a copy of the last heartbeat, or mishandles one id in 64.
+struct Auditor {
+    code: Code,
+    to: Option<SocketAddr>,
+    sent: u16,
+    last: (u16, u8),
+}
+
+impl Node for Auditor {
+    type Config = Code;
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot(code: &Code, cx: &mut Context<()>) -> Self {
+        cx.publish("version", &code.version);
+        cx.set_timer(millis(code.audit_ms), AUDIT);
+        Self { code: code.clone(), to: None, sent: 0, last: (0, 0) }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, to: SocketAddr) {
+        self.to = Some(to);
+        cx.set_timer(millis(100), BEAT);
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, token: u64) {
+        if token == BEAT {
+            self.sent += 1;
+            cx.send(self.to.unwrap(), &self.sent.to_le_bytes(), Beat);
+            cx.set_timer(millis(100), BEAT);
+            return;
+        }
+        let id = self.code.id.unwrap_or_else(|| cx.random::<1>()[0]);
+        if (self.code.bug == "copies" && self.last.1 > 1) || (self.code.bug == "ids" && id < 4) {
+            cx.emit(&());
+        }
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, payload: &[u8]) {
+        let number = u16::from_le_bytes([payload[0], payload[1]]);
+        if number > self.last.0 {
+            self.last = (number, 1);
+        } else if number == self.last.0 {
+            self.last.1 += 1;
+        }
+    }
+}
+
+/// `without` names what an edit has taken out of the scenario, and `draws` how often it draws from a generator of its own.
+#[seedbed::scenario(params(
+    bug = "copies",
+    audit_ms = 20_050,
+    version = 1,
+    rounds = 30,
+    draws = 0,
+    without = ""
+))]
+fn audits(sim: &mut Sim<Auditor>) -> Outcome {
+    let mix = |state: &u64| {
+        Some((state ^ state >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(0x5851_f42d))
+    };
+    let (draws, without): (usize, String) = (sim.param("draws")?, sim.param("without")?);
+    let id = std::iter::successors(Some(sim.seed()), mix)
+        .nth(draws)
+        .filter(|_| draws > 0)
+        .map(|it| (it >> 56) as u8);
+    let code =
+        Code { audit_ms: sim.param("audit_ms")?, version: sim.param("version")?, id, bug: sim.param("bug")? };
+    if without != "faults" {
+        sim.allow(Faults::DUPLICATE);
+    }
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code));
+    if without != "command" {
+        sim.command(ada, sim.view().address(bob));
+    }
+    if without != "check" {
+        sim.never("the audit is right", event!(())).over(..);
+    }
+    for _ in 0..sim.param::<u32>("rounds")? {
+        sim.check("ada is up", sim.view().is_up(ada))?;
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_whose_race_has_moved_to_another_datagram_is_found() {
+    let project = Project::new();
+    let verdicts = project.run("audits --seeds 480..520").exits(100).all("verdict");
+    let files = Vec::from_iter(verdicts.iter().filter_map(|verdict| verdict["artifact"].as_str()));
+    for file in &files {
+        adapt(&project, file, "audit_ms=12050").exits(100);
+    }
+    adapt(&project, files[0], "audit_ms=12050 --set bug=").exits(0);
+}
+
+#[test]
+fn one_more_draw_from_a_generator_of_the_scenarios_own_is_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "audits --set bug=ids --set draws=2 --set audit_ms=50 --set rounds=1");
+    adapt(&project, &file, "draws=3").exits(100);
+    adapt(&project, &file, "draws=3 --set bug=").exits(0);
+}
+
+#[test]
+fn fewer_rounds_are_no_fix_even_if_the_nodes_say_other_things() {
+    let project = Project::new();
+    let file = failure(&project, "audits");
+    adapt(&project, &file, "rounds=15 --set version=2").exits(106);
+    let line = format!("seedbed replay {file} --bisect --build ./build --set rounds=15 --set version=2");
+    project.sh(&line).exits(125).says("judged only until 15.000000s");
+    let kept = keep(&project, &file);
+    set_in(&kept, "rounds", "15");
+    set_in(&kept, "version", "2");
+    project.test_at("", "rediscovery::kept_regressions_of_audits").exits(RED).says("is stale");
+}
+
+#[test]
+fn a_scenario_without_its_check_its_command_or_its_faults_is_not_good() {
+    let project = Project::new();
+    let file = failure(&project, "audits --set audit_ms=550 --set rounds=1");
+    for (part, why) in
+        [("check", "no longer checked"), ("command", "fewer commands"), ("faults", "`duplicate`")]
+    {
+        let line = format!("seedbed replay {file} --bisect --build ./build --set without={part}");
+        project.sh(&line).exits(125).says(why);
+    }
+}
+
+#[test]
+fn a_group_is_gone_only_if_fresh_runs_rule_it_out() {
+    let project = Project::new();
+    let night = |more: &str| project.run(&format!("audits --set rounds=1 --set audit_ms=550 {more}"));
+    night("--seeds 0..200 --fail-fast --out old").exits(100);
+    night("--seed 0 --set bug= --out new").exits(0);
+    let said =
+        project.sh("seedbed compare old new --json").exits(0).says("GONE").says("its own build failed 5 of");
+    assert_eq!(said.last("group")["trial"], "passes");
+    let said = project.sh("seedbed compare old new --effort 1ms --json").exits(106);
+    assert_eq!(said.last("group")["status"], "still");
+}

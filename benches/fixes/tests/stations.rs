@@ -6,7 +6,11 @@ use std::time::Duration;
 use seedbed::prelude::*;
 use serde::{Deserialize, Serialize};
 
-kinds! { Beat, Ask, Part, Put, Ack, Hello }
+use self::kinds::{Ack, Ask, Beat, Hello, Part, Put};
+
+mod kinds {
+    seedbed::prelude::kinds! { Beat, Ask, Part, Put, Ack, Hello }
+}
 
 /// The timers. A sync's token is that of the timer which began it, or [`STORED`].
 const START: u64 = 0;

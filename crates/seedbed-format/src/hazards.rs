@@ -88,7 +88,7 @@ pub struct Nat {
     pub timeout: Duration,
 }
 
-/// The four classic kinds of NAT, from RFC 3489.
+/// The four classic kinds of NAT, from RFC 3489, which all give out ports of their own, and the one that most homes have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NatKind {
     /// Each local port has one public port, which anyone can reach.
@@ -99,6 +99,8 @@ pub enum NatKind {
     PortRestrictedCone,
     /// Each destination sees another public port, which only it can reach.
     Symmetric,
+    /// A port-restricted cone whose public port is the local one, unless another mapping has that. Linux does this.
+    PortPreserving,
 }
 
 /// What is different about a node when it boots again.
@@ -158,6 +160,7 @@ impl fmt::Display for Impairment {
                     NatKind::RestrictedCone => "restricted-cone",
                     NatKind::PortRestrictedCone => "port-restricted",
                     NatKind::Symmetric => "symmetric",
+                    NatKind::PortPreserving => "port-preserving",
                 };
                 write!(f, "a {kind} NAT whose mappings last {timeout:?}")
             }

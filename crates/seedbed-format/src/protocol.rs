@@ -65,6 +65,9 @@ pub struct Hello {
     /// Whether it has no symbol table, and so cannot tell a lock from any other wait.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stripped: bool,
+    /// Whether it knows [`Parameter::DEFAULT_PLACE`]. Otherwise all its nodes are on loopback.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_places: bool,
 }
 
 /// A function that a build has declared to be pure.
@@ -104,7 +107,7 @@ impl ScenarioListing {
     /// # Errors
     /// A hint that names the parameters that the user may have meant.
     pub fn check_parameter(&self, name: &str) -> Result<(), String> {
-        if self.declares(name) || name == Parameter::SHARING {
+        if self.declares(name) || [Parameter::SHARING, Parameter::DEFAULT_PLACE].contains(&name) {
             Ok(())
         } else {
             Err(suggest(name, self.parameters.iter().map(|parameter| parameter.name.as_str())))

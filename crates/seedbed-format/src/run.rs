@@ -35,6 +35,8 @@ pub struct Parameter {
 impl Parameter {
     /// The setting that turns sharing off in any scenario that has no parameter of this name itself.
     pub const SHARING: &str = "sharing";
+    /// The setting, in any scenario that has no parameter of this name itself, of where nodes are until it says otherwise.
+    pub const DEFAULT_PLACE: &str = "default_place";
 
     /// A parameter with this default.
     pub fn new(name: &str, default: impl fmt::Display) -> Self {

@@ -32,6 +32,7 @@ mod monitor;
 mod occurrences;
 #[doc(hidden)]
 pub mod panics;
+mod place;
 mod points;
 mod port;
 #[doc(hidden)]
@@ -66,6 +67,7 @@ pub use host::{Activation, Host, HostedBoot, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};
+pub use place::Place;
 pub use points::PointCounts;
 pub use port::{Conditions, Port, Resumption};
 pub use process::{ClosedPort, Input, Launch, Process, Program};

@@ -262,7 +262,7 @@ mod tests {
 
         fn on_timer(&mut self, cx: &mut Context<Vec<u8>>, _: u64) {
             let noise @ [node, port] = cx.random();
-            let peer = ([127, 1, 0, node % 3], 9000 + u16::from(port < 20)).into();
+            let peer = ([10, 0, node % 3, 1], 9000 + u16::from(port < 20)).into();
             cx.send(peer, &noise, Label::NONE.request(node.into()));
             self.0 = cx.set_peer_timer(peer, millis(30), 0);
         }

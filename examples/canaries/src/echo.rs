@@ -25,7 +25,7 @@ const REPLY_LENGTH: usize = 1100;
 /// The part (zero in a request), the slot and the request's id. The id's low byte fills the rest.
 const HEADER_LENGTH: usize = 10;
 
-/// One node's place in the storm. Nodes must have consecutive IPv4 addresses.
+/// One node's place in the storm. Nodes must have consecutive numbers, at `Place::Lan` or `Place::Loopback`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Config {
     /// This node's rank in popularity, from 0.
@@ -85,12 +85,14 @@ impl Requests {
     fn pick_peer(&mut self) -> SocketAddr {
         let SocketAddr::V4(own) = self.address else { panic!("the storm needs IPv4 addresses") };
         let Config { index, nodes, .. } = self.config;
+        let spacing = if own.ip().is_loopback() { 1 } else { 256 };
         loop {
             let lowest = 1 << self.dice.below(u64::from(nodes.ilog2()) + 1);
             let rank = lowest + self.dice.below(lowest);
             let peer = rank as u32 - 1;
             if peer < nodes && peer != index && self.dice.chance(lowest, rank) {
-                return (Ipv4Addr::from_bits(own.ip().to_bits() - index + peer), own.port()).into();
+                let ip = own.ip().to_bits() - index * spacing + peer * spacing;
+                return (Ipv4Addr::from_bits(ip), own.port()).into();
             }
         }
     }
@@ -249,11 +251,11 @@ mod tests {
     #[test]
     fn peers_are_picked_by_zipfs_law_and_never_oneself() {
         let config = Config { index: 4, nodes: 6, requests: 0 };
-        let mut requests = Requests::new(config, ([127, 1, 0, 4], 1).into(), 1);
+        let mut requests = Requests::new(config, ([10, 0, 4, 1], 1).into(), 1);
         let mut picks = [0u32; 6];
         for _ in 0..135_000 {
             let SocketAddr::V4(peer) = requests.pick_peer() else { unreachable!() };
-            picks[usize::from(peer.ip().octets()[3])] += 1;
+            picks[usize::from(peer.ip().octets()[2])] += 1;
         }
         for (seen, expected) in picks.into_iter().zip([60_000, 30_000, 20_000, 15_000, 0, 10_000]) {
             assert!(seen.abs_diff(expected) <= expected / 25, "{picks:?}");

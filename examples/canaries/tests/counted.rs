@@ -43,7 +43,7 @@ impl BlockingNode for Meter {
             let text = link.blocking_command();
             println!("{text}");
             std::fs::write("/tmp/text", &text).unwrap();
-            socket.send_to(text.as_bytes(), "127.1.9.9:9").unwrap();
+            socket.send_to(text.as_bytes(), "10.9.9.1:9").unwrap();
             link.write("text", text.as_bytes());
             link.publish("text", &link.read("text"));
             drop(text);

@@ -54,7 +54,7 @@ fn a_nodes_output_follows_the_event_that_it_was_handling() {
     let printed = Vec::from_iter(events.array_windows().filter(|[_, next]| next["kind"] == "output"));
     let [[input, output]] = printed[..] else { panic!("{events:?}") };
     assert_eq!([&input["kind"], &output["node"]], ["command", "ada"]);
-    assert_eq!(output["text"], "printed: my peer is 127.1.0.1:9000");
+    assert_eq!(output["text"], "printed: my peer is 10.0.1.1:9000");
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn every_decision_is_told_even_if_they_fill_more_than_a_screen() {
 #[test]
 fn idle_timers_fold_into_a_line_and_the_failing_send_is_shown() {
     let (said, _) = Project::new().fail("late_heartbeat");
-    let said = said.says(" idle timers").says("asked: 127.1.0.1:9000").says("ada -> bob  Heartbeat sent");
+    let said = said.says(" idle timers").says("asked: 10.0.1.1:9000").says("ada -> bob  Heartbeat sent");
     assert_eq!(said.stderr.matches("timer 0").count(), 2, "only each node's last: {}", said.stderr);
 }
 

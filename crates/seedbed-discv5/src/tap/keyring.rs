@@ -1,9 +1,9 @@
 //! Every node's secret, from which a tap derives session keys.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use seedbed::discovery::Identities;
-use seedbed::{Launch, NodeId, Sim};
+use seedbed::{Launch, NodeId, Place, Sim};
 use serde::{Deserialize, Serialize};
 
 use crate::curve::KeyPair;
@@ -28,7 +28,7 @@ struct Entry {
 
 impl Keyring {
     /// The keyring of the nodes that the discovery kit starts or declares in this run. The keys of the run's first
-    /// `nodes` nodes are made at once, and any other when a datagram first goes to its node's own address.
+    /// `nodes` nodes are made at once, and any other when a datagram first goes to an address that [names](Place::likely_owner) it.
     pub fn of<L: Launch>(sim: &Sim<L>, nodes: u32) -> Keyring {
         let identities = Identities::of(sim);
         let first = (0..nodes).map(|node| identities.identity(NodeId(node)).secret).collect();
@@ -41,7 +41,7 @@ impl Keyring {
 
     /// A guess at who has this address.
     pub(super) fn likely_owner(&self, address: SocketAddr) -> Option<Id> {
-        self.entries.get(node_at(address)?.index()).map(|entry| Id(entry.id))
+        self.entries.get(Place::likely_owner(address.ip())?.index()).map(|entry| Id(entry.id))
     }
 
     /// Adds the node that an address names, if `accept` makes something of its id.
@@ -50,7 +50,7 @@ impl Keyring {
         address: SocketAddr,
         accept: impl FnOnce(Id) -> Option<T>,
     ) -> Option<T> {
-        let entry = Entry::new(self.identities?.identity(node_at(address)?).secret);
+        let entry = Entry::new(self.identities?.identity(Place::likely_owner(address.ip())?).secret);
         accept(Id(entry.id)).inspect(|_| self.entries.push(entry))
     }
 
@@ -63,12 +63,6 @@ impl Entry {
     fn new(secret: [u8; 32]) -> Entry {
         Entry { id: KeyPair::new(secret).id().0, secret }
     }
-}
-
-/// A simulated node's address ends with its number.
-fn node_at(address: SocketAddr) -> Option<NodeId> {
-    let IpAddr::V4(ip) = address.ip().to_canonical() else { return None };
-    Some(NodeId(ip.to_bits() & 0xffff))
 }
 
 impl FromIterator<[u8; 32]> for Keyring {

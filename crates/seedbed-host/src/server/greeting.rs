@@ -27,5 +27,8 @@ fn list_and_send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFun
     mem::forget(panic::take_hook());
     startup::run_constructors();
     let (scenarios, is_stripped) = (registry::listing()?, executable::is_stripped());
-    Ok(protocol::send(replies, &Hello { scenarios, withheld, shared: Some(shared), is_stripped })?)
+    Ok(protocol::send(
+        replies,
+        &Hello { scenarios, withheld, shared: Some(shared), is_stripped, has_places: true },
+    )?)
 }

@@ -31,13 +31,14 @@ impl<L: Launch> Sim<L> {
         self.act(|world| world.impairments.begin(node, id, impairment, Lasts::Scripted, &mut world.timeline));
     }
 
-    /// Ends every impairment of the node.
+    /// Ends every impairment of the node. The NAT of its [home](crate::Place::Home) stays.
     pub fn restore(&mut self, node: NodeId) {
         self.action_id();
         self.act(|world| world.impairments.end_all(node, &mut world.timeline));
     }
 
-    /// Makes the node's NAT forget its mappings, so that the node's next datagram gets another public port.
+    /// Makes the node's NAT forget its mappings, so that the node's next datagram gets another public port, unless
+    /// the NAT [keeps ports](crate::NatKind::PortPreserving).
     ///
     /// # Panics
     /// If the node is not behind a NAT.
@@ -50,7 +51,12 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Crashes two nodes, and gives the next boot of each the other's address.
+    ///
+    /// # Panics
+    /// If one of them is in a [home](crate::Place::Home), and the other is not in the same.
+    #[track_caller]
     pub fn swap_addresses(&mut self, one: NodeId, other: NodeId) {
+        assert!(self.world.routes.can_swap(one, other), "an address cannot leave its home");
         self.redeploy(one, Redeployment::SwapAddresses(other));
     }
 

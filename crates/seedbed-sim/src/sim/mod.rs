@@ -153,6 +153,8 @@ impl<L: Launch> Sim<L> {
         for (name, value) in &run.parameters {
             if let Some(default) = sim.parameters.get_mut(name) {
                 default.clone_from(value);
+            } else if name == Parameter::DEFAULT_PLACE {
+                sim.read_default_place(value);
             } else if name == Parameter::SHARING {
                 match Parameter::parse::<bool>(value) {
                     Ok(sharing) => sim.allows_sharing &= sharing,

@@ -188,8 +188,12 @@ impl World {
             InputKind::Command(bytes) => Input::Command(self.timeline.log.bytes.get(bytes)),
         };
         let state = &self.nodes[node.index()];
-        let boot =
-            Boot { number: state.boots, id: state.boot_id, address: self.routes.address(node), prefix: 8 };
+        let boot = Boot {
+            number: state.boots,
+            id: state.boot_id,
+            address: self.routes.address(node),
+            prefix: self.routes.prefix(node),
+        };
         let skew = self.impairments.skew(node);
         let may_exit = self.exits.are_allowed || state.is_signalled;
         let conditions = Conditions {

@@ -14,7 +14,9 @@ impl World {
         let can_restart = |node| self.can_restart(node, is_relied_on);
         can_restart(node)
             && match how {
-                Redeployment::SwapAddresses(other) => other != node && can_restart(other),
+                Redeployment::SwapAddresses(other) => {
+                    other != node && can_restart(other) && self.routes.can_swap(node, other)
+                }
                 Redeployment::MapAddress => self.routes.address(node).is_ipv4(),
                 Redeployment::Upgrade => self.upgrades.get(&node).is_some_and(|offered| !offered.is_empty()),
             }

@@ -1,79 +1,328 @@
-//! Which node an address leads to. `address.rs` has the numbering scheme.
+//! Each node's address, and which node an address leads to. Nothing else in the world resolves addresses.
+//!
+//! Most addresses [tell](Origin) whom they were made for, and need no table.
 
-use crate::{Datagram, address};
+use crate::place::Origin;
+use crate::{Datagram, Place, address};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Forgery;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+
+/// Where a node is.
+#[derive(Clone, Copy)]
+struct Site {
+    place: Place,
+    /// How many nodes were declared at that place before it, if the place counts them.
+    member: u8,
+    moves: u32,
+    address: SocketAddrV4,
+    /// The length of its subnet's prefix.
+    prefix: u8,
+    /// Whether it knows addresses in their IPv4-mapped IPv6 form.
+    is_mapped: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Routes {
-    /// For each declared node, how often it has moved and where it is now.
-    nodes: Vec<(u32, SocketAddr)>,
+    /// The place of the nodes that have yet to be declared.
+    place: Place,
+    /// Whether the scenario or the run has named that.
+    is_place_chosen: bool,
+    sites: Vec<Site>,
+    /// The nodes of each subnet and home, in order.
+    members: BTreeMap<Place, Vec<NodeId>>,
+    /// The addresses that the scenario has chosen for nodes that have yet to be declared.
+    chosen: BTreeMap<NodeId, SocketAddrV4>,
+    /// The addresses that the scenario has been told such nodes will have.
+    promised: RefCell<BTreeMap<NodeId, SocketAddrV4>>,
+    /// Whom each address was made for, if it does not tell that itself.
+    given: BTreeMap<Ipv4Addr, NodeId>,
     /// For each address that has changed hands, the last node to have it.
-    reused: BTreeMap<IpAddr, NodeId>,
+    reused: BTreeMap<Ipv4Addr, NodeId>,
+    /// For each home and public port of its NAT, the last node to send through that.
+    forwarded: BTreeMap<(u8, u16), NodeId>,
 }
 
+#[inline]
+fn ipv4(address: SocketAddr) -> Option<Ipv4Addr> {
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => Some(ip),
+        IpAddr::V6(_) => None,
+    }
+}
+
+/// Giving out addresses.
 impl Routes {
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn set_place(&mut self, place: Place) {
+        (self.place, self.is_place_chosen) = (place, true);
+    }
+
+    /// Changes the place, unless it has been named, or the scenario has been told an address that follows from it.
+    pub fn set_default_place(&mut self, place: Place) {
+        if !self.is_place_chosen && self.promised.get_mut().is_empty() {
+            self.place = place;
+        }
+    }
+
+    /// The site of a node that has yet to be declared, if all before it are declared at the present place.
+    fn future_site(&self, node: NodeId) -> Site {
+        let member = self.members.get(&self.place).map_or(0, Vec::len) + (node.index() - self.sites.len());
+        let (place, member) = (self.place, member as u8);
+        let (moves, address) = match self.chosen.get(&node) {
+            Some(&address) => (0, address),
+            None => self.unused_address(node, place, member, 0),
+        };
+        Site { place, member, moves, address, prefix: place.prefix(*address.ip()), is_mapped: false }
+    }
+
+    /// The node's first address from so many moves on that the scenario has not chosen for another, with its moves.
+    fn unused_address(&self, node: NodeId, place: Place, member: u8, moves: u32) -> (u32, SocketAddrV4) {
+        let mut addresses = (moves..).map(|moves| (moves, place.address(node, member, moves)));
+        let unused =
+            addresses.find(|(_, address)| self.given.get(address.ip()).is_none_or(|&owner| owner == node));
+        unused.expect("the moves have no end")
+    }
+
+    /// Why the node with the next number cannot be declared, if it cannot.
+    pub fn objection_to_next(&self) -> Option<String> {
+        let (node, place) = (NodeId(self.sites.len() as u32), self.place);
+        let address = self.future_site(node).address;
+        let members = self.members.get(&place).map_or(0, Vec::len) as u32;
+        if let Some(room) = place.room().filter(|&room| members >= room) {
+            Some(if room == 0 {
+                format!("there is no {place}; homes are numbered from 0 to 15")
+            } else {
+                format!("{place} has room for {room} nodes")
+            })
+        } else if self
+            .sites
+            .first()
+            .is_some_and(|first| (first.place == Place::Loopback) != (place == Place::Loopback))
+        {
+            Some(format!(
+                "a run has all its nodes at {} or none, since no other node could reach them",
+                Place::Loopback
+            ))
+        } else if let Some(promised) =
+            self.promised.borrow().get(&node).filter(|&&promised| promised != address)
+        {
+            Some(format!(
+                "`view().address` said that it would be at {promised}, but it is at {address}; \
+                 set its place or its address before asking"
+            ))
+        } else {
+            self.chosen.get(&node).and_then(|_| objection_at(place, *address.ip()))
+        }
+    }
+
     /// Gives the node with the next number its first address.
     pub fn add_node(&mut self) {
-        self.nodes.push((0, address::of(NodeId(self.nodes.len() as u32), 0)));
+        let node = NodeId(self.sites.len() as u32);
+        let site = self.future_site(node);
+        self.sites.push(site);
+        if site.place.room().is_some() {
+            self.members.entry(site.place).or_default().push(node);
+        }
+        self.chosen.remove(&node);
+        self.promised.get_mut().remove(&node);
+        self.give(node, site.address);
+    }
+
+    /// Gives a node this address, now or when it is declared.
+    ///
+    /// # Errors
+    /// Why it cannot have it.
+    pub fn choose(&mut self, node: NodeId, address: SocketAddr) -> Result<(), String> {
+        let ip = ipv4(address).ok_or("the simulated network does not carry IPv6")?;
+        let holder = self.sites.iter().map(|site| &site.address).zip((0..).map(NodeId));
+        let mut holder = holder.chain(self.chosen.iter().map(|(&node, address)| (address, node)));
+        if matches!(ip.octets(), [0 | 127 | 224.., ..]) {
+            return Err("it is not the address of one machine on a network".into());
+        } else if address.port() == 0 {
+            return Err("it needs a port".into());
+        } else if matches!(Origin::of(ip), Some(Origin::OwnNat { .. } | Origin::HomeNat(_))) {
+            return Err("it is kept for a NAT".into());
+        } else if let Some((_, other)) = holder.find(|&(held, other)| *held.ip() == ip && other != node) {
+            return Err(format!("node {} has that IP address; to share one, use `Place::Home`", other.0));
+        }
+        let address = SocketAddrV4::new(ip, address.port());
+        if let Some(site) = self.sites.get(node.index()) {
+            objection_at(site.place, ip).map_or(Ok(()), Err)?;
+            self.give(node, address);
+        } else {
+            self.chosen.insert(node, address);
+        }
+        self.reused.remove(&ip);
+        self.given.insert(ip, node);
+        Ok(())
     }
 
     /// Gives the node an address that it has never had.
     pub fn relocate(&mut self, node: NodeId) {
-        let moves = self.nodes[node.index()].0 + 1;
-        self.nodes[node.index()].0 = moves;
-        self.assign(node, address::of(node, moves));
+        let Site { place, member, moves, .. } = self.sites[node.index()];
+        let (moves, address) = self.unused_address(node, place, member, moves + 1);
+        self.sites[node.index()].moves = moves;
+        self.give(node, address);
+    }
+
+    /// Gives a declared node an address that was made for it.
+    fn give(&mut self, node: NodeId, address: SocketAddrV4) {
+        let prefix = self.sites[node.index()].place.prefix(*address.ip());
+        if self.made_for(address.into()) != Some(node) || Origin::of(*address.ip()).is_none() {
+            self.given.insert(*address.ip(), node);
+        }
+        self.assign(node, address, prefix);
+    }
+
+    fn assign(&mut self, node: NodeId, address: SocketAddrV4, prefix: u8) {
+        if self.owner(address.into()) != Some(node) {
+            self.reused.insert(*address.ip(), node);
+        }
+        let site = &mut self.sites[node.index()];
+        (site.address, site.prefix) = (address, prefix);
+    }
+
+    /// Whether each of two declared nodes could be reached at the other's address.
+    pub fn can_swap(&self, one: NodeId, other: NodeId) -> bool {
+        self.home(one) == self.home(other)
     }
 
     /// Gives each of two nodes the other's address.
     pub fn swap(&mut self, one: NodeId, other: NodeId) {
-        for (node, address) in [(one, self.address(other)), (other, self.address(one))] {
-            self.assign(node, address::unmapped(address));
+        for (node, site) in [(one, self.sites[other.index()]), (other, self.sites[one.index()])] {
+            self.assign(node, site.address, site.prefix);
         }
     }
 
     /// From now on the node knows addresses in their IPv4-mapped IPv6 form.
     pub fn map_address(&mut self, node: NodeId) {
-        self.nodes[node.index()].1 = address::mapped(self.address(node));
+        self.sites[node.index()].is_mapped = true;
     }
 
-    fn assign(&mut self, node: NodeId, address: SocketAddr) {
-        if self.owner(address) != Some(node) {
-            self.reused.insert(address.ip(), node);
+    /// Notes that a node has sent through this port of its NAT.
+    pub fn note_mapping(&mut self, node: NodeId, public_port: u16) {
+        if let Some(home) = self.home(node) {
+            self.forwarded.insert((home, public_port), node);
         }
-        let is_mapped = self.address(node).is_ipv6();
-        self.nodes[node.index()].1 = if is_mapped { address::mapped(address) } else { address };
     }
+}
 
+/// Why a node at this place cannot have a chosen address, if it cannot.
+fn objection_at(place: Place, ip: Ipv4Addr) -> Option<String> {
+    let (prefix, last) = (place.prefix(ip), u32::MAX >> place.prefix(ip));
+    if place == Place::Loopback {
+        Some(format!("no address can be chosen at {place}"))
+    } else {
+        let is_kept = [0, last - 1, last].contains(&(ip.to_bits() & last));
+        is_kept.then(|| {
+            format!("in a /{prefix}, {ip} is the address of the subnet, its gateway or its broadcasts")
+        })
+    }
+}
+
+/// Finding nodes.
+impl Routes {
     /// Whether any node that the forgery names has been declared.
     pub fn can_forge(&self, forgery: Forgery) -> bool {
-        forgery.node().is_none_or(|node| node.index() < self.nodes.len())
+        forgery.node().is_none_or(|node| node.index() < self.sites.len())
     }
 
-    /// Where the node is, or will be when it boots. It need not have been declared.
+    /// Where the node is, or will be when it boots, in the form in which it knows that. It need not have been declared.
     #[inline]
     pub fn address(&self, node: NodeId) -> SocketAddr {
-        self.nodes.get(node.index()).map_or_else(|| address::of(node, 0), |&(_, address)| address)
+        match self.sites.get(node.index()) {
+            Some(site) if site.is_mapped => address::mapped(site.address.into()),
+            Some(site) => site.address.into(),
+            None => self.promise(node).into(),
+        }
     }
 
-    /// The address of the node's NAT.
+    #[cold]
+    fn promise(&self, node: NodeId) -> SocketAddrV4 {
+        *self.promised.borrow_mut().entry(node).or_insert_with(|| self.future_site(node).address)
+    }
+
+    /// The length of the prefix of a declared node's subnet.
+    #[inline]
+    pub fn prefix(&self, node: NodeId) -> u8 {
+        self.sites[node.index()].prefix
+    }
+
+    /// The number of a declared node's home, if it is in one.
+    #[inline]
+    pub fn home(&self, node: NodeId) -> Option<u8> {
+        self.sites.get(node.index())?.place.home()
+    }
+
+    /// Whether a datagram can pass between two nodes without leaving their home, or their one machine.
+    pub fn are_inside(&self, one: NodeId, other: NodeId) -> bool {
+        one == other || self.home(one).is_some_and(|home| self.home(other) == Some(home))
+    }
+
+    /// Whether an address that no declared node has lies in this node's home.
+    pub fn is_in_home_of(&self, node: NodeId, address: SocketAddr) -> bool {
+        let Site { place, address: own, prefix, .. } = self.sites[node.index()];
+        let is_in_subnet = |ip: Ipv4Addr| (ip.to_bits() ^ own.ip().to_bits()) >> (32 - prefix) == 0;
+        place.home().is_some() && ipv4(address).is_some_and(is_in_subnet)
+    }
+
+    /// Whether a multicast or a broadcast of one declared node would reach the other.
+    pub fn share_a_link(&self, one: NodeId, other: NodeId) -> bool {
+        let link = |node: NodeId| {
+            let Site { place, address, prefix, .. } = self.sites[node.index()];
+            (place.home(), prefix, address.ip().to_bits() >> (32 - prefix))
+        };
+        link(one) == link(other)
+    }
+
+    /// The address of a declared node's NAT.
     pub fn nat_address(&self, node: NodeId) -> IpAddr {
-        address::public_ip(node)
+        self.sites[node.index()].place.nat_ip(node).into()
     }
 
     /// Whether this is the address of a NAT.
     #[inline]
     pub fn is_of_a_nat(&self, address: SocketAddr) -> bool {
-        address::is_public(address)
+        matches!(ipv4(address).and_then(Origin::of), Some(Origin::OwnNat { .. } | Origin::HomeNat(_)))
     }
 
     /// The node that this address was made for, which may be one that is declared later. Ids derive from this, so that a
-    /// swap of addresses does not change them.
+    /// swap of addresses does not change them. A port of a home's NAT is for its latest user, or else the first member.
     #[inline]
     pub fn made_for(&self, address: SocketAddr) -> Option<NodeId> {
-        address::owner(address)
+        let ip = ipv4(address)?;
+        if let Some(&node) = self.given.get(&ip) {
+            return Some(node);
+        }
+        let state = |node: NodeId| {
+            self.sites.get(node.index()).map_or((self.place, 0), |site| (site.place, site.moves))
+        };
+        let told = Origin::of(ip).and_then(|origin| match origin {
+            Origin::Node { node, place, moves } => match (place, state(node)) {
+                (Place::Loopback, (Place::Loopback, _)) => Some(node),
+                (Place::Lan, (Place::Lan, moved)) | (Place::Internet, (Place::Internet, moved)) => {
+                    (moves <= moved).then_some(node)
+                }
+                _ => None,
+            },
+            Origin::OwnNat { node, is_on_loopback } => {
+                let place = state(node).0;
+                (place.home().is_none() && (place == Place::Loopback) == is_on_loopback).then_some(node)
+            }
+            Origin::HomeNat(home) => {
+                let first = || self.members.get(&Place::Home(home))?.first();
+                self.forwarded.get(&(home, address.port())).or_else(first).copied()
+            }
+        });
+        told.or_else(|| {
+            self.promised.borrow().iter().find(|(_, promised)| *promised.ip() == ip).map(|(&node, _)| node)
+        })
     }
 
     /// The node that a datagram is for, which may be one that is declared later.
@@ -85,16 +334,13 @@ impl Routes {
     /// The declared node that an address belongs to, whether or not the node is there now.
     #[inline]
     pub fn owner(&self, address: SocketAddr) -> Option<NodeId> {
-        let reused = self.reused.get(&address.ip().to_canonical()).copied();
-        reused.or_else(|| address::owner(address).filter(|node| node.index() < self.nodes.len()))
+        let reused = self.reused.get(&ipv4(address)?).copied();
+        reused.or_else(|| self.made_for(address).filter(|node| node.index() < self.sites.len()))
     }
 
-    /// The node that a datagram for this address reaches if it arrives now, unless a NAT stops it.
+    /// Whether a datagram for an address of this `owner` reaches it if it arrives now, unless a NAT stops it.
     #[inline]
-    pub fn resolve(&self, address: SocketAddr) -> Option<NodeId> {
-        self.owner(address).filter(|&node| {
-            address::is_public(address)
-                || self.address(node).ip().to_canonical() == address.ip().to_canonical()
-        })
+    pub fn leads_to(&self, address: SocketAddr, owner: NodeId) -> bool {
+        ipv4(address) == Some(*self.sites[owner.index()].address.ip()) || self.is_of_a_nat(address)
     }
 }

@@ -41,7 +41,7 @@ fn a_crash_takes_timers_and_leaves_datagrams_in_flight() {
 fn a_datagram_reaches_a_node_that_started_while_it_was_in_flight() {
     passes(|sim| {
         let ada = sim.start("ada", ());
-        sim.command(ada, Command::Ask(([127, 1, 0, 1], 9000).into()));
+        sim.command(ada, Command::Ask(([10, 0, 1, 1], 9000).into()));
         sim.start("bob", ());
         sim.wait(event!(Event::Got(3))).within(secs(1)).map(drop)
     });

@@ -16,6 +16,7 @@ mod monitors;
 mod network;
 mod order;
 mod patterns;
+mod places;
 mod properties;
 mod races;
 mod replay;

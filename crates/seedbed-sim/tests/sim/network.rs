@@ -13,7 +13,7 @@ const STRATEGIES: [Strategy; 4] = [Strategy::Plain, Strategy::Dense, Strategy::P
 
 /// Where the second node to be started will be.
 fn second_address() -> SocketAddr {
-    ([127, 1, 0, 1], 9000).into()
+    ([10, 0, 1, 1], 9000).into()
 }
 
 /// Two nodes ask each other again and again, over links that take 200 to 250 ms.

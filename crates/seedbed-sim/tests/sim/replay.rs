@@ -112,9 +112,12 @@ fn the_hash_notices_one_missing_decision() {
 
 #[test]
 fn ids_latencies_entropy_and_the_encoding_are_pinned() {
-    let (ending, _) =
-        play_attempt(&attempt(7, Strategy::Plain, Choices::Strategy), |sim| chatter(sim, Faults::empty()));
-    assert_eq!(format!("{:.16}", ending.log_hash), "c9df54dfef033fe3");
+    for (place, hash) in [("lan", "0b5c631b0296ba0e"), ("loopback", "c9df54dfef033fe3")] {
+        let mut attempt = attempt(7, Strategy::Plain, Choices::Strategy);
+        attempt.run.parameters.insert("default_place".into(), place.into());
+        let (ending, _) = play_attempt(&attempt, |sim| chatter(sim, Faults::empty()));
+        assert_eq!(format!("{:.16}", ending.log_hash), hash);
+    }
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn victims(fault: Faults, log: &[Entry]) -> Vec<NodeId> {
         (What::Partition { from, to, .. }, Faults::PARTITION) => {
             [from, to].into_iter().filter(|side| side.len() == 1).flatten().copied().collect()
         }
-        (What::Boot(address), Faults::MOVE) if !address.to_string().starts_with("127.1.") => {
+        (What::Boot(address), Faults::MOVE) if !address.to_string().ends_with(".1:9000") => {
             vec![entry.node.unwrap()]
         }
         (What::Pause, Faults::PAUSE)

@@ -16,7 +16,7 @@ use seedbed_node::discovery::{
     Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Query, Record, RecordTags,
     RequestId, Ticket,
 };
-use seedbed_sim::{Group, Launch, NodeId, Sim, Watch};
+use seedbed_sim::{Group, Launch, NodeId, Place, Sim, Watch};
 use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
@@ -207,7 +207,9 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let stranger = |number: u16| {
             let [high, low] = number.to_be_bytes();
             let identity = identities::identity(self.dice("strangers").fork(number.into()));
-            L::Config::first_record(&identity, SocketAddr::from(([127, 254, high, low], 9000)))
+            // No place has these addresses.
+            let ip = if self.place() == Place::Loopback { [127, 254, high, low] } else { [12, high, low, 1] };
+            L::Config::first_record(&identity, SocketAddr::from((ip, 9000)))
         };
         numbers.map(stranger).collect()
     }

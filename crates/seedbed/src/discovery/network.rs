@@ -9,12 +9,13 @@ use super::rules::Rule;
 use super::shape::Traits;
 use super::workload::{PROBING, Progress, WorkloadGenerator};
 use seedbed_node::{millis, secs};
-use seedbed_sim::{Bounds, Dice, Launch, Outcome, Sim};
+use seedbed_sim::{Bounds, Dice, Launch, Outcome, Place, Sim};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 impl Network {
-    /// Runs the scenario. Nodes take the given types in turn.
+    /// Runs the scenario. Nodes take the given types in turn. They are at [`Place::Internet`], unless the scenario or the
+    /// run has named another.
     ///
     /// # Errors
     /// If a stock check fails, or a value makes no sense.
@@ -29,6 +30,7 @@ impl Network {
         if *sim.bounds() == Bounds::DEFAULT {
             sim.set_bounds(self.bounds());
         }
+        sim.set_default_place(Place::Internet);
         let traits = self.shape.traits(sim.seed());
         self.shaped(traits, sim.dice("shape")).run_shaped(sim, types, traits)
     }

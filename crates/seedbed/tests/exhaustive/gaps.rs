@@ -19,7 +19,7 @@ impl TokioNode for Prober {
 
     async fn run((): (), link: Link<Self>) {
         let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
-        socket.connect("127.1.0.1:1").await.unwrap();
+        socket.connect("10.0.1.1:1").await.unwrap();
         socket.send(b"x").await.unwrap();
         std::future::pending().await
     }

@@ -37,7 +37,7 @@ pub enum Act {
 }
 
 fn address(node: u8) -> SocketAddr {
-    ([127, 1, 0, node], 9000).into()
+    ([10, 0, node, 1], 9000).into()
 }
 
 pub fn rule(after: impl ToString, act: Act) -> Rule {

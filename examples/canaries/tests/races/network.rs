@@ -88,7 +88,7 @@ fn a_node_moves_while_a_datagram_is_in_flight(sim: &mut Sim<Peer>) -> Outcome {
 #[seedbed::test(seeds = 10)]
 fn a_node_is_declared_while_a_datagram_for_it_is_in_flight(sim: &mut Sim<Peer>) -> Outcome {
     let (ada, _, log) = start_pair(sim);
-    let third_address = SocketAddr::from(([127, 1, 0, 2], 9000));
+    let third_address = SocketAddr::from(([10, 0, 2, 1], 9000));
     sim.delay(packet!(Note { request: 2, .. }).to(sim.next_node()), millis(30));
     for number in [1, 2] {
         sim.command(ada, Tell(third_address, number));

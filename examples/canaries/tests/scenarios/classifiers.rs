@@ -22,7 +22,7 @@ impl BlockingNode for Batcher {
 
     fn main(deed: String, link: Link<Blocking<Self>>) {
         let socket = UdpSocket::bind(link.address()).unwrap();
-        socket.connect("127.1.9.9:1").unwrap();
+        socket.connect("10.9.9.1:1").unwrap();
         let second = socket.try_clone().unwrap();
         link.classify_with(move |to: SocketAddr, _: &[u8]| {
             match deed.as_str() {

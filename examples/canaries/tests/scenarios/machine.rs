@@ -86,15 +86,15 @@ fn expect(sim: &mut Sim<Blocking<Prober>>, node: NodeId, question: &str, answer:
 #[seedbed::test(seeds = 2)]
 fn each_node_has_a_machine_of_its_own(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
     let ada =
-        sim.start_with("ada", (), Setup::new().env("TZ", "EST5").file("/etc/hosts", "127.1.0.1 bob.example"));
+        sim.start_with("ada", (), Setup::new().env("TZ", "EST5").file("/etc/hosts", "10.0.1.1 bob.example"));
     let bob = sim.start("bob", ());
     expect(sim, bob, "uname", "node-1")?;
     expect(sim, bob, "home", r#"Some("/home/node")"#)?;
-    expect(sim, bob, "interfaces", r#"1 "lo" 127.0.0.1, 2 "eth0" 127.1.0.1"#)?;
-    expect(sim, bob, "node-1", "Some([127.1.0.1:53])")?;
+    expect(sim, bob, "interfaces", r#"1 "lo" 127.0.0.1, 2 "eth0" 10.0.1.1"#)?;
+    expect(sim, bob, "node-1", "Some([10.0.1.1:53])")?;
     expect(sim, bob, "localhost", "Some([127.0.0.1:53, [::1]:53])")?;
 
-    expect(sim, ada, "bob.example", "Some([127.1.0.1:53])")?;
+    expect(sim, ada, "bob.example", "Some([10.0.1.1:53])")?;
     expect(sim, bob, "bob.example", "None")?;
     expect(sim, ada, "hour", "19")?;
     expect(sim, bob, "hour", "0")?;

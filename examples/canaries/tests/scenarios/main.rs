@@ -8,6 +8,7 @@ mod files;
 mod fixture;
 mod full_disks;
 mod heap;
+mod isolation;
 mod logging;
 mod machine;
 mod memory;
@@ -29,6 +30,7 @@ mod startup;
 mod stores;
 mod threads;
 mod tokio_nodes;
+mod unheard;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};
 use canaries::cases;

@@ -36,7 +36,7 @@ impl BlockingNode for Leaver {
                 "emit" => link.emit(&()),
                 "publish" => link.publish("alive", &true),
                 "write" | "write-at-once" => std::fs::write("/tmp/late", "x").unwrap(),
-                "send" => _ = UdpSocket::bind(link.address()).unwrap().send_to(b"x", "127.1.9.9:1"),
+                "send" => _ = UdpSocket::bind(link.address()).unwrap().send_to(b"x", "10.9.9.1:1"),
                 _ => thread::sleep(millis(5)),
             }
         });

@@ -95,7 +95,7 @@ fn advertises(
 }
 
 fn is_public(address: Option<SocketAddr>) -> bool {
-    address.is_some_and(|address| matches!(address.ip(), IpAddr::V4(ip) if ip.octets()[1] == 251))
+    address.is_some_and(|address| matches!(address.ip(), IpAddr::V4(ip) if !ip.is_private()))
 }
 
 #[seedbed::test(seeds = 2)]

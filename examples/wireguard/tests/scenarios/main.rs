@@ -8,7 +8,7 @@ use seedbed::prelude::*;
 /// Starts two devices that know each other.
 fn pair(sim: &mut Sim<Device>) -> [NodeId; 2] {
     [("ada", 0, 1), ("bob", 1, 0)].map(|(name, me, peer)| {
-        sim.start(name, Config { me, peers: vec![(peer, ([127, 1, 0, peer], 9000).into())] })
+        sim.start(name, Config { me, peers: vec![(peer, ([10, 0, peer, 1], 9000).into())] })
     })
 }
 

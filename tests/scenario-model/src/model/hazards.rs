@@ -83,7 +83,9 @@ impl Model<'_> {
             mappings.len() - 1
         });
         mappings[index].expires = now + nat.timeout.as_nanos() as Nanos;
-        ([127, 251, (from / 256) as u8, from as u8], 20_001 + index as u16).into()
+        // The node's routable /24, as `docs/network.md` spells it.
+        let block = (32 << 16) + (u64::from(from) + 1) * 2_592_223 % (1 << 22);
+        (std::net::Ipv4Addr::from_bits((block as u32) << 8 | 251), 20_001 + index as u16).into()
     }
 
     /// Why an impairment would stop a flight that arrived now. No puppet sends to a NAT's own address.

@@ -14,7 +14,7 @@ use seedbed_format::schedule::{Impairment, MachineChange, Nat, SendError};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::BTreeMap;
 use std::mem::discriminant;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The bytes that IPv4 and UDP add to a payload.
 const HEADERS: u32 = 28;
@@ -22,6 +22,8 @@ const HEADERS: u32 = 28;
 /// What ends an impairment.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lasts {
+    /// It comes with the node's place, and nothing ends it.
+    Always,
     /// The scenario made it, and only the scenario ends it.
     Scripted,
     /// The scenario declared it, and it ends at this time.
@@ -46,9 +48,8 @@ struct Active {
 
 #[derive(Default)]
 struct Machine {
-    /// A strategy's come first, then the scripted and then the declared, so the last of each kind is the one in force.
+    /// A strategy's come first, then the place's, the scripted and the declared, so the last of each kind is the one in force.
     active: Vec<Active>,
-    mappings: nat::Mappings,
 }
 
 impl Machine {
@@ -80,17 +81,21 @@ impl Machine {
 
 /// Only nodes that have ever been impaired have an entry, so the others cost nothing.
 #[derive(Default)]
-pub(crate) struct Impairments(BTreeMap<NodeId, Machine>);
+pub(crate) struct Impairments {
+    machines: BTreeMap<NodeId, Machine>,
+    /// By the NAT's public address.
+    mappings: BTreeMap<IpAddr, nat::Mappings>,
+}
 
 impl Impairments {
     #[inline]
     pub fn are_any(&self) -> bool {
-        !self.0.is_empty()
+        !self.machines.is_empty()
     }
 
     /// Whether a strategy's impairment would make a difference, given the scenario's own.
     pub fn would_add(&self, node: NodeId, impairment: Impairment) -> bool {
-        let own = self.0.get(&node).into_iter().flat_map(|machine| machine.active.iter().rev());
+        let own = self.machines.get(&node).into_iter().flat_map(|machine| machine.active.iter().rev());
         let mut own = own.filter(|active| !active.lasts.is_fault()).map(|active| active.impairment);
         match (own.find(|own| discriminant(own) == discriminant(&impairment)), impairment) {
             (Some(Impairment::Mtu(own)), Impairment::Mtu(new)) => new < own,
@@ -107,8 +112,14 @@ impl Impairments {
         lasts: Lasts,
         timeline: &mut Timeline,
     ) {
-        let (machine, is_scripted) = (self.0.entry(node).or_default(), lasts == Lasts::Scripted);
-        let rank = |lasts: Lasts| (!lasts.is_fault(), matches!(lasts, Lasts::Declared(_)));
+        let (machine, is_scripted) =
+            (self.machines.entry(node).or_default(), matches!(lasts, Lasts::Always | Lasts::Scripted));
+        let rank = |lasts: Lasts| match lasts {
+            Lasts::Until(_) | Lasts::WhileAllowed => 0,
+            Lasts::Always => 1,
+            Lasts::Scripted => 2,
+            Lasts::Declared(_) => 3,
+        };
         machine.active.retain(|old| {
             discriminant(&old.impairment) != discriminant(&impairment)
                 || rank(old.lasts) != rank(lasts)
@@ -117,7 +128,7 @@ impl Impairments {
         let place = machine.active.partition_point(|old| rank(old.lasts) <= rank(lasts));
         machine.active.insert(place, Active { id, impairment, lasts });
         if let Impairment::Nat(_) = impairment {
-            machine.mappings.forget_all();
+            self.forget_mappings(node);
         }
         timeline.record(
             id,
@@ -133,7 +144,7 @@ impl Impairments {
 
     /// Ends the impairment that began with this id, unless another has replaced it.
     pub fn end(&mut self, node: NodeId, id: EventId, timeline: &mut Timeline) {
-        let Some(machine) = self.0.get_mut(&node) else { return };
+        let Some(machine) = self.machines.get_mut(&node) else { return };
         for ended in machine.active.extract_if(.., |active| active.id == id) {
             timeline.record(
                 id,
@@ -145,9 +156,11 @@ impl Impairments {
         }
     }
 
-    /// Ends all of the node's impairments.
+    /// Ends all of the node's impairments, apart from its home's NAT.
     pub fn end_all(&mut self, node: NodeId, timeline: &mut Timeline) {
-        while let Some(id) = self.0.get(&node).and_then(|machine| Some(machine.active.last()?.id)) {
+        let last =
+            |machine: &Machine| Some(machine.active.iter().rfind(|active| active.lasts != Lasts::Always)?.id);
+        while let Some(id) = self.machines.get(&node).and_then(last) {
             self.end(node, id, timeline);
         }
     }
@@ -157,7 +170,7 @@ impl Impairments {
         let is_over = |active: &&Active| {
             active.lasts == Lasts::WhileAllowed && !allowed.contains(Faults::of_impairment(active.impairment))
         };
-        let over = self.0.iter().flat_map(|(&node, machine)| {
+        let over = self.machines.iter().flat_map(|(&node, machine)| {
             machine.active.iter().filter(is_over).map(move |active| (node, active.id))
         });
         over.collect::<Vec<_>>().into_iter().for_each(|(node, id)| self.end(node, id, timeline));
@@ -165,22 +178,25 @@ impl Impairments {
 
     /// Makes the node's NAT forget its mappings. It does nothing if the node has none.
     pub fn rebind(&mut self, node: NodeId, id: EventId, decided: bool, timeline: &mut Timeline) {
-        if let Some(machine) = self.0.get_mut(&node).filter(|machine| machine.nat(Faults::empty()).is_some())
-        {
-            machine.mappings.forget_all();
+        if self.is_behind_nat(node) {
+            self.forget_mappings(node);
             timeline.record(id, None, node, decided, RecordKind::Machine(MachineChange::Rebound));
         }
     }
 
+    fn forget_mappings(&mut self, node: NodeId) {
+        self.mappings.values_mut().for_each(|mappings| mappings.forget(node));
+    }
+
     pub fn is_behind_nat(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|machine| machine.nat(Faults::empty()).is_some())
+        self.machines.get(&node).is_some_and(|machine| machine.nat(Faults::empty()).is_some())
     }
 
     /// How many nanoseconds the node's calendar is ahead.
     #[inline]
     pub fn skew(&self, node: NodeId) -> i64 {
         let skew = |impairment| if let Impairment::Skew(nanos) = impairment { Some(nanos) } else { None };
-        self.0.get(&node).and_then(|machine| machine.find(skew)).unwrap_or(0)
+        self.machines.get(&node).and_then(|machine| machine.find(skew)).unwrap_or(0)
     }
 
     /// The error with which the node's sends fail, if they do.
@@ -188,28 +204,30 @@ impl Impairments {
     pub fn send_error(&self, node: NodeId) -> Option<SendError> {
         let error =
             |impairment| if let Impairment::FailedSends(error) = impairment { Some(error) } else { None };
-        self.0.get(&node)?.find(error)
+        self.machines.get(&node)?.find(error)
     }
 
-    /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source. It then returns the
-    /// time at which the NAT forgets this datagram.
-    #[inline]
+    /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source. It then
+    /// returns the time at which the NAT forgets this datagram.
     pub fn translate_source(
         &mut self,
         datagram: &mut Datagram,
         spared: Faults,
-        routes: &Routes,
+        routes: &mut Routes,
     ) -> Option<VirtualTime> {
         let Datagram { from, to, source, destination, sent, .. } = *datagram;
-        if let Some(machine) = self.0.get_mut(&from)
-            && let Some(nat) = machine.nat(spared)
-            && (to != Some(from) || routes.is_of_a_nat(destination))
-        {
-            let port = machine.mappings.send(nat, source.port(), address::unmapped(destination), sent);
-            datagram.source = SocketAddr::new(routes.nat_address(from), port);
-            return Some(sent + nat.timeout);
+        let nat = self.machines.get(&from)?.nat(spared)?;
+        let is_inside =
+            to.map_or_else(|| routes.is_in_home_of(from, destination), |to| routes.are_inside(from, to));
+        if is_inside && !routes.is_of_a_nat(destination) {
+            return None;
         }
-        None
+        let public = routes.nat_address(from);
+        let mappings = self.mappings.entry(public).or_default();
+        let port = mappings.send(nat, (from, source.port()), address::unmapped(destination), sent);
+        routes.note_mapping(from, port);
+        datagram.source = SocketAddr::new(public, port);
+        Some(sent + nat.timeout)
     }
 
     /// Decides whether a datagram gets through to `to`. If it does so through a NAT, this gives the local port that it reaches.
@@ -229,19 +247,21 @@ impl Impairments {
         }
         if [from, to]
             .iter()
-            .filter_map(|node| self.0.get(node)?.mtu(spared))
+            .filter_map(|node| self.machines.get(node)?.mtu(spared))
             .any(|mtu| length + HEADERS > mtu)
         {
             return Err(Loss::TooLarge);
         }
         // What is sent to the NAT's own address can only get in through it.
         let spared = if is_public { Faults::empty() } else { spared };
-        match self.0.get(&to).and_then(|machine| Some((machine.nat(spared)?, &machine.mappings))) {
+        match self.machines.get(&to).and_then(|machine| machine.nat(spared)) {
             None if is_public => Err(Loss::Unreachable),
             None => Ok(None),
-            Some((nat, mappings)) => {
-                let local_port = mappings.receive(nat, address::unmapped(source), destination.port(), now);
-                local_port.filter(|_| is_public).map(Some).ok_or(Loss::Nat)
+            Some(_) if !is_public => routes.are_inside(from, to).then_some(None).ok_or(Loss::Nat),
+            Some(nat) => {
+                let mappings = self.mappings.get(&destination.ip().to_canonical()).ok_or(Loss::Nat)?;
+                let local = mappings.receive(nat, address::unmapped(source), destination.port(), now);
+                local.map(|(_, port)| Some(port)).ok_or(Loss::Nat)
             }
         }
     }

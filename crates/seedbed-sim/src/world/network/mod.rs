@@ -225,11 +225,13 @@ impl Network {
         if self.is_cut_off(slot, owner) {
             return Err(Loss::Partitioned);
         }
-        let receiver = routes.resolve(destination).ok_or(Loss::Unreachable)?;
+        if !routes.leads_to(destination, owner) {
+            return Err(Loss::Unreachable);
+        }
         let spared = if impairments.are_any() { self.spared(slot) } else { Faults::empty() };
         let flight = &mut self.flights[slot];
-        flight.local_port = impairments.admit(&flight.datagram, receiver, spared, routes, now)?;
-        Ok(receiver)
+        flight.local_port = impairments.admit(&flight.datagram, owner, spared, routes, now)?;
+        Ok(owner)
     }
 
     /// Ends the flight of a datagram that its receiver has handled.

@@ -6,7 +6,7 @@ mod uncarried;
 use super::World;
 use crate::dice::Branch;
 use crate::turn::Send;
-use crate::{Datagram, Faults, Loss, address};
+use crate::{Datagram, Loss, address};
 use seedbed_format::{EventId, NodeId};
 
 impl World {
@@ -23,9 +23,12 @@ impl World {
         let mut datagram =
             Datagram { from: node, to, source, destination, label, length, sent: timeline.now() };
         let receiver = routes.receiver(&datagram);
-        let spared =
-            if impairments.are_any() { network.spared_for(&datagram, receiver) } else { Faults::empty() };
-        let mapping_ends = impairments.translate_source(&mut datagram, spared, routes);
+        let mapping_ends = if impairments.are_any() {
+            let spared = network.spared_for(&datagram, receiver);
+            impairments.translate_source(&mut datagram, spared, routes)
+        } else {
+            None
+        };
         let slot = network.start_flight(id, cause, datagram, receiver, payload, timeline);
         if wants_errors {
             network.report_errors(slot, source.port());

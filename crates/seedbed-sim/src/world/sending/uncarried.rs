@@ -77,12 +77,18 @@ impl World {
         match traffic {
             Uncarried::Dial(to) => {
                 // A NAT lets a dial in if the node dials too, so the question is only whether it listens.
-                let is_let_in = self.routes.is_of_a_nat(to) == self.impairments.is_behind_nat(node);
+                let is_hidden = self.impairments.is_behind_nat(node);
+                let is_let_in = if self.routes.is_of_a_nat(to) {
+                    is_hidden
+                } else {
+                    !is_hidden || self.routes.are_inside(from, node)
+                };
                 let own = SocketAddr::new(self.routes.address(node).ip().to_canonical(), to.port());
-                (is_let_in && self.routes.resolve(to) == Some(node)).then_some(Uncarried::Dial(own))
+                (is_let_in && self.routes.leads_to(to, node)).then_some(Uncarried::Dial(own))
             }
             // The sender's own kernel has given its sockets their copies, except over IPv6.
-            _ => (node != from || traffic.destination().is_ipv6()).then_some(traffic),
+            _ if node == from => traffic.destination().is_ipv6().then_some(traffic),
+            _ => self.routes.share_a_link(from, node).then_some(traffic),
         }
     }
 }

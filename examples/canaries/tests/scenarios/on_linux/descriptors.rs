@@ -109,7 +109,7 @@ fn only_ipv6() -> String {
         (descriptor >= 0).then(|| std::net::UdpSocket::from_raw_fd(descriptor))
     };
     let error =
-        |socket: std::net::UdpSocket| socket.send_to(b"", "[::ffff:127.1.0.9]:9").err()?.raw_os_error();
+        |socket: std::net::UdpSocket| socket.send_to(b"", "[::ffff:10.0.9.1]:9").err()?.raw_os_error();
     socket.is_none_or(|socket| error(socket) == Some(libc::ENETUNREACH)).to_string()
 }
 

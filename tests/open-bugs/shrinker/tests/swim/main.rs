@@ -12,7 +12,7 @@ type Members = BTreeSet<SocketAddr>;
 
 fn cluster(sim: &mut Sim<Member>) -> Result<(NodeId, Group), seedbed::Stopped> {
     let size: u32 = sim.param("nodes")?;
-    let config = Config { seed: ([127, 1, 0, 0], 9000).into(), size, fanout: sim.param("fanout")? };
+    let config = Config { seed: ([10, 0, 0, 1], 9000).into(), size, fanout: sim.param("fanout")? };
     Ok((sim.start("seed", config.clone()), sim.start_many(size as usize - 1, config)))
 }
 

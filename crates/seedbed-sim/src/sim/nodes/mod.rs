@@ -1,5 +1,7 @@
 //! Starting nodes, and the scenario's own actions on them. Shrinking never removes these actions.
 
+mod places;
+
 use super::Sim;
 use crate::message::encode_command;
 use crate::world::Basis;
@@ -38,7 +40,7 @@ impl<L: Launch> Sim<L> {
     }
 
     fn start_program(&mut self, name: &str, program: Program) -> NodeId {
-        let node = self.world.add_node(name.into(), false, Some(program));
+        let node = self.add_node(name.into(), false, Some(program));
         self.action_id();
         self.act_between_turns(|world| world.boot(node, world.nodes[node.index()].boot_id));
         node
@@ -78,7 +80,7 @@ impl<L: Launch> Sim<L> {
         M: Launch<Command = L::Command, Event = L::Event>,
     {
         let present = self.absent.binary_search(&self.next_node()).is_err();
-        let node = self.world.add_node(name.to_string(), true, present.then(|| M::program(config())));
+        let node = self.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
             let id = self.world.nodes[node.index()].boot_id;
             self.inside(|Self { world, .. }| world.nodes.boot_at(start, node, id, &mut world.timeline));

@@ -1,0 +1,222 @@
+//! Where nodes are on the network, and the addresses that follow from that.
+//!
+//! A node's address depends on its own number and moves, and on no other node's, so shrinking changes none. The members
+//! of a subnet or a home are numbered in the order of their declaration, which includes those that are left out.
+
+use seedbed_format::NodeId;
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+
+/// Where a node is on the network, which decides its address and its neighbours. See
+/// [`Sim::set_place`](crate::Sim::set_place).
+///
+/// Nodes of the first three places reach each other directly. A node owns every port of its IP address, and is expected
+/// on port 9000.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[non_exhaustive]
+pub enum Place {
+    /// One private network, 10.0.0.0/8. Node `256h + l` is at `10.h.l.1`, so each has a /24 to itself.
+    #[default]
+    Lan,
+    /// A routable /24 for each node, scattered from 32.0.0.0 to 95.255.255.255.
+    Internet,
+    /// One such /24, shared by the nodes that have this number: 250 at most. A node that moves leaves it for the
+    /// [`Internet`](Self::Internet).
+    Subnet(u8),
+    /// The private network `172.(16 + k).0.0/16`, for `k` below 16. Its nodes, 256 at most, reach each other directly,
+    /// and all others through one NAT with a routable address. That NAT is
+    /// [`PortPreserving`](crate::NatKind::PortPreserving), with mappings that last two minutes, except for a node that
+    /// is [given another](crate::Sim::impair).
+    Home(u8),
+    /// Node `256h + l` is at `127.1.h.l`, and its NAT at `127.251.h.l`. Much production code exempts or ignores such
+    /// peers. A run has all its nodes here, or none.
+    Loopback,
+}
+
+const FIRST_PORT: u16 = 9000;
+/// After so many moves the addresses start again, and the port goes up by one.
+const MOVES_PER_PORT: u32 = 250;
+/// What a NAT's address has in the byte that counts a node's moves.
+const NAT_HOST: u8 = 251;
+const HOMES: u8 = 16;
+
+/// The routable /24s are numbered: first one for each node, then for each home, then for each subnet.
+const FIRST_HOME: u32 = crate::address::NODES_MAX as u32;
+const FIRST_SUBNET: u32 = FIRST_HOME + 256;
+/// They lie in the 64 /8s from this one on, none of which has a reserved range.
+const FIRST_BLOCK: u32 = 32 << 16;
+const BLOCKS: u32 = 64 << 16;
+/// Numbers are spread over the blocks by this odd factor, which is their count over the golden ratio.
+const SPREAD: u32 = 2_592_223;
+/// Its inverse, by Newton's method, which doubles the number of right bits each time.
+const GATHER: u32 = {
+    let mut inverse = SPREAD;
+    while SPREAD.wrapping_mul(inverse) != 1 {
+        inverse = inverse.wrapping_mul(2u32.wrapping_sub(SPREAD.wrapping_mul(inverse)));
+    }
+    inverse
+};
+
+fn routable(number: u32, host: u8) -> Ipv4Addr {
+    Ipv4Addr::from_bits((FIRST_BLOCK + (number + 1).wrapping_mul(SPREAD) % BLOCKS) << 8 | u32::from(host))
+}
+
+#[inline]
+fn number_of_routable(ip: Ipv4Addr) -> Option<u32> {
+    let block = (ip.to_bits() >> 8).checked_sub(FIRST_BLOCK).filter(|&block| block < BLOCKS)?;
+    (block.wrapping_mul(GATHER) % BLOCKS).checked_sub(1)
+}
+
+/// What an address says by itself about whom it was made for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Origin {
+    /// For this node, at this place, once it had moved at least so often.
+    Node {
+        node: NodeId,
+        place: Place,
+        moves: u32,
+    },
+    /// For the NAT that this node has to itself, if it is on loopback or else anywhere.
+    OwnNat {
+        node: NodeId,
+        is_on_loopback: bool,
+    },
+    HomeNat(u8),
+}
+
+impl Origin {
+    #[inline]
+    pub fn of(ip: Ipv4Addr) -> Option<Self> {
+        let numbered = |high, low| NodeId(u32::from_be_bytes([0, 0, high, low]));
+        let node = |node, place, host: u8| {
+            let moves = u32::from(host.checked_sub(1)?);
+            (moves < MOVES_PER_PORT).then_some(Self::Node { node, place, moves })
+        };
+        match ip.octets() {
+            [10, high, low, host] => node(numbered(high, low), Place::Lan, host),
+            [127, NAT_HOST, high, low] => {
+                Some(Self::OwnNat { node: numbered(high, low), is_on_loopback: true })
+            }
+            [127, host, high, low] => node(numbered(high, low), Place::Loopback, host),
+            [.., host] => match (number_of_routable(ip)?, host) {
+                (number @ ..FIRST_HOME, NAT_HOST) => {
+                    Some(Self::OwnNat { node: NodeId(number), is_on_loopback: false })
+                }
+                (number @ ..FIRST_HOME, _) => node(NodeId(number), Place::Internet, host),
+                (number, NAT_HOST) if number < FIRST_HOME + u32::from(HOMES) => {
+                    Some(Self::HomeNat((number - FIRST_HOME) as u8))
+                }
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Place {
+    /// The address that a node starts with here, unless the scenario has chosen it for another or chooses another for it.
+    /// It is `None` in a subnet or a home, where it depends on who came before. Prefer [`View::address`](crate::View::address).
+    pub fn first_address(self, node: NodeId) -> Option<SocketAddr> {
+        self.room().is_none().then(|| self.address(node, 0, 0).into())
+    }
+
+    /// The node for which, or for whose NAT, an address was made, if the address alone tells. That of a subnet's or a
+    /// home's member does not. Outside a node, prefer [`View::node_at`](crate::View::node_at), which always knows.
+    pub fn likely_owner(ip: IpAddr) -> Option<NodeId> {
+        let IpAddr::V4(ip) = ip.to_canonical() else { return None };
+        match Origin::of(ip)? {
+            Origin::Node { node, .. } | Origin::OwnNat { node, .. } => Some(node),
+            Origin::HomeNat(_) => None,
+        }
+    }
+
+    /// How many members it can have, if they are counted.
+    pub(crate) fn room(self) -> Option<u32> {
+        match self {
+            Self::Lan | Self::Internet | Self::Loopback => None,
+            Self::Subnet(_) => Some(250),
+            Self::Home(..HOMES) => Some(256),
+            Self::Home(_) => Some(0),
+        }
+    }
+
+    /// The address of a node that is this `member`, from 0, and has moved so often.
+    pub(crate) fn address(self, node: NodeId, member: u8, moves: u32) -> SocketAddrV4 {
+        let ([_, _, high, low], host) = (node.0.to_be_bytes(), 1 + (moves % MOVES_PER_PORT) as u8);
+        let ip = match self {
+            Self::Lan => Ipv4Addr::new(10, high, low, host),
+            Self::Subnet(number) if moves == 0 => {
+                routable(FIRST_SUBNET + u32::from(number), member.wrapping_add(1))
+            }
+            Self::Internet | Self::Subnet(_) => routable(u16::from_be_bytes([high, low]).into(), host),
+            Self::Home(number) => Ipv4Addr::new(172, 16 + number % HOMES, member, host),
+            Self::Loopback => Ipv4Addr::new(127, host, high, low),
+        };
+        let port = u16::try_from(u32::from(FIRST_PORT) + moves / MOVES_PER_PORT);
+        SocketAddrV4::new(ip, port.expect("a node has moved so often that it has had every address"))
+    }
+
+    /// The length of the prefix of the subnet that this address has here. One from outside the place gets a /24.
+    pub(crate) fn prefix(self, ip: Ipv4Addr) -> u8 {
+        match (self, ip.octets()) {
+            (Self::Lan, [10, ..]) | (Self::Loopback, _) => 8,
+            (Self::Home(number), [172, second, ..]) if second == 16 + number % HOMES => 16,
+            _ => 24,
+        }
+    }
+
+    /// The public address of the NAT that a node is behind here, whenever it is behind one.
+    pub(crate) fn nat_ip(self, node: NodeId) -> Ipv4Addr {
+        let [_, _, high, low] = node.0.to_be_bytes();
+        match self {
+            Self::Lan | Self::Internet | Self::Subnet(_) => routable(node.0, NAT_HOST),
+            Self::Home(number) => routable(FIRST_HOME + u32::from(number), NAT_HOST),
+            Self::Loopback => Ipv4Addr::new(127, NAT_HOST, high, low),
+        }
+    }
+
+    pub(crate) fn home(self) -> Option<u8> {
+        if let Self::Home(number) = self { Some(number) } else { None }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`Place::{self:?}`")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::address::NODES_MAX;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn every_address_tells_whom_it_was_made_for() {
+        for node in (0..NODES_MAX as u32).map(NodeId) {
+            for place in [Place::Lan, Place::Internet, Place::Loopback] {
+                let moves = node.0 % MOVES_PER_PORT;
+                assert_eq!(
+                    Origin::of(*place.address(node, 0, moves).ip()),
+                    Some(Origin::Node { node, place, moves })
+                );
+                let is_on_loopback = place == Place::Loopback;
+                assert_eq!(Origin::of(place.nat_ip(node)), Some(Origin::OwnNat { node, is_on_loopback }));
+            }
+        }
+        for number in 0..=u8::MAX {
+            assert_eq!(Origin::of(*Place::Subnet(number).address(NodeId(0), 7, 0).ip()), None);
+            let nat = Origin::of(Place::Home(number).nat_ip(NodeId(0)));
+            assert_eq!(nat, (number < HOMES).then_some(Origin::HomeNat(number)));
+        }
+    }
+
+    #[test]
+    fn the_internet_is_scattered() {
+        let distinct = |nodes: u32, prefix: u32| {
+            let ips = (0..nodes).map(|node| Place::Internet.address(NodeId(node), 0, 0).ip().to_bits());
+            BTreeSet::from_iter(ips.map(|ip| ip >> (32 - prefix))).len()
+        };
+        assert_eq!([distinct(30, 8), distinct(5000, 16), distinct(1 << 16, 24)], [30, 5000, 1 << 16]);
+    }
+}

@@ -1,0 +1,259 @@
+//! Where nodes are: their addresses, their subnets and the NATs that they share.
+
+use crate::fixture::{Ask, Command, Event, Puppet, Script, ask, attempt, pair, passes, play, play_attempt};
+use seedbed_format::log::What;
+use seedbed_format::{Choices, Conclusion, Strategy};
+use seedbed_node::{VirtualTime, secs};
+use seedbed_sim::{
+    Faults, Happening, Impairment, Monitor, Nat, NatKind, NodeId, Outcome, Place, Review, Seen, Sim,
+    delivered, event, packet,
+};
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+fn at(text: &str) -> SocketAddr {
+    text.parse().unwrap()
+}
+
+fn start_at(sim: &mut Sim<Puppet>, place: Place) -> NodeId {
+    sim.set_place(place);
+    sim.start(&format!("n{}", sim.next_node().0), ())
+}
+
+/// The source that `to` sees, once `from` has also had the whole answer.
+fn seen_as(sim: &mut Sim<Puppet>, from: NodeId, to: NodeId) -> Outcome<SocketAddr> {
+    ask(sim, from, to);
+    let source = sim.wait(delivered!(Ask).from(from).to(to)).within(secs(1))?.source;
+    sim.wait(event!(Event::Got(3)).on(from)).within(secs(1))?;
+    Ok(source)
+}
+
+/// Notes who first gets a datagram that was sent from this time on.
+struct FirstDelivery(Rc<Cell<Option<NodeId>>>, VirtualTime);
+
+impl Monitor<Event> for FirstDelivery {
+    fn observe(&mut self, seen: &Seen<'_, Event>, _: &mut Review<'_>) {
+        if matches!(seen.what, Happening::Delivered(datagram, _) if datagram.sent >= self.1) {
+            self.0.set(self.0.get().or(Some(seen.node)));
+        }
+    }
+}
+
+/// Which node gets a datagram that `from` sends to this address.
+fn reached(sim: &mut Sim<Puppet>, from: NodeId, address: SocketAddr) -> Outcome<Option<NodeId>> {
+    let receiver = Rc::new(Cell::new(None));
+    sim.monitor(FirstDelivery(Rc::clone(&receiver), sim.now()));
+    sim.command(from, Command::Send(address, 1));
+    sim.run_for(secs(1))?;
+    Ok(receiver.get())
+}
+
+#[track_caller]
+fn is_rejected(script: Script, words: &str) {
+    let conclusion = play(script).conclusion;
+    assert!(matches!(&conclusion, Conclusion::Rejected(why) if why.contains(words)), "{conclusion:?}");
+}
+
+#[test]
+fn nodes_of_the_open_places_reach_each_other_at_their_own_addresses() {
+    passes(|sim| {
+        let mut nodes = vec![sim.start("ada", ())];
+        nodes.extend(
+            [Place::Lan, Place::Internet, Place::Subnet(3), Place::Subnet(3)]
+                .map(|place| start_at(sim, place)),
+        );
+        let addresses = Vec::from_iter(nodes.iter().map(|&node| sim.view().address(node).to_string()));
+        assert_eq!(
+            addresses,
+            ["10.0.0.1:9000", "10.0.1.1:9000", "86.169.157.1:9000", "43.22.124.1:9000", "43.22.124.2:9000"]
+        );
+        for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
+            assert_eq!(seen_as(sim, from, to)?, sim.view().address(from));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_home_shares_one_nat_that_keeps_ports_and_lets_in_only_answers() {
+    passes(|sim| {
+        let places = [Place::Home(2), Place::Home(2), Place::Home(5), Place::Internet, Place::Lan];
+        let [ada, bob, neighbour, server, stranger] = places.map(|place| start_at(sim, place));
+        let (one, other) = (seen_as(sim, ada, server)?, seen_as(sim, bob, server)?);
+        assert_eq!((one.ip(), one.port(), other.port()), (other.ip(), 9000, 20_001));
+        assert_ne!(seen_as(sim, neighbour, server)?.ip(), one.ip());
+        assert_eq!([one, other].map(|address| sim.view().node_at(address)), [Some(ada), Some(bob)]);
+
+        assert_eq!(seen_as(sim, bob, ada)?, at("172.18.1.1:9000"));
+        assert_eq!([reached(sim, server, one)?, reached(sim, server, other)?], [Some(ada), Some(bob)]);
+        assert_eq!(reached(sim, stranger, one)?, None);
+        for outsider in [server, neighbour] {
+            assert_eq!(reached(sim, outsider, sim.view().address(ada))?, None);
+        }
+
+        sim.impair(bob, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: secs(9) }));
+        let open = seen_as(sim, bob, server)?;
+        assert_eq!((open.ip(), reached(sim, stranger, open)?), (one.ip(), Some(bob)));
+        assert_eq!(reached(sim, server, one)?, Some(ada));
+        sim.restore(bob);
+        assert_eq!(reached(sim, stranger, sim.view().address(bob))?, None);
+
+        sim.run_for(secs(120))?;
+        assert_eq!(reached(sim, server, one)?, None);
+        assert_eq!(seen_as(sim, bob, server)?, one);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_homes_punch_a_hole_with_the_ports_that_they_listen_on() {
+    passes(|sim| {
+        let [ada, bob, server] =
+            [Place::Home(0), Place::Home(1), Place::Internet].map(|place| start_at(sim, place));
+        let [of_ada, of_bob] =
+            [seen_as(sim, ada, server)?, seen_as(sim, bob, server)?].map(|seen| (seen.ip(), 9000));
+        assert_eq!(reached(sim, ada, of_bob.into())?, None);
+        assert_eq!(reached(sim, bob, of_ada.into())?, Some(ada));
+        assert_eq!(reached(sim, ada, of_bob.into())?, Some(bob));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_chosen_address_is_given_to_no_other_node() {
+    passes(|sim| {
+        let chosen = [at("10.0.2.1:30303"), at("10.0.2.3:1"), at("203.0.113.9:53")];
+        let [ada, bob] = [0, 1].map(|index| {
+            sim.set_address(sim.next_node(), chosen[index]);
+            start_at(sim, Place::Lan)
+        });
+        let cy = sim.start("cy", ());
+        assert_eq!([seen_as(sim, ada, cy)?, seen_as(sim, bob, cy)?], chosen[..2]);
+        assert_eq!(seen_as(sim, cy, ada)?, at("10.0.2.2:9000"));
+        sim.relocate(cy);
+        sim.set_address(ada, chosen[2]);
+        [ada, cy].into_iter().for_each(|node| sim.restart(node));
+        assert_eq!([seen_as(sim, cy, ada)?, seen_as(sim, ada, cy)?], [at("10.0.2.4:9000"), chosen[2]]);
+        assert_eq!(reached(sim, bob, chosen[0])?, None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_gate_catches_a_datagram_for_a_node_that_is_declared_later_at_any_place() {
+    passes(|sim| {
+        let ada = sim.start("ada", ());
+        for place in [Place::Lan, Place::Internet, Place::Subnet(0)] {
+            sim.set_place(place);
+            let gate = sim.hold(packet!(Ask).to(sim.next_node()));
+            ask(sim, ada, sim.next_node());
+            start_at(sim, place);
+            sim.release(gate);
+            sim.wait(event!(Event::Got(3)).on(ada)).within(secs(1))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn what_no_network_could_have_is_rejected() {
+    fn choose(sim: &mut Sim<Puppet>, address: &str) -> Outcome {
+        sim.start("ada", ());
+        sim.set_address(sim.next_node(), at(address));
+        sim.start("bob", ());
+        Ok(())
+    }
+    is_rejected(|sim| choose(sim, "10.0.0.1:1"), "node 0 has that IP address");
+    is_rejected(|sim| choose(sim, "[2001:db8::1]:1"), "does not carry IPv6");
+    is_rejected(|sim| choose(sim, "127.1.0.1:1"), "not the address of one machine");
+    is_rejected(|sim| choose(sim, "224.0.0.251:1"), "not the address of one machine");
+    is_rejected(|sim| choose(sim, "192.168.1.255:1"), "its broadcasts");
+    is_rejected(|sim| choose(sim, "192.168.1.1:0"), "needs a port");
+    is_rejected(|sim| choose(sim, "86.169.157.251:1"), "kept for a NAT");
+
+    fn fill(sim: &mut Sim<Puppet>, places: &[Place]) -> Outcome {
+        places.iter().for_each(|&place| _ = start_at(sim, place));
+        Ok(())
+    }
+    is_rejected(|sim| fill(sim, &[Place::Home(16)]), "from 0 to 15");
+    is_rejected(|sim| fill(sim, &[Place::Subnet(0); 251]), "room for 250");
+    is_rejected(|sim| fill(sim, &[Place::Loopback, Place::Lan]), "or none");
+    is_rejected(|sim| fill(sim, &[Place::Lan, Place::Loopback]), "or none");
+    is_rejected(
+        |sim| {
+            sim.view().address(sim.next_node());
+            fill(sim, &[Place::Internet])
+        },
+        "would be at 10.0.0.1:9000",
+    );
+}
+
+#[test]
+fn a_kits_default_yields_to_the_scenario_and_to_the_run() {
+    let first_address = |setting: Option<&str>, script: Script| {
+        let mut attempt = attempt(1, Strategy::Plain, Choices::Strategy);
+        attempt.run.parameters.extend(setting.map(|place| ("default_place".into(), place.into())));
+        let boots = play_attempt(&attempt, script).1.into_iter().filter_map(|entry| match entry.what {
+            What::Boot(address) => Some(address),
+            _ => None,
+        });
+        boots.into_iter().next()
+    };
+    fn kit(sim: &mut Sim<Puppet>) -> Outcome {
+        sim.set_default_place(Place::Internet);
+        pair(sim);
+        Ok(())
+    }
+    let [lan, internet] = [Place::Lan, Place::Internet].map(|place| place.first_address(NodeId(0)));
+    assert_eq!(first_address(None, kit), internet);
+    assert_eq!(first_address(Some("loopback"), kit), Some(at("127.1.0.0:9000")));
+    assert_eq!(first_address(Some("moon"), kit), None);
+    let scripts: [Script; 2] = [
+        |sim| {
+            sim.set_place(Place::Lan);
+            kit(sim)
+        },
+        |sim| {
+            sim.view().address(NodeId(1));
+            kit(sim)
+        },
+    ];
+    assert_eq!(scripts.map(|script| first_address(None, script)), [lan; 2]);
+}
+
+/// Nodes at places and addresses that the seed draws, which faults move, swap and put behind NATs.
+fn churn(sim: &mut Sim<Puppet>) -> Outcome {
+    let mut dice = sim.dice("places");
+    let places = [Place::Lan, Place::Internet, Place::Subnet(1), Place::Home(0), Place::Home(1)];
+    let nodes = Vec::from_iter((0..8).map(|index| {
+        if dice.chance(1, 4) {
+            sim.set_address(sim.next_node(), ([10, 0, 7 - index, 9 + index], 4000));
+        }
+        start_at(sim, *dice.pick(&places).unwrap())
+    }));
+    sim.allow(Faults::MOVE | Faults::SWAP_ADDRESSES | Faults::MAP_ADDRESS | Faults::NAT | Faults::REBIND);
+    for _ in 0..300 {
+        let [from, to] = [(); 2].map(|()| *dice.pick(&nodes).unwrap());
+        ask(sim, from, to);
+        sim.run_for(secs(1))?;
+        let view = sim.view();
+        assert_eq!(BTreeSet::from_iter(nodes.iter().map(|&node| view.address(node).ip())).len(), nodes.len());
+        nodes.iter().for_each(|&node| assert_eq!(view.node_at(view.address(node)), Some(node)));
+    }
+    Ok(())
+}
+
+#[test]
+fn under_faults_each_node_keeps_an_address_of_its_own_and_the_schedule_replays() {
+    let mut boots = 0;
+    for seed in 0..40 {
+        let (ending, log) = play_attempt(&attempt(seed, Strategy::Dense, Choices::Strategy), churn);
+        assert_eq!(ending.conclusion, Conclusion::Passed, "seed {seed}");
+        boots += log.iter().filter(|entry| matches!(entry.what, What::Boot(_))).count();
+        let replay = attempt(seed, Strategy::Dense, Choices::Recorded(ending.schedule.unwrap()));
+        assert_eq!(play_attempt(&replay, churn).0.log_hash, ending.log_hash, "seed {seed}");
+    }
+    assert!(boots > 40 * 16, "{boots}");
+}

@@ -1,0 +1,156 @@
+//! Traffic that the network does not carry: a run that missed some never passes, and all of it is counted.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket};
+
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Link};
+use seedbed_format::{Evidence, Extent, RunOutcome};
+use seedbed_runner::JudgedRun;
+
+use crate::fixture::{run, runner};
+
+const PORT: u16 = 7000;
+const GROUP: Ipv4Addr = Ipv4Addr::new(239, 255, 70, 1);
+const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff12, 0, 0, 0, 0, 0, 0, 0x7000);
+
+/// Does what the words of each command say, and keeps the sockets that it opens.
+struct Talker;
+
+fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Result<()> {
+    let (v4, v6) = (|port| UdpSocket::bind(("0.0.0.0", port)), |port| UdpSocket::bind(("::", port)));
+    match word {
+        "listen" => kept.push(Box::new(TcpListener::bind(("::", PORT))?)),
+        "listen-locally" => kept.push(Box::new(TcpListener::bind(("127.0.0.1", PORT))?)),
+        "bind" => kept.push(Box::new(v4(PORT)?)),
+        "join" => {
+            let socket = v4(PORT)?;
+            socket.join_multicast_v4(&GROUP, &Ipv4Addr::UNSPECIFIED)?;
+            kept.push(Box::new(socket));
+        }
+        "join-v6" => {
+            let socket = v6(PORT)?;
+            socket.join_multicast_v6(&GROUP_V6, 0)?;
+            kept.push(Box::new(socket));
+        }
+        "close" => kept.clear(),
+        "dial" => _ = TcpStream::connect((peer.ip(), PORT))?,
+        "dial-itself" => _ = TcpStream::connect(("127.0.0.1", PORT))?,
+        "multicast" => _ = v4(0)?.send_to(b"x", (GROUP, PORT))?,
+        "multicast-v6" => _ = v6(0)?.send_to(b"x", (GROUP_V6, PORT))?,
+        "broadcast" => {
+            let socket = v4(0)?;
+            socket.set_broadcast(true)?;
+            socket.send_to(b"x", (Ipv4Addr::BROADCAST, PORT))?;
+        }
+        "send-v6" => _ = v6(0)?.send_to(b"x", ("2001:db8::1", PORT))?,
+        "send-astray" => _ = v4(0)?.send_to(b"x", ("192.0.2.1", PORT))?,
+        "look-up" => _ = ("seed.example", PORT).to_socket_addrs()?,
+        _ => panic!("as told"),
+    }
+    Ok(())
+}
+
+impl BlockingNode for Talker {
+    type Config = ();
+    type Command = (String, SocketAddr);
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let mut kept = Vec::new();
+        loop {
+            let (words, peer) = link.blocking_command();
+            words.split('+').for_each(|word| _ = obey(word, peer, &mut kept));
+        }
+    }
+}
+
+/// Each step of the script is a node's name and its command, or else an action of the scenario.
+#[seedbed::scenario(params(script = "", homes = ""))]
+fn talk(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
+    let homes: String = sim.param("homes")?;
+    let [ada, bob] = [(0, "ada"), (1, "bob")].map(|(index, name)| {
+        homes.as_bytes().get(index).into_iter().for_each(|digit| sim.set_place(Place::Home(digit - b'0')));
+        sim.start(name, ())
+    });
+    for step in sim.param::<String>("script")?.split(' ') {
+        match step.split_once(':') {
+            Some(("ada", words)) => sim.command(ada, (words.into(), sim.view().address(bob))),
+            Some((_, words)) => sim.command(bob, (words.into(), sim.view().address(ada))),
+            None if step == "crash-bob" => sim.crash(bob),
+            None if step == "restart-bob" => sim.restart(bob),
+            None => sim.run_for(secs(1))?,
+        }
+    }
+    sim.run_for(secs(1))
+}
+
+fn play(script: &str) -> JudgedRun {
+    runner().run(&run("talk", &[("script", script)])).unwrap()
+}
+
+#[test]
+fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
+    for (script, noun, kind) in [
+        ("bob:listen ada:dial", "TCP", "tcp dials"),
+        ("ada:dial bob:listen", "TCP", "tcp dials"),
+        ("crash-bob ada:dial wait restart-bob bob:listen", "TCP", "tcp dials"),
+        ("ada:listen-locally+dial-itself+close", "TCP", "tcp dials"),
+        ("bob:join ada:multicast", "multicast", "multicast sends"),
+        ("ada:multicast bob:join", "multicast", "multicast sends"),
+        ("bob:bind ada:broadcast", "broadcast", "broadcast sends"),
+        ("bob:join-v6 ada:multicast-v6", "IPv6", "ipv6 sends"),
+    ] {
+        let JudgedRun { verdict, trace, .. } = play(script);
+        let Evidence::Inconclusive(reasons) = trace.evidence else { panic!("{script}: {}", verdict.outcome) };
+        assert!(reasons[0].starts_with(&format!("{noun} traffic would have reached a node")), "{reasons:?}");
+        assert_eq!(verdict.coverage.unheard, [(kind.into(), 1)].into(), "{script}");
+    }
+}
+
+#[test]
+fn traffic_that_would_reach_nobody_is_counted_and_passes() {
+    for (script, counts) in [
+        ("ada:listen bob:listen+join-v6", &[][..]),
+        ("ada:dial+dial", &[("tcp dials", 2)]),
+        ("bob:listen-locally ada:dial", &[("tcp dials", 1)]),
+        ("bob:listen+close ada:dial", &[("tcp dials", 1)]),
+        ("bob:listen restart-bob ada:dial", &[("tcp dials", 1)]),
+        ("ada:dial wait bob:listen", &[("tcp dials", 1)]),
+        ("ada:dial-itself+listen", &[("tcp dials", 1)]),
+        ("bob:bind ada:join+multicast", &[("multicast sends", 1)]),
+        ("ada:bind+broadcast", &[("broadcast sends", 1)]),
+        ("bob:join ada:multicast-v6+send-v6+send-v6", &[("ipv6 sends", 3)]),
+        ("ada:send-astray+look-up", &[("sends to unowned addresses", 1), ("unknown names", 1)]),
+    ] {
+        let verdict = play(script).verdict;
+        let counts = counts.iter().map(|&(kind, count)| (kind.into(), count)).collect();
+        assert_eq!((verdict.outcome, verdict.coverage.unheard), (RunOutcome::Pass, counts), "{script}");
+    }
+}
+
+#[test]
+fn only_nodes_that_it_could_get_to_miss_traffic() {
+    let mut runner = runner();
+    for script in ["bob:join ada:multicast", "bob:bind ada:broadcast", "bob:listen ada:dial"] {
+        let outcomes = [("homes", "11"), ("homes", "12"), ("default_place", "internet")].map(|setting| {
+            runner.run(&run("talk", &[("script", script), setting])).unwrap().verdict.outcome.to_string()
+        });
+        let on_the_internet = if script.ends_with("dial") { "inconclusive" } else { "pass" };
+        assert_eq!(outcomes, ["inconclusive", "pass", on_the_internet], "{script}");
+    }
+}
+
+#[test]
+fn a_failure_stays_a_failure_and_its_artifact_tells_what_went_nowhere() {
+    let JudgedRun { verdict, trace, .. } = play("bob:listen ada:dial+look-up wait ada:panic");
+
+    assert_eq!(verdict.failure().unwrap().check, "no-panic");
+    assert!(
+        matches!(&verdict.extent, Extent::CutShort(why) if why.starts_with("TCP traffic")),
+        "{verdict:?}"
+    );
+    let [dials, names] = &trace.artifact().unwrap().shrunk.unheard[..] else { panic!("{trace:?}") };
+    assert_eq!((dials.from, dials.missed_by), (NodeId(0), Some(NodeId(1))));
+    assert_eq!((names.to.as_str(), names.missed_by), ("seed.example", None));
+}

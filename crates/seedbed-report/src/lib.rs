@@ -39,8 +39,8 @@ mod wording;
 
 #[cfg(feature = "cli")]
 pub use capture::Capture;
-#[cfg(feature = "cli")]
 pub use closing::waiver_of;
+#[cfg(feature = "cli")]
 pub use comparison::{ComparedGroup, Comparison, Search, SweepFolder, Trial};
 #[cfg(feature = "cli")]
 pub use measurements::{ComparedMeasurement, Distribution};

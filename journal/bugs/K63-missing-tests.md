@@ -25,13 +25,13 @@ The two generated searches that became complete unexplained have been examined: 
 Only the first attempt of a search that passed was ever repeated, so a bug that an impure shared function hid in a later one passed. A search now repeats its first 32 attempts, one in 20 after those, and any that used the processor's entropy, in
 another process, and without sharing if they are short. That costs about a twentieth more attempts.
 
+An audit and a replay of a search now compare [one digest of all that was executed](../what-an-audit-compares.md).
+
 These are left:
 
 - The model has no files and no faults of a disk.
-- An audit of a search that passed repeats only its first attempt; that of a failed one [makes the whole search again](TU4-audit-of-a-search-stops.md). So a difference between *machines* in a later attempt of a search that passed is not seen. Two designs were worked through, and neither was built. A digest of all the attempts' logs would be a false mismatch whenever
-  the auditor's release searches in another order, as this one does. A sample of schedules in the trace avoids that, but a dispute cannot say that an attempt takes every declared step, so it needs a new protocol between workers.
 - The official wire vectors have no licence, so they cannot be in the repository, and CI has none to run.
 
 ## Test
 
-`tests/scenario-model`, and `verdicts::a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass` in `crates/seedbed/tests/exhaustive`. Expected to fail: `tests/open-bugs/searches/audit.sh`.
+`tests/scenario-model`, and `verdicts::a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass` in `crates/seedbed/tests/exhaustive`. `an_audit_compares_every_attempt_of_a_search_and_all_that_follows_a_failure` and `a_replay_of_a_search_that_passed_compares_every_attempt` in `crates/seedbed-cli/tests/commands/sweep.rs`.

@@ -12,7 +12,7 @@ Whenever that machine was the auditor, the sweep was green.
 **Fix.** It also says how many earlier failures of the attempt had that check and cause, and a verdict must list as many. Storing each
 failure's first circumstances in the verdict was the other way, but a stored verdict must equal what its file gives, and old ones lack them.
 A search may shrink two such failures into one group, so it counts them only once it has shrunk them. Two copies that each have a different
-one of two such failures still look alike, unless one is an audit.
+one of two such failures still look alike, unless one is an audit, which now compares [one digest of all that was executed](../what-an-audit-compares.md).
 
 **Test.** `a_later_failure_raises_the_alarm_and_an_audit_looks_for_it` and `a_search_and_its_audit_give_each_distinct_failure`, with the
 scenario `two_circumstances`. The ledger's test gave one failure twice to mean no news, and now expects a mismatch from that.

@@ -45,6 +45,7 @@ fn canary(run: u64, case: &str) -> Lease {
         memory: 1,
         audited: None,
         at_once: false,
+        unshared: false,
     }
 }
 

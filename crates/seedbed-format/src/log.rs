@@ -1,7 +1,7 @@
 //! The event log, as it is regenerated for people and tools.
 
 use crate::schedule::{DiskFault, Forgery, MachineChange, Stall};
-use crate::{Exit, Label, Location, Signal, VirtualTime};
+use crate::{Digest, Exit, Label, Location, LogSummary, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::net::SocketAddr;
@@ -242,4 +242,28 @@ impl Default for Filter {
             output: false,
         }
     }
+}
+
+/// All that was executed to judge a run, for an audit to compare.
+///
+/// Replays, repeats and shrinking are left out. They only describe what was found, so this is the same whether or not
+/// a failure is shrunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Executed {
+    /// The run could not go on past its first failure, so that one's log is all.
+    ToFirstFailure,
+    /// The attempt that went on past the run's failures.
+    Continued {
+        /// Of its log and its failures.
+        digest: Digest,
+        /// Its log, by which a difference is located.
+        log: LogSummary,
+    },
+    /// Every attempt of a search.
+    Searched {
+        /// Each attempt is one entry of this log, whose hash covers their logs and their failures.
+        attempts: LogSummary,
+        /// The release that searched. Another may make other attempts.
+        release: String,
+    },
 }

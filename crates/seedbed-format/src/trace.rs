@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
+use crate::log::Executed;
 use crate::protocol::Limits;
 use crate::{
     Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, Recipe, Reproduction,
@@ -39,6 +40,10 @@ pub struct Trace {
     /// How the build of a failure was compiled, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recipe: Option<Recipe>,
+    /// What an audit compares besides the logs of the evidence, for a failure or a search. Releases before 0.4.0 did not
+    /// record it, and a run that died behind its failures has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub executed: Option<Executed>,
     /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
@@ -119,6 +124,7 @@ impl Trace {
             extent: Extent::Unknown,
             limits: RaisedLimits::default(),
             recipe: None,
+            executed: None,
             has_places: false,
         }
     }

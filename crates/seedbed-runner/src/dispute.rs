@@ -1,7 +1,7 @@
 //! Audits, and the search for the first event at which two machines disagree.
 //!
-//! The author is the machine that gave a run's verdict, and the auditor is another that repeats the run. An audit is
-//! one attempt, so a mismatch is known at once. Finding the first event that differs is harder. Each machine may
+//! The author is the machine that gave a run's verdict, and the auditor is another that repeats the run. An audit
+//! compares [all that was executed](Executed), and a mismatch is known at once. Finding the first event that differs is harder. Each machine may
 //! repeat its own log every time, and then neither can see the difference alone. So they pass a [`Dispute`] back
 //! and forth, in three small messages however long the logs are.
 //!
@@ -14,15 +14,16 @@
 use std::ops::Range;
 
 use seedbed_format::encoding::compact;
-use seedbed_format::log::{Entry, Filter};
+use seedbed_format::log::{Entry, Executed, Filter};
 use seedbed_format::{
-    Attempt, Choices, Digest, Divergence, Run, RunOutcome, Schedule, Strategy, Trace, Until,
+    Attempt, Choices, Conclusion, Digest, Divergence, Ending, Extent, LogSummary, Run, Schedule, Strategy,
+    Trace, Until,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
 use crate::runner::On;
-use crate::{Error, LaterFailure, Runner};
+use crate::{Error, Runner};
 
 /// How many log entries are hashed together. For a run of 15 million events, the hashes of a window then take
 /// 250 KB, and the entries of one block about 100 KB.
@@ -77,9 +78,21 @@ fn repeat(run: &Run, schedule: &Option<Schedule>, until: &Until) -> Attempt {
     Attempt { until: until.clone(), ..Attempt::new(run.clone(), choices) }
 }
 
+/// A digest of an attempt's log and of its failures, which the log only names.
+pub(crate) fn digest_of(ending: &Ending) -> Digest {
+    let failures = match &ending.conclusion {
+        Conclusion::Failed(failures) => failures.as_slice(),
+        _ => &[],
+    };
+    let failures = Vec::from_iter(failures.iter().map(|it| (&it.check, &it.cause, &it.circumstances)));
+    Digest::of(&compact::encode(&(ending.log_hash, failures)))
+}
+
 impl Runner {
-    /// Repeats a trace's run from its seed, as far as its last failure. If the event log differs, this machine is the
-    /// auditor. A short pass is also repeated with sharing off.
+    /// Executes again all that a trace's run did. If anything differs, this machine is the auditor. A short pass is also
+    /// repeated with sharing off.
+    ///
+    /// `None` means that all of it was compared. If some cannot be, and the rest agrees, it is [`Error::Unfinished`].
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
         self.audit_unshared(trace, false)
     }
@@ -105,33 +118,42 @@ impl Runner {
             }
             None => (None, None),
         };
-        Ok(divergence.map(|divergence| Dispute { divergence, until, schedule, next }))
+        match divergence {
+            Some(divergence) => Ok(Some(Dispute { divergence, until, schedule, next })),
+            None => self.audit_the_rest(trace),
+        }
     }
 
-    /// Repeats to its end a failed run or search that was not cut short, and gives any failures behind its first. An
-    /// [`audit`](Self::audit) stops at the last that is known, and this machine may have more.
-    pub fn audit_to_the_end(&mut self, trace: &Trace) -> Result<Vec<LaterFailure>, Error> {
-        if trace.artifact().is_none() || trace.extent.shortfall().is_some() {
-            return Ok(Vec::new());
-        }
-        self.adopt(trace)?;
-        let (later, shortfall) = if trace.run.strategy == Strategy::Exhaustive {
-            // A schedule ends at its failure, and going on from there need not be one of the search's attempts.
-            let again = self.try_run(&trace.run)?.verdict;
-            let other_outcome =
-                (again.outcome != RunOutcome::Fail).then(|| format!("it ended as `{}`", again.outcome));
-            (LaterFailure::listed_in(&again), again.shortfall().map(String::from).or(other_outcome))
-        } else {
-            let continuation = self.go_on(&trace.run)?;
-            (continuation.later(), continuation.ending.err())
-        };
-        let (verdict, _) = trace.verdict();
-        match shortfall {
-            Some(why) if !later.iter().any(|failure| failure.is_hidden_by(&verdict)) => {
-                Err(Error::Unfinished(format!("it did not finish after its failures: {why}")))
+    /// Compares what the logs of a trace's evidence do not cover.
+    fn audit_the_rest(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
+        let is_plain_pass = trace.artifact().is_none() && trace.run.strategy != Strategy::Exhaustive;
+        let (divergence, next) = match &trace.executed {
+            None if is_plain_pass => return Ok(None),
+            None => {
+                let why = match &trace.extent {
+                    Extent::CutShort(why) => why,
+                    _ => "an earlier release of seedbed made it",
+                };
+                return Err(Error::Unfinished(format!("only a part of the run can be compared: {why}")));
             }
-            _ => Ok(later),
-        }
+            Some(Executed::ToFirstFailure) => return Ok(None),
+            Some(Executed::Searched { .. }) => (self.search_again(trace)?, None),
+            Some(Executed::Continued { digest, log }) => {
+                let attempt = repeat(&trace.run, &None, &Until::End);
+                let again = self.attempt(&attempt, drop)?;
+                let side = |description, hash| {
+                    Execution::new(description, &attempt, LogSummary { hash, ..log.clone() })
+                };
+                if again.log_hash == log.hash {
+                    let theirs = side("the run with its failures", *digest);
+                    (theirs.divergence_from(&side("its audit, with other failures", digest_of(&again))), None)
+                } else {
+                    let ours = Execution::new("its audit", &attempt, &again);
+                    (side("the run", log.hash).divergence_from(&ours), Some(DisputeStep::HashBlocks))
+                }
+            }
+        };
+        Ok(divergence.map(|divergence| Dispute { divergence, until: Until::End, schedule: None, next }))
     }
 
     /// Takes the next step in a dispute about `run`. It ends after three at most, whoever takes them.

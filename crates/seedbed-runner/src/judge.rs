@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use seedbed_format::log::Executed;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
     Attempt, Choices, Conclusion, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy,
@@ -206,7 +207,8 @@ impl Runner {
             (Confirmed::Failure(first), None) => (Evidence::failed(*first), extent_of(&failed)),
             (Confirmed::Failure(first), Some(continuation)) => self.confirm_later(*first, continuation)?,
         };
+        let executed = continuation.as_ref().map_or(Some(Executed::ToFirstFailure), Continuation::executed);
         let furthest = continuation.and_then(|each| each.ending.ok()).unwrap_or(failed);
-        Ok(self.judged(Trace { extent, ..self.trace(&attempt.run, evidence) }, furthest, cpu))
+        Ok(self.judged(Trace { extent, executed, ..self.trace(&attempt.run, evidence) }, furthest, cpu))
     }
 }

@@ -7,11 +7,13 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use seedbed_format::log::Executed;
 use seedbed_format::{
     Artifact, Attempt, Checkpoint, Choices, Ending, Evidence, Extent, Failure, Run, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
+use crate::dispute::digest_of;
 use crate::divergence::Execution;
 use crate::runner::On;
 use crate::shrink::Separation;
@@ -39,6 +41,12 @@ impl Continuation {
     /// The failures after the first.
     pub(crate) fn later(&self) -> Vec<LaterFailure> {
         LaterFailure::each_of(&self.failures).into_iter().skip(1).collect()
+    }
+
+    /// What an audit is to compare, unless the attempt did not finish.
+    pub(crate) fn executed(&self) -> Option<Executed> {
+        let ending = self.ending.as_ref().ok()?;
+        Some(Executed::Continued { digest: digest_of(ending), log: ending.into() })
     }
 
     fn extent(&self) -> Extent {

@@ -30,11 +30,15 @@ pub struct Replay {
 }
 
 impl Runner {
-    /// Replays a pass from its seed, or a failure from its recorded decisions.
+    /// Replays a pass from its seed, or a failure from its recorded decisions. A search that passed is made again.
     pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
         let Some(of) = trace.digested(which) else {
             let (attempt, log) = self.recorded(trace, which)?;
-            return self.replay_and_print(&attempt, log);
+            let mut replay = self.replay_and_print(&attempt, log)?;
+            if replay.divergence.is_none() {
+                replay.divergence = self.replay_search(trace)?;
+            }
+            return Ok(replay);
         };
         self.adopt(trace)?;
         let attempt = |choices| of.attempt(&trace.run, choices);

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
+use seedbed_format::log::Executed;
 use seedbed_format::{Extent, Run, RunOutcome, Strategy, Trace};
-use seedbed_runner::{Build, JudgedRun, LaterFailure, Options, Runner};
+use seedbed_runner::{Build, Error, JudgedRun, LaterFailure, Options, Runner};
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
@@ -256,7 +257,12 @@ fn alarmed(scenario: &str, strategy: Strategy) -> (JudgedRun, LaterFailure, Runn
 
 /// The trace of a machine on which only the first check fails.
 fn with_only_the_first(trace: &Trace) -> Trace {
-    Trace { extent: trace.extent.clone(), ..trace.of_failure(0).unwrap() }
+    let log = trace.log().unwrap().clone();
+    let executed = match trace.executed.clone().unwrap() {
+        Executed::Searched { release, .. } => Executed::Searched { attempts: log, release },
+        _ => Executed::Continued { digest: log.hash, log },
+    };
+    Trace { extent: trace.extent.clone(), executed: Some(executed), ..trace.of_failure(0).unwrap() }
 }
 
 #[test]
@@ -272,8 +278,8 @@ fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
         let other = with_only_the_first(&judged.trace);
         assert!(other.extent == extent && later.check.starts_with("rare"));
         assert!(later.is_hidden_by(&other.verdict().0));
-        assert!(runner.audit(&other).unwrap().is_none());
-        assert_eq!(runner.audit_to_the_end(&other).unwrap(), [later]);
+        assert!(runner.audit(&judged.trace).unwrap().is_none());
+        assert!(runner.audit(&other).unwrap().is_some());
     }
 }
 
@@ -284,7 +290,43 @@ fn a_search_and_its_audit_give_each_distinct_failure() {
 
         let other = with_only_the_first(&judged.trace);
         assert!(later.is_hidden_by(&other.verdict().0));
-        assert!(runner.audit_to_the_end(&other).unwrap().contains(&later));
+        assert!(runner.audit(&judged.trace).unwrap().is_none());
+        assert!(runner.audit(&other).unwrap().is_some());
+    }
+}
+
+#[test]
+fn an_audit_compares_the_failures_themselves_and_not_only_their_entries_in_the_log() {
+    let (JudgedRun { mut trace, .. }, _, mut runner) = alarmed("two_circumstances", Strategy::Dense);
+    let Some(Executed::Continued { digest, log }) = &mut trace.executed else { panic!("{trace:?}") };
+    *digest = log.hash;
+    assert!(runner.audit(&trace).unwrap().is_some_and(|dispute| dispute.turn().is_none()));
+}
+
+#[test]
+fn an_audit_that_cannot_compare_everything_is_no_match() {
+    for strategy in [Strategy::Dense, Strategy::Exhaustive] {
+        let (judged, _, mut runner) = alarmed("two_circumstances", strategy);
+        let error = runner.audit(&Trace { executed: None, ..judged.trace }).unwrap_err();
+        assert!(matches!(&error, Error::Unfinished(why) if why.contains("an earlier release")), "{error}");
+    }
+    let (JudgedRun { mut trace, .. }, _, mut runner) = alarmed("two_branches", Strategy::Exhaustive);
+    let Some(Executed::Searched { release, .. }) = &mut trace.executed else { panic!("{trace:?}") };
+    *release = "99.0.0".into();
+    assert!(runner.audit(&trace).unwrap().is_none(), "equal digests match under any release");
+    let error = runner.audit(&with_only_the_first(&trace)).unwrap_err();
+    assert!(matches!(&error, Error::Unfinished(why) if why.contains("release 99.0.0")), "{error}");
+}
+
+#[test]
+fn what_an_audit_compares_does_not_depend_on_shrinking() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    for (scenario, strategy) in [("two_checks", Strategy::Dense), ("two_branches", Strategy::Exhaustive)] {
+        let (judged, _, mut auditor) = alarmed(scenario, strategy);
+        let mut hasty = Runner::start(&build, Options { shrink_budget: 0, ..Options::default() }).unwrap();
+        let unshrunk = hasty.run(&judged.trace.run).unwrap().trace;
+        assert_eq!(unshrunk.executed, judged.trace.executed);
+        assert!(auditor.audit(&unshrunk).unwrap().is_none());
     }
 }
 

@@ -4,10 +4,12 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 
+use seedbed::prelude::*;
 use seedbed_format::Digest;
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
+use crate::planted::{Asker, Flaw};
 
 const RACE: &str = "scenario = 'duplicate'\nseeds = '0..60'\nstrategy = 'dense'";
 const FIXED: &str = "scenario = 'duplicate'\nseeds = '0..60'\nset = { fixed = true }";
@@ -162,6 +164,54 @@ fn two_workers_that_each_repeat_their_own_log_find_the_first_event_that_differs(
     assert_eq!(said.stderr.matches(", on bob").count(), 3, "{}", said.stderr);
     assert_eq!(said.stderr.matches("4 bytes; from byte").count(), 6, "both sides of each are shown");
     assert_eq!(said.last("summary")["audits_pending"], 0);
+}
+
+/// Tells its core only in a search's second attempt, or only behind a failure.
+#[seedbed::scenario(params(fails_first = false))]
+fn late_leak_core(sim: &mut Sim<Asker>) -> Outcome {
+    let fails_first: bool = sim.param("fails_first")?;
+    let [ada, bob, cy] = [("ada", Flaw::None), ("bob", Flaw::LeaksCore), ("cy", Flaw::None)]
+        .map(|(name, flaw)| sim.start(name, flaw));
+    if fails_first {
+        sim.command(ada, sim.view().address(cy));
+        sim.never("it fails first", event!(_)).during(secs(1))?;
+    }
+    if fails_first || sim.choose("the attempt", [false, true]) {
+        sim.command(ada, sim.view().address(bob));
+    }
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn an_audit_compares_every_attempt_of_a_search_and_all_that_follows_a_failure() {
+    let fleet = Fleet::start(2);
+    fleet.give_each_worker_its_own_core();
+    for (how, outcome, difference) in [
+        ("strategy = 'exhaustive'", "pass", "each attempt as one event"),
+        ("set = { fails_first = true }", "fail", ", on bob"),
+    ] {
+        let id = fleet.submit(&format!("scenario = 'late_leak_core'\nseeds = 1\n{how}"), "--audit 100");
+        let summary = fleet.seedbed(&format!("wait {id}")).exits(107).says(difference).last("summary");
+        assert_eq!((&summary[outcome], &summary["audit_mismatches"]), (&1.into(), &1.into()), "{how}");
+    }
+}
+
+#[test]
+fn a_replay_of_a_search_that_passed_compares_every_attempt() {
+    let (project, allowed) = (Project::new(), rustix::thread::sched_getaffinity(None).unwrap());
+    let cores = Vec::from_iter((0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
+    let on = |core: usize, command: &str| {
+        project.sh(&format!(
+            "taskset -c {} {} {command} --build ./build",
+            cores[core],
+            env!("CARGO_BIN_EXE_seedbed")
+        ))
+    };
+    on(0, "run late_leak_core --strategy exhaustive --traces --out out").exits(0);
+    let mut files = fs::read_dir(project.path("out")).unwrap().map(|entry| entry.unwrap().path());
+    let trace = files.find(|path| path.extension().is_some_and(|it| it == "seedbed")).unwrap();
+    on(0, &format!("replay {}", trace.display())).exits(0);
+    on(1, &format!("replay {}", trace.display())).exits(107);
 }
 
 #[test]

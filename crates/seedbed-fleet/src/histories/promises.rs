@@ -199,14 +199,24 @@ impl World {
                 .shares_machine_with(WorkerLocation::named(&saved.worker));
             match audit.finding {
                 AuditFinding::Match => {
-                    assert!(nature != Nature::Leaks || !is_elsewhere, "{name} passed its audit")
+                    assert!(nature != Nature::Leaks || !is_elsewhere, "{name} passed its audit");
+                    let earlier = ledger.verdicts(id, 0, usize::MAX).unwrap();
+                    let mut earlier = earlier
+                        .iter()
+                        .take_while(|it| it.run != run)
+                        .map(|it| WorkerLocation::named(&it.worker));
+                    let is_alone =
+                        earlier.all(|it| it.shares_machine_with(WorkerLocation::named(&saved.worker)));
+                    assert!(is_elsewhere || is_alone, "{name} matched only on its own machine");
                 }
                 AuditFinding::Mismatch { .. } => {
                     assert!(matches!(nature, Nature::Leaks | Nature::Erratic), "{name} has a mismatch");
                     situations.push("an audit found a mismatch");
                 }
                 AuditFinding::Abandoned { .. } => {
-                    assert_eq!(nature, Nature::Erratic, "{name} lost its audit");
+                    let has_another = self.hosts.iter().any(|host| !saved.worker.starts_with(&host.machine));
+                    let fell_back = !is_elsewhere && has_another;
+                    assert!(nature == Nature::Erratic || fell_back, "{name} lost its audit");
                     situations.push("an audit was abandoned");
                 }
             }

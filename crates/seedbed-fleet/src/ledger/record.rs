@@ -254,14 +254,17 @@ pub struct EarlyResult {
     pub outcome: RunOutcome,
     /// As in a verdict.
     pub log_hash: Option<Digest>,
+    /// As in a verdict. Releases before 0.4.0 did not keep it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<Digest>,
     /// The worker that made the attempt.
     pub worker: String,
 }
 
 impl EarlyResult {
-    /// Whether it ended as `verdict` did, with the same log.
+    /// Whether it gave the very file that `verdict` has.
     pub fn agrees_with(&self, verdict: &PackedVerdict) -> bool {
-        (self.outcome, self.log_hash) == (verdict.outcome, verdict.log_hash)
+        self.checksum == Some(verdict.checksum)
     }
 }
 

@@ -301,6 +301,9 @@ pub struct Lease {
     /// Whether the job passes the queue, and shares a core with a running attempt if every slot is taken.
     #[serde(default)]
     pub at_once: bool,
+    /// Whether an audit also repeats a pass with sharing off however long it is, as it always does a short one.
+    #[serde(default)]
+    pub unshared: bool,
 }
 
 /// What an audit must do once its run has a verdict.

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use seedbed_format::Trace;
 use seedbed_format::protocol::ProtocolError;
-use seedbed_format::{Artifact, Trace};
 use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, LaterFailure, Options, Runner};
 
 use super::local_builds::ReadyBuild;
@@ -141,7 +141,7 @@ fn execute(
             None => Started::new(task, wrapper)?,
         };
         let result = match &task.lease.audited {
-            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, alarm)?,
+            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, task.lease.unshared, alarm)?,
             Some(AuditStage::Dispute(dispute)) => JobResult::Disputed(
                 started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute))?.into(),
             ),
@@ -188,7 +188,7 @@ fn run(
 ) -> Result<JobResult, Error> {
     let mut judged = runner.try_run_with_alarms(&lease.run, alarm)?;
     if lease.job.is_audit() {
-        judged = runner.check_unshared(judged, false)?;
+        judged = runner.check_unshared(judged, lease.unshared)?;
     }
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
@@ -204,23 +204,14 @@ fn run(
 fn audit(
     runner: &mut Runner,
     saved: &[u8],
+    unshared: bool,
     alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
 ) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
-    let dispute = runner.audit(&saved)?;
+    let dispute = runner.audit_unshared(&saved, unshared)?;
     if let Some(dispute) = &dispute {
         // Unlike the report, an alarm outlives this process.
         alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash }, Vec::new());
-    } else if let Some(Artifact { original, .. }) = saved.artifact() {
-        let (mut later, (verdict, _)) = (runner.audit_to_the_end(&saved)?, saved.verdict());
-        later.retain(|failure| failure.is_hidden_by(&verdict));
-        // The logs match as far as the verdict's go. The ledger makes a mismatch of this.
-        if !later.is_empty() {
-            alarm(
-                &FailureAlarm { check: Some(original.failure.check.clone()), log_hash: original.log.hash },
-                later,
-            );
-        }
     }
     Ok(dispute.map_or(JobResult::Audited(AuditFinding::Match), |dispute| JobResult::Disputed(dispute.into())))
 }

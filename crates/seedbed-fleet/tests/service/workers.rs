@@ -324,6 +324,83 @@ fn an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_u
 }
 
 #[test]
+fn a_match_on_the_runs_own_machine_does_not_count_if_the_sweep_has_had_another() {
+    for has_failover in [false, true] {
+        story(async {
+            let mut cluster = Cluster::start(3);
+            let (sweep, [(mut author, run), (auditor, _)]) = run_and_early_audit(&cluster).await;
+            drop(auditor);
+            author.report(&run, passed(&run, "log")).await;
+            if has_failover {
+                while cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.is_empty() {}
+                cluster.stop_leader().await;
+            }
+
+            let update = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await;
+            assert_eq!((update.sweep.totals.audit_matches, update.sweep.totals.audits_abandoned), (0, 1));
+            assert!(update.unfinished.iter().any(|it| it.reason.contains("only on its run's own machine")));
+        });
+    }
+}
+
+#[test]
+fn an_audit_moves_to_a_machine_that_joins_while_it_runs_on_its_own() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep =
+            cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+        let mut author = cluster.worker("author").await;
+        author.pass(1).await;
+        let audit = author.lease().await;
+        let mut other = cluster.worker("other").await;
+        // The leader has taken that worker in once it gives it work.
+        cluster.submit(1).await;
+        other.pass(1).await;
+        author.report(&audit, JobResult::Audited(AuditFinding::Match)).await;
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.totals.audits_pending, 1);
+
+        let totals = other.match_during(cluster.read(sweep, ReadUntil::Ended)).await.sweep.totals;
+        assert_eq!((totals.audit_matches, totals.audits_abandoned), (1, 0));
+    });
+}
+
+#[test]
+fn an_early_audit_with_the_same_log_and_another_file_is_made_again() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (_, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        let JobResult::Verdict { trace, .. } = passed(&audit, "log") else { unreachable!() };
+        let trace = seedbed_format::Trace::decode(&trace).unwrap();
+        let (attempts, release) = (trace.log().unwrap().clone(), String::new());
+        let executed = Some(seedbed_format::log::Executed::Searched { attempts, release });
+        let (verdict, file) = seedbed_format::Trace { executed, ..trace }.verdict();
+        auditor.report(&audit, JobResult::Verdict { verdict: verdict.into(), trace: file.into() }).await;
+        author.report(&run, passed(&run, "log")).await;
+
+        assert!(matches!(auditor.lease().await.audited, Some(AuditStage::Trace(_))));
+    });
+}
+
+#[test]
+fn only_the_audits_of_a_tables_first_runs_are_without_sharing_at_any_length() {
+    story(async {
+        let cluster = Cluster::start(1);
+        cluster.submit_with(3, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+        let mut worker = cluster.worker("a").await;
+        for _ in 0..6 {
+            let lease = worker.lease().await;
+            assert_eq!(lease.unshared, lease.job.is_audit() && lease.job.run < 2);
+            let result = if lease.job.is_audit() {
+                JobResult::Audited(AuditFinding::Match)
+            } else {
+                passed(&lease, "log")
+            };
+            worker.report(&lease, result).await;
+        }
+    });
+}
+
+#[test]
 fn an_attempt_whose_worker_vanished_with_the_leader_is_listed() {
     story(async {
         let mut cluster = Cluster::start(3);

@@ -65,9 +65,7 @@ pub(crate) fn where_they_differ(divergence: &Divergence) -> String {
     let Some(at) = *at else {
         let (start, end) =
             (grouped(window.start), grouped(window.end.min(first.log.events.max(second.log.events))));
-        return format!(
-            "They first differ between events {start} and {end}. It did not recur while both logs were kept."
-        );
+        return format!("They first differ between events {start} and {end}. No closer place was found.");
     };
     let differing = first.entries.iter().chain(&second.entries).filter(|entry| entry.index == at);
     let node = differing.filter_map(|entry| entry.node).next();

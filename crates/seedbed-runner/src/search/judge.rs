@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
+use seedbed_format::log::Executed;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, Coverage, Ending, Evidence, Extent, Failure, LogSummary,
-    Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
+    Artifact, Attempt, Choices, Conclusion, Coverage, Divergence, Ending, Evidence, Extent, Failure,
+    LogSummary, Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
 };
 
 use super::Search;
 use super::alarms::Alarms;
+use super::attempt_log::{AttemptLog, RELEASE};
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::later_failures::extent_of;
@@ -186,12 +188,13 @@ impl Runner {
             Findings::default(),
             Vec::new(),
         );
-        let mut indices = 0..;
+        let (mut indices, mut attempts) = (0.., AttemptLog::new());
         while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
             let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
             for ((attempt, ending), index) in batch.iter().zip(&endings).zip(&mut indices) {
+                attempts.add(ending.as_ref().ok());
                 let Ok(ending) = ending else { continue };
                 let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
                 let (before, can_afford) = (self.usage.cpu, allowance.can_afford_repeat(self));
@@ -240,7 +243,8 @@ impl Runner {
             (Evidence::Failed(_), None) => Extent::EndedByFailure,
             _ => Extent::Unknown,
         };
-        let judged = JudgedRun::from(Trace { extent, ..self.trace(run, evidence) });
+        let judged =
+            JudgedRun::from(Trace { extent, executed: Some(attempts.into()), ..self.trace(run, evidence) });
         alarms.raise_new(LaterFailure::listed_in(&judged.verdict), &mut on_alarm);
         let verdict = Verdict {
             cpu,
@@ -250,6 +254,45 @@ impl Runner {
             ..judged.verdict
         };
         Ok(JudgedRun { verdict, ..judged })
+    }
+
+    /// Makes the search of a trace again, without its repeats and its shrinking, and says how its attempts differ.
+    ///
+    /// If they do and another release searched, nothing tells whether the machine or the release is the cause, and this
+    /// is [`Error::Unfinished`].
+    pub(crate) fn search_again(&mut self, trace: &Trace) -> Result<Option<Divergence>, Error> {
+        let Some(Executed::Searched { attempts: saved, release }) = &trace.executed else { return Ok(None) };
+        self.adopt(trace)?;
+        self.extra_cpu = Duration::ZERO;
+        let memory_limit = self.options.memory_limit.max(trace.limits.memory.unwrap_or(0));
+        let mut search = Search::new(trace.run.clone()).with_memory_limit(memory_limit);
+        let (allowance, mut helpers, mut again) = (TimeAllowance::new(self), Vec::new(), AttemptLog::new());
+        while let batch = search.try_next_batch(|| allowance.check(self))?
+            && !batch.is_empty()
+        {
+            let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
+            endings.iter().for_each(|ending| again.add(ending.as_ref().ok()));
+            search.learn(endings);
+        }
+        let first = Attempt::new(trace.run.clone(), Choices::Strategy);
+        let saved = Execution::new("the search, with each attempt as one event", &first, saved.clone());
+        match saved.divergence_from(&Execution::new("its repeat", &first, again.0)) {
+            Some(_) if release != RELEASE => Err(Error::Unfinished(format!(
+                "release {release} searched, and {RELEASE} makes other attempts, so the two cannot be compared"
+            ))),
+            divergence => Ok(divergence),
+        }
+    }
+
+    /// The same for a replay. It compares only a search that passed under this release, since the files of any other
+    /// must still replay.
+    pub(crate) fn replay_search(&mut self, trace: &Trace) -> Result<Option<Box<Divergence>>, Error> {
+        match (&trace.evidence, &trace.executed) {
+            (Evidence::Passed(_), Some(Executed::Searched { release, .. })) if release == RELEASE => {
+                Ok(self.search_again(trace)?.map(Box::new))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Executes the attempts on as many cores as the options allow, and returns their endings in order. `helpers` are

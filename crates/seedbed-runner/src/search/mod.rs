@@ -15,6 +15,7 @@
 //! endings in order, so its result is the same on any number of cores.
 
 mod alarms;
+mod attempt_log;
 mod doubts;
 mod judge;
 mod known;

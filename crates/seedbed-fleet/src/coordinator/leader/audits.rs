@@ -54,8 +54,8 @@ impl Leader {
             }
             None if is_repeatable(saved.verdict.outcome) => {
                 let early = ledger.early_results(sweep, run)?;
-                // One from the machine that gave the verdict after all proves too little. So does any for a
-                // failure, since the logs are compared only up to the first, and its attempt may have died behind that.
+                // One from the machine that gave the verdict after all proves too little. So does one with another
+                // file, which has the digest of all that was executed, and any for a failure, whose file may lack that.
                 let proves = |early: &&EarlyResult| {
                     saved.verdict.outcome != RunOutcome::Fail
                         && early.agrees_with(&saved.verdict)
@@ -137,6 +137,7 @@ impl Leader {
         let result = EarlyResult {
             outcome: verdict.outcome,
             log_hash: verdict.log_hash,
+            checksum: Some(verdict.checksum),
             worker: report.worker.name.to_string(),
         };
         self.commit(Command::EarlyAudit { sweep, run, result }, Write::EarlyResult(report));
@@ -165,21 +166,6 @@ fn deaths(
 ) -> Result<impl Iterator<Item = UnfinishedAttempt> + use<>, QueryError> {
     let attempts = ledger.unfinished(sweep, run..run.saturating_add(1), REASONS_MAX)?;
     Ok(attempts.into_iter().filter(|attempt| attempt.by_audit && attempt.uses_try))
-}
-
-/// What to save instead of a match, if it comes from the author's machine and the audit has died on another. The run
-/// may differ there, and that machine is no longer here to say.
-pub(super) fn objection_to_match(
-    ledger: &LedgerView,
-    report: &OpenReport,
-) -> Result<Option<AuditFinding>, QueryError> {
-    let Parties { author, .. } = Parties::read(ledger, report.job.sweep, report.job.run)?;
-    if !author.shares_machine_with(report.worker.location) {
-        return Ok(None);
-    }
-    let elsewhere =
-        deaths(ledger, report.job)?.find(|it| !WorkerLocation::named(&it.worker).shares_machine_with(author));
-    Ok(elsewhere.map(|it| AuditFinding::Abandoned { reason: format!("on {}: {}", it.worker, it.reason) }))
 }
 
 fn audit_command(job: Job, worker: &str, finding: AuditFinding) -> Command {

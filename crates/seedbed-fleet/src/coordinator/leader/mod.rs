@@ -15,6 +15,7 @@
 //! | `writes` | The commands under way, and what follows each |
 
 mod audits;
+mod own_machine;
 mod reports;
 mod running;
 mod runs;
@@ -32,6 +33,7 @@ use std::time::Instant;
 use fastrand::Rng;
 use seedbed_format::{Run, Verdict};
 
+use own_machine::Machines;
 use running::RunningRecords;
 pub(crate) use sessions::SessionId;
 use sessions::Sessions;
@@ -99,6 +101,8 @@ pub(crate) struct Leader {
     writes: BTreeMap<Ticket, Write>,
     last_ticket: Ticket,
     running: RunningRecords,
+    /// The machines that each open sweep has had.
+    machines: BTreeMap<SweepId, Machines>,
     /// The reports to confirm with the next effects.
     confirmations: BTreeMap<SessionId, Vec<Job>>,
     effects: Vec<LeaderEffect>,
@@ -117,6 +121,7 @@ impl Leader {
             writes: BTreeMap::new(),
             last_ticket: Ticket::default(),
             running: RunningRecords::inherit(context)?,
+            machines: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             effects: Vec::new(),
             random,

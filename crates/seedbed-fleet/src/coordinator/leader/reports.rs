@@ -11,13 +11,12 @@ use std::time::Instant;
 
 use seedbed_format::{RunOutcome, Until};
 
-use super::audits::objection_to_match;
 use super::runs::Unfinished;
 use super::sessions::{SessionId, WorkerName};
 use super::sweeps::Submission;
 use super::validation::{InspectedReport, REASON_BYTES_MAX, clip};
 use super::writes::Write;
-use super::{Context, Leader, LeaderEffect, Reservation, found};
+use super::{Context, Leader, LeaderEffect, Reservation};
 use crate::dispatch::WorkerKey;
 use crate::ledger::{Command, CommandResult, RaisedAlarm, Refusal, StoreError};
 use crate::protocol::work::{Alarm, Job, JobKind, JobResult, ToWorker};
@@ -139,11 +138,10 @@ impl Leader {
                 let uses_try = self.dispatcher.did_not_start(worker, job.sweep);
                 self.list(report, Unfinished { id, reason, uses_try }, now);
             }
-            (_, JobResult::Audited(finding)) => {
+            // Validation lets no other finding than a match through.
+            (_, JobResult::Audited(_)) => {
                 self.dispatcher.finished(worker, job, None, now);
-                let finding =
-                    found(objection_to_match(context.ledger, &report))?.flatten().unwrap_or(finding);
-                self.save_finding(report, finding);
+                self.take_match(report, context)?;
             }
             (_, JobResult::Disputed(dispute)) => {
                 self.dispatcher.finished(worker, job, None, now);

@@ -57,6 +57,10 @@ impl Sessions {
         self.by_id.get_mut(&id)
     }
 
+    pub fn locations(&self) -> impl Iterator<Item = WorkerLocation> {
+        self.by_id.values().map(|session| session.worker.location)
+    }
+
     pub fn has(&self, worker: WorkerKey) -> bool {
         self.by_worker.contains_key(&worker)
     }
@@ -88,6 +92,7 @@ impl Leader {
         self.sessions.by_worker.remove(&worker.location.worker);
         self.effects.push(LeaderEffect::Close(id));
         self.running.check(worker.location.worker);
+        self.note_machine_left(worker.location);
         for job in self.dispatcher.leave(worker.location.worker, now) {
             let reason = format!("worker {} was lost: {why}", worker.name);
             let lost = Unfinished { id: self.random.u64(..), reason, uses_try: false };
@@ -134,7 +139,20 @@ impl Leader {
         let run = submission.plan.run(job.run).expect("only planned runs are leased");
         let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = submission.sweep.spec;
         let audited = if job.is_audit() { self.audit_stage(job, ledger)? } else { None };
-        Ok(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited, at_once })
+        // These are the first runs of each table, so every table has a long pass checked without sharing.
+        let unshared = job.is_audit() && submission.sweep.spec.always_audited.binary_search(&job.run).is_ok();
+        Ok(Lease {
+            job,
+            build,
+            build_file,
+            run,
+            wall_limit,
+            memory_limit,
+            memory,
+            audited,
+            at_once,
+            unshared,
+        })
     }
 
     /// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet. It is

@@ -108,7 +108,11 @@ impl Findings {
 }
 
 fn add_coverage(total: &mut Coverage, more: &Coverage) {
-    for (total, more) in [(&mut total.reached, &more.reached), (&mut total.exercised, &more.exercised)] {
+    for (total, more) in [
+        (&mut total.reached, &more.reached),
+        (&mut total.exercised, &more.exercised),
+        (&mut total.unheard, &more.unheard),
+    ] {
         more.iter().for_each(|(name, count)| *total.entry(name.clone()).or_default() += count);
     }
     for (total, more) in [(&mut total.sometimes, &more.sometimes), (&mut total.faults, &more.faults)] {

@@ -125,23 +125,6 @@ impl Client {
         self.call(submit).await.map(drop)
     }
 
-    /// Like [`submit`](Self::submit), for a version 1 build. Release 0.1.0 may have created the sweep, with its own spelling
-    /// of the plan's values, or a later one with them as written. The build reads both alike.
-    pub async fn submit_in_either_spelling(
-        &mut self,
-        id: SweepId,
-        spec: &SweepSpec,
-        plan: &Plan,
-        executable: &[u8],
-    ) -> Result<(), ClientError> {
-        match self.submit(id, spec.clone(), plan.clone().as_version_1_made_it(), executable).await {
-            Err(ClientError::Rejected(Rejection::Refused(Refusal::IdTaken(_)))) => {
-                self.submit(id, spec.clone(), plan.clone(), executable).await
-            }
-            answered => answered,
-        }
-    }
-
     async fn upload(&mut self, file: Digest, contents: &Bytes) -> Result<(), ClientError> {
         let chunks: Vec<Bytes> =
             contents.chunks(CHUNK_BYTES).map(|chunk| contents.slice_ref(chunk)).collect();

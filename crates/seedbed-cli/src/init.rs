@@ -13,7 +13,7 @@ use std::{env, fs};
 use anyhow::Context;
 use seedbed_format::write_whole;
 use seedbed_report::say;
-use seedbed_runner::Package;
+use seedbed_runner::{Package, Target};
 use toml_edit::{ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 
 use crate::exit::BadInput;
@@ -177,6 +177,18 @@ fn set_test_profile(manifest: &mut DocumentMut) -> Vec<&'static str> {
         changes
             .push("Set `debug = \"line-tables-only\"` for dependencies in tests, which speeds rebuilds up");
     }
+    let mut unset = Target::HARNESS_CRATES.to_vec();
+    unset.retain(|(name, _)| !chooses(manifest, &["package", name]));
+    for &(name, has_lines) in &unset {
+        let mut settings = InlineTable::from_iter([("codegen-units", 1)]);
+        settings.extend((!has_lines).then_some(("debug", false)));
+        set(manifest, &["profile", "test", "package"], name, settings);
+    }
+    if !unset.is_empty() {
+        changes.push(
+            "Listed seedbed's own crates in [profile.test.package], which makes them quicker to compile",
+        );
+    }
     changes
 }
 
@@ -315,6 +327,13 @@ fn the_test_profile_gets_what_the_manifest_does_not_choose() {
     let after = |manifest: &str| {
         let mut manifest = manifest.parse().unwrap();
         set_test_profile(&mut manifest);
+        let text = manifest.to_string();
+        assert!(set_test_profile(&mut text.parse().unwrap()).is_empty());
+        let own = &mut manifest["profile"]["test"]["package"];
+        assert_eq!(own["seedbed-sim"]["debug"].as_bool(), Some(false));
+        for (name, _) in Target::HARNESS_CRATES {
+            own.as_table_like_mut().unwrap().remove(name).unwrap();
+        }
         manifest.to_string()
     };
     let (level, lines) = (
@@ -323,8 +342,8 @@ fn the_test_profile_gets_what_the_manifest_does_not_choose() {
     );
     assert_eq!(after("[package] # mine\n"), format!("[package] # mine\n{level}{lines}"));
     assert_eq!(after("[profile.test]\ndebug = 0\n"), "[profile.test]\ndebug = 0\nopt-level = 1\n");
-    assert!(after("profile = { dev = { debug = 0 } }").contains("test = { opt-level = 1 }"));
-    assert!(after("profile = {}").contains(r#"package = { "*" = { debug = "line-tables-only" } }"#));
+    assert!(after("profile = { dev = { debug = 0 } }").contains("test = { opt-level = 1"));
+    assert!(after("profile = {}").contains(r#"package = { "*" = { debug = "line-tables-only" }"#));
     assert_eq!(after("[profile.dev]\nopt-level = 3\n"), format!("[profile.dev]\nopt-level = 3\n{lines}"));
     let chosen = "[profile.dev]\nopt-level = 0\npackage.\"*\".debug = true\n";
     assert_eq!(after(chosen), chosen);

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use toml::{Table, Value};
 
+use super::Target;
+
 /// The profile's name, which is also that of its directory in `target/`.
 const NAME: &str = "seedbed-run";
 
@@ -18,6 +20,30 @@ const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
 
 /// The library with which the simulator hashes every payload. Its assertions make that about four times slower.
 const PAYLOAD_HASHER: &str = "twox-hash";
+
+/// Seedbed's crates that a command's build spends little or no time in, each with its `opt-level`. The runner and the
+/// reports are linked only for `cargo test`. See `journal/compile-cost.md`.
+const COLD: [(&str, i64); 4] =
+    [("annotate-snippets", 0), ("seedbed-format", 1), ("seedbed-report", 0), ("seedbed-runner", 0)];
+
+impl Target {
+    /// Seedbed's own crates, and libraries that it alone is likely to use, each with whether a failure may name one of its
+    /// lines. Users never edit them, so one codegen unit each is cheapest, and the line tables of the rest only take space.
+    pub const HARNESS_CRATES: [(&str, bool); 12] = [
+        ("addr2line", false),
+        ("annotate-snippets", false),
+        ("gimli", false),
+        ("iced-x86", false),
+        ("seedbed", false),
+        ("seedbed-format", false),
+        ("seedbed-host", true),
+        ("seedbed-kernel", false),
+        ("seedbed-node", true),
+        ("seedbed-report", false),
+        ("seedbed-runner", false),
+        ("seedbed-sim", false),
+    ];
+}
 
 // Switching assertions off in the test profile gains a few percent of a storm. They stay on because a bug that `cargo
 // test` finds would otherwise pass here, so switch off only those of a library that you trust. See
@@ -55,6 +81,16 @@ pub(super) fn flags(
     for (package, inherited) in packages(profile("dev")).chain(packages(profile("test"))) {
         let replaced = base.iter().filter(|(key, _)| inherited.get(key).is_some());
         by_package.extend(replaced.map(|(key, value)| ((package.as_str(), *key), value.clone())));
+    }
+    for (package, has_lines) in Target::HARNESS_CRATES {
+        by_package.insert((package, "codegen-units"), 1.into());
+        if !has_lines && variable("CARGO_PROFILE_RELEASE_DEBUG").is_none() {
+            by_package.insert((package, "debug"), false.into());
+        }
+    }
+    // At lower levels a crate reuses its dependencies' copies of generic code, so the node would get unoptimised ones.
+    if matches!(base["opt-level"].as_integer(), Some(2 | 3)) {
+        by_package.extend(COLD.map(|(package, level)| ((package, "opt-level"), level.into())));
     }
     for (package, release) in packages(profile("release")) {
         by_package.extend(speed_settings(release).map(|(key, value)| ((package.as_str(), key), value)));
@@ -94,8 +130,10 @@ fn speed_comes_from_the_release_profile_and_nothing_else_does() {
     let flags = flags("", &manifest.parse().unwrap(), variable)
         .join(" ")
         .replace("--config=profile.seedbed-run.", "");
+    let is_for_harness =
+        |flag| Target::HARNESS_CRATES.iter().any(|(name, _)| str::contains(flag, &format!("{name:?}")));
     assert_eq!(
-        Vec::from_iter(flags.split(' ')),
+        Vec::from_iter(flags.split(' ').filter(|flag| !is_for_harness(flag))),
         [
             "codegen-units=16",
             r#"debug="full""#,
@@ -112,4 +150,17 @@ fn speed_comes_from_the_release_profile_and_nothing_else_does() {
             "--profile=seedbed-run",
         ]
     );
+}
+
+#[test]
+fn the_harness_is_compiled_cheaply_unless_that_would_slow_the_node_or_the_user_chose_otherwise() {
+    let has = |manifest: &str, debug: Option<&str>, setting: &str| {
+        let variable = |name: &str| debug.filter(|_| name.ends_with("DEBUG")).map(String::from);
+        flags("", &manifest.parse().unwrap(), variable).iter().any(|flag| flag.ends_with(setting))
+    };
+    let (unoptimised, without_lines) = (r#""seedbed-runner".opt-level=0"#, r#""seedbed-sim".debug=false"#);
+    assert!(has("", None, unoptimised) && has("", None, without_lines));
+    assert!(!has("profile.release.opt-level = 's'", None, unoptimised));
+    assert!(!has("profile.release.package.seedbed-runner.opt-level = 2", None, unoptimised));
+    assert!(!has("", Some("full"), without_lines));
 }

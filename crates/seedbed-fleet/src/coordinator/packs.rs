@@ -1,10 +1,11 @@
 //! Reads packed builds from the ledger, a chunk at a time.
 //!
-//! Nothing is kept, and no pack is ever in memory whole. A fixed number of reads and of downloads go on at once, so the
+//! Only manifests are kept, and no pack is ever in memory whole. A fixed number of reads and of downloads go on at once, so the
 //! memory that builds take does not depend on how many are in flight, how large they are, or how many workers ask.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,27 +23,34 @@ const READS_AT_ONCE: usize = 8;
 /// Each holds a chunk while its worker receives it. A coordinator serves two workers for each build, unless workers
 /// cannot reach each other. Further callers wait, and hear heartbeats.
 const DOWNLOADS_AT_ONCE: usize = 256;
+/// A manifest has 7 KB for each 100 MB of its build. One that has been dropped costs a single read.
+const MANIFESTS_KEPT: usize = 512;
 /// A follower may be asked for a build a moment before it has applied the upload.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(2);
 
-/// Clones share the limits.
+/// Clones share the limits and the manifests.
 #[derive(Clone)]
 pub(super) struct Packs {
     ledger: Ledger,
     reads: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
+    manifests: Arc<Mutex<BTreeMap<Digest, Manifest>>>,
 }
 
 impl Packs {
     pub(super) fn new(ledger: Ledger) -> Packs {
         let [reads, downloads] =
             [READS_AT_ONCE, DOWNLOADS_AT_ONCE].map(|count| Arc::new(Semaphore::new(count)));
-        Packs { ledger, reads, downloads }
+        Packs { ledger, reads, downloads, manifests: Arc::default() }
     }
 
     /// The manifest of the pack that the ledger stores as `file`.
     pub(super) async fn manifest(&self, file: Digest) -> Result<Manifest> {
-        Ok(self.layout(file).await?.manifest)
+        let kept = self.manifests().get(&file).cloned();
+        match kept {
+            Some(manifest) => Ok(manifest),
+            None => Ok(self.layout(file).await?.manifest),
+        }
     }
 
     /// Like [`manifest`](Self::manifest), once every chunk has been checked against it.
@@ -79,7 +87,18 @@ impl Packs {
             let head = view.file_part(file, 0..PackLayout::HEAD_BYTES)?;
             Ok(PackLayout::parse(&head, view.file_len(file)?.unwrap_or_default()))
         });
-        Ok(layout.await??)
+        let layout = layout.await??;
+        let mut manifests = self.manifests();
+        manifests.insert(file, layout.manifest.clone());
+        if manifests.len() > MANIFESTS_KEPT {
+            let any = *manifests.keys().nth(fastrand::usize(..MANIFESTS_KEPT)).expect("there are more");
+            manifests.remove(&any);
+        }
+        Ok(layout)
+    }
+
+    fn manifests(&self) -> MutexGuard<'_, BTreeMap<Digest, Manifest>> {
+        self.manifests.lock().expect("nothing panics under this lock")
     }
 
     fn chunks(&self, file: Digest, layout: PackLayout, first: usize) -> impl Stream<Item = Result<Bytes>> {

@@ -253,3 +253,26 @@ pub(super) fn publish(load: FleetLoad) {
     gauge!("seedbed_jobs_open").set(load.jobs as f64);
     gauge!("seedbed_second_copies").set(load.second_copies as f64);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_load_says_for_how_long_reports_have_not_been_read() {
+    use crate::ledger::tests::cluster::{Cluster, soon};
+
+    let cluster = Cluster::new(1).await;
+    let (term, work) = Term::begin(1, cluster.ledger(1), Packs::new(cluster.ledger(1)), 1).await;
+    let until = async |test: fn(u64) -> bool| {
+        while !test(term.load().seconds_behind) {
+            term.ticked.notified().await;
+        }
+    };
+    let story = async {
+        let unsaved = term.reserve(UNSAVED_BYTES_MAX).await;
+        soon("the lag", until(|seconds| seconds > 0)).await;
+        drop(unsaved);
+        soon("its end", until(|seconds| seconds == 0)).await;
+    };
+    tokio::select! {
+        () = work => panic!("the term has ended"),
+        () = story => {}
+    }
+}

@@ -96,6 +96,8 @@ pub(super) struct LeaseHolder {
     pub(super) slowness: f64,
     /// How many of its running leases were stragglers when it was last inspected.
     pub(super) stragglers: usize,
+    /// When it last went from having a spare slot in use to having none.
+    shared_until: Option<Instant>,
     queued_weight: Duration,
     /// How many leases each sweep has in the queue, if it has any.
     queued_by_sweep: BTreeMap<SweepId, usize>,
@@ -121,6 +123,7 @@ impl LeaseHolder {
             queued: VecDeque::new(),
             slowness: 1.0,
             stragglers: 0,
+            shared_until: None,
             queued_weight: Duration::ZERO,
             queued_by_sweep: BTreeMap::new(),
             failed_last_job: false,
@@ -151,6 +154,9 @@ impl LeaseHolder {
             let held = self.dequeue(last.or_else(|| self.queued.iter().position(|held| held.job == job))?)?;
             return Some(Removed { held, was_running: false, successor: None });
         };
+        if self.spare_slots_in_use() == 1 {
+            self.shared_until = Some(now);
+        }
         let next = if self.spare_slots_in_use() == 0 { self.dequeue(0) } else { None };
         self.running.extend(next.map(|held| HeldLease { since: now, ..held }));
         let held = self.running.swap_remove(index);
@@ -172,6 +178,16 @@ impl LeaseHolder {
 
     pub(super) fn spare_slots_in_use(&self) -> usize {
         self.running.len().saturating_sub(self.slots)
+    }
+
+    /// A running lease as it would be had it shared no core. Sharing is taken to have halved its speed throughout.
+    pub(super) fn allowing_for_sharing(&self, held: HeldLease, now: Instant) -> HeldLease {
+        let until = if self.spare_slots_in_use() > 0 { Some(now) } else { self.shared_until };
+        HeldLease {
+            since: held.since
+                + until.map_or(Duration::ZERO, |until| until.saturating_duration_since(held.since) / 2),
+            ..held
+        }
     }
 
     /// Whether every ordinary slot is taken, and some spare one is not.
@@ -208,6 +224,11 @@ impl LeaseHolder {
 
     pub(super) fn jobs(&self) -> impl Iterator<Item = Job> {
         self.running.iter().chain(&self.queued).map(|held| held.job)
+    }
+
+    /// The sweeps of its leases, whose builds it has. Some may come twice.
+    pub(super) fn sweeps(&self) -> impl Iterator<Item = SweepId> {
+        self.running.iter().map(|held| held.job.sweep).chain(self.queued_by_sweep.keys().copied())
     }
 
     /// Whether a lease would start at once. A worker back from the bench gets one at a time.

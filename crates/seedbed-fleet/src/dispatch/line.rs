@@ -3,6 +3,9 @@
 //! The team that occupies least goes first, and within it the sweep that occupies least. Among equals, the one that has
 //! gone longest without starting an attempt goes first, and a newcomer joins at the back. So only finitely many can pass a
 //! sweep that holds nothing, however many keep coming.
+//!
+//! Strict turns would send every build to every worker. So a worker goes on with the sweeps that it has, while they are
+//! under their share and that keeps no team, and no sweep that holds nothing, from its turn.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{Add, Sub};
@@ -32,6 +35,7 @@ pub(super) struct Standing<Share> {
 pub(super) struct Line<Share> {
     standings: HashMap<SweepId, Standing<Share>>,
     teams: BTreeMap<Team, TeamLine<Share>>,
+    total: Share,
     /// The teams that have a waiting sweep.
     waiting: BTreeSet<(Share, Turn, Team)>,
 }
@@ -56,6 +60,7 @@ impl<Share: Copy + Ord + Default + Add<Output = Share> + Sub<Output = Share>> Li
         self.waiting.remove(&(line.share, line.turn, team));
         if let Some(old) = old {
             (line.sweeps, line.share) = (line.sweeps - 1, line.share - old.share);
+            self.total = self.total - old.share;
             line.waiting.remove(&(old.share, old.turn, sweep));
             // A team loses its place by starting an attempt, and not by opening another sweep.
             if turn != old.turn {
@@ -64,6 +69,7 @@ impl<Share: Copy + Ord + Default + Add<Output = Share> + Sub<Output = Share>> Li
         }
         if let Some(new) = new {
             (line.sweeps, line.share) = (line.sweeps + 1, line.share + new.share);
+            self.total = self.total + new.share;
             line.waiting.extend(new.is_waiting.then_some((new.share, new.turn, sweep)));
         }
         if !line.waiting.is_empty() {
@@ -73,15 +79,33 @@ impl<Share: Copy + Ord + Default + Add<Output = Share> + Sub<Output = Share>> Li
         }
     }
 
-    /// The waiting sweeps, in the order in which to serve them.
-    pub(super) fn iter(&self) -> impl Iterator<Item = SweepId> {
+    /// The waiting sweeps, in the order in which to serve them at a worker that has the leases of the `resident` ones.
+    /// Some may come twice.
+    pub(super) fn order_at(
+        &self,
+        resident: impl Iterator<Item = SweepId>,
+        fair_share: Share,
+    ) -> impl Iterator<Item = SweepId> {
         let teams = self.waiting.iter().map(|(.., team)| &self.teams[team]);
-        teams.flat_map(|team| team.waiting.iter().map(|&(.., sweep)| sweep))
+        let in_turn = teams.flat_map(|team| team.waiting.iter().map(|&(.., sweep)| sweep));
+        let first = in_turn.clone().next().map(|sweep| self.standings[&sweep]);
+        let may_go_on = |first: Standing<Share>| {
+            let standings = resident.map(|sweep| (sweep, self.standings[&sweep]));
+            let passing =
+                standings.filter(|(_, it)| it.is_waiting && it.team == first.team && it.share < fair_share);
+            passing.min_by_key(|(_, it)| (it.share, it.turn)).map(|(sweep, _)| sweep)
+        };
+        first.filter(|first| first.share > Share::default()).and_then(may_go_on).into_iter().chain(in_turn)
     }
 
     /// What a team's sweeps occupy together.
     pub(super) fn share_of(&self, team: Team) -> Share {
         self.teams.get(&team).map_or(Share::default(), |line| line.share)
+    }
+
+    /// What all the sweeps occupy together.
+    pub(super) fn total(&self) -> Share {
+        self.total
     }
 
     pub(super) fn is_empty(&self) -> bool {

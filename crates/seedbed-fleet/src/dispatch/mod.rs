@@ -517,7 +517,8 @@ impl Dispatcher {
         let (holders, holder) = (&self.holders, &self.holders[&worker]);
         let expects_machines = Some(now) < self.expects_machines_until;
         let mut exhausted = Vec::new();
-        let job = self.line.iter().filter(|&sweep| holder.welcomes(sweep, now)).find_map(|sweep| {
+        let order = self.line.order_at(holder.sweeps(), self.fair_share());
+        let job = order.filter(|&sweep| holder.welcomes(sweep, now)).find_map(|sweep| {
             let backlog = self.backlogs.get_mut(&sweep).expect("only open sweeps are in line");
             let time_short_of_workers = backlog.time_short_of_workers;
             let placement =

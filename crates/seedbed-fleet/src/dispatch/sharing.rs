@@ -54,11 +54,13 @@ impl Dispatcher {
             let cost = self.hold(worker, job, now).expect("only needed jobs are leased");
             self.holders.entry(worker).and_modify(|holder| holder.start_in_spare_slot(job, now));
             self.note_start(job.sweep);
-            self.orders.entry(worker).or_default().lease.push(Grant {
-                job,
-                memory: cost.memory,
-                at_once: true,
-            });
+            let grants = &mut self.orders.entry(worker).or_default().lease;
+            // A worker starts such leases first, so one that was meant for a free slot would find it taken.
+            let running = &self.holders[&worker].running;
+            for grant in grants.iter_mut().filter(|grant| !grant.at_once) {
+                grant.at_once = running.iter().any(|held| held.job == grant.job);
+            }
+            grants.push(Grant { job, memory: cost.memory, at_once: true });
         }
     }
 
@@ -77,7 +79,7 @@ impl Dispatcher {
         let mut long =
             Vec::from_iter(long.map(|held| (occupancy(&self.backlogs[&held.job.sweep]), held.since)));
         let expects_machines = Some(now) < self.expects_machines_until;
-        for sweep in self.spare_line.iter() {
+        for sweep in self.spare_line.order_at(holder.sweeps(), self.spare_line.total() / self.backlogs.len()) {
             if long.len() <= shared {
                 break;
             }

@@ -18,7 +18,11 @@ impl Dispatcher {
         self.use_idle_slots(inspected, idle, now);
         let mut stragglers = Vec::new();
         for &worker in inspected {
-            let late = self.holders[&worker].running.iter().filter(|&&held| self.straggles(held, 1.0, now));
+            // A copy takes a slot from another sweep, and a run that is only slowed by sharing is not worth that.
+            let holder = &self.holders[&worker];
+            let running = holder.running.iter();
+            let late =
+                running.filter(|&&held| self.straggles(holder.allowing_for_sharing(held, now), 1.0, now));
             let before = stragglers.len();
             stragglers.extend(late.map(|&held| (worker, held)));
             self.holders.entry(worker).and_modify(|holder| holder.stragglers = stragglers.len() - before);
@@ -135,7 +139,7 @@ impl Dispatcher {
 
     /// The mean of the sweeps' weights.
     pub(super) fn fair_share(&self) -> Duration {
-        self.backlogs.values().map(|backlog| backlog.weight).sum::<Duration>() / self.backlogs.len() as u32
+        self.line.total() / self.backlogs.len().max(1) as u32
     }
 
     fn straggles(&self, held: HeldLease, handicap: f64, now: Instant) -> bool {

@@ -1,6 +1,6 @@
 //! Every sweep makes progress, and every team gets its share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
@@ -62,6 +62,24 @@ fn a_team_with_one_sweep_gets_as_much_as_a_team_with_nine() {
         let share = own as f64 / fleet.starts.len() as f64;
         assert!((0.4..0.6).contains(&share), "{share:.2} with {nodes} nodes");
     }
+}
+
+#[test]
+fn sweeps_that_arrive_together_each_go_to_few_workers_and_get_no_copies() {
+    let mut fleet = Model::with_workers(0);
+    for machine in 0..100 {
+        fleet.add(&format!("m{machine}"), Kind { slots: 16, memory: 32 * GIB, ..PLAIN });
+    }
+    fleet.submit(plan(&networks(30_000, "400")));
+    fleet.run_for(secs(12.0));
+    let sweeps = [(); 20].map(|()| fleet.submit(plan(&networks(120, "400"))));
+    let time: Duration = sweeps.iter().map(|&sweep| fleet.finish(sweep)).sum();
+
+    let downloads = BTreeSet::from_iter(fleet.starts.iter().map(|start| (start.job.sweep, start.worker)));
+    let workers = (downloads.len() - 100) / sweeps.len();
+    println!("{time:.1?}, with each build at {workers} workers");
+    assert_eq!(fleet.dispatcher.load(fleet.now()).second_copies, 0, "sharing makes no run a straggler");
+    assert!(workers < 35 && time < secs(30.0));
 }
 
 /// Whenever a sweep ends another takes its place, so no sweep is ever left alone.

@@ -79,7 +79,8 @@ impl Dispatcher {
         let mut long =
             Vec::from_iter(long.map(|held| (occupancy(&self.backlogs[&held.job.sweep]), held.since)));
         let expects_machines = Some(now) < self.expects_machines_until;
-        for sweep in self.spare_line.order_at(holder.sweeps(), self.spare_line.total() / self.backlogs.len()) {
+        for sweep in self.spare_line.order_at(holder.sweeps(), self.spare_line.total() / self.backlogs.len())
+        {
             if long.len() <= shared {
                 break;
             }

@@ -107,7 +107,9 @@ impl ScenarioListing {
     /// # Errors
     /// A hint that names the parameters that the user may have meant.
     pub fn check_parameter(&self, name: &str) -> Result<(), String> {
-        if self.declares(name) || [Parameter::SHARING, Parameter::DEFAULT_PLACE].contains(&name) {
+        if self.declares(name)
+            || [Parameter::SHARING, Parameter::PROCESSOR, Parameter::DEFAULT_PLACE].contains(&name)
+        {
             Ok(())
         } else {
             Err(suggest(name, self.parameters.iter().map(|parameter| parameter.name.as_str())))
@@ -227,6 +229,8 @@ pub enum Reply {
     Uncalled(Vec<String>),
     /// A function that the attempt stopped sharing, since sparing a call could have changed its log.
     Unshared(SharedFunction),
+    /// The machine cannot be the processor that the run asks for, as the text explains. Nothing has been executed.
+    Unfit(String),
 }
 
 /// How an attempt's process ended.
@@ -309,6 +313,9 @@ pub enum ProtocolError {
         "it was made with an older seedbed, which cannot do what was asked ({0}); compile it with this release"
     )]
     Refused(String),
+    /// As in [`Reply::Unfit`].
+    #[error("{0}")]
+    Unfit(String),
     /// The pipe failed.
     #[error(transparent)]
     Io(io::Error),
@@ -379,6 +386,7 @@ pub fn receive_result(
                 let ending = unfinished.map_or(ending, Err);
                 return Ok(AttemptResult { ending, failures, uncalled, unshared, usage, output });
             }
+            Reply::Unfit(why) => return Err(ProtocolError::Unfit(why)),
             Reply::Refused(why) => return Err(ProtocolError::Refused(why)),
         }
     }

@@ -35,6 +35,8 @@ pub struct Parameter {
 impl Parameter {
     /// The setting that turns sharing off in any scenario that has no parameter of this name itself.
     pub const SHARING: &str = "sharing";
+    /// The setting that is `native` if nodes are to see the machine's own processor. A scenario may declare it too.
+    pub const PROCESSOR: &str = "processor";
     /// The setting, in any scenario that has no parameter of this name itself, of where nodes are until it says otherwise.
     pub const DEFAULT_PLACE: &str = "default_place";
 

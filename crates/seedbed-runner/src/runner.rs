@@ -257,8 +257,8 @@ impl Runner {
             .as_ref()
             .map_or(true, |result| result.ending.as_ref().is_err_and(|why| progress.was_interrupted(why)));
         let result = result.map_err(|error| match error {
-            // The build and the runner do not understand each other, so another try would fail too.
-            ProtocolError::Refused(_) | ProtocolError::Malformed(_) => {
+            // The build does not suit this runner or this machine, so another try would fail too.
+            ProtocolError::Refused(_) | ProtocolError::Malformed(_) | ProtocolError::Unfit(_) => {
                 Error::Protocol(self.build.path().into(), error)
             }
             _ => Error::Unfinished(format!("lost the build's process: {error}")),

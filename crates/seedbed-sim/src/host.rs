@@ -44,6 +44,11 @@ pub trait Host {
         None
     }
 
+    /// Runs a monitor, a condition or the decoding of an event, on a heap that only these use.
+    fn on_checks_heap(&self, code: &mut dyn FnMut()) {
+        code();
+    }
+
     /// Whether the nodes of this attempt may share the results of pure functions.
     fn allows_sharing(&self) -> bool {
         true
@@ -78,6 +83,14 @@ pub trait Host {
 }
 
 impl dyn Host {
+    /// [`on_checks_heap`](Host::on_checks_heap), for code that has a result.
+    #[inline]
+    pub(crate) fn run_check<R>(&self, code: impl FnOnce() -> R) -> R {
+        let (mut code, mut result) = (Some(code), None);
+        self.on_checks_heap(&mut || result = code.take().map(|code| code()));
+        result.expect("a host runs the code once")
+    }
+
     /// [`outside`](Host::outside), for code that has a result.
     pub(crate) fn run_outside<R>(&self, code: impl FnOnce() -> R) -> R {
         let (mut code, mut result) = (Some(code), None);
@@ -99,6 +112,9 @@ pub trait HostedBoot {
         input: Input<'_>,
         port: &mut dyn Port,
     ) -> Result<(), Box<Failure>>;
+
+    /// Says that the boot has ended for the run. What it is still given must leave no trace in the process.
+    fn leave_run(&mut self) {}
 
     /// Asks the processor for state that the next activation will need.
     fn prefetch(&self, _depth: Depth) {}

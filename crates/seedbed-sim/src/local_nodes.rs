@@ -6,9 +6,13 @@ use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::turn::{Effects, Nodes, Turn};
-use crate::{Activation, Host, HostedBoot, Program, Setup, Uncarried};
+use crate::{Activation, Conditions, Host, HostedBoot, Input, Program, Setup, Uncarried};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Stall;
+use std::time::Duration;
+
+/// How long a node in a busy loop pauses.
+const LOOP_STEP: Duration = Duration::from_millis(1);
 
 struct LocalNode {
     program: Option<Program>,
@@ -16,6 +20,8 @@ struct LocalNode {
     disk: Disk,
     /// How many timers this boot has set.
     timers: u64,
+    /// The latest turn that ended in a busy loop, with its own timer as the input.
+    spinning: Option<Box<Turn<'static>>>,
 }
 
 impl LocalNode {
@@ -41,7 +47,7 @@ pub(crate) struct LocalNodes {
 
 impl Nodes for LocalNodes {
     fn add(&mut self, program: Option<Program>) {
-        let mut node = LocalNode { program, hosted: None, disk: Disk::default(), timers: 0 };
+        let mut node = LocalNode { program, hosted: None, disk: Disk::default(), timers: 0, spinning: None };
         node.install_files();
         self.nodes.push(node);
     }
@@ -78,7 +84,7 @@ impl Nodes for LocalNodes {
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
-        let LocalNode { program, hosted, disk, timers } = &mut self.nodes[node.index()];
+        let LocalNode { program, hosted, disk, timers, spinning } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let Self { memo, effects, .. } = self;
         effects.clear();
@@ -101,10 +107,36 @@ impl Nodes for LocalNodes {
         let activation = Activation { node, boot: boot.number, now, skew, entropy };
         let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
         effects.failure = hosted.activate(activation, program, input, &mut port).err();
+        if effects.is_spinning {
+            let conditions = Conditions::default();
+            *spinning =
+                Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
+        }
     }
 
     fn collect(&mut self, out: &mut Effects) {
         std::mem::swap(out, &mut self.effects);
+    }
+
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+        let LocalNode { hosted: Some(hosted), disk, spinning: Some(turn), .. } =
+            &mut self.nodes[node.index()]
+        else {
+            return false;
+        };
+        hosted.leave_run();
+        let (mut turn, disk) = (**turn, disk.clone());
+        // Its kernel refuses a loop that has lasted long enough.
+        let has_left = loop {
+            turn.now = turn.now + LOOP_STEP;
+            self.post(turn, host);
+            if !self.effects.is_spinning || self.effects.failure.is_some() {
+                break self.effects.failure.is_none();
+            }
+        };
+        self.nodes[node.index()].disk = disk;
+        drop(host.take_printed(node));
+        has_left
     }
 
     fn crash(&mut self, node: NodeId) {

@@ -149,6 +149,10 @@ pub(crate) trait Nodes {
     /// Replaces `out` with what came of the oldest turn that has not been collected.
     fn collect(&mut self, out: &mut Effects);
 
+    /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it any more. Whatever it does
+    /// meanwhile is no part of the run, and its boot must get no further turn.
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
+
     /// Ends the node's boot.
     fn crash(&mut self, node: NodeId);
 
@@ -219,6 +223,10 @@ mod tests {
 
         fn set_random_salt(&mut self, salt: u32) {
             self.0.set_random_salt(salt);
+        }
+
+        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+            self.0.leaves_its_loop(node, host)
         }
 
         fn crash(&mut self, node: NodeId) {

@@ -289,9 +289,15 @@ fn hardware_random_failure() -> String {
     hardware_random()
 }
 
-/// A leak that repeats on any one kind of processor, so only a comparison between two kinds shows it.
+/// All that tells one kind of processor from another: its model and features, its caches, and how it approximates.
 fn processor() -> String {
-    let identity = std::arch::x86_64::__cpuid(1);
-    // The model and its features. `ebx` would tell cores apart.
-    show((identity.eax, identity.ecx, identity.edx))
+    let leaves =
+        [0, 1, 4, 7, 0xd, 0x8000_0001, 0x8000_0002].map(|leaf| std::arch::x86_64::__cpuid_count(leaf, 0));
+    let mut third = 3f32;
+    // SAFETY: the instruction touches only its operand, and the function takes no pointer.
+    let cache = unsafe {
+        std::arch::asm!("rcpss {0}, {0}", inout(xmm_reg) third);
+        libc::sysconf(libc::_SC_LEVEL2_CACHE_SIZE)
+    };
+    show((leaves, cache, third))
 }

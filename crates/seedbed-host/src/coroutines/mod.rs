@@ -20,6 +20,7 @@ use crate::seal::memory::map_keys;
 use crate::seal::memory::private::{self, FloatMode};
 use crate::seal::memory::stack::Continuation;
 use crate::seal::memory::thread_record::Record;
+use crate::seal::outside::is_outside;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
 use crate::seal::{Region, current};
@@ -93,6 +94,14 @@ pub(crate) fn with_coroutines<R>(code: impl FnOnce(&mut Coroutines) -> R) -> Opt
 /// Lends out the coroutine that is running, if one is.
 pub(crate) fn with_running<R>(code: impl FnOnce(&mut Coroutine) -> R) -> Option<R> {
     with_coroutines(|all| Some(code(all.get(all.running?))))?
+}
+
+/// Notes that the running thread learns something from the disk. If it is the main one and now returns, that is its reason,
+/// so it is not handing over to a thread that it has started.
+pub(crate) fn note_look_at_disk() {
+    if !is_outside() {
+        with_coroutines(|all| all.latest_of_main.take_if(|_| all.running == Some(ThreadId::MAIN)));
+    }
 }
 
 impl Coroutines {
@@ -235,38 +244,6 @@ impl Coroutines {
         {
             // SAFETY: the caller's promise.
             unsafe { frames.save(main.stack_pointer()) };
-        }
-    }
-
-    /// The stack on which the address lies, even if its thread has ended.
-    pub(crate) fn stack_around(&self, address: usize) -> Option<Range<usize>> {
-        let threads = self.live.iter().flatten().chain(self.ended.iter().map(|(thread, _)| thread));
-        threads
-            .map(|thread| &thread.stack)
-            .chain(&self.spare_stacks)
-            .find(|stack| stack.contains(&address))
-            .cloned()
-    }
-
-    /// Whether the address lies on this thread's stack.
-    pub(crate) fn is_on_stack_of(&mut self, thread: ThreadId, address: usize) -> bool {
-        self.get(thread).stack.contains(&address)
-    }
-
-    /// Whether any word in the frames of a suspended thread, or among the registers saved there, meets a condition.
-    ///
-    /// # Safety
-    /// As for [`restore_frames`](Self::restore_frames).
-    pub(crate) unsafe fn any_word_of(&mut self, thread: ThreadId, condition: impl Fn(usize) -> bool) -> bool {
-        // SAFETY: the caller's promise. The frames lie between the stack pointer and the top.
-        unsafe {
-            self.restore_frames();
-            let Coroutine { continuation: Some(continuation), top, .. } = self.get(thread) else {
-                return false;
-            };
-            (continuation.stack_pointer()..*top)
-                .step_by(8)
-                .any(|at| condition((at as *const usize).read_volatile()))
         }
     }
 

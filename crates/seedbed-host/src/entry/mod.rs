@@ -167,6 +167,12 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
     {
         CONTAINED_CALLS.set(CONTAINED_CALLS.get() + 1);
     }
+    if matches!(
+        number,
+        Sysno::open | Sysno::openat | Sysno::statx | Sysno::access | Sysno::read | Sysno::pread64
+    ) {
+        coroutines::note_look_at_disk();
+    }
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }

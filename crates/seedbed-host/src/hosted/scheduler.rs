@@ -5,14 +5,14 @@ use std::ffi::c_void;
 use seedbed_format::Exit;
 use seedbed_sim::{Input, Port, Process};
 
-use super::{pthread, waits};
+use super::{holders, pthread, waits};
 use crate::coroutines::{self, Coroutines, with_coroutines};
 use crate::entry::{self, points, with_kernel, with_port};
-use crate::seal::current;
 use crate::seal::memory::mapped_files;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
 use crate::seal::traps::fault;
+use crate::seal::{current, hindsight};
 
 /// How a node's main thread starts.
 pub(super) struct Main {
@@ -67,7 +67,8 @@ impl Scheduler {
             with_threads(|all| all.restore_frames());
             while let Some(thread) = with_kernel(|kernel, seal| kernel.next_thread(seal)) {
                 has_run = true;
-                coroutines::resume(thread, pthread::first_frame);
+                let slice = || coroutines::resume(thread, pthread::first_frame);
+                if hindsight::is_watching() { holders::watch(thread, slice) } else { slice() }
             }
             with_threads(|all| all.save_frames());
         });

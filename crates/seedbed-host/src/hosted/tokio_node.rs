@@ -58,8 +58,8 @@ pub trait TokioNode: Sized + 'static {
 
     /// The node's `main`. Its return ends the process, so it must outlast the tasks and threads that serve.
     ///
-    /// A `main` that blocks cannot be called inside a runtime. So if this opens no socket, and returns straight after
-    /// starting a thread, that thread is the node's `main`.
+    /// A `main` that blocks cannot be called inside a runtime. So if this opens no socket, starts a thread, and returns
+    /// without waiting or reading the disk again, that thread is the node's `main`.
     fn run(config: Self::Config, link: Link<Self>) -> impl Future<Output = ()>;
 }
 

@@ -1,37 +1,27 @@
 //! Telling where a node's threads wait, and whether that is a deadlock.
 //!
 //! A lock and an empty channel look alike to the kernel, since both are futexes. The function that a thread waits in
-//! tells them apart. Who holds a lock cannot be seen, so a deadlock is reported only once nothing can wake any of the
-//! node's threads, and only if the idle threads that [may hold](holders) a wanted lock are too few, or cannot account for
-//! each of them.
+//! tells them apart. A deadlock is reported once nothing can wake any of the node's threads, if a wanted lock has no
+//! [holder](holders) that merely idles.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::Failure;
 use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
-use super::holders;
+use super::holders::{self, Kind, Lock};
 use crate::coroutines::Coroutines;
-use crate::seal::state::unsealed;
+use crate::seal::state::{seal_state, unsealed};
+use crate::seal::symbols::executable;
 use crate::seal::symbols::source::{Backtrace, Source};
 
 /// The crates whose functions lie between the kernel and a call to lock. C functions have no crate.
 const LOCK_LIBRARIES: [&str; 8] =
     ["", "seedbed_host", "core", "std", "lock_api", "parking_lot", "parking_lot_core", "dashmap"];
-/// The functions in which the locks of the standard library and the C library wait. Each lock is its own futex.
-const FUTEX_LOCKS: [&str; 8] = [
-    "::lock_contended",
-    "::read_contended",
-    "::write_contended",
-    "Once::call",
-    "Once>::call",
-    "pthread_mutex_lock",
-    "pthread_rwlock_rdlock",
-    "pthread_rwlock_wrlock",
-];
-/// Those of `parking_lot`, and of `dashmap`. Each waits on a futex of its thread's.
-const PARKING_LOCKS: [&str; 6] = [
-    "::lock_slow",
+/// The functions in which the locks of `parking_lot` and `dashmap` for readers and writers wait. Each waits on a futex of its
+/// thread's.
+const PARKING_RWLOCKS: [&str; 5] = [
     "::lock_shared_slow",
     "::lock_exclusive_slow",
     "::lock_upgradable_slow",
@@ -39,27 +29,22 @@ const PARKING_LOCKS: [&str; 6] = [
     "::wait_for_readers",
 ];
 /// Their files, which tell them where link-time optimisation has left them no symbol.
-const PARKING_FILES: [(&str, &str); 3] =
-    [("parking_lot-", "/raw_mutex.rs"), ("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
+const PARKING_RWLOCK_FILES: [(&str, &str); 2] =
+    [("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
+const PARKING_MUTEX_FILE: (&str, &str) = ("parking_lot-", "/raw_mutex.rs");
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
 
-/// The functions in which the threads of tokio and rayon look for work, and those through which they call it. That call goes
-/// through a pointer, so every build has a frame for it.
-const POOL_LOOPS: [&str; 5] = [
-    "tokio::runtime::blocking::pool::Inner",
-    "tokio::runtime::scheduler::multi_thread::worker::Context",
-    "tokio::runtime::scheduler::multi_thread::worker::run",
-    "rayon_core::registry::ThreadBuilder",
-    "rayon_core::registry::main_loop",
-];
-const POOL_JOBS: [&str; 2] = ["tokio::runtime::task::", "rayon_core::job::"];
+seal_state! {
+    /// Whether a node has been stuck in a build whose functions have no names, so that it may have been in a deadlock.
+    pub(crate) static WAS_BLIND: Cell<bool> = Cell::new(false);
+}
 
 /// What a thread's wait means.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Meaning {
-    /// It wants the lock with this address.
-    Lock(u64),
+    /// It wants this lock.
+    Lock(Lock),
     /// It waits for other threads to end.
     End,
     /// It waits for anything else, perhaps holding a lock.
@@ -69,34 +54,27 @@ enum Meaning {
 }
 
 impl Meaning {
-    fn lock(&self) -> Option<u64> {
-        if let Self::Lock(address) = *self { Some(address) } else { None }
+    fn lock(&self) -> Option<Lock> {
+        if let Self::Lock(lock) = *self { Some(lock) } else { None }
     }
 }
 
 /// Whether threads that can never be woken are in a deadlock, rather than done with their work. In a pool whose workers
 /// share a receiver, for instance, one idles with the lock while the rest wait for it.
 ///
-/// Each thread comes with the wanted locks that it may hold.
-fn is_deadlock(threads: &[(Meaning, Vec<u64>)]) -> bool {
-    let wanted = BTreeSet::from_iter(threads.iter().filter_map(|(meaning, _)| meaning.lock()));
-    let idle_holders =
-        threads.iter().filter(|(meaning, locks)| *meaning == Meaning::Idle && !locks.is_empty());
-    // A lock is accounted for if its holder may be idle, or may be waiting for another lock that is.
-    let mut accounted = BTreeSet::from_iter(idle_holders.clone().flat_map(|(_, locks)| locks));
-    for (meaning, locks) in wanted.iter().flat_map(|_| threads) {
-        if meaning.lock().is_some_and(|lock| accounted.contains(&lock)) {
-            accounted.extend(locks);
+/// Each wanted lock comes with what its holders are doing.
+fn is_deadlock(wanted: &BTreeMap<Lock, Vec<Meaning>>) -> bool {
+    // A lock is accounted for if a holder is idle, or waits for another lock that is.
+    let mut accounted = BTreeSet::new();
+    for (lock, holders) in wanted.iter().flat_map(|_| wanted) {
+        if holders
+            .iter()
+            .any(|it| *it == Meaning::Idle || it.lock().is_some_and(|it| accounted.contains(&it)))
+        {
+            accounted.insert(*lock);
         }
     }
-    wanted.len() > idle_holders.count().min(accounted.len())
-}
-
-/// The address of the lock for which a thread is parked on this futex. `parking_lot` keeps it four words before that, and
-/// adds one for a writer that waits for readers.
-fn parked_on(futex: u64) -> u64 {
-    // SAFETY: the word lies among the thread's thread-locals, or its frames.
-    unsafe { *(((futex & !7) - 32) as *const u64) & !1 }
+    accounted.len() < wanted.len()
 }
 
 /// Whether some threads wait for each other's ends in a circle.
@@ -140,30 +118,27 @@ impl<'a> Waiter<'a> {
     fn meaning_of_futex(address: u64, backtrace: &Backtrace) -> Meaning {
         let functions = backtrace.functions_within(&LOCK_LIBRARIES);
         let is_in = |ends: &[&str]| functions.iter().any(|name| ends.iter().any(|end| name.ends_with(end)));
-        // A lock for readers and writers has two futexes side by side.
+        let lock = |kind, address| Meaning::Lock(Lock { kind, address });
+        // The locks for readers and writers have a second futex, or two, after their word.
         if is_in(&["::write_contended"]) {
-            Meaning::Lock(address - 4)
+            lock(Kind::RwLock, address - 4)
+        } else if is_in(&["::read_contended"]) {
+            lock(Kind::RwLock, address)
         } else if is_in(&["pthread_rwlock_rdlock", "pthread_rwlock_wrlock"]) {
-            Meaning::Lock(address & !7)
-        } else if is_in(&FUTEX_LOCKS) {
-            Meaning::Lock(address)
-        } else if is_in(&PARKING_LOCKS) || backtrace.is_in_any(&PARKING_FILES) {
-            Meaning::Lock(parked_on(address))
+            lock(Kind::PthreadRwLock, (address & !7) - 8)
+        } else if is_in(&["::lock_contended", "pthread_mutex_lock"]) {
+            lock(Kind::Mutex, address)
+        } else if is_in(&["Once::call", "Once>::call"]) {
+            lock(Kind::Once, address)
+        } else if is_in(&["::lock_slow"]) || backtrace.is_in_any(&[PARKING_MUTEX_FILE]) {
+            Meaning::Lock(Lock::parked_on(Kind::ParkingMutex, address))
+        } else if is_in(&PARKING_RWLOCKS) || backtrace.is_in_any(&PARKING_RWLOCK_FILES) {
+            Meaning::Lock(Lock::parked_on(Kind::ParkingRwLock, address))
         } else if is_in(&[SCOPE]) {
             Meaning::End
         } else {
             Meaning::Idle
         }
-    }
-
-    /// Whether it is one of tokio's or rayon's threads, and has no work. Its frames are full of words that its last job has left.
-    fn is_idle_in_pool(&self) -> bool {
-        let is_idle_in = |name: String| {
-            let is_one_of =
-                |paths: &[&str]| paths.iter().any(|path| name.trim_start_matches('<').starts_with(path));
-            is_one_of(&POOL_JOBS).then_some(false).or(is_one_of(&POOL_LOOPS).then_some(true))
-        };
-        self.backtrace.function_names().into_iter().find_map(is_idle_in) == Some(true)
     }
 
     /// What it does and where, in words that follow its name.
@@ -227,25 +202,23 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
     // SAFETY: the caller's promise.
     let threads = unsafe { Waiter::all(kernel, coroutines) };
     let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());
-    // Reading the debug information is slow, so it waits until there is a suspicion.
-    let locks = BTreeSet::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()));
-    let mut suspect = |thread: &Waiter<'_>| {
-        let Waiter { state, backtrace, meaning } = thread;
-        let may_hold = |&lock: &u64| {
-            // A runtime's tasks keep their guards on the heap.
-            state.wait == Some(Wait::Descriptors)
-                // SAFETY: the caller's promise.
-                || unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) }
-        };
-        let can_hold =
-            matches!(meaning, Meaning::Lock(_)) || *meaning == Meaning::Idle && !thread.is_idle_in_pool();
-        (
-            meaning.clone(),
-            if can_hold { locks.iter().copied().filter(may_hold).collect() } else { Vec::new() },
-        )
+    let waits_on_futex = |thread: &Waiter<'_>| matches!(thread.state.wait, Some(Wait::Futex { .. }));
+    WAS_BLIND.set(WAS_BLIND.get() || threads.iter().any(waits_on_futex) && executable::is_stripped());
+    let with_holders = |lock| {
+        let holders = holders::of(lock)?;
+        let holders = threads.iter().filter(|thread| holders.contains(&thread.state.id));
+        Some((lock, holders.map(|thread| thread.meaning.clone()).collect()))
+    };
+    // It does not matter who holds what unless some thread idles. Every lock is asked about, so that all get watched at once.
+    let is_in_deadlock = || {
+        let wanted =
+            Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()).map(with_holders));
+        Option::from_iter(wanted).is_some_and(|wanted| is_deadlock(&wanted))
     };
     let first = match wants_lock {
-        Some(thread) if is_deadlock(&Vec::from_iter(threads.iter().map(&mut suspect))) => thread,
+        Some(thread) if threads.iter().all(|thread| thread.meaning != Meaning::Idle) || is_in_deadlock() => {
+            thread
+        }
         _ if has_circle_of_joins(&threads) => threads.iter().find(|thread| thread.meaning == Meaning::End)?,
         _ => return None,
     };
@@ -261,16 +234,17 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
 }
 
 #[test]
-fn waiting_for_locks_is_a_deadlock_unless_idle_threads_could_hold_them() {
-    use Meaning::{End, Finished, Idle, Lock};
-    let judge = |threads: &[(Meaning, &[u64])]| {
-        is_deadlock(&Vec::from_iter(threads.iter().map(|(meaning, locks)| (meaning.clone(), locks.to_vec()))))
+fn waiting_for_locks_is_a_deadlock_unless_each_leads_to_an_idle_holder() {
+    use Meaning::{End, Finished, Idle};
+    let lock = |address| Lock { kind: Kind::Mutex, address };
+    let wants = |address| Meaning::Lock(lock(address));
+    let judge = |wanted: &[(u64, &[Meaning])]| {
+        is_deadlock(&wanted.iter().map(|(address, holders)| (lock(*address), holders.to_vec())).collect())
     };
-    assert!(judge(&[(Lock(8), &[8])]));
-    assert!(judge(&[(End, &[]), (Lock(8), &[8]), (Finished, &[])]));
-    assert!(judge(&[(Idle, &[8, 16]), (Lock(8), &[8]), (Lock(16), &[16])]));
-    assert!(judge(&[(Idle, &[8]), (Idle, &[8]), (Lock(8), &[8]), (Lock(16), &[8, 16])]));
-    assert!(!judge(&[(Idle, &[8]), (Idle, &[8]), (Lock(8), &[8, 16]), (Lock(16), &[16])]));
-    assert!(!judge(&[(Finished, &[]), (Idle, &[8]), (Lock(8), &[8]), (Lock(8), &[8]), (Lock(8), &[8])]));
-    assert!(!judge(&[(End, &[]), (Idle, &[]), (Finished, &[])]));
+    assert!(judge(&[(8, &[wants(8)])]));
+    assert!(judge(&[(8, &[End, Finished])]));
+    assert!(judge(&[(8, &[])]));
+    assert!(judge(&[(8, &[wants(16)]), (16, &[wants(8)]), (24, &[Idle])]));
+    assert!(!judge(&[(8, &[wants(16)]), (16, &[wants(24)]), (24, &[Idle])]));
+    assert!(!judge(&[(8, &[Idle]), (16, &[Idle])]));
 }

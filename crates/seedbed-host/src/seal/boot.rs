@@ -38,6 +38,8 @@ pub(crate) struct SealedBoot {
     coroutines: Coroutines,
     /// Whether a fault has cut a turn short.
     is_abandoned: bool,
+    /// Whether it has ended, as far as the run is concerned.
+    has_left_run: bool,
     process: ManuallyDrop<Option<Box<dyn Process>>>,
 }
 
@@ -50,6 +52,7 @@ impl SealedBoot {
             kernel: None,
             coroutines: Coroutines::default(),
             is_abandoned: false,
+            has_left_run: false,
             process: ManuallyDrop::new(None),
         }
     }
@@ -57,9 +60,7 @@ impl SealedBoot {
 
 impl Drop for SealedBoot {
     fn drop(&mut self) {
-        if let Some(kernel) = &mut self.kernel {
-            LAST_READINGS.borrow_mut().insert(self.node, kernel.get_mut().now());
-        }
+        self.leave_run();
     }
 }
 
@@ -78,7 +79,8 @@ impl HostedBoot for SealedBoot {
             kernel.advance(LAST_READINGS.borrow().get(&activation.node).copied().unwrap_or_default());
             Box::new(kernel.into())
         });
-        entry::as_node(kernel, port, |port| {
+        let clocks = (current::NOW.get(), current::SKEW.get());
+        let result = entry::as_node(kernel, port, |port| {
             let mut turn = || {
                 if self.process.is_none() {
                     startup::run(program.setup());
@@ -89,8 +91,19 @@ impl HostedBoot for SealedBoot {
             };
             // SAFETY: see the module's invariant. A node cannot reach a `HostedBoot`, so turns do not nest.
             self.coroutines.lend(|| unsafe { fault::activate(activation, &mut self.memory, &mut turn) })
-        })
-        .inspect_err(|_| self.is_abandoned = true)
+        });
+        if self.has_left_run {
+            // The scenario's clocks show those of the latest turn.
+            current::NOW.set(clocks.0);
+            current::SKEW.set(clocks.1);
+        }
+        result.inspect_err(|_| self.is_abandoned = true)
+    }
+
+    fn leave_run(&mut self) {
+        if let (Some(kernel), false) = (&mut self.kernel, std::mem::replace(&mut self.has_left_run, true)) {
+            LAST_READINGS.borrow_mut().insert(self.node, kernel.get_mut().now());
+        }
     }
 
     fn prefetch(&self, depth: Depth) {

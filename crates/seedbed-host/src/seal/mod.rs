@@ -19,6 +19,7 @@ mod boot;
 mod boundary;
 pub(crate) mod coverage;
 pub(crate) mod current;
+pub(crate) mod hindsight;
 pub(crate) mod libc;
 pub(crate) mod memory;
 pub(crate) mod outside;
@@ -49,6 +50,7 @@ pub(crate) fn map_memory() -> io::Result<()> {
     // SAFETY: the server has only one thread so far, and holds nothing that it has allocated.
     unsafe { allocators::redirect() };
     Region::SHARED.into_iter().try_for_each(Region::map)?;
+    hindsight::map()?;
     memo::map()
 }
 
@@ -84,7 +86,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
 pub(crate) unsafe fn close(terms: &Terms) {
     thread_record::hide_id();
     heap::allow(terms.limits.memory as usize);
-    for [first, reserve] in [layout::SIMULATORS_HEAP, layout::SCENARIOS_HEAP] {
+    for [first, reserve] in [layout::SIMULATORS_HEAP, layout::CHECKS_HEAP, layout::SCENARIOS_HEAP] {
         // SAFETY: the server mapped the region and never touches its heaps.
         unsafe { Heap::create(first, None, reserve) };
     }

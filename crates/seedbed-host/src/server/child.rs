@@ -8,17 +8,18 @@ use std::rc::Rc;
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Attempt, Coverage, Failure, Location, NodeId, Schedule};
+use seedbed_format::{Attempt, Conclusion, Coverage, Failure, Location, NodeId, Parameter, Run, Schedule};
 use seedbed_sim::panics::Code;
-use seedbed_sim::{Activation, Host, HostedBoot};
+use seedbed_sim::{Activation, Host, HostedBoot, Scenario};
 
+use crate::hosted::waits;
 use crate::seal::memory::heap::Heap;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
 use crate::seal::symbols::panic_sites::Panicked;
 use crate::seal::symbols::source::Backtrace;
-use crate::seal::traps::fault;
-use crate::seal::{self, SealedBoot, stop};
+use crate::seal::traps::{fault, profile};
+use crate::seal::{self, SealedBoot, hindsight, stop};
 use crate::{registry, sharing};
 
 /// How many log entries share a frame.
@@ -62,14 +63,9 @@ pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>;
 }
 
 fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
-    let attempt: Attempt = match protocol::read_request(attempt) {
-        Ok(attempt) => attempt,
-        Err(refusal) => {
-            let mut replies = Replies { pipe, entries: Vec::new() };
-            replies.send(&refusal);
-            stop::exit(stop::FINISHED);
-        }
-    };
+    let mut replies = Replies { pipe, entries: Vec::new() };
+    let mut attempt: Attempt =
+        protocol::read_request(attempt).unwrap_or_else(|refusal| replies.refuse(&refusal));
     let scenario = registry::find(&attempt.run.scenario)?;
     let has_stalls =
         |schedule: &Schedule| schedule.decisions.stream().any(|each| matches!(each, Decision::Stall { .. }));
@@ -78,11 +74,18 @@ fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
     }
     attempt.log.iter().for_each(seal::printing::log_text::start);
     seal::begin(attempt.run.seed, terms);
-    let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));
+    if let Err(why) = choose_processor(&scenario, &mut attempt.run) {
+        replies.refuse(&Reply::Unfit(why));
+    }
+    let replies = Rc::new(RefCell::new(replies));
     let host = SealedHost { replies: replies.clone(), allows_sharing: !terms.unshared };
     let mut ending = seedbed_sim::execute(&scenario, &attempt, Box::new(host));
     if seal::traps::processor::HAS_LEAKED.get() {
         ending.coverage.reached.insert(Coverage::HARDWARE_ENTROPY.into(), 1);
+    }
+    if waits::WAS_BLIND.get() && ending.conclusion == Conclusion::Passed {
+        let why = "nothing could wake a node's threads, and a stripped build cannot tell whether that is a deadlock";
+        ending.conclusion = Conclusion::Unfinished(why.into());
     }
     // A long schedule is freed before the one in the ending is encoded.
     drop(attempt);
@@ -100,6 +103,30 @@ fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
     Ok(())
 }
 
+/// Applies the run's setting of the processor, and takes it away unless the scenario has a parameter of that name.
+fn choose_processor(scenario: &Scenario, run: &mut Run) -> Result<(), String> {
+    const NAME: &str = Parameter::PROCESSOR;
+    let value = match outside(scenario.parameters).into_iter().find(|parameter| parameter.name == NAME) {
+        Some(own) => {
+            run.parameters.get(NAME).cloned().or(Some(own.default)).filter(|value| value == "native")
+        }
+        None => run.parameters.remove(NAME),
+    };
+    match (value.as_deref().map_or("haswell", str::trim), profile::missing().as_slice()) {
+        ("native", _) => profile::IS_NATIVE.set(true),
+        ("haswell", []) => {}
+        ("haswell", missing) => {
+            return Err(format!(
+                "this machine cannot show nodes the processor that they see on others, since it lacks {}. To show them its \
+                 own, use `--set {NAME}=native`, or `params({NAME} = \"native\")` on the scenario",
+                missing.join(", ")
+            ));
+        }
+        (other, _) => return Err(format!("`{NAME}` can be `haswell` or `native`, and not `{other}`")),
+    }
+    Ok(())
+}
+
 struct Replies {
     pipe: PipeWriter,
     entries: Vec<Entry>,
@@ -107,10 +134,18 @@ struct Replies {
 
 impl Replies {
     fn send(&mut self, reply: &Reply) {
+        if !hindsight::is_reply_due() {
+            return;
+        }
         let mut frame = Vec::new();
         let sent =
             protocol::send(&mut frame, reply).and_then(|()| Ok(unsealed(|| self.pipe.write_all(&frame))?));
         sent.unwrap_or_else(|error| stop::die(&format!("cannot send a reply: {error}")));
+    }
+
+    fn refuse(&mut self, refusal: &Reply) -> ! {
+        self.send(refusal);
+        stop::exit(stop::FINISHED)
     }
 
     fn flush_entries(&mut self) {
@@ -141,6 +176,10 @@ impl Host for SealedHost {
 
     fn isolation_gap(&self) -> Option<String> {
         super::isolation::gap()
+    }
+
+    fn on_checks_heap(&self, code: &mut dyn FnMut()) {
+        Heap::CHECKS.during(code);
     }
 
     fn allows_sharing(&self) -> bool {

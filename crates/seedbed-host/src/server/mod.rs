@@ -15,10 +15,15 @@ use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::process::ExitStatus;
+use std::time::Duration;
 
-use seedbed_format::protocol::{self, Guard, ProtocolError, Reply, Terms};
+use seedbed_format::protocol::{self, Guard, ProtocolError, Reply, Terms, Unfinished};
 
-use crate::{seal, sharing};
+use crate::seal::{self, hindsight};
+use crate::sharing;
+
+/// How often one attempt is executed with [`hindsight`]. Each deadlock that it goes on past can take one more.
+const EXECUTIONS_MAX: u32 = 16;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -45,8 +50,21 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
             Ok(terms) => terms,
             Err(refusal) => return Ok(protocol::send(&mut replies, &refusal)?),
         };
-        let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
-        let (mut frames, report) = watch::watch(child, &terms, &mut replies)?;
+        let (mut cpu, mut executions) = (Duration::ZERO, 0);
+        let (mut frames, report) = loop {
+            let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
+            let (frames, mut report) = watch::watch(child, &terms, &mut replies)?;
+            (cpu, executions) = (cpu + report.usage.cpu, executions + 1);
+            report.usage.cpu = cpu;
+            if hindsight::has_missed() {
+                report.unfinished =
+                    Some(Unfinished::Died("its threads wait for other locks in each execution".into()));
+            }
+            if !hindsight::is_another_due(executions < EXECUTIONS_MAX) {
+                break (frames, report);
+            }
+            replies.write_all(&frames)?;
+        };
         seal::coverage::save()?;
         protocol::send(&mut frames, &Reply::Report(report))?;
         replies.write_all(&frames)?;

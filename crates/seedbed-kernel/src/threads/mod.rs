@@ -35,7 +35,7 @@ const THREADS_MAX: usize = 4096;
 const WAIT_MIN: Duration = Duration::from_micros(50);
 
 /// A thread of one boot. Its number may be reused once it has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ThreadId(pub u32);
 
 impl ThreadId {

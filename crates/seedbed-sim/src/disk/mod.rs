@@ -54,6 +54,7 @@ pub(crate) enum DiskUpdate {
     Installed(String, Vec<u8>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Disk {
     /// What the node sees: the durable state with every later operation applied.
     visible: Tree,

@@ -93,6 +93,7 @@ pub struct Entry {
 }
 
 /// What one operation does.
+#[derive(Clone)]
 pub(super) enum Change {
     Value(String, Rc<[u8]>),
     /// Bytes at an offset. They lie within one page.

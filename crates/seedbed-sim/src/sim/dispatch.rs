@@ -15,7 +15,11 @@ use std::ops::{ControlFlow, Range};
 
 #[inline]
 fn event_of<E: Message>(record: &LogRecord, world: &World) -> Option<E> {
-    if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log().bytes.get(bytes))) } else { None }
+    if let RecordKind::Event(bytes) = record.kind {
+        Some(world.host.run_check(|| decode(world.log().bytes.get(bytes))))
+    } else {
+        None
+    }
 }
 
 /// Gives `read` the events between two positions, and moves the view to each. The caller must have rewound it.
@@ -69,7 +73,7 @@ impl<L: Launch> Observers<'_, L> {
             surveyor.observe(record, world);
         }
         if let Some(prompter) = &mut self.prompting.prompter {
-            prompter.observe(&seen, View(world));
+            world.host.run_check(|| prompter.observe(&seen, View(world)));
         }
         if let Some(stand_ins) = &self.prompting.stand_ins {
             let unprompted = self.prompting.unprompted.as_mut().filter(|_| !world.turns.is_stand_in());

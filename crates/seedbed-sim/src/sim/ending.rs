@@ -105,6 +105,9 @@ impl<L: Launch> Sim<L> {
                     || !sim.world.nodes[node.index()].will_run()
             })?;
             self.finish_turn();
+            if !self.world.nodes[node.index()].will_run() {
+                self.world.let_loop_run_out(node);
+            }
         }
         if let Some(&node) = self.world.turns.busy_loops.never_left().intersection(&suspects).next() {
             self.world.fail(Failure {
@@ -113,7 +116,7 @@ impl<L: Launch> Sim<L> {
                 circumstances: Vec::new(),
                 subject: None,
                 message:
-                    "kept its runtime busy until it was stopped\nMake the loop sleep, or wait for an input."
+                    "kept its runtime busy until it was stopped, and would have gone on\nMake the loop sleep, or wait for an input."
                         .into(),
                 nodes: vec![node],
                 location: None,

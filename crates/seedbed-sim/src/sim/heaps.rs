@@ -2,7 +2,7 @@
 //!
 //! What the simulator allocates differs between a run, its replay and a search, and with the log that is wanted. So the
 //! scenario's own lines have a heap of their own, and every method that reaches the scheduler, the recorder or the nodes
-//! does so [`inside`](Sim::inside).
+//! does so [`inside`](Sim::inside). From there, what watches every attempt alike runs on [a third](crate::Host::on_checks_heap).
 
 use super::Sim;
 use crate::Launch;

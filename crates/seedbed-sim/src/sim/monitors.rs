@@ -126,7 +126,7 @@ impl<E: 'static> Monitors<E> {
     ) {
         if let Some(active) = &mut self.all[number] {
             let mut review = Review { view, requests: &mut self.requests, monitor: number };
-            method(&mut *active.monitor, &mut review);
+            view.0.host.run_check(|| method(&mut *active.monitor, &mut review));
         }
     }
 

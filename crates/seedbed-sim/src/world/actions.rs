@@ -40,6 +40,7 @@ impl World {
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
         self.network.closed_ports.set_powered(node, false);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
+            self.let_loop_run_out(node);
             self.cut_disk_power(node, id);
             self.end_process(node, waiting);
         } else if !self.nodes[node.index()].disk.unsynced().is_empty() {
@@ -53,6 +54,7 @@ impl World {
     pub fn kill(&mut self, node: NodeId, id: EventId, decided: bool) {
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.network.closed_ports.set_powered(node, true);
+            self.let_loop_run_out(node);
             self.keep_disk_powered(node, id, decided);
             self.end_process(node, waiting);
         }
@@ -61,7 +63,6 @@ impl World {
     /// Takes away the node's memory, the rest of its turn and the inputs that wait for it.
     fn end_process(&mut self, node: NodeId, waiting: VecDeque<Waiting>) {
         self.turns.processes.crash(node);
-        self.turns.busy_loops.spinning.remove(&node);
         self.record_crash(node);
         let mut commands = Vec::new();
         for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use seedbed_format::NodeId;
 
+use super::World;
+
 #[derive(Default)]
 pub(crate) struct BusyLoops {
     /// The nodes whose latest turn ended in one.
@@ -27,5 +29,18 @@ impl BusyLoops {
     /// The nodes that have been in such a loop, and have never shown that they can leave one.
     pub fn never_left(&self) -> BTreeSet<NodeId> {
         &self.entered - &self.left
+    }
+}
+
+impl World {
+    /// Finds out whether a node that will not run again would have left its loop, if it is in one and has never left one.
+    pub fn let_loop_run_out(&mut self, node: NodeId) {
+        let loops = &mut self.turns.busy_loops;
+        if loops.spinning.remove(&node)
+            && !loops.left.contains(&node)
+            && self.turns.processes.leaves_its_loop(node, &mut *self.host)
+        {
+            loops.left.insert(node);
+        }
     }
 }

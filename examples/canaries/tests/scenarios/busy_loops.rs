@@ -23,6 +23,7 @@ impl TokioNode for Yielder {
         while start.elapsed() < millis(length) {
             tokio::task::yield_now().await;
         }
+        std::fs::write("/tmp/ended", "yes").unwrap();
         link.emit(&());
         std::future::pending().await
     }
@@ -51,6 +52,35 @@ fn a_loop_that_outlasts_the_scenario_is_judged_to_its_end() {
     };
     assert_eq!(conclusion("5000"), "Passed");
     assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"));
+}
+
+#[seedbed::scenario(params(length = 0, stop = ""))]
+fn stopped_in_the_loop(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
+    let (length, stop): (u64, String) = (sim.param("length")?, sim.param("stop")?);
+    let (ada, start) = (sim.start("ada", length), Instant::now());
+    sim.never("what it would have done is not heard", event!(())).over(secs(0)..secs(6));
+    sim.run_for(secs(1))?;
+    match stop.as_str() {
+        "crash" => sim.crash(ada),
+        "kill" => sim.kill(ada),
+        _ => sim.pause(ada),
+    }
+    sim.run_for(secs(1))?;
+    sim.check("nor is it stored", sim.files(ada).is_empty())?;
+    sim.check("nor does it take time", start.elapsed() <= secs(2))
+}
+
+#[test]
+fn a_node_that_is_stopped_in_its_only_loop_fails_only_if_the_loop_would_not_have_ended() {
+    let mut runner = runner();
+    for stop in ["crash", "kill", "pause"] {
+        let mut conclusion = |length| {
+            let run = run("stopped_in_the_loop", &[("length", length), ("stop", stop)]);
+            format!("{:?}", crate::fixture::attempt(&mut runner, &run).conclusion)
+        };
+        assert_eq!(conclusion("5000"), "Passed", "{stop}");
+        assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"), "{stop}");
+    }
 }
 
 /// Spins until a thread has slept for this many milliseconds. Then takes turns with it at a spin lock.

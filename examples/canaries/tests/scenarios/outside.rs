@@ -1,7 +1,9 @@
 //! Code that runs in only some attempts changes no hash.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use seedbed::prelude::*;
 use seedbed::{Action, Prompt, Prompter, StandIn, StandIns, View};
@@ -125,10 +127,19 @@ fn a_log_and_a_prompter_do_not_move_the_scenarios_map_orders() {
     assert!(prompts > 0);
 }
 
-/// Sends a node the address of a new block of each size.
-fn send_addresses(sim: &mut Sim<Listener>, node: NodeId) {
+/// The address of a new block of each size.
+fn addresses() -> Vec<String> {
     let blocks = Vec::from_iter((1..40).map(|size| vec![0u8; size * size]));
-    sim.command(node, blocks.iter().map(|block| format!("{:p}", block.as_ptr())).collect());
+    blocks.iter().map(|block| format!("{:p}", block.as_ptr())).collect()
+}
+
+/// Notes the addresses that it finds at each event.
+struct Locator(Rc<RefCell<Vec<String>>>);
+
+impl seedbed::Monitor<Wordy> for Locator {
+    fn observe(&mut self, _: &seedbed::Seen<'_, Wordy>, _: &mut seedbed::Review<'_>) {
+        self.0.replace(addresses());
+    }
 }
 
 #[seedbed::scenario(faults = [restart, pause, prompt])]
@@ -137,6 +148,8 @@ fn addresses_after_each_action(sim: &mut Sim<Listener>) -> Outcome {
     sim.prompter(Mapper);
     let ada = sim.start("ada", ());
     let crowd = sim.start_many(2, ());
+    let located = Rc::new(RefCell::default());
+    sim.monitor(Locator(Rc::clone(&located)));
     type Act<'a> = &'a dyn Fn(&mut Sim<Listener>);
     let actions: [Act<'_>; 9] = [
         &|sim| _ = sim.run_for(secs(5)),
@@ -151,13 +164,18 @@ fn addresses_after_each_action(sim: &mut Sim<Listener>) -> Outcome {
     ];
     for action in actions {
         action(sim);
-        send_addresses(sim, ada);
+        let (of_condition, noted) = (Rc::new(RefCell::new(Vec::new())), located.take());
+        let note = Rc::clone(&of_condition);
+        let _watch = sim.watch(event!(_ if { note.replace(addresses()); true }));
+        sim.command(ada, [addresses(), noted].concat());
+        sim.run_for(millis(1))?;
+        sim.command(ada, of_condition.take());
     }
     sim.check("it fails on purpose", false)
 }
 
 #[test]
-fn the_scenarios_addresses_are_the_same_in_a_run_its_log_and_its_replay() {
+fn the_addresses_of_the_scenario_and_its_checks_are_the_same_in_a_run_its_log_and_its_replay() {
     let mut runner = runner();
     let strategies = [Strategy::Guided, Strategy::Dense, Strategy::Pct].repeat(3);
     for (seed, strategy) in (0..).zip(strategies.into_iter().chain([Strategy::Exhaustive])) {

@@ -230,3 +230,35 @@ fn a_thread_is_the_main_even_if_its_name_is_like_tokios(sim: &mut Sim<Tokio<Forg
     sim.start("ada", "thread".into());
     sim.wait(event!(()).times(2)).within(secs(2)).map(drop)
 }
+
+/// Starts a thread that emits, and gives up because it finds no key in the place that its configuration names.
+struct Quitter;
+
+impl TokioNode for Quitter {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    async fn run(place: String, link: Link<Self>) {
+        thread::spawn(move || (thread::sleep(millis(5)), link.emit(&())));
+        let key = if place == "file" { std::fs::read("/tmp/key").ok() } else { link.read("key") };
+        if key.is_some() {
+            std::future::pending().await
+        }
+    }
+}
+
+#[seedbed::scenario(params(place = ""))]
+fn quits(sim: &mut Sim<Tokio<Quitter>>) -> Outcome {
+    let place = sim.param("place")?;
+    sim.start("ada", place);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_run_that_gives_up_after_reading_the_disk_has_not_handed_over() {
+    for place in ["file", "value"] {
+        let conclusion = attempt(&mut runner(), &run("quits", &[("place", place)])).conclusion;
+        assert_eq!(conclusion.failure().expect(place).cause, "a node went on after its `main` had returned");
+    }
+}

@@ -10,15 +10,25 @@ use crate::entry;
 use crate::seal::memory::malloc;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::fault::refuse;
+use crate::seal::traps::profile;
 use crate::seal::{current, stop};
 
 /// The base for which `timespec_get` reads the calendar.
 const TIME_UTC: c_int = 1;
 
+/// The settings of `sysconf` that would tell of the real machine.
+fn setting(name: c_int) -> Option<c_long> {
+    match name {
+        libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => {
+            Some(entry::with_kernel(|kernel, _| kernel.processors()).into())
+        }
+        _ => profile::cache_setting(name),
+    }
+}
+
 interpose! {
-    fn sysconf(name: c_int) -> c_long
-    where true = is_sealed() && matches!(name, libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN) => {
-        entry::with_kernel(|kernel, _| kernel.processors()).into()
+    fn sysconf(name: c_int) -> c_long where Some(value) = is_sealed().then(|| setting(name)).flatten() => {
+        value
     }
 
     // The library answers this without the kernel, so no trap would see it.

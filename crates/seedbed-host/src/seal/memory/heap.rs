@@ -52,8 +52,10 @@ struct HeapState {
 pub(crate) struct Heap(ptr::NonNull<HeapState>);
 
 impl Heap {
-    /// The simulator's, which the scenario's monitors and conditions use too.
+    /// The simulator's.
     pub(crate) const SIMULATOR: Self = Self::at(layout::SIMULATORS_HEAP[0].start);
+    /// That of the scenario's monitors and conditions.
+    pub(crate) const CHECKS: Self = Self::at(layout::CHECKS_HEAP[0].start);
     /// That of the scenario's own lines.
     pub(crate) const SCENARIO: Self = Self::at(layout::SCENARIOS_HEAP[0].start);
 
@@ -192,22 +194,6 @@ impl Heap {
     pub(crate) fn split_off(self, size: usize) -> Self {
         // SAFETY: the pages are untouched, and stay mapped as long as this heap does.
         unsafe { Self::create(self.reserve_pages(size, 0), None, 0..0) }
-    }
-
-    /// The addresses of the block that contains this one.
-    ///
-    /// # Safety
-    /// It must lie in a block of this heap.
-    pub(super) unsafe fn block_around(self, address: usize) -> Range<usize> {
-        let block_at = |start: usize| {
-            // SAFETY: the search ends at the block's header, so the word lies in the block or is that header.
-            let word = unsafe { ((start - HEADER) as *const usize).read_volatile() };
-            let (heap, class) = (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS);
-            (heap == self.0.addr().get() && class < CLASSES)
-                .then(|| start..start + size_of_class(class) - HEADER)
-        };
-        let mut blocks = (0..=address / ALIGNMENT).rev().filter_map(|step| block_at(step * ALIGNMENT));
-        blocks.find(|block| block.contains(&address)).expect("a header precedes each block")
     }
 
     /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.

@@ -92,13 +92,17 @@ impl Region {
     }
 }
 
-/// The two heaps of [`Region::SIMULATOR`], as a first part and a reserve. They share its small pages.
+/// The three heaps of [`Region::SIMULATOR`], as a first part and a reserve. They share its small pages.
 pub(crate) const SIMULATORS_HEAP: [Range<usize>; 2] = {
     let Range { start, end } = Region::SIMULATOR.heap();
-    [start..start + SMALL_PAGES - FIRST_CHUNK, start + SMALL_PAGES..end - REGION_SPAN / 2]
+    [start..start + SMALL_PAGES - 2 * FIRST_CHUNK, start + SMALL_PAGES..end - REGION_SPAN / 2]
+};
+pub(crate) const CHECKS_HEAP: [Range<usize>; 2] = {
+    let [first, reserve] = [SIMULATORS_HEAP[0].end, SIMULATORS_HEAP[1].end];
+    [first..first + FIRST_CHUNK, reserve..reserve + REGION_SPAN / 4]
 };
 pub(crate) const SCENARIOS_HEAP: [Range<usize>; 2] =
-    [SIMULATORS_HEAP[0].end..SIMULATORS_HEAP[1].start, SIMULATORS_HEAP[1].end..Region::SIMULATOR.heap().end];
+    [CHECKS_HEAP[0].end..SIMULATORS_HEAP[1].start, CHECKS_HEAP[1].end..Region::SIMULATOR.heap().end];
 
 /// The addresses of one boot. Its heap starts in its first chunk, and goes on in its stripes and then in a span of its
 /// own, which also has room for its mappings and its side heap.

@@ -145,17 +145,6 @@ pub(crate) unsafe fn as_no_node<R>(image: &mut Image, code: impl FnOnce() -> R) 
     result
 }
 
-/// The block of the running node's heap that contains this address, if it lies in that heap.
-///
-/// # Safety
-/// The address must be in use, and not on a stack.
-pub(crate) unsafe fn block_around(address: usize) -> Option<Range<usize>> {
-    let (space, heap) = with_running(|running| (running.space, running.heap))?;
-    let is_in_heap = Region::NODES.heap().contains(&address) || space.parts()[0].contains(&address);
-    // SAFETY: the caller's promise. Only stacks and blocks lie there.
-    is_in_heap.then(|| unsafe { heap.block_around(address) })
-}
-
 /// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].
 pub(crate) fn runtime_stack_top() -> usize {
     with_running(|running| running.space.stack_top(Region::RUNTIMES)).expect("a node is running")

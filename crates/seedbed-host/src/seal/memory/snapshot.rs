@@ -7,6 +7,8 @@ use std::arch::x86_64::*;
 use std::ops::Range;
 use std::{array, mem};
 
+use crate::seal::traps::profile;
+
 const WORD: usize = size_of::<u64>();
 const LINE: usize = size_of::<Words>();
 const WORDS: usize = 8;
@@ -60,7 +62,6 @@ impl Snapshot {
     /// # Safety
     /// The cache lines that they touch must stay mapped, and no other thread may write to them.
     pub(super) unsafe fn of(ranges: &[Range<usize>]) -> Self {
-        // Detection writes to a static, so it comes before the copy.
         let routines = routines().next().expect("every x86-64 processor has SSE2");
         let mut snapshot = Self { routines, ..Self::empty() };
         let mut starts: Vec<_> =
@@ -159,11 +160,8 @@ struct Routines {
 
 /// The forms that this processor can run, fastest first.
 fn routines() -> impl Iterator<Item = Routines> {
-    let all = [
-        (is_x86_feature_detected!("avx512f"), AVX512),
-        (is_x86_feature_detected!("avx2"), AVX2),
-        (true, SSE2),
-    ];
+    let [has_avx2, has_avx512] = profile::real_vectors();
+    let all = [(has_avx512, AVX512), (has_avx2, AVX2), (true, SSE2)];
     all.into_iter().filter_map(|(is_supported, routines)| is_supported.then_some(routines))
 }
 

@@ -26,15 +26,21 @@ seal_state! {
 
 /// Maps the page that the server shares with its attempts.
 pub(crate) fn map() -> io::Result<()> {
+    // SAFETY: zeros are an empty page.
+    _ = PAGE.set(unsafe { map_shared() }?);
+    Ok(())
+}
+
+/// A value that this process shares with its forks.
+///
+/// # Safety
+/// Zeros must be a valid one.
+pub(crate) unsafe fn map_shared<T>() -> io::Result<&'static T> {
     let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS);
     // SAFETY: this replaces no mapping.
-    let start = unsafe { libc::mmap(ptr::null_mut(), size_of::<Page>(), protection, flags, -1, 0) };
-    if start == libc::MAP_FAILED {
-        return Err(io::Error::last_os_error());
-    }
-    // SAFETY: zeros are an empty page, and it is never unmapped.
-    PAGE.get_or_init(|| unsafe { &*start.cast() });
-    Ok(())
+    let start = unsafe { libc::mmap(ptr::null_mut(), size_of::<T>(), protection, flags, -1, 0) };
+    // SAFETY: the caller's promise, and it is never unmapped.
+    if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(unsafe { &*start.cast() }) }
 }
 
 /// The answer that an earlier attempt found to `question`, or else that of `find`.

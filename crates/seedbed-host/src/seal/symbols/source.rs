@@ -296,14 +296,6 @@ pub(crate) fn is_plumbing(line: &Location) -> bool {
     matches!(Source::Line(line.clone()).owner(), Owner::Plumbing)
 }
 
-/// The addresses of the executable's function or static that holds `address`.
-pub(crate) fn symbol_at(address: usize) -> Option<Range<usize>> {
-    let (bias, info) = (Executable::locate().bias(), DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?);
-    let (_, range) =
-        executable::symbols(&info.file, |range| range.contains(&address.wrapping_sub(bias)))?.next()?;
-    Some(bias + range.start..bias + range.end)
-}
-
 /// The name of the function of a shared library that holds `address`, if the library exports it.
 fn library_function_at(address: usize) -> Option<String> {
     // SAFETY: zero is a valid description, and the loader gives a C string or null for its name.

@@ -4,12 +4,14 @@
 //! whatever a hook may. They block no signal, so leaving one by a stack switch is harmless.
 
 pub(super) mod advice;
+mod approximations;
 pub(crate) mod containment;
 pub(crate) mod fault;
 pub(super) mod panics;
 pub(crate) mod patch;
 pub(crate) mod probe;
 pub(crate) mod processor;
+pub(crate) mod profile;
 pub(crate) mod spins;
 pub(super) mod vdso;
 
@@ -17,7 +19,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_ulong, c_void};
 use std::{mem, ptr};
 
-use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 use seedbed_format::protocol::Guard;
 
 use super::memory::mapped_files;
@@ -121,11 +123,10 @@ unsafe extern "C" fn on_illegal_instruction(signal: c_int, info: *mut libc::sigi
     }
 }
 
-/// Carries out an instruction that was made to fault, and returns its length. Any other gives `None`.
+/// Carries out a reading of the cycle counter, and returns its length. Any other gives `None`.
 fn emulate(instruction: [u8; 3], registers: &mut [libc::greg_t]) -> Option<i64> {
     const RDTSC: [u8; 2] = [0x0f, 0x31];
     const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
-    let [leaf, subleaf] = [REG_RAX, REG_RCX].map(|name| registers[name as usize] as u32);
     let mut set = |names: &[c_int], values: &[u32]| {
         names.iter().zip(values).for_each(|(&name, &value)| registers[name as usize] = value.into());
     };
@@ -139,8 +140,6 @@ fn emulate(instruction: [u8; 3], registers: &mut [libc::greg_t]) -> Option<i64> 
         return Some(3);
     } else if instruction.starts_with(&RDTSC) {
         set(&[REG_RAX, REG_RDX], &cycles());
-    } else if instruction.starts_with(&processor::TRAPPED_CPUID) {
-        set(&[REG_RAX, REG_RBX, REG_RCX, REG_RDX], &processor::cpuid(leaf, subleaf));
     } else {
         return None;
     }
@@ -151,11 +150,13 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     // SAFETY: the kernel passes the signal's description and the interrupted context.
     let (info, machine) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext) };
     // SAFETY: as above.
+    if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL && unsafe { processor::take_fault(machine) }
+    {
+        return;
+    }
+    // SAFETY: as above.
     let (registers, saved) = (&mut machine.gregs, unsafe { &*machine.fpregs });
     if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL {
-        if processor::let_leak(registers[REG_RIP as usize] as usize) {
-            return;
-        }
         // SAFETY: the processor fetched this instruction, and the kernel reports a refusal of it.
         let instruction = unsafe { *(registers[REG_RIP as usize] as *const [u8; 3]) };
         if let Some(length) = emulate(instruction, registers) {

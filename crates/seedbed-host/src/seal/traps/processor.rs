@@ -1,12 +1,11 @@
-//! The instructions with which code asks the processor about itself: `cpuid` and `rdtsc`.
+//! The instructions whose results depend on the processor.
 //!
-//! Libraries such as aws-lc take entropy from `rdrand` if `cpuid` lists it, and no kernel can trap `rdrand`. Only some
-//! can trap `cpuid`. So the server replaces each `cpuid` in the executable with a privileged instruction, and the
-//! handler of the resulting fault answers it, without the features that would not repeat.
+//! Only some kernels can trap `cpuid`, and none the rest. So the server replaces each one in the executable with a
+//! privileged instruction, and the handler of the resulting fault answers it from the [`profile`], or [computes](approximations) it.
 //!
-//! Code that executes `rdrand` without asking still gets the real one. Its first use is noticed in the same way, so that the run can be repeated.
+//! Libraries such as aws-lc take entropy from `rdrand` if `cpuid` lists it, which it never does. Code that executes `rdrand`
+//! without asking still gets the real one. Its first use is noticed in the same way, so that the run can be repeated.
 
-use std::arch::asm;
 use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,67 +13,106 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use elf::ElfBytes;
 use elf::endian::NativeEndian;
-use iced_x86::{Decoder, DecoderOptions, Mnemonic};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
+use memchr::arch::x86_64::sse2::memchr::Two;
 use seedbed_sim::SplitMix64;
 
-use super::{patch, spins};
+use super::{approximations, patch, profile, spins};
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::executable::{self, Executable};
 
-const CPUID: [u8; 2] = [0x0f, 0xa2];
-/// `rdmsr`, which only a kernel may execute, so no program contains it.
-pub(super) const TRAPPED_CPUID: [u8; 2] = [0x0f, 0x32];
-
-/// The instructions whose results differ between executions, and the second bytes of their opcodes.
-const LEAKS: [(Mnemonic, u8); 4] =
-    [(Mnemonic::Rdrand, 0xc7), (Mnemonic::Rdseed, 0xc7), (Mnemonic::Rdpid, 0xc7), (Mnemonic::Lsl, 0x03)];
+/// `rdmsr`, which only a kernel may execute.
+const TRAP: [u8; 2] = [0x0f, 0x32];
+/// The instructions whose results differ between executions.
+const LEAKS: [Mnemonic; 4] = [Mnemonic::Rdrand, Mnemonic::Rdseed, Mnemonic::Rdpid, Mnemonic::Lsl];
 
 seal_state! {
-    /// The addresses of those that are trapped, each with its first two bytes.
-    static TRAPPED_LEAKS: OnceCell<Vec<(usize, [u8; 2])>> = OnceCell::new();
-    /// Whether this attempt has executed one.
+    /// The instructions that are trapped, in the order of their addresses, each with its first two bytes.
+    static TRAPPED: OnceCell<Vec<(Instruction, [u8; 2])>> = OnceCell::new();
+    /// Whether this attempt has executed a leak.
     pub(crate) static HAS_LEAKED: Cell<bool> = Cell::new(false);
 }
 
-/// Makes every `cpuid`, `pause` and leak in the executable's functions fault.
+/// Makes all those instructions in the executable's functions fault, and every `pause`.
 pub(crate) fn trap_instructions() {
-    let (own, mut leaks, mut pauses) = ((real_cpuid as *const ()).addr(), Vec::new(), Vec::new());
-    for function in functions_with_opcodes().into_iter().flatten().filter(|code| !code.contains(&own)) {
+    let own = [(profile::real_cpuid as *const ()).addr(), (profile::real_saved_states as *const ()).addr()];
+    let (mut trapped, mut pauses) = (Vec::new(), Vec::new());
+    for function in functions_with_opcodes().into_iter().flatten().filter(|code| !own.contains(&code.start)) {
         // SAFETY: the function's code is mapped, and the slice is not used once the code changes.
         let code = unsafe { std::slice::from_raw_parts(function.start as *const u8, function.len()) };
-        // The two bytes also occur inside other instructions, so the function is decoded from its start.
+        // The bytes also occur inside other instructions, so the function is decoded from its start.
         let instructions =
             Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE).into_iter();
-        for each in Vec::from_iter(instructions.take_while(|each| !each.is_invalid())) {
-            let address = each.ip() as usize;
-            // SAFETY: the instruction is there, and the only other thread is waiting.
-            unsafe {
-                if each.mnemonic() == Mnemonic::Cpuid {
-                    patch::overwrite(each.next_ip() as usize - CPUID.len(), &TRAPPED_CPUID);
-                } else if each.mnemonic() == Mnemonic::Pause && each.len() == spins::PAUSE.len() {
-                    pauses.push(address);
-                } else if LEAKS.iter().any(|(leak, _)| *leak == each.mnemonic()) {
-                    leaks.push((address, *(address as *const [u8; 2])));
-                }
+        for each in instructions.take_while(|each| !each.is_invalid()) {
+            if each.mnemonic() == Mnemonic::Pause && each.len() == spins::PAUSE.len() {
+                pauses.push(each.ip() as usize);
+            } else if matches!(each.mnemonic(), Mnemonic::Cpuid | Mnemonic::Xgetbv)
+                || LEAKS.contains(&each.mnemonic())
+                || approximations::operation(&each).is_some()
+            {
+                // SAFETY: the instruction is there.
+                trapped.push((each, unsafe { *(each.ip() as *const [u8; 2]) }));
             }
         }
     }
-    // SAFETY: as above. Functions can have several names, so none is changed until all have been decoded.
-    leaks.iter().for_each(|&(address, _)| unsafe { patch::overwrite(address, &TRAPPED_CPUID) });
-    _ = TRAPPED_LEAKS.set(leaks);
-    // SAFETY: as above.
-    unsafe { spins::trap(pauses) };
+    trapped.sort_by_key(|(each, _)| each.ip());
+    // SAFETY: the only other thread is waiting. Functions can have several names, so none is changed until all have been decoded.
+    unsafe {
+        TRAPPED
+            .get_or_init(|| trapped)
+            .iter()
+            .for_each(|(each, _)| patch::overwrite(each.ip() as usize, &TRAP));
+        spins::trap(pauses);
+    }
+    profile::prepare();
 }
 
-/// Takes the fault of an instruction. If that is a leak, it notes it and puts it back, so that it can be executed.
-pub(super) fn let_leak(address: usize) -> bool {
-    let Some((_, bytes)) = TRAPPED_LEAKS.get().into_iter().flatten().find(|(at, _)| *at == address) else {
+/// Takes the fault of an instruction, and says whether it was trapped here. It is then either carried out, or put back.
+///
+/// # Safety
+/// `machine` must be the context of the fault.
+pub(super) unsafe fn take_fault(machine: &mut libc::mcontext_t) -> bool {
+    use libc::{REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP};
+    let (trapped, registers) = (TRAPPED.get().map_or(&[][..], Vec::as_slice), &mut machine.gregs);
+    let Ok(place) = trapped.binary_search_by_key(&registers[REG_RIP as usize], |(each, _)| each.ip() as i64)
+    else {
         return false;
     };
-    HAS_LEAKED.set(true);
-    // SAFETY: these are the instruction's own bytes.
-    unsealed(|| unsafe { patch::overwrite(address, bytes) });
+    let (instruction, bytes) = &trapped[place];
+    let [eax, ecx] = [REG_RAX, REG_RCX].map(|name| registers[name as usize] as u32);
+    let mut set = |values: &[u32]| {
+        let names = [REG_RAX, REG_RDX, REG_RBX, REG_RCX].into_iter();
+        names.zip(values).for_each(|(name, &value)| registers[name as usize] = value.into());
+    };
+    match instruction.mnemonic() {
+        Mnemonic::Cpuid => {
+            let [eax, ebx, ecx, edx] = profile::cpuid(eax, ecx);
+            set(&[eax, edx, ebx, ecx]);
+        }
+        Mnemonic::Xgetbv => set(&[profile::saved_states() as u32, (profile::saved_states() >> 32) as u32]),
+        mnemonic if LEAKS.contains(&mnemonic) || profile::IS_NATIVE.get() => {
+            HAS_LEAKED.set(HAS_LEAKED.get() || LEAKS.contains(&mnemonic));
+            // SAFETY: these are the instruction's own bytes.
+            unsealed(|| unsafe { patch::overwrite(instruction.ip() as usize, bytes) });
+            return true;
+        }
+        // SAFETY: the caller's promise.
+        _ => unsafe { approximations::emulate(instruction, machine) },
+    }
+    machine.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true
+}
+
+/// Whether these bytes may begin an instruction that is trapped, after its prefixes.
+fn may_be_trapped(bytes: &[u8]) -> bool {
+    matches!(
+        bytes,
+        [0x0f, 0xa2 | 0xc7 | 0x03 | 0x52 | 0x53, ..]
+            | [0x0f, 0x01, 0xd0, ..]
+            | [0xf3, 0x90, ..]
+            | [0xc5, _, 0x52 | 0x53, ..]
+            | [0xc4, _, _, 0x52 | 0x53, ..]
+    )
 }
 
 fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
@@ -83,13 +121,14 @@ fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
     let text = file.section_header_by_name(".text").ok()??;
     let code = file.section_data(&text).ok()?.0;
     // The usual search would ask the processor for its features, and `std` would keep the real answer for every node.
-    let search = memchr::arch::x86_64::sse2::memchr::Two::new(CPUID[0], spins::PAUSE[0])?;
-    let is_wanted = |bytes: &[u8; 2]| {
-        [CPUID, spins::PAUSE].contains(bytes) || LEAKS.iter().any(|&(_, opcode)| *bytes == [CPUID[0], opcode])
-    };
-    let offsets = search.iter(code).filter(|&offset| code[offset..].first_chunk().is_some_and(is_wanted));
+    let searches = [Two::new(0x0f, 0xf3)?, Two::new(0xc4, 0xc5)?];
+    let offsets = searches
+        .iter()
+        .flat_map(|search| search.iter(code))
+        .filter(|&offset| may_be_trapped(&code[offset..]));
     let start = Executable::locate().bias() + text.sh_addr as usize;
-    let places = Vec::from_iter(offsets.map(|offset| start + offset));
+    let mut places = Vec::from_iter(offsets.map(|offset| start + offset));
+    places.sort();
     let has_place = |code: &Range<usize>| {
         places
             .get(places.partition_point(|&place| place < code.start))
@@ -114,39 +153,6 @@ fn unwindable_functions(file: &ElfBytes<'_, NativeEndian>) -> Option<Vec<Range<u
         }
     }
     Some(functions)
-}
-
-/// The only `cpuid` that stays in place.
-#[inline(never)]
-fn real_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
-    let (eax, rbx, ecx, edx): (u32, u64, u32, u32);
-    // SAFETY: every x86-64 processor has the instruction. The compiler reserves `rbx`, so it is put back.
-    unsafe {
-        asm!("mov {0}, rbx", "cpuid", "xchg {0}, rbx", out(reg) rbx, inout("eax") leaf => eax,
-            inout("ecx") subleaf => ecx, out("edx") edx);
-    }
-    [eax, rbx as u32, ecx, edx]
-}
-
-/// What sealed code gets from `cpuid`, in `eax`, `ebx`, `ecx` and `edx`.
-pub(super) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
-    const RDRAND: u32 = 1 << 30;
-    const RDSEED: u32 = 1 << 18;
-    const CORE_ID: u32 = 0xff << 24;
-    /// Crates that find this calibrate the cycle counter against the clock, and would differ by processor.
-    const STEADY_COUNTER: u32 = 1 << 8;
-    let [eax, ebx, ecx, edx] = real_cpuid(leaf, subleaf);
-    match (leaf, subleaf) {
-        (1, _) => [eax, ebx & !CORE_ID, ecx & !RDRAND, edx],
-        (7, 0) => [eax, ebx & !RDSEED, ecx, edx],
-        // These describe the topology, and `edx` is the id of the core.
-        (0xb | 0x1f | 0x8000_0026, _) => [eax, ebx, ecx, 0],
-        // The ids of the core and of its memory node, and on a hybrid processor the kind of core.
-        (0x8000_001e, _) => [0, ebx & !0xff, ecx & !0xff, edx],
-        (0x1a, _) => [0; 4],
-        (0x8000_0007, _) => [eax, ebx, ecx, edx & !STEADY_COUNTER],
-        _ => [eax, ebx, ecx, edx],
-    }
 }
 
 /// What sealed code gets from `rdtsc`, when its monotonic clock reads `nanos`.

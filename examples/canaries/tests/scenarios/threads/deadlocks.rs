@@ -2,17 +2,39 @@
 
 use std::hint::black_box;
 use std::iter::repeat_n;
-use std::sync::{Arc, Barrier, Mutex, RwLock, mpsc};
+use std::sync::{Arc, Barrier, Mutex, Once, RwLock, mpsc};
 use std::thread;
 
 use seedbed::{Blocking, BlockingNode, Link, Outcome, Signal, Sim, Tokio, TokioNode};
 use seedbed_format::Conclusion;
 
 use super::{Main, ProgramLink, program};
-use crate::fixture::{attempt, run, runner};
+use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 14] = [
+const DEADLOCKS: [(&str, Main, &str); 20] = [
+    (
+        "shared-mutex",
+        |_| twice_beside_a_sharer(Mutex::new(()), |it| drop((it.lock(), it.lock()))),
+        "for a lock",
+    ),
+    (
+        "shared-rwlock",
+        |_| twice_beside_a_sharer(RwLock::new(()), |it| drop((it.read(), it.write()))),
+        "for a lock",
+    ),
+    (
+        "shared-parking",
+        |_| twice_beside_a_sharer(parking_lot::RwLock::new(()), |it| drop((it.read(), it.write()))),
+        "for a lock",
+    ),
+    (
+        "shared-once",
+        |_| twice_beside_a_sharer(Once::new(), |it| it.call_once(|| it.call_once(|| ()))),
+        "for a lock",
+    ),
+    ("crossed-beside-sharers", crossed_beside_sharers, "waits for a lock"),
+    ("handed-and-locked-again", |link| handed_over(link, true), "waits for a lock"),
     ("beside-a-pool", locked_twice_beside_a_pool, "thread locker waits for a lock"),
     (
         "parking-beside-rayon",
@@ -37,7 +59,11 @@ const DEADLOCKS: [(&str, Main, &str); 14] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 7] = [
+const IDLERS: [(&str, Main); 11] = [
+    ("handed-over", |link| handed_over(link, false)),
+    ("boxed-guards", two_boxed_guards),
+    ("c-gate", c_gate),
+    ("late-reader", late_reader),
     ("scoped-pool", scoped_pool),
     ("rayon-job", held_by_a_rayon_job),
     ("rayon-caller", held_by_a_caller_of_rayon),
@@ -230,6 +256,112 @@ fn closed_gate(link: ProgramLink) -> String {
     loop {
         thread::park();
     }
+}
+
+/// Starts a thread that could use `shared`, and waits for good on a channel.
+fn idle_with(shared: Arc<impl Send + Sync + 'static>) {
+    let (jobs, queue) = mpsc::channel::<()>();
+    std::mem::forget(jobs);
+    thread::spawn(move || queue.iter().for_each(|()| _ = black_box(&*shared)));
+}
+
+fn twice_beside_a_sharer<L: Send + Sync + 'static>(lock: L, take_twice: fn(&L)) -> String {
+    let lock = Arc::new(lock);
+    idle_with(lock.clone());
+    take_twice(&lock);
+    unreachable!("it is in a deadlock")
+}
+
+fn crossed_beside_sharers(_: ProgramLink) -> String {
+    let shared = Arc::new(([Mutex::new(()), Mutex::new(())], Barrier::new(2)));
+    (0..2).for_each(|_| idle_with(shared.clone()));
+    let cross = |first: usize| drop((shared.0[first].lock(), shared.1.wait(), shared.0[1 - first].lock()));
+    thread::scope(|scope| (scope.spawn(|| cross(0)), cross(1)).1);
+    unreachable!("it is in a deadlock")
+}
+
+fn idle_for_good(link: ProgramLink) -> String {
+    thread::sleep(seedbed::millis(2));
+    link.emit(&"idle".into());
+    loop {
+        thread::park();
+    }
+}
+
+/// Hands a lock straight to a waiter. That either takes it again while this thread idles, or idles while this thread wants it.
+fn handed_over(link: ProgramLink, takes_it_again: bool) -> String {
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let held = LOCK.lock();
+    thread::spawn(move || (LOCK.lock(), takes_it_again.then(|| LOCK.lock()), idle_for_good(link)).2);
+    thread::sleep(seedbed::millis(1));
+    parking_lot::MutexGuard::unlock_fair(held);
+    if takes_it_again { idle_for_good(link) } else { format!("{:?}", LOCK.lock()) }
+}
+
+/// One idle thread holds two wanted locks, and has their guards on the heap.
+fn two_boxed_guards(link: ProgramLink) -> String {
+    let locks = Vec::from_iter((0..2).map(|_| &*Box::leak(Box::new(Mutex::new(())))));
+    let _guards = black_box(Vec::from_iter(locks.iter().map(|lock| lock.lock())));
+    locks.into_iter().for_each(|lock| _ = thread::spawn(|| drop(lock.lock())));
+    idle_for_good(link)
+}
+
+fn c_gate(link: ProgramLink) -> String {
+    let gate = Box::into_raw(Box::new(libc::PTHREAD_RWLOCK_INITIALIZER)) as usize;
+    // SAFETY: the lock is initialised, and is never freed.
+    unsafe {
+        libc::pthread_rwlock_wrlock(gate as _);
+        thread::spawn(move || libc::pthread_rwlock_rdlock(gate as _));
+        thread::spawn(move || libc::pthread_rwlock_wrlock(gate as _));
+    }
+    idle_for_good(link)
+}
+
+/// A second reader idles with the lock, and the first comes back to write.
+fn late_reader(link: ProgramLink) -> String {
+    static LOCK: RwLock<()> = RwLock::new(());
+    let held = LOCK.read();
+    thread::spawn(move || (LOCK.read(), idle_for_good(link)).1);
+    thread::sleep(seedbed::millis(1));
+    drop(held);
+    format!("{:?}", LOCK.write())
+}
+
+/// Emits more events than one reply holds, before and after its lock must be watched.
+struct Talker;
+
+impl BlockingNode for Talker {
+    type Config = ();
+    type Command = ();
+    type Event = u32;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        static GATE: Mutex<()> = Mutex::new(());
+        (0..700).for_each(|number| link.emit(&number));
+        let _closed = GATE.lock();
+        thread::spawn(|| drop(GATE.lock()));
+        thread::sleep(seedbed::millis(1));
+        loop {
+            thread::park();
+        }
+    }
+}
+
+#[seedbed::scenario]
+fn talkers(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
+    (0..20).try_for_each(|number| (sim.start(&format!("node{number}"), ()), sim.run_for(seedbed::secs(1))).1)
+}
+
+#[test]
+fn an_attempt_that_is_executed_again_to_watch_locks_gives_its_log_once() {
+    let (ending, events) = events(&mut runner(), &run("talkers", &[]));
+    let expected = Vec::from_iter((0..20).flat_map(|_| 0..700).map(|number| number.to_string()));
+    assert!(
+        ending.conclusion == Conclusion::Passed && events == expected,
+        "{:?} {}",
+        ending.conclusion,
+        events.len()
+    );
 }
 
 /// Idles until a signal comes, and then takes a lock twice.

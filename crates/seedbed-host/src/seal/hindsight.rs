@@ -1,0 +1,92 @@
+//! Executing an attempt again, when it finds that it should have been watching something from the start.
+//!
+//! An attempt repeats exactly, and watching changes nothing. So the process notes each *subject* that it has missed, sends
+//! nothing more, and runs on to find the rest. The server then starts another, which watches them all and sends only
+//! what the runner has not had yet.
+//!
+//! Invariant: the record is mapped before the first fork, and a server runs one attempt at a time.
+
+use std::cell::{Cell, OnceCell};
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use super::state::seal_state;
+use super::stop;
+use super::symbols::memo;
+
+/// It means something only to the watcher.
+pub(crate) type Subject = [u64; 4];
+
+struct Record {
+    /// How many replies the runner had been sent when the latest process fell silent.
+    replies: AtomicUsize,
+    count: AtomicUsize,
+    subjects: [[AtomicU64; 4]; 1 << 16],
+}
+
+seal_state! {
+    static RECORD: OnceCell<&'static Record> = OnceCell::new();
+    /// How many subjects this process watches, and how many replies earlier ones have sent.
+    static INHERITED: Cell<(usize, usize)> = Cell::new((0, 0));
+    static REPLIES: Cell<usize> = Cell::new(0);
+}
+
+fn record() -> &'static Record {
+    RECORD.get().expect("the server has mapped it")
+}
+
+/// Maps the record that the server shares with its attempts.
+pub(super) fn map() -> io::Result<()> {
+    // SAFETY: zeros are an empty record.
+    _ = RECORD.set(unsafe { memo::map_shared() }?);
+    Ok(())
+}
+
+/// In the server, after each process: whether another must execute the attempt. If not, the next attempt starts afresh.
+pub(crate) fn is_another_due(is_allowed: bool) -> bool {
+    let is_due = is_allowed && has_missed();
+    let Record { replies, count, .. } = record();
+    INHERITED.set(if is_due { (count.load(Relaxed), replies.load(Relaxed)) } else { (0, 0) });
+    count.store(INHERITED.get().0, Relaxed);
+    is_due
+}
+
+/// Whether the latest process has missed a subject.
+pub(crate) fn has_missed() -> bool {
+    record().count.load(Relaxed) > INHERITED.get().0
+}
+
+/// Whether this process has anything to watch.
+#[inline]
+pub(crate) fn is_watching() -> bool {
+    INHERITED.get().0 > 0
+}
+
+fn subjects(count: usize) -> impl Iterator<Item = Subject> {
+    record().subjects[..count].iter().map(|words| words.each_ref().map(|word| word.load(Relaxed)))
+}
+
+/// What this process must watch from its start.
+pub(crate) fn watched() -> impl Iterator<Item = Subject> {
+    subjects(INHERITED.get().0)
+}
+
+/// Has the attempt executed again, watching `subject` too.
+pub(crate) fn note_missed(subject: Subject) {
+    let count = record().count.load(Relaxed);
+    if subjects(count).any(|known| known == subject) {
+        return;
+    }
+    if !has_missed() {
+        record().replies.store(REPLIES.get().max(INHERITED.get().1), Relaxed);
+    }
+    let place = record().subjects.get(count).unwrap_or_else(|| stop::die("too many locks need watching"));
+    place.iter().zip(subject).for_each(|(word, value)| word.store(value, Relaxed));
+    record().count.store(count + 1, Relaxed);
+}
+
+/// Counts a reply, and says whether it is this process's to send.
+pub(crate) fn is_reply_due() -> bool {
+    REPLIES.replace(REPLIES.get() + 1) >= INHERITED.get().1 && !has_missed()
+}

@@ -111,13 +111,14 @@ impl Tally {
     }
 
     fn write_coverage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let reached = self.reached();
-        if !reached.is_empty() {
-            writeln!(f, "Reached")?;
-        }
-        for (name, reached) in reached {
-            let (times, runs) = (grouped(reached.times), counted(reached.runs, "run"));
-            writeln!(f, "  {:<36} {times:>13} in {runs}", printable(name))?;
+        for (title, counts) in [("Reached", self.reached()), ("Went nowhere", self.unheard())] {
+            if !counts.is_empty() {
+                writeln!(f, "{title}")?;
+            }
+            for (name, sum) in counts {
+                let (times, runs) = (grouped(sum.times), counted(sum.runs, "run"));
+                writeln!(f, "  {:<36} {times:>13} in {runs}", printable(name))?;
+            }
         }
         for (scenario, check) in self.unexercised() {
             writeln!(f, "Never exercised: {} in {}", printable(check), printable(scenario))?;

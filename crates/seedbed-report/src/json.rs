@@ -215,6 +215,7 @@ pub struct SummaryLine<'a> {
     unexercised: Vec<&'a str>,
     unused_faults: Vec<&'a str>,
     inconclusive_attempts: u64,
+    unheard: BTreeMap<&'a str, u64>,
     reached: BTreeMap<&'a str, u64>,
     exercised: BTreeMap<&'a str, u64>,
 }
@@ -246,6 +247,7 @@ impl<'a> SummaryLine<'a> {
             unexercised: names(tally.unexercised()),
             unused_faults: names(tally.unused_faults()),
             inconclusive_attempts: tally.unfinished_attempts(),
+            unheard: tally.unheard().into_iter().map(|(kind, sum)| (kind, sum.times)).collect(),
             reached: tally.reached().into_iter().map(|(name, reached)| (name, reached.times)).collect(),
             exercised: tally.exercised().into_iter().map(|(name, sum)| (name, sum.times)).collect(),
         }

@@ -81,9 +81,11 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     text += &table("Never exercised", ["Scenario", "Check"], tally.unexercised().into_iter().map(pairs));
     let unused = tally.unused_faults().into_iter().map(pairs);
     text += &table("Allowed but never occurred", ["Scenario", "Fault"], unused);
-    for (title, what, counts) in
-        [("Reached", "Situation", tally.reached()), ("Exercised", "Check or rule", tally.exercised())]
-    {
+    for (title, what, counts) in [
+        ("Reached", "Situation", tally.reached()),
+        ("Exercised", "Check or rule", tally.exercised()),
+        ("Went nowhere", "Traffic", tally.unheard()),
+    ] {
         let rows = counts.into_iter().map(|(name, of)| [code(name), grouped(of.times), grouped(of.runs)]);
         text += &table(title, [what, "Times", "Runs"], rows);
     }

@@ -24,6 +24,7 @@ impl Reached {
 pub(crate) struct Sum {
     pub reached: BTreeMap<String, Reached>,
     pub exercised: BTreeMap<String, Reached>,
+    pub unheard: BTreeMap<String, Reached>,
     /// The longest name of each, since a large run calls some by their ids, and whether it ever held.
     sometimes: BTreeMap<GroupId, (String, bool)>,
     faults: BTreeMap<String, bool>,
@@ -34,6 +35,7 @@ impl Sum {
         let count = |sum: &mut Reached, times| sum.add(Reached { times, runs: u64::from(times > 0) });
         merge(&mut self.reached, &coverage.reached, count);
         merge(&mut self.exercised, &coverage.exercised, count);
+        merge(&mut self.unheard, &coverage.unheard, count);
         for (name, held) in &coverage.sometimes {
             let (longest, ever) = self.sometimes.entry(GroupId::of_sometimes(name)).or_default();
             if name.len() > longest.len() {

@@ -18,7 +18,7 @@ pub use saved::Saved;
 use crate::Status;
 use crate::text::clipped;
 use groups::{FailureGroups, MESSAGE_MAX};
-use seedbed_format::RunOutcome;
+use seedbed_format::{Extent, RunOutcome};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -181,6 +181,10 @@ impl Tally {
             *self.failed.entry(number / 64).or_default() |= bit;
         }
 
+        // A run that was not tried again has its reason here, and no unfinished attempt is listed for it.
+        if let (RunOutcome::Inconclusive, Extent::CutShort(why)) = (verdict.outcome, &verdict.extent) {
+            self.unfinished(number, why);
+        }
         self.totals.add(verdict.outcome);
         self.planned += u64::from(self.is_open_ended);
         self.datagrams += verdict.datagrams;
@@ -327,6 +331,11 @@ impl Tally {
     /// How often each named situation occurred, over all scenarios.
     pub(crate) fn reached(&self) -> BTreeMap<&str, Reached> {
         self.over_scenarios(|coverage| &coverage.reached)
+    }
+
+    /// How much traffic of each kind went nowhere, over all scenarios.
+    pub(crate) fn unheard(&self) -> BTreeMap<&str, Reached> {
+        self.over_scenarios(|coverage| &coverage.unheard)
     }
 
     /// How often each check, and each rule of a check, had something to judge, over all scenarios.

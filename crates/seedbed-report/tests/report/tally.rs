@@ -55,6 +55,20 @@ fn the_worst_verdict_sets_the_exit_status() {
 }
 
 #[test]
+fn traffic_that_went_nowhere_is_summed_and_a_run_that_missed_some_says_why() {
+    let mut pass = verdict(RunOutcome::Pass);
+    pass.coverage.unheard.insert("tcp dials".into(), 3);
+    let extent = Extent::CutShort("TCP traffic would have reached a node".into());
+    let missed = Verdict { outcome: RunOutcome::Inconclusive, extent, ..pass.clone() };
+
+    let tally = tally_of(2, &[pass, missed]);
+
+    assert_eq!(to_value(SummaryLine::new(None, &tally)).unwrap()["unheard"], json!({"tcp dials": 6}));
+    let said = tally.to_string();
+    assert!(said.contains("Went nowhere\n  tcp dials") && said.contains("1 × TCP traffic would"), "{said}");
+}
+
+#[test]
 fn passes_are_not_green_until_every_run_and_audit_agrees() {
     let mut tally = tally_of(2, &[verdict(RunOutcome::Pass)]);
     assert_eq!(tally.status(), Status::Inconclusive);

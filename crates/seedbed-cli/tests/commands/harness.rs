@@ -193,7 +193,9 @@ fn fails_is_not_met_by_a_check_that_judged_nothing_and_another_failure_is_saved(
 #[test]
 fn a_kept_failure_is_quiet_once_fixed_and_is_red_when_stale_or_damaged() {
     let project = Project::new();
-    let caught = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let measured = crate::trials::keep(&project, &project.catch("").1);
+    let caught = Trace::read(measured.as_ref()).unwrap();
+    fs::remove_file(measured).unwrap();
     // Changing a parameter of the kept run stands in for changing the code.
     let after_setting = |name: &str, value: &str| {
         let mut trace = caught.clone();

@@ -39,3 +39,16 @@ fn an_executable_that_is_started_without_cargo_looks_in_its_own_package() {
     // The current directory is not where it was compiled, so the file here is not its own.
     project.test("env -u CARGO_MANIFEST_DIR", "kept_regressions_of_red").exits(0);
 }
+
+#[test]
+fn an_executable_that_cannot_find_its_package_is_red_unless_told_that_nothing_is_kept() {
+    let project = Project::new();
+    let test =
+        |more: &str| project.test(&format!("CARGO_MANIFEST_DIR=gone {more}"), "kept_regressions_of_red");
+    test("").exits(RED).says("SEEDBED_REGRESSIONS=none");
+    test("SEEDBED_REGRESSIONS=no").exits(RED).says("its only value is `none`");
+    test("SEEDBED_REGRESSIONS=none").exits(0);
+    // The variable turns off nothing that can be found.
+    project.sh(project.test("", "red").offered("keep")).exits(0);
+    test("SEEDBED_REGRESSIONS=none").exits(RED).says("is back");
+}

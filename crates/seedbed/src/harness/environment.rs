@@ -24,7 +24,10 @@ const JOBS: &str = "SEEDBED_JOBS";
 // Without shrinking, three mutants' tests took about 0 s in place of 8 to 22 s. It stays on because a failure otherwise
 // has no artifact, so turn it off only for mutation testing. See `journal/mutants.md`.
 const SHRINK: &str = "SEEDBED_SHRINK";
-const VARIABLES: [&str; 4] = [SEED, SEEDS, JOBS, SHRINK];
+// A test that cannot find its package is red, since it cannot know whether that has kept regressions. Set this to `none`
+// for an executable that has been moved away from a package without any. See `journal/bugs/TB7-regressions-skipped.md`.
+pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
+const VARIABLES: [&str; 5] = [SEED, SEEDS, JOBS, SHRINK, REGRESSIONS];
 
 /// The test runner already runs a test per core, so one test does not take them all.
 const JOBS_DEFAULT_MAX: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -62,12 +65,14 @@ impl Environment {
         let runner = Runner::start(&build, Options::default())?;
         runner.warnings().for_each(|warning| warn(&warning));
         let cores = thread::available_parallelism()?;
+        let is_none = |text: &str| (text == "none").then_some(()).ok_or("its only value is `none`");
+        let has_no_regressions = variable(REGRESSIONS, is_none)?.is_some();
         Ok(Self {
             out: std::path::absolute(target.join("seedbed"))?,
             build,
             origins: runner.scenarios().iter().map(|one| (one.name.clone(), one.origin.clone())).collect(),
             recipe: recipe_of_this_test(),
-            kept: Kept::read(&runner, compiled_in)?,
+            kept: Kept::read(&runner, compiled_in, has_no_regressions)?,
             seed: variable(SEED, Seeds::parse_one)?,
             seeds: variable(SEEDS, str::parse)?,
             jobs: variable(JOBS, str::parse::<NonZeroU16>)?.map_or(cores.min(JOBS_DEFAULT_MAX), Into::into),

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use seedbed_format::{KnownFailures, Trace};
 use seedbed_runner::{Error, Options, Package, Regressions, Runner};
 
+use super::environment::REGRESSIONS;
 use super::regressions::build_with_own_features;
 use super::siblings::has_no_scenario;
 use super::warn;
@@ -25,8 +26,18 @@ pub(super) struct Kept {
 }
 
 impl Kept {
-    pub fn read(runner: &Runner, compiled_in: Option<&str>) -> Result<Self, Error> {
-        let directory = package_directory(compiled_in);
+    /// It is an error if the package cannot be found, unless the user says that it `has_none`.
+    pub fn read(runner: &Runner, compiled_in: Option<&str>, has_none: bool) -> Result<Self, Error> {
+        let directory = match package_directory(compiled_in) {
+            Some(directory) => directory,
+            None if has_none => return Ok(Self::default()),
+            None => {
+                return Err(Error::Input(format!(
+                    "the package's directory is not here, so its kept regressions cannot be tried. Start the tests \
+                     in it, or name it in CARGO_MANIFEST_DIR. If it has none, set {REGRESSIONS}=none"
+                )));
+            }
+        };
         let ours: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
         let (mut kept, mut foreign) = (Self::default(), Vec::new());
         for target in &ours {
@@ -132,17 +143,10 @@ fn has_scenario_with_own_features(runner: &Runner, trace: &Trace) -> bool {
 
 /// Where the package is. Cargo and nextest say so. An executable that is started by itself looks where it was compiled,
 /// and then, if it has been moved to another machine, in the current directory.
-fn package_directory(compiled_in: Option<&str>) -> PathBuf {
-    let compiled_in = compiled_in.map(PathBuf::from).filter(|directory| directory.is_dir());
-    env::var_os("CARGO_MANIFEST_DIR").map(PathBuf::from).or(compiled_in).unwrap_or_else(|| {
-        if !Regressions::exist_in(Path::new("")) {
-            warn(
-                "warning: kept regressions are not tried, if there are any, because the package's directory is not \
-                 here. Start the tests in it, or name it in CARGO_MANIFEST_DIR.",
-            );
-        }
-        PathBuf::new()
-    })
+fn package_directory(compiled_in: Option<&str>) -> Option<PathBuf> {
+    let named = env::var_os("CARGO_MANIFEST_DIR").map(PathBuf::from).or(compiled_in.map(PathBuf::from));
+    let here = || Regressions::exist_in(Path::new("")).then(PathBuf::new);
+    named.filter(|directory| directory.is_dir()).or_else(here)
 }
 
 /// The complaint about a file that no test tries.

@@ -38,6 +38,8 @@ pub(crate) struct UnixSocket {
     pub options: Options,
     /// The name that it is bound to.
     pub path: Option<Vec<u8>>,
+    /// The name of its peer, which it still knows once that has closed.
+    pub peer_path: Option<Vec<u8>>,
     /// The file that binding made, unless the name is abstract.
     pub file: Option<InodeId>,
 }
@@ -58,13 +60,23 @@ impl Channel {
             return Err(Errno::ESOCKTNOSUPPORT);
         }
         Ok(Self {
-            socket: Some(UnixSocket { options: Options::new(libc::AF_UNIX, kind), path: None, file: None }),
+            socket: Some(UnixSocket {
+                options: Options::new(libc::AF_UNIX, kind),
+                path: None,
+                peer_path: None,
+                file: None,
+            }),
             ..Self::default()
         })
     }
 
     pub fn is_connected(&self) -> bool {
         self.peer != Peer::None
+    }
+
+    /// The other end, while that is open.
+    pub fn open_peer(&self) -> Option<ObjectId> {
+        if let Peer::Open(peer) = self.peer { Some(peer) } else { None }
     }
 
     fn options(&self) -> Option<&Options> {
@@ -175,12 +187,11 @@ pub(crate) fn readiness(kernel: &Kernel, id: ObjectId) -> i32 {
     match end.options() {
         None if kernel.descriptors[id].can_read() => readable | when(end.reading_shut, EPOLLHUP),
         None => when(used + libc::PIPE_BUF <= PIPE_CAPACITY, EPOLLOUT) | when(end.writing_shut, EPOLLERR),
-        Some(options) if options.listening => 0,
         Some(options) => {
-            let has_hung_up =
-                end.reading_shut && end.writing_shut || end.follows_peer() && !end.is_connected();
+            let has_hung_up = end.reading_shut && end.writing_shut
+                || end.follows_peer() && !end.is_connected() && !options.listening;
             readable
-                | when(used <= options.send_buffer / 4, EPOLLOUT)
+                | when(used <= options.send_buffer / 4 && !options.listening, EPOLLOUT)
                 | when(end.reading_shut, EPOLLIN | EPOLLRDHUP)
                 | when(has_hung_up, EPOLLHUP)
                 | when(end.error.is_some(), EPOLLERR)

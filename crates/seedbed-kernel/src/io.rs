@@ -4,11 +4,11 @@ use syscalls::{Errno, Sysno};
 
 use crate::abi::Buffer;
 use crate::calls::{Call, Handler, Outcome, refuse};
-use crate::channels::{self, PIPE_CAPACITY};
+use crate::channels::{self, Channel, PIPE_CAPACITY, UnixSocket};
 use crate::descriptors::{self, Object, ObjectId};
 use crate::memory::total_length;
 use crate::network::interfaces;
-use crate::sockets::{self, Envelope};
+use crate::sockets::{self, Envelope, InetSocket};
 use crate::{Kernel, counters, files, link};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
@@ -76,10 +76,11 @@ fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcom
             call.host.print(&bytes);
             Ok(bytes.len() as u64)
         }
+        Object::Epoll(_) | Object::Timer(_) | Object::Link => Err(Errno::EINVAL.into()),
+        _ if call.number == Sysno::writev && total_length(buffers) == 0 => Ok(0),
         Object::Counter(_) => counters::write(kernel, call, id, buffers),
         Object::Channel(_) => Ok(channels::write(kernel, call, id, buffers, 0)? as u64),
         Object::Inet(_) | Object::Netlink(_) => sockets::send(kernel, call, buffers, &Envelope::default()),
-        Object::Epoll(_) | Object::Timer(_) | Object::Link => Err(Errno::EINVAL.into()),
     }
 }
 
@@ -125,6 +126,12 @@ impl Kernel {
     /// What `FIONREAD` gives.
     fn readable_bytes(&self, id: ObjectId) -> Result<usize, Errno> {
         match &self.descriptors[id].object {
+            Object::Inet(InetSocket { options, .. })
+            | Object::Channel(Channel { socket: Some(UnixSocket { options, .. }), .. })
+                if options.listening =>
+            {
+                Err(Errno::EINVAL)
+            }
             Object::Inet(socket) => Ok(socket.readable_bytes()),
             Object::Netlink(socket) => Ok(socket.readable_bytes()),
             Object::Channel(_) => Ok(channels::unread_bytes(self, id)),
@@ -193,9 +200,13 @@ fn ioctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (_, Object::File(_)) => return files::control(kernel, call, id),
         (libc::FIONREAD, _) => call.memory.put(at, &(kernel.readable_bytes(id)? as i32))?,
         // A datagram leaves its socket at once.
+        (libc::TIOCOUTQ, Object::Inet(socket)) if socket.options.listening => {
+            return Err(Errno::EINVAL.into());
+        }
         (libc::TIOCOUTQ, Object::Inet(_)) => call.memory.put(at, &0i32)?,
-        (_, Object::Inet(_) | Object::Netlink(_) | Object::Channel(_)) => {
-            let answer = interfaces::control(&kernel.network, request, at, call.memory);
+        (_, object @ (Object::Inet(_) | Object::Netlink(_) | Object::Channel(_))) => {
+            let is_v4 = matches!(object, Object::Inet(socket) if !socket.is_v6);
+            let answer = interfaces::control(&kernel.network, is_v4, request, at, call.memory);
             return answer.unwrap_or_else(|| {
                 Err(refuse("used an `ioctl` request that is not simulated", format!("{request:#x}")))
             });

@@ -93,7 +93,7 @@ impl Kernel {
             Input::Synced(token) if self.end_file_sync(*token, false) => {}
             Input::Synced(token) => self.finish_sync(*token),
             Input::Signal(signal) => self.raise(signal.number().into(), None),
-            Input::PortClosed(closed, _) => self.port_was_closed(*closed),
+            Input::PortClosed(closed, payload) => self.port_was_closed(*closed, payload),
             Input::EndOfStall(thread) => self.threads.end_stall(ThreadId(*thread)),
             Input::SyncFailed(token) => _ = self.end_file_sync(*token, true),
             Input::Command(bytes) => self.give_command(bytes),

@@ -14,6 +14,7 @@ mod busy;
 mod calls;
 mod channels;
 mod clocks;
+mod constants;
 mod counters;
 mod descriptors;
 mod dispatch;

@@ -18,6 +18,7 @@ pub struct Setup {
     /// Each variable as `NAME=value`, by its name.
     variables: BTreeMap<String, CString>,
     files: BTreeMap<String, Vec<u8>>,
+    may_bind_low_ports: bool,
 }
 
 impl Setup {
@@ -57,6 +58,18 @@ impl Setup {
         crate::disk::assert_is_file_path(path);
         self.files.insert(path.into(), contents.as_ref().into());
         self
+    }
+
+    /// Lets the node bind ports below 1024, as `CAP_NET_BIND_SERVICE` would. Otherwise that fails with `EACCES`.
+    #[must_use]
+    pub fn allow_low_ports(mut self) -> Self {
+        self.may_bind_low_ports = true;
+        self
+    }
+
+    /// Whether [`allow_low_ports`](Self::allow_low_ports) has been called.
+    pub fn may_bind_low_ports(&self) -> bool {
+        self.may_bind_low_ports
     }
 
     /// The path and the contents of each file.

@@ -55,7 +55,14 @@ fn socket_address(ip: Ip) -> Vec<u8> {
 }
 
 /// Answers an `ioctl` about an interface, whose `struct ifreq` is at `at`. Returns `None` for any other request.
-pub(crate) fn control(network: &Network, request: u64, at: u64, memory: &mut dyn Memory) -> Option<Outcome> {
+/// Only a socket that `is_v4` can ask for addresses.
+pub(crate) fn control(
+    network: &Network,
+    is_v4: bool,
+    request: u64,
+    at: u64,
+    memory: &mut dyn Memory,
+) -> Option<Outcome> {
     /// Where the value follows the name.
     const VALUE: u64 = libc::IFNAMSIZ as u64;
     let describe: fn(&Interface, &Network) -> Vec<u8> = match request {
@@ -64,6 +71,9 @@ pub(crate) fn control(network: &Network, request: u64, at: u64, memory: &mut dyn
         libc::SIOCGIFFLAGS => |it, _| bytes_of(&(it.flags as u16)).into(),
         libc::SIOCGIFMTU => |it, _| bytes_of(&(it.device.mtu() as i32)).into(),
         libc::SIOCGIFHWADDR => |it, _| [bytes_of(&it.hardware_type), &it.hardware_address].concat(),
+        libc::SIOCGIFADDR | libc::SIOCGIFNETMASK | libc::SIOCGIFBRDADDR if !is_v4 => {
+            return Some(Err(Errno::ENOTTY.into()));
+        }
         libc::SIOCGIFADDR => |it, network| socket_address(network.subnet(it.device).own),
         libc::SIOCGIFNETMASK => |it, network| socket_address(network.subnet(it.device).mask()),
         libc::SIOCGIFBRDADDR => |it, network| socket_address(it.broadcast(network).unwrap_or(Ip::ANY_V4)),

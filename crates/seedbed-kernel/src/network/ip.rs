@@ -22,6 +22,10 @@ impl Ip {
         Self(address.to_bits())
     }
 
+    pub fn wildcard(of_v6: bool) -> Self {
+        if of_v6 { Self::ANY_V6 } else { Self::ANY_V4 }
+    }
+
     pub fn is_v4(self) -> bool {
         self.0 >> 32 == Self::ANY_V4.0 >> 32
     }

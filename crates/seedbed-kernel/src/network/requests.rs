@@ -9,7 +9,8 @@ use syscalls::Errno;
 use super::interfaces::Interface;
 use super::ip::Ip;
 use super::routes::{Device, Network};
-use crate::calls::{Outcome, refuse};
+use crate::calls::{Outcome, Stop, refuse};
+use crate::constants::{Names, name_in};
 
 /// `struct nlmsghdr`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -27,35 +28,86 @@ const ROUTE_HEADER: usize = 12;
 /// The kinds of messages come in fours: new, delete, get and set.
 const GET: u16 = 2;
 
-/// The datagrams that answer a request.
-pub(crate) fn answer(network: &Network, request: &[u8], port_id: u32) -> Outcome<Vec<Vec<u8>>> {
-    let Some((header, body)) = request.split_at_checked(size_of::<Header>()) else { return Ok(Vec::new()) };
-    let header: Header = bytemuck::pod_read_unaligned(header);
+/// The socket that makes a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub port_id: u32,
+    /// Whether an error repeats only the request's header.
+    pub wants_short_errors: bool,
+    /// Whether the fields of a request for a list filter it.
+    pub is_strict: bool,
+}
+
+/// The datagrams that answer the requests of one send.
+pub(crate) fn answer(network: &Network, mut requests: &[u8], asker: Asker) -> Outcome<Vec<Vec<u8>>> {
+    let mut answers = Vec::new();
+    while let Some(header) = requests.get(..size_of::<Header>()) {
+        let header: Header = bytemuck::pod_read_unaligned(header);
+        let Some(body) = requests.get(size_of::<Header>()..header.length as usize) else { break };
+        answers.extend(answer_one(network, header, body, asker)?);
+        requests = requests.get((header.length as usize).next_multiple_of(4)..).unwrap_or_default();
+    }
+    Ok(answers)
+}
+
+fn answer_one(network: &Network, header: Header, body: &[u8], asker: Asker) -> Outcome<Vec<Vec<u8>>> {
+    const NLM_F_CAPPED: i32 = 0x100;
     let message = |kind, flags: i32, body: &[u8]| {
-        let length = (size_of::<Header>() + body.len()) as u32;
-        [bytes_of(&Header { length, kind, flags: flags as u16, port_id, ..header }), body].concat()
+        let (length, port_id) = ((size_of::<Header>() + body.len()) as u32, asker.port_id);
+        let mut bytes =
+            [bytes_of(&Header { length, kind, flags: flags as u16, port_id, ..header }), body].concat();
+        bytes.resize(bytes.len().next_multiple_of(4), 0);
+        bytes
     };
-    let status =
-        |errno: i32| message(NLMSG_ERROR as u16, 0, &[bytes_of(&-errno), bytes_of(&header)].concat());
+    let status = |errno: i32| {
+        let (flags, body) =
+            if errno == 0 || asker.wants_short_errors { (NLM_F_CAPPED, &[][..]) } else { (0, body) };
+        message(NLMSG_ERROR as u16, flags, &[bytes_of(&-errno), bytes_of(&header), body].concat())
+    };
+    let has_flag = |flag| i32::from(header.flags) & flag != 0;
+    let receipt = has_flag(NLM_F_ACK).then(|| status(0));
+    if !has_flag(NLM_F_REQUEST) || i32::from(header.kind) < NLMSG_MIN_TYPE || body.is_empty() {
+        return Ok(Vec::from_iter(receipt));
+    }
     if header.kind % 4 != GET {
         return Ok(vec![status(EPERM)]);
     }
     let kind = header.kind - GET;
-    if i32::from(header.flags) & NLM_F_DUMP != 0 {
-        let bodies = list(network, header.kind, body.first().copied().unwrap_or(0))?;
+    if has_flag(NLM_F_DUMP) {
+        if asker.is_strict && body[1..].iter().any(|&byte| byte != 0) {
+            return Err(unknown(header.kind, "a filtered list of"));
+        }
+        let bodies = list(network, header.kind, body[0])?;
         let list = Vec::from_iter(bodies.iter().flat_map(|body| message(kind, NLM_F_MULTI, body)));
         let end = message(NLMSG_DONE as u16, NLM_F_MULTI, &[0; 4]);
         return Ok([list, end].into_iter().filter(|datagram| !datagram.is_empty()).collect());
     }
-    let receipt = (i32::from(header.flags) & NLM_F_ACK != 0).then(|| status(0));
     Ok(match look_up(network, header.kind, body)? {
         Ok(body) => [message(kind, 0, &body)].into_iter().chain(receipt).collect(),
         Err(errno) => vec![status(errno.into_raw())],
     })
 }
 
-fn unknown(kind: u16) -> crate::calls::Stop {
-    refuse("asked a routing socket a question that is not simulated", format!("kind {kind}"))
+/// Refuses a request for `amount` of the things of its kind.
+fn unknown(kind: u16, amount: &str) -> Stop {
+    const SUBJECTS: Names<u16> = &[
+        (RTM_GETLINK, "the interfaces: RTM_GETLINK"),
+        (RTM_GETADDR, "the addresses: RTM_GETADDR"),
+        (RTM_GETROUTE, "the routes: RTM_GETROUTE"),
+        (RTM_GETNEIGH, "the neighbours: RTM_GETNEIGH"),
+        (RTM_GETRULE, "the routing rules: RTM_GETRULE"),
+        (RTM_GETQDISC, "the queueing disciplines: RTM_GETQDISC"),
+        (RTM_GETTCLASS, "the traffic classes: RTM_GETTCLASS"),
+        (RTM_GETTFILTER, "the traffic filters: RTM_GETTFILTER"),
+        (RTM_GETMULTICAST, "the multicast groups: RTM_GETMULTICAST"),
+        (RTM_GETNEIGHTBL, "the tables of neighbours: RTM_GETNEIGHTBL"),
+        (RTM_GETADDRLABEL, "the labels of addresses: RTM_GETADDRLABEL"),
+        (RTM_GETNETCONF, "the settings of interfaces: RTM_GETNETCONF"),
+        (RTM_GETNSID, "the network namespaces: RTM_GETNSID"),
+        (RTM_GETSTATS, "the counters of interfaces: RTM_GETSTATS"),
+    ];
+    let subject = name_in(SUBJECTS, kind).map_or_else(|| format!("the things of kind {kind}"), Into::into);
+    refuse("asked a routing socket a question that is not simulated", format!("{amount} {subject}"))
 }
 
 /// The bodies of the messages that list everything of one kind, for one family or for all.
@@ -66,7 +118,8 @@ fn list(network: &Network, kind: u16, family: u8) -> Outcome<Vec<Vec<u8>>> {
         RTM_GETADDR => addresses(network),
         RTM_GETROUTE => routes(network),
         RTM_GETNEIGH => Vec::new(),
-        _ => return Err(unknown(kind)),
+        RTM_GETRULE => rules(),
+        _ => return Err(unknown(kind, "a list of")),
     };
     bodies.retain(|body| family == 0 || body[0] == family);
     Ok(bodies)
@@ -82,9 +135,11 @@ fn look_up(network: &Network, kind: u16, body: &[u8]) -> Outcome<Result<Vec<u8>,
                 Some(name) => interface.is_named(name),
                 None => body.get(4..8) == Some(bytes_of(&interface.device.index())),
             };
-            Interface::all(network).iter().find(is_meant).map(link).ok_or(Errno::ENODEV)
+            let is_specific = name.is_some() || body.get(4..8).is_some_and(|index| index != [0; 4]);
+            let error = if is_specific { Errno::ENODEV } else { Errno::EINVAL };
+            Interface::all(network).iter().find(is_meant).map(link).ok_or(error)
         }
-        _ => return Err(unknown(kind)),
+        _ => return Err(unknown(kind, "one of")),
     })
 }
 
@@ -130,6 +185,7 @@ fn link(interface: &Interface) -> Vec<u8> {
         &attribute(IFLA_MTU, bytes_of(&(interface.device.mtu() as u32))),
         &attribute(IFLA_OPERSTATE, &[state as u8]),
         &attribute(IFLA_ADDRESS, &interface.hardware_address),
+        &attribute(IFLA_BROADCAST, &[if interface.device == Device::Loopback { 0 } else { 0xff }; 6]),
     ]
     .concat()
 }
@@ -174,6 +230,7 @@ struct Entry {
     device: Device,
     source: Option<Ip>,
     gateway: Option<Ip>,
+    flags: u32,
 }
 
 impl Entry {
@@ -181,10 +238,10 @@ impl Entry {
     fn encode(self) -> Vec<u8> {
         let Self { prefix, table, protocol, scope, kind, .. } = self;
         let destination = self.destination.unmapped();
-        let header: [u8; ROUTE_HEADER] =
-            [family(destination), prefix, 0, 0, table, protocol, scope, kind, 0, 0, 0, 0];
+        let header = [family(destination), prefix, 0, 0, table, protocol, scope, kind];
         [
             &header[..],
+            bytes_of(&self.flags),
             &attribute(RTA_TABLE, bytes_of(&u32::from(table))),
             &address_attribute(RTA_DST, (prefix > 0).then_some(destination)),
             &address_attribute(RTA_PREFSRC, self.source.map(Ip::unmapped)),
@@ -195,7 +252,7 @@ impl Entry {
     }
 }
 
-/// The main table: the default route, and the subnet's.
+/// The main table, with the default route and the subnet's, and then the local one.
 fn routes(network: &Network) -> Vec<Vec<u8>> {
     let subnet = Entry {
         destination: network.ethernet.first(),
@@ -207,6 +264,7 @@ fn routes(network: &Network) -> Vec<Vec<u8>> {
         device: Device::Ethernet,
         source: Some(network.own()),
         gateway: None,
+        flags: 0,
     };
     let default = Entry {
         prefix: 0,
@@ -215,7 +273,43 @@ fn routes(network: &Network) -> Vec<Vec<u8>> {
         gateway: network.gateway,
         ..subnet
     };
-    [default, subnet].map(Entry::encode).into()
+    let local = |device, destination, prefix, kind| {
+        let scope = if kind == RTN_LOCAL { RT_SCOPE_HOST } else { RT_SCOPE_LINK };
+        let source = Some(network.subnet(device).own);
+        Entry { destination, prefix, table: RT_TABLE_LOCAL, scope, kind, device, source, ..subnet }
+    };
+    let addresses = |device| {
+        let subnet = network.subnet(device);
+        let broadcast = subnet.broadcast().map(|broadcast| local(device, broadcast, 32, RTN_BROADCAST));
+        [local(device, subnet.own, 32, RTN_LOCAL)].into_iter().chain(broadcast)
+    };
+    let loopback = local(Device::Loopback, network.loopback.first(), network.loopback.prefix, RTN_LOCAL);
+    let loopback_v6 = Entry {
+        destination: Ip::LOCALHOST_V6,
+        prefix: 128,
+        scope: RT_SCOPE_UNIVERSE,
+        source: None,
+        ..loopback
+    };
+    let entries = [default, subnet].into_iter().chain(addresses(Device::Ethernet)).chain([loopback]);
+    entries.chain(addresses(Device::Loopback)).chain([loopback_v6]).map(Entry::encode).collect()
+}
+
+/// The rules that every machine has, each of which looks in one table. A `struct fib_rule_hdr` starts each.
+fn rules() -> Vec<Vec<u8>> {
+    const FR_ACT_TO_TBL: u8 = 1;
+    const FRA_PRIORITY: u16 = 6;
+    const FRA_TABLE: u16 = 15;
+    let rule = |family: i32, &(priority, table): &(u32, u8)| {
+        let mut body = vec![family as u8, 0, 0, 0, table, 0, 0, FR_ACT_TO_TBL, 0, 0, 0, 0];
+        body.extend(attribute(FRA_TABLE, bytes_of(&u32::from(table))));
+        if priority > 0 {
+            body.extend(attribute(FRA_PRIORITY, bytes_of(&priority)));
+        }
+        body
+    };
+    let tables = [(0, RT_TABLE_LOCAL), (32_766, RT_TABLE_MAIN), (32_767, RT_TABLE_DEFAULT)];
+    tables.iter().map(|it| rule(AF_INET, it)).chain(tables[..2].iter().map(|it| rule(AF_INET6, it))).collect()
 }
 
 /// The route that a `struct rtmsg` asks for.
@@ -226,17 +320,18 @@ fn route_to(network: &Network, request: &[u8]) -> Result<Vec<u8>, Errno> {
         AF_INET => asked.first_chunk::<4>().map(|&octets| Ip::v4(octets.into())),
         _ => asked.first_chunk::<16>().map(|&octets| Ip::v6(octets.into())),
     };
-    let route =
-        network.route(Ip::ANY_V6, asked.filter(|&ip| ip != Ip::ANY_V6).ok_or(Errno::ENETUNREACH)?, None)?;
+    let asked = asked.filter(|&ip| ip != Ip::ANY_V6).ok_or(Errno::ENETUNREACH)?;
+    let route = network.route(Ip::ANY_V6, asked, None)?;
     let to = route.destination;
-    let kind = match to {
-        _ if network.is_local(to) => RTN_LOCAL,
-        _ if network.is_broadcast(to) => RTN_BROADCAST,
-        _ if to.is_multicast() => RTN_MULTICAST,
-        _ => RTN_UNICAST,
+    let (kind, flags) = match to {
+        _ if network.is_local(to) => (RTN_LOCAL, RTF_LOCAL),
+        _ if network.is_broadcast(to) => (RTN_BROADCAST, RTF_BROADCAST | RTF_LOCAL),
+        _ if to.is_all_hosts() => (RTN_MULTICAST, RTF_MULTICAST | RTF_LOCAL),
+        _ if to.is_multicast() => (RTN_MULTICAST, RTF_MULTICAST),
+        _ => (RTN_UNICAST, 0),
     };
     let entry = Entry {
-        destination: to,
+        destination: asked,
         prefix: if to.is_v4() { 32 } else { 128 },
         table: if to.is_v4() { RT_TABLE_MAIN } else { RT_TABLE_LOCAL },
         protocol: if to.is_v4() { RTPROT_UNSPEC } else { RTPROT_KERNEL },
@@ -245,6 +340,13 @@ fn route_to(network: &Network, request: &[u8]) -> Result<Vec<u8>, Errno> {
         device: if kind == RTN_LOCAL { Device::Loopback } else { route.device },
         source: Some(route.source),
         gateway: network.gateway.filter(|_| kind == RTN_UNICAST && !network.ethernet.contains(to)),
+        flags: if to.is_v4() { RTM_F_CLONED | flags } else { 0 },
     };
-    Ok(entry.encode())
+    let mut answer = entry.encode();
+    if !to.is_v4() {
+        // IPv6 repeats the source that was asked about, and its length.
+        answer[2] = 128;
+        answer.extend(attribute(RTA_SRC, &[0; 16]));
+    }
+    Ok(answer)
 }

@@ -13,6 +13,10 @@ pub(crate) enum Device {
 }
 
 impl Device {
+    pub fn with_index(index: i32) -> Option<Self> {
+        [Self::Loopback, Self::Ethernet].into_iter().find(|device| device.index() == index)
+    }
+
     pub fn index(self) -> i32 {
         self as i32
     }
@@ -111,27 +115,38 @@ impl Network {
         if self.is_local(sender) { sender } else { self.own() }
     }
 
+    /// The longest packet that a route takes whole. What is for the machine itself passes through `lo`.
+    pub fn mtu(&self, route: &Route) -> usize {
+        let mtu = if self.is_local(route.destination) { Device::Loopback } else { route.device }.mtu();
+        if route.destination.is_v4() { mtu.min(u16::MAX.into()) } else { mtu }
+    }
+
     /// How a socket that is bound to `bound` sends to `to`. It may have chosen the interface for what goes to a group.
     pub fn route(&self, bound: Ip, to: Ip, group_device: Option<Device>) -> Result<Route, Errno> {
-        let source = Some(bound).filter(|&bound| !bound.is_wildcard() && !self.is_group(bound));
+        let source = Some(bound).filter(|&bound| !bound.is_wildcard());
         // A wildcard as the destination means this machine.
         let destination = match to {
             Ip::ANY_V4 => source.filter(|source| source.is_v4()).unwrap_or(Ip::LOCALHOST_V4),
-            Ip::ANY_V6 if bound.is_v4() => Ip::LOCALHOST_V4,
             Ip::ANY_V6 => Ip::LOCALHOST_V6,
             _ => to,
         };
-        if bound != Ip::ANY_V6 && bound.is_v4() != destination.is_v4() {
-            return Err(if destination.is_v4() { Errno::ENETUNREACH } else { Errno::EAFNOSUPPORT });
-        }
+        match (source, destination.is_v4()) {
+            (_, false) if destination != Ip::LOCALHOST_V6 => Err(Errno::ENETUNREACH),
+            (_, false) if bound.is_v4() => Err(Errno::EAFNOSUPPORT),
+            (Some(source), true) if !source.is_v4() => Err(Errno::ENETUNREACH),
+            (Some(source), true) if source.is_multicast() || source == Ip::BROADCAST => Err(Errno::EINVAL),
+            (Some(source), true) if !self.is_local(source) => Err(Errno::ENETUNREACH),
+            _ => Ok(()),
+        }?;
         let (device, usual_source) = match destination {
-            Ip::LOCALHOST_V6 => (Device::Loopback, destination),
-            _ if !destination.is_v4() => return Err(Errno::ENETUNREACH),
+            Ip::LOCALHOST_V6 => {
+                return Ok(Route { source: destination, destination, device: Device::Loopback });
+            }
             _ if destination.is_multicast() || destination == Ip::BROADCAST => {
                 let device = group_device.or_else(|| self.device_of(source?));
                 (device.unwrap_or(Device::Ethernet), self.own())
             }
-            _ if self.is_loopback(destination) => (Device::Loopback, Ip::LOCALHOST_V4),
+            _ if self.is_loopback(destination) || to.is_wildcard() => (Device::Loopback, Ip::LOCALHOST_V4),
             _ => (Device::Ethernet, self.own()),
         };
         let source = source.unwrap_or(usual_source);

@@ -115,6 +115,15 @@ impl Name {
         Ok(Endpoint { ip, port: u16::from_be_bytes(self.field(2)) })
     }
 
+    /// The same for `bind`, which takes IPv4's wildcard without a family too.
+    pub(super) fn endpoint_to_bind(&self, as_v6: bool) -> Result<Endpoint, Errno> {
+        if !as_v6 && self.is_long_enough(as_v6) && self.family() == libc::AF_UNSPEC && self.field(4) == [0; 4]
+        {
+            return Ok(Endpoint { ip: Ip::ANY_V4, port: u16::from_be_bytes(self.field(2)) });
+        }
+        self.endpoint(as_v6)
+    }
+
     fn field<const N: usize>(&self, offset: usize) -> [u8; N] {
         *self.bytes[offset..].first_chunk().expect("the fields lie within a name")
     }

@@ -7,25 +7,28 @@ use syscalls::Errno;
 
 use super::Options;
 use super::address::{Endpoint, Name, Protocol};
-use super::udp::Datagram;
+use super::datagram::{Datagram, Returned, memory_for};
+use super::multicast::Multicast;
 use crate::Kernel;
 use crate::descriptors::{Object, ObjectId};
-use crate::network::Ip;
+use crate::network::{Device, Ip, Network};
 use crate::poll::when;
 
 pub(crate) struct InetSocket {
     pub(super) protocol: Protocol,
-    pub(super) is_v6: bool,
+    pub is_v6: bool,
     /// Its port is zero until the socket is bound.
     pub(super) local: Endpoint,
-    /// What `bind` was asked for. Dissolving a connection goes back to it.
+    /// What `bind` was asked for.
     pub(super) asked: Endpoint,
-    /// The source for IPv4, if `connect` chose one after it had chosen an IPv6 address. That stays the socket's name.
+    /// Whether `bind` has ever been asked for an address. If so, dissolving a connection leaves whatever address it has.
+    pub(super) keeps_address: bool,
+    /// The source for IPv4, if `connect` chose one while the socket's name had an IPv6 address or a group. That stays.
     pub(super) source_v4: Option<Ip>,
     pub(super) peer: Option<Endpoint>,
     /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
     pub(super) latest_peer: Option<Ip>,
-    pub(super) options: Options,
+    pub options: Options,
     /// The error that the next call will report.
     pub(super) error: Option<Errno>,
     pub(super) reading_shut: bool,
@@ -35,22 +38,40 @@ pub(crate) struct InetSocket {
     pub(super) unread_memory: usize,
     /// How many datagrams found no room.
     pub(super) overflows: u32,
-    /// Datagrams that were sent to a closed port, for a socket with `IP_RECVERR`.
-    pub(super) returned: VecDeque<Datagram>,
-    /// The multicast groups that it has joined.
-    pub(super) groups: Vec<Ip>,
+    /// The queue of errors, for a socket with `IP_RECVERR`.
+    pub(super) returned: VecDeque<Returned>,
+    pub(super) multicast: Multicast,
+    /// The MTU of the route to its peer.
+    pub(super) path_mtu: Option<usize>,
+    pub(super) career: Career,
+    /// The port that TCP chose and has given up again. Linux goes on showing it in the socket's name.
+    pub(super) former_port: u16,
+}
+
+/// What a TCP socket has been used for. One that has listened can never dial, nor the reverse.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Career {
+    Unused,
+    Listener,
+    /// Its dial was refused, and the next `connect` will tell so.
+    Refused,
+    /// It was shut down before that.
+    Abandoned,
+    /// It can dial again.
+    Dialler,
 }
 
 impl InetSocket {
     pub(super) fn new(domain: i32, protocol: Protocol) -> Self {
         let is_v6 = domain == libc::AF_INET6;
-        let unbound = Endpoint { ip: if is_v6 { Ip::ANY_V6 } else { Ip::ANY_V4 }, port: 0 };
+        let unbound = Endpoint { ip: Ip::wildcard(is_v6), port: 0 };
         let kind = if protocol == Protocol::Udp { libc::SOCK_DGRAM } else { libc::SOCK_STREAM };
         Self {
             protocol,
             is_v6,
             local: unbound,
             asked: unbound,
+            keeps_address: false,
             source_v4: None,
             peer: None,
             latest_peer: None,
@@ -62,12 +83,16 @@ impl InetSocket {
             unread_memory: 0,
             overflows: 0,
             returned: VecDeque::new(),
-            groups: Vec::new(),
+            multicast: Multicast::default(),
+            path_mtu: None,
+            career: Career::Unused,
+            former_port: 0,
         }
     }
 
     pub(super) fn name(&self) -> Name {
-        Name::of(self.local, self.is_v6)
+        let port = if self.local.port == 0 { self.former_port } else { self.local.port };
+        Name::of(Endpoint { port, ..self.local }, self.is_v6)
     }
 
     pub(super) fn peer_name(&self) -> Option<Name> {
@@ -83,6 +108,79 @@ impl InetSocket {
         }
     }
 
+    /// Whether it takes what its machine gets for a group. An IPv6 socket must itself have joined one of IPv4.
+    pub(super) fn takes_for_group(&self, group: Ip, device: Device) -> bool {
+        let must_join = self.is_v6 && group.is_v4() && group.is_multicast();
+        self.covers(group) && (!must_join || self.multicast.has_joined(group, device))
+    }
+
+    /// The peer that it means by `to`, unless `IPV6_V6ONLY` keeps it from that.
+    ///
+    /// Nodes have no other IPv6 addresses than mapped ones. Those count as IPv6 only if the socket is bound to one, or the
+    /// node's own address has that form. Both are impossible on Linux.
+    pub(super) fn aim_at(&self, to: Endpoint, network: &Network) -> Result<Endpoint, Errno> {
+        let ip = if to.ip == Ip::ANY_V6 && self.local.ip.is_v4() { Ip::LOCALHOST_V4 } else { to.ip };
+        let stands_for_v6 =
+            || network.can_stand_for_v6(ip) && (network.is_mapped || network.can_stand_for_v6(self.asked.ip));
+        let is_barred = self.options.only_v6 && ip.is_v4() && !stands_for_v6();
+        if is_barred { Err(Errno::ENETUNREACH) } else { Ok(Endpoint { ip, ..to }) }
+    }
+
+    /// The address that it sends to `to` from, or a wildcard if that is left to the route. An IPv6 address that `connect`
+    /// chose does not keep it from using IPv4.
+    pub(super) fn bound_for(&self, to: Ip, network: &Network) -> Ip {
+        match self.source_v4 {
+            Some(source) if to.is_v4() => source,
+            _ if to.is_v4() && !self.local.ip.is_v4() => self.asked.ip,
+            _ if !self.is_v6 && network.is_group(self.local.ip) => Ip::ANY_V4,
+            _ => self.local.ip,
+        }
+    }
+
+    /// Keeps the source that `connect` has chosen.
+    pub(super) fn take_source(&mut self, source: Ip) {
+        if self.local.ip.is_wildcard() {
+            self.local.ip = source;
+        } else if source.is_v4() && self.local.ip != source {
+            self.source_v4 = Some(source);
+        }
+    }
+
+    /// Gives up any address that `connect` chose.
+    pub(super) fn forget_chosen_address(&mut self) {
+        if !self.keeps_address {
+            (self.local.ip, self.source_v4) = (Ip::wildcard(self.is_v6), None);
+        }
+    }
+
+    pub(super) fn hears(&self, from: Endpoint) -> bool {
+        self.peer.is_none_or(|peer| peer.ip == from.ip && (peer.port == from.port || peer.port == 0))
+            && (from.ip.is_v4() || self.latest_peer.is_none_or(|peer| peer == from.ip))
+    }
+
+    /// Whether it keeps what it sent to a closed port, for `MSG_ERRQUEUE`.
+    pub(super) fn keeps_errors(&self, to: Ip) -> bool {
+        if to.is_v4() {
+            self.options.is_on(libc::SOL_IP, libc::IP_RECVERR)
+        } else {
+            self.options.is_on(libc::SOL_IPV6, libc::IPV6_RECVERR)
+        }
+    }
+
+    /// Adds to the queue of errors, if that has room.
+    pub(super) fn keep_error(&mut self, returned: Returned) {
+        if (self.returned.len() + 1) * memory_for(0) < self.options.receive_buffer {
+            self.returned.push_back(returned);
+        }
+    }
+
+    /// Whether Linux keeps the way by which a datagram for this address came.
+    pub(super) fn wants_route(&self, to: Ip) -> bool {
+        !to.is_v4()
+            || self.options.is_on(libc::SOL_IP, libc::IP_PKTINFO)
+            || self.options.is_on(libc::SOL_IPV6, libc::IPV6_RECVPKTINFO)
+    }
+
     /// The length of the next datagram.
     pub fn readable_bytes(&self) -> usize {
         self.unread.front().map_or(0, |datagram| datagram.payload.len())
@@ -90,11 +188,14 @@ impl InetSocket {
 
     /// The events that `poll` would report.
     pub fn readiness(&self) -> i32 {
+        if self.options.listening {
+            return 0;
+        }
         let errors = when(self.error.is_some() || !self.returned.is_empty(), EPOLLERR);
         errors
             | when(self.reading_shut, EPOLLIN | EPOLLRDHUP)
             | match self.protocol {
-                Protocol::Tcp => when(!self.options.listening, EPOLLOUT | EPOLLHUP),
+                Protocol::Tcp => EPOLLOUT | EPOLLHUP,
                 Protocol::Udp => {
                     EPOLLOUT
                         | when(!self.unread.is_empty(), EPOLLIN)

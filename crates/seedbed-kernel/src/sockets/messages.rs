@@ -7,7 +7,8 @@ use libc::{MSG_CTRUNC, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_MORE, MSG_OOB, MSG_TRUNC,
 use syscalls::{Errno, Sysno};
 
 use super::address::{Name, Protocol};
-use super::{Family, control, netlink, tcp, udp, unix};
+use super::envelope::{self, Envelope};
+use super::{Family, delivery, netlink, tcp, udp, unix};
 use crate::abi::Buffer;
 use crate::calls::{Call, Handler, Outcome, Stop, refuse};
 use crate::memory::total_length;
@@ -42,17 +43,6 @@ struct Header {
     end_padding: u32,
 }
 
-/// What goes with the bytes of a message. A sender gives the name and the control messages, and a receiver gets them.
-#[derive(Default)]
-pub(crate) struct Envelope {
-    /// The call's `MSG_` flags.
-    pub flags: i32,
-    pub(super) name: Option<Name>,
-    pub(super) control: Vec<control::Message>,
-    /// Whether the receiver's call can return control messages.
-    pub(super) wants_control: bool,
-}
-
 /// Sends one message, and returns how many bytes went.
 pub(crate) fn send(
     kernel: &mut Kernel,
@@ -62,7 +52,7 @@ pub(crate) fn send(
 ) -> Outcome {
     let (id, family) = kernel.socket(call.arguments[0])?;
     let sent = match (family, &envelope.name) {
-        (Family::Inet(Protocol::Tcp), _) => return Err(tcp::send_error(kernel, id).into()),
+        (Family::Inet(Protocol::Tcp), _) => return Err(tcp::send_error(kernel, id, envelope.flags).into()),
         _ if envelope.flags & (MSG_OOB | MSG_MORE) != 0 => {
             return Err(refuse("sent with `MSG_OOB` or `MSG_MORE`, which are not simulated", ""));
         }
@@ -88,8 +78,8 @@ pub(crate) fn receive(
     envelope: &mut Envelope,
 ) -> Outcome<usize> {
     match kernel.socket(call.arguments[0])? {
-        (id, Family::Inet(Protocol::Udp)) => udp::receive(kernel, call, id, buffers, envelope),
-        (id, Family::Inet(Protocol::Tcp)) => Ok(tcp::receive(kernel, id)?),
+        (id, Family::Inet(Protocol::Udp)) => delivery::receive(kernel, call, id, buffers, envelope),
+        (id, Family::Inet(Protocol::Tcp)) => Ok(tcp::receive(kernel, id, envelope.flags)?),
         (id, Family::Netlink) => netlink::receive(kernel, call, id, buffers, envelope),
         (id, Family::Unix) => channels::read(kernel, call, id, buffers, envelope.flags),
     }
@@ -145,7 +135,7 @@ fn send_message(kernel: &mut Kernel, call: &mut Call<'_>, at: u64, flags: i32) -
     let is_named = header.name != 0 && header.name_length != 0;
     let name =
         is_named.then(|| Name::read(call.memory, header.name, header.name_length.into())).transpose()?;
-    let control = control::decode(&call.memory.array(header.control, header.control_length)?)?;
+    let control = envelope::decode(&call.memory.array(header.control, header.control_length)?)?;
     let buffers = call.memory.buffers(header.buffers, header.buffer_count)?;
     send(kernel, call, &buffers, &Envelope { flags, name, control, wants_control: false })
 }
@@ -159,7 +149,7 @@ fn receive_message(kernel: &mut Kernel, call: &mut Call<'_>, at: u64, flags: i32
     let field = |offset: usize| at + offset as u64;
     write_name(call, envelope.name.as_ref(), header.name, field(offset_of!(Header, name_length)))?;
     let room = if header.control == 0 { 0 } else { header.control_length as usize };
-    let (control, is_control_cut) = control::encode(&envelope.control, room);
+    let (control, is_control_cut) = envelope::encode(&envelope.control, room);
     call.memory.write(header.control, &control)?;
     call.memory.put(field(offset_of!(Header, control_length)), &control.len())?;
     let cut = if length > total_length(&buffers) { MSG_TRUNC } else { 0 }

@@ -5,9 +5,14 @@
 
 mod address;
 mod control;
+mod datagram;
+mod delivery;
+mod envelope;
 mod inet;
 mod messages;
+mod multicast;
 mod netlink;
+mod option_calls;
 mod options;
 mod ports;
 mod tcp;
@@ -17,13 +22,15 @@ mod unix;
 
 use syscalls::{Errno, Sysno};
 
+pub use datagram::Traffic;
+pub(crate) use datagram::memory_for;
+pub(crate) use envelope::Envelope;
 pub(crate) use inet::InetSocket;
-pub(crate) use messages::{CALLS as MESSAGE_CALLS, Envelope, receive, send};
+pub(crate) use messages::{CALLS as MESSAGE_CALLS, receive, send};
 pub(crate) use netlink::NetlinkSocket;
-pub(crate) use options::{CALLS as OPTION_CALLS, Options};
+pub(crate) use option_calls::CALLS as OPTION_CALLS;
+pub(crate) use options::Options;
 pub(crate) use ports::Ports;
-pub use udp::Traffic;
-pub(crate) use udp::memory_for;
 
 use crate::calls::{Call, Handler, Outcome, refuse};
 use crate::channels::{self, Channel};
@@ -153,6 +160,10 @@ fn listen(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// Nobody ever connects, so a listener waits for as long as it is allowed to.
 fn accept(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    kernel.descriptors.id(call.arguments[0])?;
+    if call.number == Sysno::accept4 && call.integers()[3] & !TYPE_FLAGS != 0 {
+        return Err(Errno::EINVAL.into());
+    }
     let (id, _) = kernel.socket(call.arguments[0])?;
     let options = kernel.socket_options(id);
     if options.kind == libc::SOCK_DGRAM {
@@ -175,7 +186,7 @@ fn shutdown(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     };
     match family {
         Family::Inet(Protocol::Udp) => udp::shutdown(kernel, id, reading, writing)?,
-        Family::Inet(Protocol::Tcp) => tcp::shutdown(kernel, id, reading)?,
+        Family::Inet(Protocol::Tcp) => tcp::shutdown(kernel, id, reading, writing)?,
         Family::Unix => channels::shutdown(kernel, id, reading, writing),
         Family::Netlink => return Err(Errno::EOPNOTSUPP.into()),
     }

@@ -7,12 +7,12 @@ use syscalls::Errno;
 
 use super::Options;
 use super::address::Name;
-use super::messages::Envelope;
+use super::envelope::Envelope;
 use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::{Object, ObjectId};
-use crate::network::requests;
+use crate::network::requests::{self, Asker};
 
 pub(crate) struct NetlinkSocket {
     pub(super) options: Options,
@@ -71,6 +71,23 @@ pub(super) fn bind(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(),
     Ok(())
 }
 
+/// Joins or leaves a group that tells of changes. There never are any.
+pub(super) fn set_membership(
+    kernel: &mut Kernel,
+    id: ObjectId,
+    group: i32,
+    joins: bool,
+) -> Result<(), Errno> {
+    /// How many groups routing sockets have. A name has room for only the first 32.
+    const GROUPS: i32 = 39;
+    if !(1..=GROUPS).contains(&group) {
+        return Err(Errno::EINVAL);
+    }
+    let (groups, bit) = (&mut socket(kernel, id).groups, 1u32.unbounded_shl(group as u32 - 1));
+    *groups = if joins { *groups | bit } else { *groups & !bit };
+    Ok(())
+}
+
 pub(super) fn send(
     kernel: &mut Kernel,
     call: &mut Call<'_>,
@@ -79,8 +96,11 @@ pub(super) fn send(
 ) -> Outcome<usize> {
     let mut request = Vec::new();
     call.memory.gather(buffers, usize::MAX, &mut request)?;
-    let port = bound(kernel, id).port;
-    let answers = requests::answer(&kernel.network, &request, port)?;
+    let NetlinkSocket { port, options, .. } = bound(kernel, id);
+    let [wants_short_errors, is_strict] = [libc::NETLINK_CAP_ACK, libc::NETLINK_GET_STRICT_CHK]
+        .map(|name| options.is_on(libc::SOL_NETLINK, name));
+    let asker = Asker { port_id: *port, wants_short_errors, is_strict };
+    let answers = requests::answer(&kernel.network, &request, asker)?;
     socket(kernel, id).unread.extend(answers);
     kernel.notify(id, libc::EPOLLIN);
     Ok(request.len())

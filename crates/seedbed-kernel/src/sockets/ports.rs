@@ -16,6 +16,9 @@ use crate::{Kernel, Setup};
 /// The default of `net.ipv4.ip_local_port_range`.
 const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
+/// The ports below the default of `net.ipv4.ip_unprivileged_port_start`.
+const LOW: RangeInclusive<u16> = 1..=1023;
+
 /// The sockets that are bound.
 pub(crate) struct Ports {
     /// In the order of their ports, and for one port in the order in which they were bound.
@@ -24,15 +27,33 @@ pub(crate) struct Ports {
     generator: SplitMix64,
     /// The socket that took the latest datagram from the network. It may have been closed since.
     pub latest_receiver: Option<ObjectId>,
+    may_be_low: bool,
 }
 
 impl Ports {
     pub fn new(setup: &Setup) -> Self {
-        Self { bound: Vec::new(), generator: SplitMix64(setup.boot_key()), latest_receiver: None }
+        Self {
+            bound: Vec::new(),
+            generator: SplitMix64(setup.boot_key()),
+            latest_receiver: None,
+            may_be_low: false,
+        }
     }
 
     pub fn prefetch(&self) {
         prefetch(self.bound.as_slice());
+    }
+
+    fn insert(&mut self, port: u16, id: ObjectId) {
+        self.bound.insert(self.bound.partition_point(|entry| entry.0 <= port), (port, id));
+    }
+
+    /// Makes a socket whose address has changed the newest on its port, if it has one.
+    pub(super) fn renew(&mut self, id: ObjectId) {
+        if let Some(place) = self.bound.iter().position(|entry| entry.1 == id) {
+            let (port, _) = self.bound.remove(place);
+            self.insert(port, id);
+        }
     }
 
     /// Frees the socket's port, if it has one.
@@ -41,12 +62,11 @@ impl Ports {
     }
 }
 
-/// Whether two sockets cannot have the same port.
+/// Whether one socket cannot have the port that another has.
 fn clash(one: &InetSocket, other: &InetSocket) -> bool {
     let both =
         |option| one.options.is_on(libc::SOL_SOCKET, option) && other.options.is_on(libc::SOL_SOCKET, option);
-    let may_share = both(libc::SO_REUSEPORT)
-        || both(libc::SO_REUSEADDR) && !one.options.listening && !other.options.listening;
+    let may_share = both(libc::SO_REUSEPORT) || both(libc::SO_REUSEADDR) && !other.options.listening;
     !may_share && overlap(one, other)
 }
 
@@ -58,6 +78,11 @@ fn overlap(one: &InetSocket, other: &InetSocket) -> bool {
 }
 
 impl Kernel {
+    /// Lets the process bind ports below 1024.
+    pub fn allow_low_ports(&mut self) {
+        self.ports.may_be_low = true;
+    }
+
     /// The sockets that are bound to a port, oldest first.
     pub(super) fn sockets_on(
         &self,
@@ -73,29 +98,38 @@ impl Kernel {
 
     pub(super) fn bind(&mut self, id: ObjectId, name: &Name) -> Result<(), Errno> {
         let socket = self.inet(id);
-        let asked = name.endpoint(socket.is_v6)?;
-        let is_bound = socket.local.port != 0;
-        if socket.is_v6
-            && (is_bound
-                || socket.options.only_v6 && asked.ip.is_v4() && !self.network.can_stand_for_v6(asked.ip))
-        {
-            return Err(Errno::EINVAL);
-        }
-        if !(asked.ip.is_wildcard() || self.network.is_local(asked.ip) || self.network.is_group(asked.ip)) {
-            return Err(Errno::EADDRNOTAVAIL);
-        }
-        if is_bound {
-            return Err(Errno::EINVAL);
-        }
+        let asked = name.endpoint_to_bind(socket.is_v6)?;
+        let is_ours =
+            asked.ip.is_wildcard() || self.network.is_local(asked.ip) || self.network.is_group(asked.ip);
+        let is_barred =
+            socket.options.only_v6 && asked.ip.is_v4() && !self.network.can_stand_for_v6(asked.ip);
+        // The two versions of IP make their checks in different orders.
+        match socket.is_v6 {
+            false if !is_ours => Err(Errno::EADDRNOTAVAIL),
+            true if socket.protocol == Protocol::Tcp && asked.ip.to_v6().is_multicast() => Err(Errno::EINVAL),
+            _ if LOW.contains(&asked.port) && !self.ports.may_be_low => Err(Errno::EACCES),
+            _ if socket.local.port != 0 || is_barred => Err(Errno::EINVAL),
+            _ if !is_ours => Err(Errno::EADDRNOTAVAIL),
+            _ => Ok(()),
+        }?;
+        let leaves_port =
+            asked.port == 0 && socket.options.is_on(libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT);
         let socket = self.inet_mut(id);
         // Only IPv6 can reach an address of its own, and Linux notes that in the option.
         let only_v6 = socket.options.only_v6 || !asked.ip.is_v4() && !asked.ip.is_wildcard();
-        let before = (replace(&mut socket.local.ip, asked.ip), replace(&mut socket.options.only_v6, only_v6));
-        let outcome = self.take_port(id, asked.port);
+        let was_only_v6 = replace(&mut socket.options.only_v6, only_v6);
+        (socket.local.ip, socket.source_v4) = (asked.ip, None);
+        let outcome = if leaves_port { Ok(()) } else { self.take_port(id, asked.port) };
         let socket = self.inet_mut(id);
         match outcome {
-            Ok(()) => socket.asked = asked,
-            Err(_) => (socket.local.ip, socket.options.only_v6) = before,
+            Ok(()) => {
+                (socket.asked, socket.former_port) = (asked, 0);
+                socket.keeps_address |= asked.ip != Ip::wildcard(socket.is_v6);
+            }
+            Err(_) => {
+                let ip = Ip::wildcard(socket.is_v6);
+                (socket.local.ip, socket.asked.ip, socket.options.only_v6) = (ip, ip, was_only_v6);
+            }
         }
         outcome
     }
@@ -103,6 +137,16 @@ impl Kernel {
     /// Gives the socket an ephemeral port, unless it has a port.
     pub(super) fn bind_if_unbound(&mut self, id: ObjectId) -> Result<(), Errno> {
         if self.inet(id).local.port == 0 { self.take_port(id, 0) } else { Ok(()) }
+    }
+
+    /// Frees the socket's port, unless `bind` asked for that one.
+    pub(super) fn release_chosen_port(&mut self, id: ObjectId) {
+        let socket = self.inet_mut(id);
+        if socket.asked.port == 0 {
+            let port = replace(&mut socket.local.port, 0);
+            socket.former_port = if socket.protocol == Protocol::Tcp { port } else { 0 };
+            self.ports.release(id);
+        }
     }
 
     /// Whether another socket keeps this one from having `port`.
@@ -119,8 +163,7 @@ impl Kernel {
         };
         let port = port.ok_or(Errno::EADDRINUSE)?;
         self.inet_mut(id).local.port = port;
-        let place = self.ports.bound.partition_point(|entry| entry.0 <= port);
-        self.ports.bound.insert(place, (port, id));
+        self.ports.insert(port, id);
         Ok(())
     }
 

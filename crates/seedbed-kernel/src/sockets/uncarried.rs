@@ -7,7 +7,7 @@ use seedbed_sim::Uncarried;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Protocol};
-use super::udp::Traffic;
+use super::datagram::Traffic;
 use crate::Kernel;
 use crate::network::{Device, Ip, Route};
 
@@ -22,8 +22,10 @@ impl Kernel {
             }
             Uncarried::Datagram(to) => {
                 let Endpoint { ip, port } = (&to).into();
-                (self.network.is_broadcast(ip) || ip.is_multicast() && self.has_joined(ip))
-                    && self.sockets_on(Protocol::Udp, port).any(|(_, socket)| socket.covers(ip))
+                (self.network.is_broadcast(ip) || ip.is_multicast() && self.has_joined(ip, Device::Ethernet))
+                    && self
+                        .sockets_on(Protocol::Udp, port)
+                        .any(|(_, socket)| socket.takes_for_group(ip, Device::Ethernet))
             }
         }
     }
@@ -37,7 +39,7 @@ impl Kernel {
         kind: fn(SocketAddr) -> Uncarried,
     ) -> Result<Route, Errno> {
         let route = self.network.route(bound, to.ip, device);
-        if !to.ip.is_v4() && matches!(route, Err(Errno::ENETUNREACH)) {
+        if !to.ip.is_v4() && !bound.is_v4() && matches!(route, Err(Errno::ENETUNREACH)) {
             self.traffic.push_back(Traffic::Uncarried(kind(to.unmapped())));
         }
         route

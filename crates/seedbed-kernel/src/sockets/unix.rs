@@ -34,24 +34,46 @@ fn is_abstract(path: &[u8]) -> bool {
 
 pub(super) fn bind(kernel: &mut Kernel, host: &mut dyn Host, id: ObjectId, name: &Name) -> Outcome<()> {
     let path = path(name)?;
+    if path.is_empty() {
+        give_name(kernel, id);
+        return Ok(());
+    }
     if socket(kernel, id).path.is_some() {
         return Err(Errno::EINVAL.into());
     }
+    let kind = socket(kernel, id).options.kind;
     if !is_abstract(path) {
         socket(kernel, id).file = Some(kernel.make_socket_file(host, path)?);
-    } else if is_bound(kernel, |socket| socket.path.as_deref() == Some(path)) {
+    } else if is_bound(kernel, |socket| socket.options.kind == kind && socket.path.as_deref() == Some(path)) {
         return Err(Errno::EADDRINUSE.into());
     }
-    socket(kernel, id).path = Some(path.into());
+    set_path(kernel, id, path.into());
     Ok(())
 }
 
+/// Gives a socket that has no name an abstract one of five digits.
+fn give_name(kernel: &mut Kernel, id: ObjectId) {
+    let mut names = (id.index()..).map(|number| format!("\0{number:05x}").into_bytes());
+    let name = names.find(|name| !is_bound(kernel, |socket| socket.path.as_ref() == Some(name)));
+    if let Some(name) = name.filter(|_| socket(kernel, id).path.is_none()) {
+        set_path(kernel, id, name);
+    }
+}
+
+fn set_path(kernel: &mut Kernel, id: ObjectId, path: Vec<u8>) {
+    if let Some(peer) = kernel.channel_mut(id).open_peer() {
+        socket(kernel, peer).peer_path = Some(path.clone());
+    }
+    socket(kernel, id).path = Some(path);
+}
+
 pub(super) fn listen(kernel: &mut Kernel, id: ObjectId) -> Result<(), Errno> {
+    let is_connected = kernel.channel_mut(id).is_connected();
     let socket = socket(kernel, id);
     if socket.options.kind == libc::SOCK_DGRAM {
         return Err(Errno::EOPNOTSUPP);
     }
-    socket.options.listening = socket.path.is_some();
+    socket.options.listening = socket.path.is_some() && !is_connected;
     if socket.options.listening { Ok(()) } else { Err(Errno::EINVAL) }
 }
 
@@ -69,7 +91,11 @@ pub(super) fn reach(kernel: &mut Kernel, host: &mut dyn Host, name: &Name) -> Ou
 }
 
 pub(super) fn name(kernel: &mut Kernel, id: ObjectId) -> Name {
-    let mut path = socket(kernel, id).path.clone().unwrap_or_default();
+    name_of(socket(kernel, id).path.clone())
+}
+
+fn name_of(path: Option<Vec<u8>>) -> Name {
+    let mut path = path.unwrap_or_default();
     if path.first().is_some_and(|&byte| byte != 0) && path.len() < PATH_MAX {
         path.push(0);
     }
@@ -77,5 +103,5 @@ pub(super) fn name(kernel: &mut Kernel, id: ObjectId) -> Name {
 }
 
 pub(super) fn peer_name(kernel: &mut Kernel, id: ObjectId) -> Option<Name> {
-    kernel.channel_mut(id).is_connected().then(|| Name::new(libc::AF_UNIX, &[]))
+    kernel.channel_mut(id).is_connected().then(|| name_of(socket(kernel, id).peer_path.clone()))
 }

@@ -209,5 +209,5 @@ fn an_option_that_is_not_modelled_is_refused_by_name() {
     let Answer::Refused(refusal) = node.answer(Sysno::setsockopt, &arguments) else {
         panic!("it was accepted")
     };
-    assert_eq!(refusal.detail, "level 17, option 1");
+    assert_eq!(refusal.detail, "UDP_CORK");
 }

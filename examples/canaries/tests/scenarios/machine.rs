@@ -1,7 +1,7 @@
 //! What a node asks about its machine has a fixed answer.
 
 use std::ffi::CStr;
-use std::net::{Ipv4Addr, ToSocketAddrs};
+use std::net::{Ipv4Addr, ToSocketAddrs, UdpSocket};
 use std::{mem, ptr};
 
 use seedbed::prelude::*;
@@ -22,6 +22,7 @@ impl BlockingNode for Prober {
                 "home" => format!("{:?}", std::env::home_dir()),
                 "interfaces" => interfaces().join(", "),
                 "limit" => raise_limit(),
+                "low port" => format!("{:?}", UdpSocket::bind("0.0.0.0:53").err().map(|error| error.kind())),
                 "hour" => local_hour().to_string(),
                 name => format!("{:?}", (name, 53).to_socket_addrs().ok().map(Vec::from_iter)),
             });
@@ -101,4 +102,12 @@ fn each_node_has_a_machine_of_its_own(sim: &mut Sim<Blocking<Prober>>) -> Outcom
     expect(sim, ada, "limit", "65536 0 -1")?;
     expect(sim, ada, "limit", "1048576 0 -1")?;
     expect(sim, bob, "limit", "65536 0 -1")
+}
+
+#[seedbed::test(seeds = 2)]
+fn only_a_node_with_the_right_binds_a_low_port(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
+    let (ada, bob) = (sim.start_with("ada", (), Setup::new().allow_low_ports()), sim.start("bob", ()));
+    expect(sim, bob, "low port", "Some(PermissionDenied)")?;
+    sim.restart(ada);
+    expect(sim, ada, "low port", "None")
 }

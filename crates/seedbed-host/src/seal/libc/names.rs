@@ -2,42 +2,87 @@
 //!
 //! A host's name is found only in the node's own `/etc/hosts`. There is one user.
 
-use std::ffi::{CStr, c_char, c_int};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::{mem, ptr};
 
-use seedbed_kernel::{HOME, Host, USER_ID, USER_NAME};
+use seedbed_kernel::{HOME, Host as _, USER_ID, USER_NAME};
 use socket2::SockAddr;
 
 use super::interpose::interpose;
 use crate::entry::with_kernel;
 
-/// The addresses that the text of a hosts file gives for a name.
-fn addresses_in(hosts: &str, name: &str) -> Vec<IpAddr> {
-    let address_on = |line: &str| {
-        let mut words = line.split('#').next()?.split_whitespace();
-        let address = words.next()?.parse().ok()?;
-        words.any(|word| word.eq_ignore_ascii_case(name.trim_end_matches('.'))).then_some(address)
+/// glibc's error for a numeric host of another family than was asked for.
+const EAI_ADDRFAMILY: c_int = -9;
+/// Each type of socket that a host is listed for, with its protocol.
+const KINDS: [(c_int, c_int); 3] =
+    [(libc::SOCK_STREAM, libc::IPPROTO_TCP), (libc::SOCK_DGRAM, libc::IPPROTO_UDP), (libc::SOCK_RAW, 0)];
+
+/// A host's addresses, without ports, and its canonical name.
+struct Host(Vec<SocketAddr>, String);
+
+/// The addresses that the text of a hosts file gives for a name, each with the first name on its line.
+fn entries_in<'a>(hosts: &'a str, name: &str) -> Vec<(IpAddr, &'a str)> {
+    let entry_on = |line: &'a str| {
+        let mut words = line.split('#').next()?.split_whitespace().peekable();
+        let entry = (words.next()?.parse().ok()?, *words.peek()?);
+        words.any(|word| word.eq_ignore_ascii_case(name.trim_end_matches('.'))).then_some(entry)
     };
-    hosts.lines().filter_map(address_on).collect()
+    hosts.lines().filter_map(entry_on).collect()
 }
 
-fn addresses(name: Option<&str>, flags: c_int) -> Vec<IpAddr> {
-    match (name, name.and_then(|name| name.parse().ok())) {
-        (_, Some(address)) => vec![address],
-        (None, _) if flags & libc::AI_PASSIVE != 0 => {
-            vec![Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()]
+/// The address that a name spells out, if it does. One of IPv6 may end in `%` and a scope.
+fn numeric(name: &str) -> Option<Result<SocketAddr, c_int>> {
+    let Some((ip, scope)) = name.split_once('%') else {
+        return Some(Ok(SocketAddr::new(name.parse().ok()?, 0)));
+    };
+    let ip: Ipv6Addr = ip.parse().ok()?;
+    let is_for_one_link =
+        ip.is_unicast_link_local() || ip.is_multicast() && matches!(ip.octets()[1] & 0xf, 1 | 2);
+    // SAFETY: it is a C string.
+    let index =
+        |name: CString| Some(unsafe { libc::if_nametoindex(name.as_ptr()) }).filter(|&index| index != 0);
+    let scope = scope.parse().ok().or_else(|| index(CString::new(scope).ok().filter(|_| is_for_one_link)?));
+    Some(scope.map(|scope| SocketAddrV6::new(ip, 0, 0, scope).into()).ok_or(libc::EAI_NONAME))
+}
+
+/// Those of a host's addresses that have the family which was asked for, or that can be given it.
+fn of_family(addresses: Vec<SocketAddr>, hints: &libc::addrinfo) -> Vec<SocketAddr> {
+    let has_flag = |flag| hints.ai_flags & flag != 0;
+    let maps =
+        has_flag(libc::AI_V4MAPPED) && (has_flag(libc::AI_ALL) || addresses.iter().all(SocketAddr::is_ipv4));
+    let convert = |address: SocketAddr| match (hints.ai_family, address.ip()) {
+        (libc::AF_INET, IpAddr::V6(ip)) => Some((ip.to_ipv4_mapped()?, 0).into()),
+        (libc::AF_INET6, IpAddr::V4(ip)) => maps.then(|| (ip.to_ipv6_mapped(), 0).into()),
+        _ => Some(address),
+    };
+    addresses.into_iter().filter_map(convert).collect()
+}
+
+fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> {
+    let (ips, canonical): (Vec<IpAddr>, _) = match name {
+        None if hints.ai_flags & libc::AI_PASSIVE != 0 => {
+            (vec![Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()], String::new())
         }
-        (Some(_), _) if flags & libc::AI_NUMERICHOST != 0 => Vec::new(),
-        (None | Some("localhost"), _) => vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
-        (Some(name), _) => {
-            let found = addresses_in(&std::fs::read_to_string("/etc/hosts").unwrap_or_default(), name);
-            if found.is_empty() {
+        Some(name) if hints.ai_flags & libc::AI_NUMERICHOST != 0 || numeric(name).is_some() => {
+            let addresses = of_family(vec![numeric(name).ok_or(libc::EAI_NONAME)??], hints);
+            return if addresses.is_empty() { Err(EAI_ADDRFAMILY) } else { Ok(Host(addresses, name.into())) };
+        }
+        None | Some("localhost") => {
+            (vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()], "localhost".into())
+        }
+        Some(name) => {
+            let hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
+            let entries = entries_in(&hosts, name);
+            let Some(&(_, canonical)) = entries.first() else {
                 report_unknown(name);
-            }
-            found
+                return Err(libc::EAI_NONAME);
+            };
+            (entries.iter().map(|entry| entry.0).collect(), canonical.into())
         }
-    }
+    };
+    let addresses = of_family(ips.into_iter().map(|ip| (ip, 0).into()).collect(), hints);
+    if addresses.is_empty() { Err(libc::EAI_NONAME) } else { Ok(Host(addresses, canonical)) }
 }
 
 /// Tells the simulator of a name for which Linux would have asked a name server.
@@ -51,9 +96,22 @@ fn report_unknown(name: &str) {
     });
 }
 
-/// One result of `getaddrinfo`, and the address that it points to.
+/// One result of `getaddrinfo`, and the address and the name that it points to.
 #[repr(C)]
-struct Found(libc::addrinfo, SockAddr);
+struct Found(libc::addrinfo, SockAddr, Option<CString>);
+
+/// The types of socket and the protocols that the hints allow.
+fn kinds(hints: &libc::addrinfo) -> Result<Vec<(c_int, c_int)>, c_int> {
+    let fits = |&(kind, protocol): &(c_int, c_int)| {
+        [0, kind].contains(&hints.ai_socktype)
+            && (kind == libc::SOCK_RAW || [0, protocol].contains(&hints.ai_protocol))
+    };
+    match KINDS.into_iter().find(fits) {
+        _ if (hints.ai_socktype, hints.ai_protocol) == (0, 0) => Ok(KINDS.into()),
+        Some((libc::SOCK_RAW, _)) => Ok(vec![(libc::SOCK_RAW, hints.ai_protocol)]),
+        found => found.map(|kind| vec![kind]).ok_or(libc::EAI_SOCKTYPE),
+    }
+}
 
 /// The list that `getaddrinfo` returns, or its error.
 fn look_up(
@@ -61,33 +119,42 @@ fn look_up(
     service: Option<&str>,
     hints: libc::addrinfo,
 ) -> Result<*mut libc::addrinfo, c_int> {
-    let port = service.map_or(Ok(0), str::parse).map_err(|_| libc::EAI_SERVICE)?;
-    let mut list = ptr::null_mut();
-    for ip in addresses(name, hints.ai_flags).into_iter().rev() {
-        for (kind, protocol) in
-            [(libc::SOCK_DGRAM, libc::IPPROTO_UDP), (libc::SOCK_STREAM, libc::IPPROTO_TCP)]
-        {
-            let address = SockAddr::from(SocketAddr::new(ip, port));
-            let family = address.family().into();
-            if [libc::AF_UNSPEC, family].contains(&hints.ai_family) && [0, kind].contains(&hints.ai_socktype)
-            {
-                let info = libc::addrinfo {
-                    ai_flags: hints.ai_flags,
-                    ai_family: family,
-                    ai_socktype: kind,
-                    ai_protocol: protocol,
-                    ai_addrlen: address.len(),
-                    ai_addr: ptr::null_mut(),
-                    ai_canonname: ptr::null_mut(),
-                    ai_next: list,
-                };
-                let found = Box::leak(Box::new(Found(info, address)));
-                found.0.ai_addr = found.1.as_ptr().cast_mut().cast();
-                list = ptr::from_mut(found).cast();
-            }
+    let has_flag = |flag| hints.ai_flags & flag != 0;
+    match name {
+        None if service.is_none() => Err(libc::EAI_NONAME),
+        None if has_flag(libc::AI_CANONNAME) => Err(libc::EAI_BADFLAGS),
+        _ if ![libc::AF_UNSPEC, libc::AF_INET, libc::AF_INET6].contains(&hints.ai_family) => {
+            Err(libc::EAI_FAMILY)
+        }
+        _ => Ok(()),
+    }?;
+    let no_number = if has_flag(libc::AI_NUMERICSERV) { libc::EAI_NONAME } else { libc::EAI_SERVICE };
+    let port = service.filter(|service| !service.is_empty()).map_or(Ok(0), str::parse).or(Err(no_number))?;
+    let (kinds, Host(addresses, canonical)) = (kinds(&hints)?, find_host(name, &hints)?);
+    let mut list: *mut libc::addrinfo = ptr::null_mut();
+    for (place, mut address) in addresses.into_iter().enumerate().rev() {
+        address.set_port(port);
+        for &(kind, protocol) in kinds.iter().rev() {
+            let address = SockAddr::from(address);
+            let info = libc::addrinfo {
+                ai_flags: hints.ai_flags,
+                ai_family: address.family().into(),
+                ai_socktype: kind,
+                ai_protocol: protocol,
+                ai_addrlen: address.len(),
+                ai_addr: ptr::null_mut(),
+                ai_canonname: ptr::null_mut(),
+                ai_next: list,
+            };
+            let is_named = has_flag(libc::AI_CANONNAME) && place == 0 && kind == kinds[0].0;
+            let name = is_named.then(|| CString::new(canonical.as_str()).unwrap_or_default());
+            let found = Box::leak(Box::new(Found(info, address, name)));
+            found.0.ai_addr = found.1.as_ptr().cast_mut().cast();
+            found.0.ai_canonname = found.2.as_ref().map_or(ptr::null_mut(), |name| name.as_ptr().cast_mut());
+            list = ptr::from_mut(found).cast();
         }
     }
-    if list.is_null() { Err(libc::EAI_NONAME) } else { Ok(list) }
+    Ok(list)
 }
 
 /// Describes the one user in `entry`, with its strings in `buffer`. Returns false if they do not fit.
@@ -148,11 +215,9 @@ mod tests {
     #[test]
     fn a_hosts_file_may_have_aliases_comments_and_any_line_ends() {
         let hosts = "# 127.0.0.9 boot\r\n127.1.0.0\tBoot.example  boot # old\r\n::1 boot\nnonsense boot";
-        assert_eq!(
-            addresses_in(hosts, "boot"),
-            ["127.1.0.0", "::1"].map(|text| text.parse::<IpAddr>().unwrap())
-        );
-        assert_eq!(addresses_in(hosts, "boot.example.").len(), 1);
-        assert!(addresses_in(hosts, "old").is_empty());
+        let expected = [("127.1.0.0", "Boot.example"), ("::1", "boot")];
+        assert_eq!(entries_in(hosts, "boot"), expected.map(|(ip, name)| (ip.parse().unwrap(), name)));
+        assert_eq!(entries_in(hosts, "boot.example.").len(), 1);
+        assert!(entries_in(hosts, "old").is_empty());
     }
 }

@@ -12,6 +12,7 @@ use seedbed_sim::Setup;
 
 use super::interpose::interpose;
 use super::libc_state;
+use crate::entry::with_kernel;
 use crate::seal::current;
 use crate::seal::printing::logging;
 use crate::seal::state::{is_sealed, seal_state};
@@ -27,6 +28,9 @@ seal_state! {
 
 /// Starts the process whose statics are live: the scenario's, or a boot's.
 pub(crate) fn run(setup: &Setup) {
+    if setup.may_bind_low_ports() {
+        with_kernel(|kernel, _| kernel.allow_low_ports());
+    }
     let environment = c_list(setup.environment());
     libc_state::set_environment(environment);
     logging::start();

@@ -1,6 +1,10 @@
 //! What the C library keeps for a process and its threads.
 
-use std::{mem, thread};
+use std::ffi::CStr;
+use std::net::{SocketAddr, SocketAddrV6};
+use std::{mem, ptr, thread};
+
+use libc::{AF_INET, AF_INET6, AF_UNSPEC, AI_CANONNAME, AI_V4MAPPED, SOCK_STREAM};
 
 use super::Program;
 
@@ -8,6 +12,9 @@ pub const PROGRAMS: &[Program] = &[
     ("many-keys", many_keys, "200"),
     ("robust-mutex", robust_mutex, "130 0 0"),
     ("seed48", seed48, "949179875"),
+    ("scoped-host", scoped_host, "[fe80::1%1]:7/1; [fe80::1%5]:7/1; -2; -2"),
+    ("mapped-host", mapped_host, "[::ffff:192.0.2.1]:7/1; -9; 192.0.2.1:7/1; -9"),
+    ("canonical-host", canonical_host, "192.0.2.1:7/1 192.0.2.1, 192.0.2.1:7/2, 192.0.2.1:7/3; -1"),
 ];
 
 fn many_keys() -> String {
@@ -45,4 +52,64 @@ fn seed48() -> String {
         libc::seed48([1, 2, 3].as_mut_ptr());
         libc::lrand48().to_string()
     }
+}
+
+/// Each address and type of socket that `getaddrinfo` lists for a numeric host, or its error. It asks no name server.
+fn look_up(name: Option<&CStr>, ai_family: i32, ai_socktype: i32, flags: i32) -> String {
+    let (mut next, mut found) = (ptr::null_mut(), Vec::new());
+    // SAFETY: the list is read as its manual says, and never freed.
+    unsafe {
+        let hints = libc::addrinfo {
+            ai_family,
+            ai_socktype,
+            ai_flags: flags | libc::AI_NUMERICHOST,
+            ..mem::zeroed()
+        };
+        match libc::getaddrinfo(name.map_or(ptr::null(), CStr::as_ptr), c"7".as_ptr(), &hints, &mut next) {
+            0 => {}
+            error => return error.to_string(),
+        }
+        while let Some(entry) = next.as_ref() {
+            let address: SocketAddr = if entry.ai_family == AF_INET {
+                let name = entry.ai_addr.cast::<libc::sockaddr_in>().read();
+                (name.sin_addr.s_addr.to_ne_bytes(), name.sin_port.to_be()).into()
+            } else {
+                let name = entry.ai_addr.cast::<libc::sockaddr_in6>().read();
+                SocketAddrV6::new(
+                    name.sin6_addr.s6_addr.into(),
+                    name.sin6_port.to_be(),
+                    0,
+                    name.sin6_scope_id,
+                )
+                .into()
+            };
+            let name = entry
+                .ai_canonname
+                .as_ref()
+                .map(|name| format!(" {}", CStr::from_ptr(name).to_string_lossy()));
+            found.push(format!("{address}/{}{}", entry.ai_socktype, name.unwrap_or_default()));
+            next = entry.ai_next;
+        }
+    }
+    found.join(", ")
+}
+
+fn scoped_host() -> String {
+    let names = [c"fe80::1%lo", c"fe80::1%5", c"fe80::1%absent", c"2001:db8::1%lo"];
+    names.map(|name| look_up(Some(name), AF_UNSPEC, SOCK_STREAM, 0)).join("; ")
+}
+
+fn mapped_host() -> String {
+    let four = c"192.0.2.1";
+    let questions = [
+        (four, AF_INET6, AI_V4MAPPED),
+        (four, AF_INET6, 0),
+        (c"::ffff:192.0.2.1", AF_INET, 0),
+        (c"::1", AF_INET, 0),
+    ];
+    questions.map(|(name, family, flags)| look_up(Some(name), family, SOCK_STREAM, flags)).join("; ")
+}
+
+fn canonical_host() -> String {
+    [Some(c"192.0.2.1"), None].map(|name| look_up(name, AF_UNSPEC, 0, AI_CANONNAME)).join("; ")
 }

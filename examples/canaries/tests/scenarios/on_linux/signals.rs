@@ -22,6 +22,7 @@ pub const PROGRAMS: &[Program] = &[
     ("long-write", long_write, "100000"),
     ("mask-of-a-call", mask_of_a_call, "[(-1, 1), (-1, 2), (-1, 3)], and blocked again"),
     ("broken-pipe", broken_pipe, "BrokenPipe [0, 1]"),
+    ("unconnected-stream", unconnected_stream, "[(-1, 0), (-1, 1)]"),
     ("short-sleeps", short_sleeps, "true"),
 ];
 
@@ -177,4 +178,15 @@ fn short_sleeps() -> String {
         wakes += 1;
     }
     (wakes < 50_000).to_string()
+}
+
+/// A send on a TCP socket without a connection raises `SIGPIPE`, unless it is told not to.
+fn unconnected_stream() -> String {
+    handle(libc::SIGPIPE);
+    // SAFETY: the buffer has that length.
+    let send = |flags| unsafe {
+        let socket = libc::socket(libc::AF_INET, libc::SOCK_STREAM, 0);
+        (libc::send(socket, c"".as_ptr().cast(), 1, flags), HANDLED.load(SeqCst))
+    };
+    format!("{:?}", [libc::MSG_NOSIGNAL, 0].map(send))
 }

@@ -1,0 +1,110 @@
+//! Datagrams, inside the kernel and as it hands them to its host.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use seedbed_format::VirtualTime;
+use seedbed_sim::Uncarried;
+
+use super::address::Endpoint;
+use super::options::HOPS;
+use crate::network::Device;
+
+/// A datagram that passed between a node's code and the network. Its addresses have the form of its socket's family.
+#[derive(Debug)]
+pub enum Traffic {
+    /// The node sent it, and the host must pass it on.
+    Sent {
+        /// The sender's address.
+        source: SocketAddr,
+        /// The receiver's address.
+        destination: SocketAddr,
+        /// Its bytes.
+        payload: Vec<u8>,
+        /// Whether the sender wants to hear of a closed port.
+        wants_errors: bool,
+    },
+    /// The node read it. This is reported only [on request](Kernel::report_reads).
+    Received {
+        /// The sender's address.
+        source: SocketAddr,
+        /// Its bytes.
+        payload: Vec<u8>,
+    },
+    /// Linux would have sent it, but the network does not carry its kind. The host must report that.
+    Uncarried(Uncarried),
+}
+
+/// A datagram inside the kernel.
+#[derive(Clone)]
+pub(super) struct Datagram {
+    pub from: Endpoint,
+    pub to: Endpoint,
+    pub payload: Vec<u8>,
+    /// The interface that it counts as having come in by.
+    pub device: Device,
+    /// The type of service or traffic class, whose low bits notify of congestion.
+    pub class: u8,
+    pub hops: u8,
+    /// If the payload is several datagrams end to end, the length of each but the last. Otherwise zero.
+    pub segment: u16,
+    /// When it arrived, by the calendar.
+    pub arrival: Duration,
+    /// The same, by the run's clock.
+    pub arrived_at: VirtualTime,
+    /// How many datagrams its socket had dropped by then.
+    pub overflows: u32,
+    /// Whether its socket wanted packet information by then. Otherwise Linux forgets how a datagram of IPv4 came.
+    pub has_route: bool,
+}
+
+impl Datagram {
+    pub fn new(from: Endpoint, to: Endpoint, payload: Vec<u8>) -> Self {
+        let (arrival, arrived_at) = (Duration::ZERO, VirtualTime::ZERO);
+        Self {
+            from,
+            to,
+            payload,
+            device: Device::Ethernet,
+            class: 0,
+            hops: HOPS,
+            segment: 0,
+            arrival,
+            arrived_at,
+            overflows: 0,
+            has_route: true,
+        }
+    }
+
+    /// Passes on each of the datagrams that this one stands for.
+    pub fn split(self, mut take: impl FnMut(Self)) {
+        if self.segment == 0 {
+            return take(self);
+        }
+        for payload in self.payload.chunks(self.segment.into()) {
+            take(Self { payload: payload.into(), segment: 0, ..self });
+        }
+    }
+}
+
+/// An entry of a socket's queue of errors.
+pub(super) enum Returned {
+    /// What the ICMP message about a closed port held of the datagram. Its other fields describe that message.
+    PortClosed(Datagram),
+    /// A datagram did not leave, since it was too long for the route.
+    TooLong { to: Endpoint, mtu: usize, at: Duration },
+}
+
+/// About how much of a socket's buffer Linux charges for a message: an allocation that is rounded up, and a header.
+pub(crate) fn memory_for(length: usize) -> usize {
+    const OVERHEAD: usize = 380;
+    const HEADER: usize = 256;
+    const ALLOCATION_MIN: usize = 576;
+    HEADER
+        + match length + OVERHEAD {
+            ..=ALLOCATION_MIN => ALLOCATION_MIN,
+            size @ ..16_384 => size.next_power_of_two(),
+            // Long payloads are kept in whole pages.
+            _ => ALLOCATION_MIN + length,
+        }
+}

@@ -1,0 +1,258 @@
+//! Finding the UDP socket that a datagram is for, queueing it there, and receiving it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use libc::{EPOLLERR, EPOLLIN};
+use seedbed_sim::{ClosedPort, SplitMix64, Uncarried};
+use syscalls::Errno;
+
+use super::address::{Endpoint, Name, Protocol};
+use super::datagram::{Datagram, Returned, Traffic, memory_for};
+use super::envelope::Envelope;
+use super::inet::InetSocket;
+use super::options::HOPS;
+use super::{control, multicast};
+use crate::Kernel;
+use crate::abi::Buffer;
+use crate::calls::{Call, Outcome};
+use crate::descriptors::ObjectId;
+use crate::network::{Device, Ip};
+
+/// How much of a datagram fits in the ICMP message about it, for IPv4 and for IPv6.
+const RETURNED_MAX: (usize, usize) = (520, 1184);
+
+impl Kernel {
+    /// Sends a datagram on its way.
+    pub(super) fn transmit(&mut self, sender: ObjectId, datagram: Datagram) {
+        let (socket, Datagram { from, to, .. }) = (self.inet(sender), &datagram);
+        if self.network.is_local(to.ip) {
+            match self.socket_for(*from, *to, false) {
+                Some(receiver) => self.deliver(receiver, datagram),
+                None => self.refuse_locally(datagram),
+            }
+        } else if self.network.is_group(to.ip) {
+            let is_multicast = to.ip.is_multicast();
+            let is_member = !is_multicast || self.has_joined(to.ip, datagram.device);
+            let leaves = datagram.device == Device::Ethernet;
+            let loops = multicast::loops(&socket.options);
+            if is_member && (loops || !is_multicast || !leaves) {
+                self.deliver_to_all(&datagram);
+            }
+            // Linux looks at the time to live only of a multicast that the machine itself is a member for.
+            if leaves && (datagram.hops > 0 || !is_multicast || !is_member) {
+                self.traffic.push_back(Traffic::Uncarried(Uncarried::Datagram(to.unmapped())));
+            }
+        } else {
+            let (is_v6, wants_errors) = (socket.is_v6, socket.peer.is_some() || socket.keeps_errors(to.ip));
+            let (source, destination) = (from.to_socket_address(is_v6), to.to_socket_address(is_v6));
+            datagram.split(|Datagram { payload, .. }| {
+                self.traffic.push_back(Traffic::Sent { source, destination, payload, wants_errors });
+            });
+        }
+    }
+
+    /// Takes the datagrams that the node has sent or read, oldest first. The host must do so after each call.
+    pub fn take_traffic(&mut self) -> VecDeque<Traffic> {
+        std::mem::take(&mut self.traffic)
+    }
+
+    /// Makes the traffic include what the node reads, from now on.
+    pub fn report_reads(&mut self) {
+        self.reports_reads = true;
+    }
+
+    /// Whether there is any to take.
+    pub fn has_traffic(&self) -> bool {
+        !self.traffic.is_empty()
+    }
+
+    /// Takes a datagram from the network, and says whether a socket is there for it.
+    pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> bool {
+        let Some(receiver) = self.socket_for(from.into(), to.into(), to.is_ipv6()) else { return false };
+        self.ports.latest_receiver = Some(receiver);
+        self.deliver(receiver, Datagram::new(from.into(), to.into(), payload.into()));
+        true
+    }
+
+    /// Takes the news that a datagram, which started with `payload`, found nothing to receive it on another node.
+    pub(crate) fn port_was_closed(&mut self, closed: ClosedPort, payload: &[u8]) {
+        let from = Endpoint { ip: self.network.own(), port: closed.source_port };
+        self.return_to_sender(Datagram::new(
+            from,
+            (&SocketAddr::V4(closed.destination)).into(),
+            payload.into(),
+        ));
+    }
+
+    /// The socket that fits a datagram most closely. One that came from another node `in_v6_form` can also reach a
+    /// socket for IPv6 only.
+    fn socket_for(&self, from: Endpoint, to: Endpoint, in_v6_form: bool) -> Option<ObjectId> {
+        let takes = |socket: &InetSocket| socket.covers(to.ip) || in_v6_form && socket.local.ip == Ip::ANY_V6;
+        let fit = |id: ObjectId, socket: &InetSocket| {
+            // Sockets that share a port by `SO_REUSEPORT` divide the senders among them. Otherwise the newest wins.
+            let shares = socket.options.is_on(libc::SOL_SOCKET, libc::SO_REUSEPORT);
+            let flow = u64::from(from.ip.to_v4().to_bits()) << 16 | u64::from(from.port);
+            let draw = shares.then(|| SplitMix64::scramble(SplitMix64::scramble(flow) ^ id.index() as u64));
+            let is_connected = (socket.peer.is_some(), !from.ip.is_v4() && socket.latest_peer.is_some());
+            (!socket.local.ip.is_wildcard(), is_connected, socket.is_v6 == in_v6_form, draw)
+        };
+        let candidates =
+            self.sockets_on(Protocol::Udp, to.port).filter(|(_, socket)| takes(socket) && socket.hears(from));
+        candidates.max_by(|one, other| fit(one.0, one.1).cmp(&fit(other.0, other.1))).map(|(id, _)| id)
+    }
+
+    /// Gives a copy of a broadcast or a multicast to every socket that could receive it.
+    fn deliver_to_all(&mut self, datagram: &Datagram) {
+        let Datagram { from, to, device, .. } = *datagram;
+        let sockets = self.sockets_on(Protocol::Udp, to.port);
+        let receivers =
+            sockets.filter(|(_, socket)| socket.takes_for_group(to.ip, device) && socket.hears(from));
+        for receiver in receivers.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.deliver(receiver, datagram.clone());
+        }
+    }
+
+    /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.
+    fn deliver(&mut self, id: ObjectId, datagram: Datagram) {
+        let (arrival, arrived_at) = (self.calendar(), self.now);
+        let socket = self.inet_mut(id);
+        let (before, keeps_segments) = (
+            socket.unread.len(),
+            datagram.segment == 0 || socket.options.is_on(libc::SOL_UDP, libc::UDP_GRO),
+        );
+        let has_route = socket.wants_route(datagram.to.ip);
+        let mut queue = |datagram: Datagram| {
+            let memory = socket.unread_memory + memory_for(datagram.payload.len());
+            if memory > socket.options.receive_buffer && !socket.unread.is_empty() {
+                socket.overflows += 1;
+            } else {
+                socket.unread_memory = memory;
+                socket.unread.push_back(Datagram {
+                    arrival,
+                    arrived_at,
+                    overflows: socket.overflows,
+                    has_route,
+                    ..datagram
+                });
+            }
+        };
+        if keeps_segments {
+            queue(datagram)
+        } else {
+            datagram.split(queue)
+        }
+        if socket.unread.len() > before {
+            self.notify(id, EPOLLIN);
+        }
+    }
+
+    /// Answers a datagram from the machine itself that no socket takes.
+    fn refuse_locally(&mut self, datagram: Datagram) {
+        // The answer has the precedence of network control, and keeps the bits that ask for a kind of service.
+        let class = if datagram.to.ip.is_v4() { 0xc0 | datagram.class & 0x1e } else { 0 };
+        self.return_to_sender(Datagram { class, hops: HOPS, device: Device::Loopback, ..datagram });
+    }
+
+    /// Does what an ICMP message about a closed port would. Only a socket that is connected, or has asked for errors,
+    /// hears of it.
+    fn return_to_sender(&mut self, mut datagram: Datagram) {
+        let Some(id) = self.socket_for(datagram.to, datagram.from, false) else { return };
+        datagram.arrival = self.calendar();
+        let socket = self.inet_mut(id);
+        if socket.keeps_errors(datagram.to.ip) {
+            datagram.payload.truncate(if datagram.to.ip.is_v4() { RETURNED_MAX.0 } else { RETURNED_MAX.1 });
+            socket.keep_error(Returned::PortClosed(datagram));
+        } else if socket.peer.is_none() {
+            return;
+        }
+        socket.error = Some(Errno::ECONNREFUSED);
+        self.notify(id, EPOLLERR);
+    }
+}
+
+/// Takes from a queue, and frees it if that leaves it empty. Among hundreds of nodes, a buffer that is kept has left the
+/// processor's cache by the node's next turn, while the allocator hands out one that has just been used.
+fn take_first<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    let first = queue.pop_front();
+    if queue.is_empty() {
+        *queue = VecDeque::new();
+    }
+    first
+}
+
+/// Returns the datagram's whole length, even if the buffers had less room.
+pub(super) fn receive(
+    kernel: &mut Kernel,
+    call: &mut Call<'_>,
+    id: ObjectId,
+    buffers: &[Buffer],
+    envelope: &mut Envelope,
+) -> Outcome<usize> {
+    let (network, may_wait) = (kernel.network, kernel.may_wait(id, envelope.flags));
+    let socket = kernel.inet_mut(id);
+    if envelope.flags & libc::MSG_ERRQUEUE != 0 {
+        return receive_error(kernel, call, id, buffers, envelope);
+    }
+    if let Some(error) = socket.error.take() {
+        return Err(error.into());
+    }
+    let Some(datagram) = socket.unread.front() else {
+        if socket.reading_shut && may_wait {
+            return Ok(0);
+        }
+        let timeout = socket.options.receive_timeout;
+        return Err(kernel.wait_for(id, envelope.flags, timeout));
+    };
+    call.memory.scatter(buffers, &datagram.payload)?;
+    envelope.name = Some(Name::of(datagram.from, socket.is_v6));
+    if envelope.wants_control {
+        control::describe(socket, datagram, &network, &mut envelope.control);
+    }
+    let length = datagram.payload.len();
+    if envelope.flags & libc::MSG_PEEK == 0
+        && let Some(Datagram { from, payload, arrived_at, .. }) = take_first(&mut socket.unread)
+    {
+        socket.unread_memory -= memory_for(length);
+
+        if arrived_at < kernel.now
+            && !kernel.network.is_local(from.ip)
+            && let Some(port) = call.host.port()
+        {
+            port.report_late_read(arrived_at);
+        }
+        if kernel.reports_reads && !kernel.network.is_local(from.ip) {
+            let source = from.to_socket_address(kernel.inet(id).is_v6);
+            kernel.traffic.push_back(Traffic::Received { source, payload });
+        }
+    }
+    Ok(length)
+}
+
+/// Takes the oldest entry of the queue of errors.
+fn receive_error(
+    kernel: &mut Kernel,
+    call: &mut Call<'_>,
+    id: ObjectId,
+    buffers: &[Buffer],
+    envelope: &mut Envelope,
+) -> Outcome<usize> {
+    let socket = kernel.inet_mut(id);
+    let returned = socket.returned.pop_front().ok_or(Errno::EAGAIN)?;
+    match (&returned, socket.returned.front()) {
+        (_, Some(Returned::PortClosed(_))) => socket.error = Some(Errno::ECONNREFUSED),
+        (Returned::PortClosed(_), _) => socket.error = None,
+        _ => {}
+    }
+    let (to, payload) = match &returned {
+        Returned::PortClosed(datagram) => (datagram.to, &datagram.payload[..]),
+        Returned::TooLong { to, .. } => (*to, &[][..]),
+    };
+    envelope.name = Some(Name::of(to, socket.is_v6));
+    control::describe_error(socket, &returned, &mut envelope.control);
+    if !socket.returned.is_empty() {
+        kernel.notify(id, EPOLLERR);
+    }
+    call.memory.scatter(buffers, payload)?;
+    Ok(payload.len())
+}

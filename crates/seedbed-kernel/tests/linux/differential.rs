@@ -1,35 +1,66 @@
 //! Making the same random calls on the model and on the real kernel.
 //!
 //! A subject is a list of steps. Each step draws its arguments from a generator, makes its calls, and describes what it
-//! saw in words that do not depend on the machine.
+//! saw in words that do not depend on the machine. A subject runs on one host, or on several with a [`Wire`] between them.
 
-use std::sync::{LazyLock, Mutex};
+use std::mem::replace;
+use std::sync::LazyLock;
 
 use fastrand::Rng;
 
-use crate::machine::{Machine, Outcome, call};
+use crate::hosts::{HOSTS, Wire};
+use crate::machine::{DESCRIPTORS, Machine, Outcome, call};
 
-/// How many descriptors a run has at once. With few, most steps meet one that earlier steps have changed.
-const SLOTS: usize = 4;
+/// How many descriptors a host has at once. With few, most steps meet one that earlier steps have changed.
+pub const SLOTS: usize = 4;
 /// What an empty slot holds. No descriptor has this number.
-const CLOSED: usize = usize::MAX;
+pub const CLOSED: usize = usize::MAX;
 const STEPS_IN_A_RUN: usize = 150;
 
-/// One of the two machines, and what a run has open on it.
+/// Linux or the model, and what a run has open on it.
 pub struct Side {
+    /// The machine of the present host. It and the slots are what most steps use.
     pub machine: Machine,
     pub random: Rng,
     pub slots: [usize; SLOTS],
     /// Where the real machine keeps its files, once it has any.
     pub directory: Option<tempfile::TempDir>,
+    pub host: usize,
+    /// The machine and the slots of each host but the present one.
+    absent: Vec<Option<(Machine, [usize; SLOTS])>>,
+    pub wire: Wire,
     /// The calls of the present step.
     notes: Vec<String>,
 }
 
 /// A step, and how often it is drawn compared with others.
-pub type Step<Context> = (usize, fn(&mut Side, &Context) -> String);
+pub type Step<Context> = (usize, Action<Context>);
+type Action<Context> = fn(&mut Side, &Context) -> String;
 
 impl Side {
+    fn new(seed: u64, wire: Wire, machines: impl IntoIterator<Item = Machine>) -> Self {
+        let mut absent = Vec::from_iter(machines.into_iter().map(|machine| Some((machine, [CLOSED; SLOTS]))));
+        let (machine, slots) = absent[0].take().unwrap();
+        let (random, notes) = (Rng::with_seed(seed), Vec::new());
+        wire.enter(0);
+        Self { machine, random, slots, directory: None, host: 0, absent, wire, notes }
+    }
+
+    /// Makes another host the present one.
+    pub fn visit(&mut self, host: usize) {
+        let Some((machine, slots)) = self.absent[host].take() else { return };
+        self.absent[self.host] = Some((replace(&mut self.machine, machine), replace(&mut self.slots, slots)));
+        self.host = host;
+        self.wire.enter(host);
+    }
+
+    /// Takes a step, and describes its arguments, what it saw and what it sent to other hosts.
+    fn take<Context>(&mut self, step: Action<Context>, context: &Context) -> String {
+        self.wire.begin_step();
+        let (seen, sent) = (step(self, context), self.collect());
+        format!("{}: {} -> {seen}{sent}\n", self.host, std::mem::take(&mut self.notes).join(" "))
+    }
+
     /// Draws one of the choices, and notes it for the report of a difference.
     pub fn pick<T: Copy + std::fmt::Debug>(&mut self, choices: &[T]) -> T {
         let choice = choices[self.random.usize(..choices.len())];
@@ -49,48 +80,75 @@ impl Side {
 
     /// Closes what a slot holds, and puts the outcome of opening something in its place.
     pub fn replace(&mut self, slot: usize, opened: Outcome) -> String {
-        let old = std::mem::replace(&mut self.slots[slot], opened.unwrap_or(CLOSED));
+        let old = replace(&mut self.slots[slot], opened.unwrap_or(CLOSED));
         format!("open {:?}, close {:?}", opened.map(drop), call!(self.machine, close, old))
     }
 }
 
 impl Drop for Side {
     fn drop(&mut self) {
-        for slot in 0..SLOTS {
-            self.replace(slot, Ok(CLOSED));
+        for host in 0..self.absent.len() {
+            self.visit(host);
+            (0..SLOTS).for_each(|slot| _ = self.replace(slot, Ok(CLOSED)));
         }
     }
 }
 
-/// Runs a subject with each seed below `seeds`, or below `DIFFERENTIAL_SEEDS` if that is set. Each run starts with
-/// the first step, once for each slot.
+/// Runs a subject on one host, which is this machine. Its steps must send nothing over the network.
 pub fn compare<Context>(seeds: u64, context: impl FnOnce() -> Context, steps: &[Step<Context>]) {
-    // Two comparisons at once would change which descriptors the real kernel gives out.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_lock, context) = (ONE_AT_A_TIME.lock(), &context());
-    // More seeds find rarer differences from Linux. The default keeps CI short, so raise it after a change to a call.
-    // See `journal/modelling-linux.md`.
-    let seeds = std::env::var("DIFFERENTIAL_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
+    let (_lock, context) = (DESCRIPTORS.lock(), &context());
+    for seed in chosen(seeds) {
+        let sides = [Machine::Real, Machine::model(seed)].map(|it| Side::new(seed, Wire::default(), [it]));
+        run(seed, sides, context, steps);
+    }
+}
+
+/// Runs a subject on the [`HOSTS`]. The test must be [isolated](crate::hosts::isolated).
+pub fn compare_across_hosts<Context>(seeds: u64, context: &Context, steps: &[Step<Context>]) {
+    let namespaces = Wire::between_namespaces();
+    for seed in chosen(seeds) {
+        let real = Side::new(seed, namespaces.emptied(), HOSTS.map(|_| Machine::Real));
+        run(seed, [real, model_of_hosts(seed)], context, steps);
+    }
+}
+
+/// Takes the same steps as [`compare_across_hosts`], on the model alone.
+pub fn rehearse<Context>(seeds: u64, context: &Context, steps: &[Step<Context>]) {
+    (0..seeds).for_each(|seed| run(seed, [model_of_hosts(seed)], context, steps));
+}
+
+fn model_of_hosts(seed: u64) -> Side {
+    Side::new(seed, Wire::default(), HOSTS.map(|host| host.model(seed)))
+}
+
+/// The seeds below `count`, unless `DIFFERENTIAL_SEEDS` gives another count, or a range such as `17..18`.
+///
+/// More seeds find rarer differences from Linux. The default keeps CI short, so raise it after a change to a call. See
+/// `journal/modelling-linux.md`.
+fn chosen(count: u64) -> std::ops::Range<u64> {
+    let Ok(text) = std::env::var("DIFFERENTIAL_SEEDS") else { return 0..count };
+    let (first, end) = text.split_once("..").unwrap_or(("0", &text));
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// One run, which starts with the first step, once for each slot of each host. Linux's side comes first.
+fn run<Context, const N: usize>(seed: u64, mut sides: [Side; N], context: &Context, steps: &[Step<Context>]) {
     let weighted: Vec<_> = steps.iter().flat_map(|&(weight, step)| vec![step; weight]).collect();
-    for seed in 0..seeds {
-        let side = |machine| Side {
-            machine,
-            random: Rng::with_seed(seed),
-            slots: [CLOSED; SLOTS],
-            directory: None,
-            notes: Vec::new(),
-        };
-        let (mut sides, mut history) = ([side(Machine::Real), side(Machine::model(seed))], String::new());
-        for count in 0..STEPS_IN_A_RUN {
-            let [real, model] = sides.each_mut().map(|side| {
-                let step =
-                    if count < SLOTS { weighted[0] } else { weighted[side.random.usize(..weighted.len())] };
-                let seen = step(side, context);
-                format!("{} -> {seen}\n", std::mem::take(&mut side.notes).join(" "))
-            });
-            assert!(real == model, "seed {seed}, after\n{history}Linux: {real}model: {model}");
-            history += &real;
-        }
+    let (hosts, mut history) = (sides[0].absent.len(), String::new());
+    for count in 0..STEPS_IN_A_RUN * hosts {
+        let seen = sides.each_mut().map(|side| {
+            if count < SLOTS * hosts {
+                side.visit(count / SLOTS);
+                return side.take(weighted[0], context);
+            }
+            let step = weighted[side.random.usize(..weighted.len())];
+            side.take(step, context)
+        });
+        let (real, model) = (&seen[0], &seen[N - 1]);
+        let release =
+            if is_linux_old() { "This release is older than the one that the model follows.\n" } else { "" };
+        assert!(real == model, "seed {seed}, after\n{history}Linux: {real}model: {model}{release}");
+        history += real;
     }
 }
 

@@ -1,6 +1,7 @@
 //! One interface to the model and to the real kernel, and the calls that several tests need.
 
 use std::net::SocketAddr;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use seedbed_format::{NodeId, VirtualTime};
@@ -11,6 +12,10 @@ use socket2::{SockAddr, SockAddrStorage};
 
 /// The address of the node that the model runs.
 pub const OWN: &str = "10.0.0.1:9000";
+
+/// Held by a test that opens real descriptors or starts a process. The former would change which descriptors a comparison
+/// is given, and the latter would inherit them.
+pub static DESCRIPTORS: Mutex<()> = Mutex::new(());
 
 pub type Outcome<T = usize> = Result<T, Errno>;
 
@@ -68,15 +73,18 @@ fn padded(arguments: &[usize]) -> [usize; 6] {
     std::array::from_fn(|index| arguments.get(index).copied().unwrap_or(0))
 }
 
+pub fn usual_setup() -> Setup {
+    let (node, address) = (Some(NodeId(0)), address(OWN));
+    Setup { seed: 0, node, boot: 1, address, prefix: 8, role: Role::Main }
+}
+
 impl Machine {
     /// A node with a `main`, which has just booted.
     pub fn model(seed: u64) -> Self {
-        Self::model_at(seed, NodeId(0), address(OWN), 8)
+        Self::booted(Setup { seed, ..usual_setup() })
     }
 
-    /// The same, at any place in the network.
-    pub fn model_at(seed: u64, node: NodeId, address: SocketAddr, prefix: u8) -> Self {
-        let setup = Setup { seed, node: Some(node), boot: 1, address, prefix, role: Role::Main };
+    pub fn booted(setup: Setup) -> Self {
         let mut kernel = Box::new(Kernel::new(setup));
         kernel.begin(VirtualTime::ZERO, &Input::Boot);
         Self::Model(kernel, Box::default())
@@ -95,6 +103,7 @@ impl Machine {
     /// The model's answer to a call that it may block or refuse.
     pub fn answer(&mut self, number: Sysno, arguments: &[usize]) -> Answer {
         let Self::Model(kernel, devices) = self else { panic!("the real kernel cannot be reached so") };
+        crate::sockets::coverage::note_call(number, padded(arguments));
         loop {
             let answer =
                 kernel.call(number, padded(arguments).map(|word| word as u64), &mut Process, &mut **devices);

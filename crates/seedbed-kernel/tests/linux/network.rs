@@ -1,11 +1,11 @@
 //! What a node's sockets see of other nodes.
 
 use libc::*;
-use seedbed_format::{NodeId, VirtualTime};
-use seedbed_kernel::{Answer, Errno, Sysno, Traffic};
+use seedbed_format::VirtualTime;
+use seedbed_kernel::{Answer, Errno, Setup, Sysno, Traffic};
 use seedbed_sim::{Input, Uncarried};
 
-use crate::machine::{Machine, OWN, address, call};
+use crate::machine::{Machine, OWN, address, call, usual_setup};
 
 const PEER: &str = "10.0.1.1:9000";
 
@@ -32,7 +32,7 @@ fn uncarried(node: &mut Machine) -> Vec<Uncarried> {
 #[test]
 fn most_of_loopback_leads_to_other_nodes_only_if_the_node_is_there_itself() {
     for (own, expected) in [("127.1.0.0:9000", vec![("127.1.0.0:9000".into(), 1)]), (OWN, vec![])] {
-        let mut node = Machine::model_at(0, NodeId(0), address(own), 8);
+        let mut node = Machine::booted(Setup { address: address(own), ..usual_setup() });
         let socket = node.bound("0.0.0.0:9000");
         node.send_to(socket, b"x", address("127.1.0.1:9000")).unwrap();
         assert_eq!(sent(&mut node), expected);
@@ -202,12 +202,37 @@ fn a_tcp_listener_hears_nobody_and_a_connection_is_refused() {
     assert_eq!(would_connect, [true, false]);
 }
 
+fn refusal(answer: Answer) -> String {
+    let Answer::Refused(refusal) = answer else { panic!("it was answered with {answer:?}") };
+    refusal.detail
+}
+
 #[test]
 fn an_option_that_is_not_modelled_is_refused_by_name() {
-    let (mut node, value) = (Machine::model(0), 1);
-    let arguments = [node.udp(AF_INET), SOL_UDP as usize, UDP_CORK as usize, &raw const value as usize, 4];
-    let Answer::Refused(refusal) = node.answer(Sysno::setsockopt, &arguments) else {
-        panic!("it was accepted")
-    };
-    assert_eq!(refusal.detail, "UDP_CORK");
+    let (mut node, value) = (Machine::model(0), [1, 1]);
+    let (udp, tcp) = (node.udp(AF_INET), call!(node, socket, AF_INET, SOCK_STREAM).unwrap());
+    for (socket, level, name, expected) in [
+        (udp, SOL_UDP, UDP_CORK, "UDP_CORK"),
+        (udp, SOL_IP, IP_UNICAST_IF, "IP_UNICAST_IF"),
+        (udp, SOL_IP, 250, "level 0, option 250"),
+        (tcp, SOL_TCP, TCP_CORK, "TCP_CORK"),
+        (tcp, SOL_SOCKET, SO_LINGER, "SO_LINGER, with a time"),
+    ] {
+        let arguments = [socket, level as usize, name as usize, &raw const value as usize, 8];
+        assert_eq!(refusal(node.answer(Sysno::setsockopt, &arguments)), expected);
+    }
+}
+
+#[test]
+fn a_routing_request_that_is_not_modelled_is_refused_in_words() {
+    let mut node = Machine::model(0);
+    let socket = call!(node, socket, AF_NETLINK, SOCK_RAW, NETLINK_ROUTE).unwrap();
+    node.set_option(socket, (SOL_NETLINK, NETLINK_GET_STRICT_CHK), 1).unwrap();
+    for (kind, index, expected) in [
+        (RTM_GETQDISC, 0, "a list of the queueing disciplines: RTM_GETQDISC"),
+        (RTM_GETADDR, 2, "a filtered list of the addresses: RTM_GETADDR"),
+    ] {
+        let request = [24, u32::from(kind) | ((NLM_F_REQUEST | NLM_F_DUMP) as u32) << 16, 1, 0, 0, index];
+        assert_eq!(refusal(node.answer(Sysno::write, &[socket, &raw const request as usize, 24])), expected);
+    }
 }

@@ -14,7 +14,7 @@ fn other(side: &mut Side) -> usize {
     side.slots[slot]
 }
 
-fn open_epoll(side: &mut Side, (): &()) -> String {
+pub fn open_epoll<Context>(side: &mut Side, _: &Context) -> String {
     let opened = call!(side.machine, epoll_create1, 0);
     side.replace(EPOLL_SLOT, opened)
 }
@@ -72,21 +72,24 @@ fn shutdown(side: &mut Side, (): &()) -> String {
     format!("shutdown {:?}", call!(side.machine, shutdown, descriptor, how))
 }
 
-fn control(side: &mut Side, (): &()) -> String {
+pub fn control_epoll<Context>(side: &mut Side, _: &Context) -> String {
     let (slot, operation) =
         (side.slot(), side.pick(&[EPOLL_CTL_ADD, EPOLL_CTL_ADD, EPOLL_CTL_MOD, EPOLL_CTL_DEL]));
     let events = side.pick(&[EPOLLIN, EPOLLIN, EPOLLOUT, EPOLLIN | EPOLLOUT | EPOLLRDHUP]);
-    // Releases of Linux differ in how often they repeat that a descriptor is still writable.
-    let events =
-        events | side.pick(&[0, EPOLLONESHOT, if is_linux_old() && events != EPOLLIN { 0 } else { EPOLLET }]);
+    // Releases of Linux differ in how often they repeat that a descriptor is still writable. All repeat it after each UDP
+    // send, where the model spares a runtime the turn.
+    let is_udp = side.machine.option(side.slots[slot], (SOL_SOCKET, SO_PROTOCOL)) == Ok(IPPROTO_UDP);
+    let edges = if (is_linux_old() || is_udp) && events != EPOLLIN { 0 } else { EPOLLET };
+    let events = events | side.pick(&[0, EPOLLONESHOT, edges]);
     let event = epoll_event { events: events as u32, u64: slot as u64 };
     let (epoll, descriptor) = (side.slots[EPOLL_SLOT], side.slots[slot]);
     format!("epoll_ctl {:?}", call!(side.machine, epoll_ctl, epoll, operation, descriptor, &raw const event))
 }
 
-fn wait(side: &mut Side, (): &()) -> String {
+pub fn wait_on_epoll<Context>(side: &mut Side, _: &Context) -> String {
     let (epoll, mut events) = (side.slots[EPOLL_SLOT], [epoll_event { events: 0, u64: 0 }; 16]);
-    let count = call!(side.machine, epoll_wait, epoll, events.as_mut_ptr(), events.len(), 0).unwrap();
+    let count = call!(side.machine, epoll_wait, epoll, events.as_mut_ptr(), events.len(), 0);
+    let Ok(count) = count else { return format!("epoll_wait {count:?}") };
     let mut events: Vec<_> = events[..count].iter().map(|event| (event.u64, event.events)).collect();
     events.sort();
     format!("epoll_wait {events:x?}")
@@ -103,8 +106,8 @@ fn pipes_pairs_and_epoll_answer_as_linux_does() {
         (8, write),
         (8, read),
         (1, shutdown),
-        (6, control),
-        (8, wait),
+        (6, control_epoll),
+        (8, wait_on_epoll),
         (4, look),
     ];
     compare(300, || (), steps);

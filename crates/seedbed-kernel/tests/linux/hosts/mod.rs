@@ -1,0 +1,69 @@
+//! Three hosts and the network between them, both as models and as network namespaces of the real kernel.
+//!
+//! Nothing passes between hosts by itself. The test takes each packet off its sender's link, and a later step delivers,
+//! repeats or loses it.
+
+mod frames;
+mod namespaces;
+mod wire;
+
+use std::net::Ipv4Addr;
+
+pub use namespaces::isolated;
+use seedbed_format::NodeId;
+use seedbed_kernel::Setup;
+pub use wire::{Wire, carry, show};
+
+use crate::machine::{Machine, usual_setup};
+
+#[derive(Clone, Copy)]
+pub struct Host {
+    number: u8,
+    pub ip: Ipv4Addr,
+    prefix: u8,
+    pub broadcast: Ipv4Addr,
+    gateway: Ipv4Addr,
+    may_bind_low_ports: bool,
+}
+
+const FIRST: Host = Host {
+    number: 0,
+    ip: Ipv4Addr::new(10, 0, 0, 1),
+    prefix: 8,
+    broadcast: Ipv4Addr::new(10, 255, 255, 255),
+    gateway: Ipv4Addr::new(10, 255, 255, 254),
+    may_bind_low_ports: false,
+};
+
+/// Two share a subnet, and the third lies beyond their gateway.
+pub const HOSTS: [Host; 3] = [
+    FIRST,
+    Host { number: 1, ip: Ipv4Addr::new(10, 0, 1, 1), ..FIRST },
+    Host {
+        number: 2,
+        ip: Ipv4Addr::new(11, 0, 2, 1),
+        prefix: 24,
+        broadcast: Ipv4Addr::new(11, 0, 2, 255),
+        gateway: Ipv4Addr::new(11, 0, 2, 254),
+        may_bind_low_ports: true,
+    },
+];
+
+/// An address beyond every gateway that no host has.
+pub const NOBODY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+
+impl Host {
+    pub fn model(self, seed: u64) -> Machine {
+        let (node, address) = (Some(NodeId(self.number.into())), (self.ip, 9000).into());
+        let mut machine =
+            Machine::booted(Setup { seed, node, address, prefix: self.prefix, ..usual_setup() });
+        if self.may_bind_low_ports {
+            machine.kernel().allow_low_ports();
+        }
+        machine
+    }
+
+    fn hardware_address(self) -> [u8; 6] {
+        [2, 0, 0, 0, 0, self.number]
+    }
+}

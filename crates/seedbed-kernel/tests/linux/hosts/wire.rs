@@ -1,0 +1,239 @@
+//! The packets between hosts, which are described alike for Linux and for the model.
+//!
+//! A kind of traffic that the simulated network does not carry is compared as far as it goes: both sides must agree on
+//! what left the host, and on whether a listener would have taken a dial. To compare a further kind, give it a [`Kind`]
+//! that [stays in flight](Packet::stays_in_flight).
+
+use std::net::{SocketAddr, SocketAddrV4};
+use std::rc::Rc;
+
+use seedbed_format::VirtualTime;
+use seedbed_kernel::Traffic;
+use seedbed_sim::{ClosedPort, Input, Uncarried};
+
+use super::namespaces::Namespace;
+use super::{HOSTS, frames};
+use crate::differential::Side;
+use crate::machine::Machine;
+
+/// Linux gives out no port below this of its own accord.
+pub const EPHEMERAL_MIN: u16 = 32_768;
+/// How much of a datagram comes back with the news of a closed port.
+const RETURNED_MAX: usize = 520;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Datagram,
+    /// It goes from the closed port to the sender, with the start of the datagram.
+    PortClosed,
+    /// The first segment of a TCP connection.
+    Dial,
+    /// Any other.
+    Segment,
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub kind: Kind,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    pub payload: Vec<u8>,
+    /// Its fragments, if Linux sent it.
+    pub frames: Vec<Vec<u8>>,
+}
+
+impl Packet {
+    fn receiver(&self) -> Option<usize> {
+        HOSTS.iter().position(|host| host.ip == *self.to.ip())
+    }
+
+    fn stays_in_flight(&self) -> bool {
+        matches!(self.kind, Kind::Datagram | Kind::PortClosed) && self.receiver().is_some()
+    }
+
+    fn describe(&self) -> String {
+        let (Self { kind, payload, .. }, [from, to]) = (self, [self.from, self.to].map(|it| show(it.into())));
+        let digest = payload.iter().fold(0u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
+        format!("{kind:?} {from} > {to}, {} bytes {digest:x}", payload.len())
+    }
+}
+
+/// The two sides pick different ephemeral ports, so those are all shown alike.
+pub fn show(mut address: SocketAddr) -> SocketAddr {
+    address.set_port(address.port().min(EPHEMERAL_MIN));
+    address
+}
+
+#[derive(Default)]
+pub struct Wire {
+    /// The real hosts. The model has none.
+    namespaces: Option<Rc<[Namespace; 3]>>,
+    in_flight: Vec<Packet>,
+    /// What has left a host in the present step.
+    news: Vec<String>,
+    steps: u16,
+    /// Whether the model's latest dial would have been answered by anything but a refusal.
+    pub is_dial_open: bool,
+    /// Who sent the datagram that was delivered last.
+    pub latest_sender: Option<SocketAddrV4>,
+}
+
+impl Wire {
+    pub fn between_namespaces() -> Self {
+        Self { namespaces: Some(Namespace::make_all().into()), ..Self::default() }
+    }
+
+    /// A wire between the same hosts, with nothing on it.
+    pub fn emptied(&self) -> Self {
+        self.hosts().for_each(|host| while host.take_frame().is_some() {});
+        Self { namespaces: self.namespaces.clone(), ..Self::default() }
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &Namespace> {
+        self.namespaces.iter().flat_map(|all| all.iter())
+    }
+
+    pub fn enter(&self, host: usize) {
+        self.hosts().nth(host).inspect(|host| host.enter());
+    }
+
+    pub fn begin_step(&mut self) {
+        self.steps += 1;
+        self.hosts().for_each(|host| host.offer_ports(self.steps));
+    }
+
+    fn note_uncarried(&mut self, traffic: Uncarried) {
+        let (kind, to) = match traffic {
+            Uncarried::Datagram(to) => (Kind::Datagram, to),
+            Uncarried::Dial(to) => (Kind::Dial, to),
+            _ => return,
+        };
+        let note = format!("{kind:?} to {} is not carried", show(to));
+        // The model reports the segments of one send together. The hosts have no way to send IPv6.
+        if to.is_ipv4() && !self.news.contains(&note) {
+            self.news.push(note);
+        }
+    }
+
+    fn send(&mut self, packet: Packet) {
+        self.news.push(packet.describe());
+        self.in_flight.extend(Some(packet).filter(Packet::stays_in_flight));
+    }
+
+    /// The next packet that any real host has sent.
+    fn take_real(&self) -> Option<Vec<Vec<u8>>> {
+        let take =
+            |host: &Namespace| std::iter::from_fn(|| host.take_frame()).find(|it| !frames::is_report(it));
+        let (host, first) = self.hosts().find_map(|host| Some((host, take(host)?)))?;
+        let next = |frame: &Vec<u8>| frames::has_more_fragments(frame).then(|| take(host).unwrap());
+        Some(std::iter::successors(Some(first), next).collect())
+    }
+
+    fn give_real(&self, packet: &Packet) {
+        let Some(receiver) = packet.receiver() else { return };
+        for frame in &packet.frames {
+            self.hosts().nth(receiver).unwrap().give_frame(&frames::forwarded(frame, HOSTS[receiver]));
+        }
+    }
+}
+
+fn unmapped(address: SocketAddr) -> SocketAddrV4 {
+    let std::net::IpAddr::V4(ip) = address.ip().to_canonical() else { panic!("{address} was carried") };
+    SocketAddrV4::new(ip, address.port())
+}
+
+impl Side {
+    /// Takes what the present host has sent off its link. The model refuses a dial at once, so Linux's segments are
+    /// carried at once.
+    pub fn settle(&mut self) {
+        while let Some(frames) = self.wire.take_real() {
+            let packet = frames::decode(frames);
+            let (ip, to) = (*packet.to.ip(), packet.to.into());
+            let is_group = ip.is_multicast() || ip.is_broadcast() || ip == HOSTS[self.host].broadcast;
+            match packet.kind {
+                Kind::Datagram if is_group => self.wire.note_uncarried(Uncarried::Datagram(to)),
+                Kind::Datagram | Kind::PortClosed => self.wire.send(packet),
+                Kind::Dial => {
+                    self.wire.note_uncarried(Uncarried::Dial(to));
+                    self.wire.give_real(&packet);
+                }
+                Kind::Segment => self.wire.give_real(&packet),
+            }
+        }
+        let Machine::Model(kernel, _) = &mut self.machine else { return };
+        for traffic in kernel.take_traffic() {
+            match traffic {
+                Traffic::Sent { source, destination, payload, .. } => {
+                    let [from, to] = [source, destination].map(unmapped);
+                    self.wire.send(Packet { kind: Kind::Datagram, from, to, payload, frames: Vec::new() });
+                }
+                Traffic::Uncarried(traffic) => {
+                    self.wire.note_uncarried(traffic);
+                    self.wire.is_dial_open = self.is_open(traffic);
+                }
+                Traffic::Received { .. } => {}
+            }
+        }
+    }
+
+    /// Whether this is a dial that a listener would take, or that nobody would answer.
+    fn is_open(&mut self, traffic: Uncarried) -> bool {
+        match traffic {
+            Uncarried::LocalDial { has_listener, .. } => has_listener,
+            Uncarried::Dial(to) if to.is_ipv4() => {
+                let Some(receiver) = HOSTS.iter().position(|host| host.ip == to.ip()) else { return true };
+                let dialler = self.host;
+                self.visit(receiver);
+                let is_heard = self.machine.kernel().would_receive(traffic);
+                self.visit(dialler);
+                is_heard
+            }
+            _ => false,
+        }
+    }
+
+    /// Describes what the present step has sent.
+    pub fn collect(&mut self) -> String {
+        self.settle();
+        self.wire.news.drain(..).map(|packet| format!("; sent {packet}")).collect()
+    }
+
+    /// Gives a packet to its receiver, which becomes the present host.
+    fn deliver(&mut self, packet: Packet) {
+        self.visit(packet.receiver().unwrap());
+        self.wire.give_real(&packet);
+        let Packet { kind, from, to, mut payload, .. } = packet;
+        self.wire.latest_sender = Some(from);
+        let Machine::Model(kernel, _) = &mut self.machine else { return };
+        let input = match kind {
+            Kind::Datagram => Input::Datagram { from: from.into(), to: to.into(), payload: &payload },
+            _ => Input::PortClosed(ClosedPort { source_port: to.port(), destination: from }, &payload),
+        };
+        if !kernel.begin(VirtualTime::ZERO, &input) {
+            payload.truncate(RETURNED_MAX);
+            self.wire.send(Packet {
+                kind: Kind::PortClosed,
+                from: to,
+                to: from,
+                payload,
+                frames: Vec::new(),
+            });
+        }
+    }
+}
+
+/// A step: delivers, repeats or loses any packet that is in flight.
+pub fn carry<Context>(side: &mut Side, _: &Context) -> String {
+    if side.wire.in_flight.is_empty() {
+        return "nothing is in flight".into();
+    }
+    let place = side.random.usize(..side.wire.in_flight.len());
+    let fate = side.pick(&["deliver", "deliver", "deliver", "deliver", "repeat", "lose"]);
+    let packet = side.wire.in_flight.remove(place);
+    side.wire.in_flight.extend((fate == "repeat").then(|| packet.clone()));
+    let description = packet.describe();
+    if fate != "lose" {
+        side.deliver(packet);
+    }
+    description
+}

@@ -1,0 +1,225 @@
+//! Sockets, compared with the real kernel across three hosts.
+//!
+//! A subject is a mix of steps, and the [`Choices`] that they draw from. The steps know no protocol, so a new protocol or
+//! kind of address needs only further choices. [`coverage`] fails if the model accepts anything that no step tries.
+
+pub mod coverage;
+mod interfaces;
+mod messages;
+mod names;
+mod options;
+
+use libc::*;
+
+use crate::differential::{Side, Step, compare_across_hosts, look};
+use crate::hosts::{HOSTS, carry, isolated};
+use crate::streams::{control_epoll, open_epoll, wait_on_epoll};
+use interfaces::{ask_interface, ask_routing_socket};
+use messages::{receive, send};
+use names::Place::*;
+use names::{Place, accept, bind, connect, disconnect, listen, names, open, open_pair, shutdown};
+use options::{Group, get_option, join, set_option};
+
+/// How many runs each subject has by default.
+const SEEDS: u64 = 150;
+
+/// What the steps of a subject draw from.
+pub struct Choices {
+    /// Domains and types of sockets.
+    kinds: &'static [(i32, i32)],
+    bound: &'static [Place],
+    reached: &'static [Place],
+    options: &'static [Group],
+}
+
+type Subject = (Choices, &'static [Step<Choices>]);
+
+const UDP: &[(i32, i32)] = &[(AF_INET, SOCK_DGRAM), (AF_INET6, SOCK_DGRAM)];
+const TCP: &[(i32, i32)] = &[(AF_INET, SOCK_STREAM), (AF_INET6, SOCK_STREAM)];
+const LOCAL: &[Place] = &[Any, Any, AnyV6, Localhost, OtherLoopback, LocalhostV6, Own];
+
+fn visit(side: &mut Side, _: &Choices) -> String {
+    let host = side.random.usize(..HOSTS.len());
+    side.visit(host);
+    "visit".into()
+}
+
+const UDP_ON_ONE_HOST: Subject = (
+    Choices { kinds: UDP, bound: LOCAL, reached: LOCAL, options: &[Group::Datagrams] },
+    &[
+        (3, open),
+        (8, bind),
+        (2, connect),
+        (1, disconnect),
+        (2, names),
+        (6, set_option),
+        (2, get_option),
+        (12, send),
+        (10, receive),
+        (2, look),
+    ],
+);
+
+/// Linux lets a connected socket change between IPv4 and IPv6, and leaves it half in each.
+const CHANGING_PEERS: Subject = (
+    Choices { reached: &[Any, AnyV6, Localhost, OtherLoopback, LocalhostV6, Own, Peer], ..UDP_ON_ONE_HOST.0 },
+    &[
+        (2, open),
+        (4, bind),
+        (10, connect),
+        (1, disconnect),
+        (4, names),
+        (1, set_option),
+        (1, get_option),
+        (10, send),
+        (6, receive),
+        (2, look),
+    ],
+);
+
+const UDP_BETWEEN_HOSTS: Subject = (
+    Choices {
+        bound: &[Any, Any, AnyV6, Own, Own, Localhost, Peer],
+        reached: &[Peer, Peer, Peer, Peer, LatestSender, LatestSender, Own, Nobody, FarV6],
+        ..UDP_ON_ONE_HOST.0
+    },
+    &[
+        (4, open),
+        (3, visit),
+        (12, bind),
+        (4, connect),
+        (1, disconnect),
+        (1, shutdown),
+        (2, names),
+        (12, set_option),
+        (3, get_option),
+        (24, send),
+        (16, carry),
+        (20, receive),
+        (4, look),
+        (1, open_epoll),
+        (4, control_epoll),
+        (4, wait_on_epoll),
+    ],
+);
+
+const GROUPS: Subject = (
+    Choices {
+        kinds: UDP,
+        bound: &[Any, Any, Any, AnyV6, Own, Localhost, Multicast, Broadcast],
+        reached: &[Multicast, Multicast, Multicast, Broadcast, Broadcast, Own, Localhost],
+        options: &[Group::Groups],
+    },
+    &[
+        (6, open),
+        (1, visit),
+        (12, bind),
+        (2, connect),
+        (1, disconnect),
+        (2, names),
+        (16, set_option),
+        (10, join),
+        (4, get_option),
+        (24, send),
+        (20, receive),
+        (2, look),
+    ],
+);
+
+const DIALS: Subject = (
+    Choices {
+        kinds: TCP,
+        bound: &[Any, Any, AnyV6, Own, Localhost, LocalhostV6, Peer],
+        reached: &[Peer, Peer, Own, Any, AnyV6, Localhost, LocalhostV6, Nobody, FarV6, Multicast, Broadcast],
+        options: &[Group::Binding],
+    },
+    &[
+        (6, open),
+        (2, visit),
+        (8, bind),
+        (4, listen),
+        (2, accept),
+        (8, connect),
+        (1, disconnect),
+        (2, shutdown),
+        (4, names),
+        (4, set_option),
+        (2, get_option),
+        (2, send),
+        (2, receive),
+        (4, look),
+        (1, open_epoll),
+        (3, control_epoll),
+        (3, wait_on_epoll),
+    ],
+);
+
+/// It sends nothing, so it can have `SO_REUSEPORT`, under which Linux picks a receiver at random.
+const BINDING: Subject = (
+    Choices {
+        kinds: &[UDP[0], UDP[1], TCP[0], TCP[1]],
+        bound: &[Any, Any, AnyV6, AnyV6, Own, Localhost, LocalhostV6, Peer, Multicast, Broadcast, Malformed],
+        reached: &[],
+        options: &[Group::Binding],
+    },
+    &[
+        (8, open),
+        (1, visit),
+        (16, bind),
+        (4, listen),
+        (1, accept),
+        (1, shutdown),
+        (4, names),
+        (12, set_option),
+    ],
+);
+
+const UNIX: Subject = (
+    Choices {
+        kinds: &[(AF_UNIX, SOCK_STREAM), (AF_UNIX, SOCK_DGRAM), (AF_UNIX, SOCK_SEQPACKET)],
+        bound: &[Abstract, Abstract, Nameless, Own],
+        reached: &[],
+        options: &[],
+    },
+    &[(4, open), (2, open_pair), (6, bind), (3, listen), (2, accept), (1, shutdown), (6, names), (3, look)],
+);
+
+const OPTIONS: Subject = (
+    Choices {
+        kinds: &[UDP[0], UDP[1], TCP[0], TCP[1], (AF_UNIX, SOCK_STREAM), (AF_NETLINK, SOCK_RAW)],
+        bound: &[],
+        reached: &[],
+        options: &[Group::All],
+    },
+    &[(1, open), (12, set_option), (2, join), (12, get_option)],
+);
+
+const INTERFACES: Subject = (
+    Choices { kinds: UDP, ..OPTIONS.0 },
+    &[(1, open), (2, visit), (4, ask_interface), (2, ask_routing_socket)],
+);
+
+/// Makes a test of each subject, and lists them all.
+macro_rules! subjects {
+    ($($test:ident: $subject:expr,)*) => {
+        const SUBJECTS: &[Subject] = &[$($subject),*];
+        $(
+            #[test]
+            fn $test() {
+                isolated(|| compare_across_hosts(SEEDS, &$subject.0, $subject.1));
+            }
+        )*
+    };
+}
+
+subjects! {
+    udp_on_one_host_answers_as_linux_does: UDP_ON_ONE_HOST,
+    udp_sockets_that_often_change_peers_answer_as_linux_does: CHANGING_PEERS,
+    udp_between_hosts_answers_as_linux_does: UDP_BETWEEN_HOSTS,
+    multicast_and_broadcast_answer_as_linux_does: GROUPS,
+    tcp_without_connections_answers_as_linux_does: DIALS,
+    ports_are_shared_as_on_linux: BINDING,
+    unix_sockets_are_named_as_on_linux: UNIX,
+    options_answer_as_linux_does: OPTIONS,
+    interfaces_and_routes_are_described_as_on_linux: INTERFACES,
+}

@@ -1,0 +1,205 @@
+//! The steps that open, name and connect sockets.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use libc::*;
+use seedbed_kernel::{Errno, Sysno};
+use socket2::SockAddr;
+
+use super::Choices;
+use crate::differential::{CLOSED, SLOTS, Side};
+use crate::hosts::{HOSTS, NOBODY, show};
+use crate::machine::{Machine, Outcome, call};
+
+pub const GROUPS: [Ipv4Addr; 3] =
+    [Ipv4Addr::new(224, 0, 0, 251), Ipv4Addr::new(239, 1, 1, 1), Ipv4Addr::new(224, 0, 0, 1)];
+
+/// A kind of name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    Any,
+    AnyV6,
+    Localhost,
+    OtherLoopback,
+    LocalhostV6,
+    Own,
+    Peer,
+    LatestSender,
+    Nobody,
+    FarV6,
+    Multicast,
+    Broadcast,
+    /// One that is cut short, or has no family.
+    Malformed,
+    /// One of a Unix socket that has no file.
+    Abstract,
+    /// The one with which a Unix socket asks to be given a name.
+    Nameless,
+}
+
+fn bytes_of(address: SocketAddr) -> Vec<u8> {
+    let name = SockAddr::from(address);
+    // SAFETY: it has that many bytes.
+    unsafe { std::slice::from_raw_parts(name.as_ptr().cast(), name.len() as usize) }.into()
+}
+
+pub fn pick_ip(side: &mut Side, place: Place) -> IpAddr {
+    let host = HOSTS[side.host];
+    match place {
+        Place::Any | Place::Malformed => Ipv4Addr::UNSPECIFIED.into(),
+        Place::AnyV6 => Ipv6Addr::UNSPECIFIED.into(),
+        Place::Localhost => Ipv4Addr::LOCALHOST.into(),
+        Place::OtherLoopback => [127, 1, 0, 2].into(),
+        Place::LocalhostV6 => Ipv6Addr::LOCALHOST.into(),
+        Place::Own => host.ip.into(),
+        Place::Peer => HOSTS[(side.host + side.pick(&[1, 2])) % HOSTS.len()].ip.into(),
+        Place::LatestSender => side.wire.latest_sender.map_or(NOBODY, |sender| *sender.ip()).into(),
+        Place::FarV6 => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1).into(),
+        Place::Multicast => side.pick(&GROUPS).into(),
+        Place::Broadcast => {
+            side.pick(&[Ipv4Addr::BROADCAST, host.broadcast, [127, 255, 255, 255].into()]).into()
+        }
+        Place::Nobody | Place::Abstract | Place::Nameless => NOBODY.into(),
+    }
+}
+
+/// Draws a name for a socket, usually in the form of its family.
+pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
+    let place = side.pick(places);
+    let (ip, port) = (pick_ip(side, place), side.pick(&[7000, 7000, 7000, 7000, 7001, 7001, 80, 0]));
+    // A socket with a peer on port 0 does not show that it has one.
+    let port = if port == 0 && place == Place::Broadcast { 7000 } else { port };
+    let port = side.wire.latest_sender.filter(|_| place == Place::LatestSender).map_or(port, |it| it.port());
+    let is_v6 = side.machine.option(socket, (SOL_SOCKET, SO_DOMAIN)) == Ok(AF_INET6);
+    let ip = match ip {
+        IpAddr::V4(ip) if is_v6 != (side.random.u8(..8) == 0) && !stands_for_v6(side, socket, place) => {
+            side.pick(&["mapped"]);
+            ip.to_ipv6_mapped().into()
+        }
+        ip => ip,
+    };
+    let mut name = bytes_of((ip, port).into());
+    match place {
+        Place::Malformed if side.pick(&[true, false]) => name.truncate(side.pick(&[0, 2, 15, 23, 24])),
+        Place::Malformed => name[0] = side.pick(&[AF_UNSPEC, AF_UNIX]) as u8,
+        Place::Abstract => name = vec![AF_UNIX as u8, 0, 0, side.pick(b"ab")],
+        Place::Nameless => name = vec![AF_UNIX as u8, 0],
+        _ => {}
+    }
+    name
+}
+
+/// Whether the mapped form of this address would stand in for the IPv6 address that a node lacks. Linux has no such thing.
+fn stands_for_v6(side: &mut Side, socket: usize, place: Place) -> bool {
+    matches!(place, Place::Own | Place::Peer) && side.machine.option(socket, (SOL_IPV6, IPV6_V6ONLY)) == Ok(1)
+}
+
+/// A name that a call has filled in, without what the kernel chose at random.
+pub fn describe_name(name: &[u8]) -> String {
+    let port = || u16::from_be_bytes([name[2], name[3]]);
+    let address = match (name.first().map(|&family| family.into()), name.len()) {
+        (Some(AF_INET), 16) => SocketAddr::from((*name[4..].first_chunk::<4>().unwrap(), port())),
+        (Some(AF_INET6), 28) => SocketAddr::from((*name[8..].first_chunk::<16>().unwrap(), port())),
+        (Some(AF_UNIX), 8) if name[2] == 0 && name[3..].iter().all(u8::is_ascii_hexdigit) => {
+            return "a name that was given".into();
+        }
+        _ => return format!("{name:?}"),
+    };
+    assert_eq!(name, bytes_of(address), "the rest of a name is zeros");
+    show(address).to_string()
+}
+
+pub fn open(side: &mut Side, choices: &Choices) -> String {
+    let empty = side.slots.iter().position(|&descriptor| descriptor == CLOSED);
+    let slot = if let Some(slot) = empty { side.pick(&[slot]) } else { side.slot() };
+    let (domain, kind) = side.pick(choices.kinds);
+    let opened = call!(side.machine, socket, domain, kind | SOCK_NONBLOCK);
+    side.replace(slot, opened)
+}
+
+pub fn open_pair(side: &mut Side, choices: &Choices) -> String {
+    let ((domain, kind), mut ends) = (side.pick(choices.kinds), [0i32; 2]);
+    let opened = call!(side.machine, socketpair, domain, kind | SOCK_NONBLOCK, 0, &raw mut ends);
+    let replace = |end| {
+        let slot = side.slot();
+        side.replace(slot, opened.map(|_| end as usize))
+    };
+    ends.map(replace).join("; ")
+}
+
+pub fn bind(side: &mut Side, choices: &Choices) -> String {
+    let socket = side.descriptor();
+    let name = pick_name(side, socket, choices.bound);
+    format!("bind {:?}", call!(side.machine, bind, socket, name.as_ptr(), name.len()))
+}
+
+/// A TCP socket whose dial is not refused is closed, since the model can follow it no further.
+pub fn connect(side: &mut Side, choices: &Choices) -> String {
+    let slot = side.slot();
+    let socket = side.slots[slot];
+    let name = pick_name(side, socket, choices.reached);
+    let outcome = call!(side.machine, connect, socket, name.as_ptr(), name.len());
+    side.settle();
+    if outcome != Err(Errno::EINPROGRESS) || !is_dial_open(side, socket) {
+        return format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)));
+    }
+    if let Machine::Real = side.machine {
+        side.machine.set_option(socket, (SOL_SOCKET, SO_LINGER), [1, 0]).unwrap();
+    }
+    let (closed, dialler) = (side.replace(slot, Ok(CLOSED)), side.host);
+    side.settle();
+    for host in 0..HOSTS.len() {
+        side.visit(host);
+        for slot in 0..SLOTS {
+            while let Ok(accepted) = call!(side.machine, accept, side.slots[slot]) {
+                call!(side.machine, close, accepted).unwrap();
+            }
+        }
+    }
+    side.visit(dialler);
+    format!("connect was not refused, {closed}")
+}
+
+/// It is asked only just after `connect`, since many things make Linux forget the route until the next send.
+fn path_mtu(side: &mut Side, socket: usize) -> [Outcome<i32>; 2] {
+    [(SOL_IP, IP_MTU), (SOL_IPV6, IPV6_MTU)].map(|option| side.machine.option(socket, option))
+}
+
+fn is_dial_open(side: &mut Side, socket: usize) -> bool {
+    match side.machine {
+        Machine::Real => side.machine.readiness(socket) & POLLERR == 0,
+        Machine::Model(..) => side.wire.is_dial_open,
+    }
+}
+
+pub fn disconnect(side: &mut Side, _: &Choices) -> String {
+    let (socket, name) = (side.descriptor(), [0u8; 16]);
+    let outcome = call!(side.machine, connect, socket, &raw const name, name.len());
+    format!("disconnect {:?}", outcome.map(|_| path_mtu(side, socket)))
+}
+
+pub fn listen(side: &mut Side, _: &Choices) -> String {
+    let socket = side.descriptor();
+    format!("listen {:?}", call!(side.machine, listen, socket, 8))
+}
+
+pub fn accept(side: &mut Side, _: &Choices) -> String {
+    let (socket, number) = (side.descriptor(), side.pick(&[Sysno::accept, Sysno::accept4]));
+    let flags = side.pick(&[0, SOCK_CLOEXEC | SOCK_NONBLOCK, 1]);
+    format!("accept {:?}", side.machine.call(number, &[socket, 0, 0, flags as usize]))
+}
+
+pub fn shutdown(side: &mut Side, _: &Choices) -> String {
+    let (socket, how) = (side.descriptor(), side.pick(&[SHUT_RD, SHUT_WR, SHUT_RDWR, 3]));
+    format!("shutdown {:?}", call!(side.machine, shutdown, socket, how))
+}
+
+pub fn names(side: &mut Side, _: &Choices) -> String {
+    let socket = side.descriptor();
+    let ask = |number| {
+        let (mut name, mut length) = ([0u8; 128], 128u32);
+        let outcome = side.machine.call(number, &[socket, &raw mut name as usize, &raw mut length as usize]);
+        outcome.map(|_| describe_name(&name[..length as usize]))
+    };
+    format!("names {:?}", [Sysno::getsockname, Sysno::getpeername].map(ask))
+}

@@ -103,14 +103,17 @@ pub(crate) struct Blame {
 }
 
 impl Blame {
-    /// A clause that names the dependency at fault, and the one that the user called. It is empty if there is none.
+    /// A clause that names the dependency at fault, and each one that led to it. The crate that wanted a call is often
+    /// neither the one that made it nor the one that the user called. The clause is empty if there is none.
     pub(crate) fn dependency_clause(&self) -> String {
-        match &self.dependencies[..] {
+        let all = &self.dependencies;
+        let firsts = all.iter().enumerate().filter(|&(place, name)| !all[..place].contains(name));
+        match &Vec::from_iter(firsts.map(|(_, name)| name.as_str()))[..] {
             [] => String::new(),
-            [inner, .., outer] if inner != outer => {
-                format!(" in the dependency {inner}, reached through {outer}")
+            [only] => format!(" in the dependency {only}"),
+            [inner, outer @ ..] => {
+                format!(" in the dependency {inner}, reached through {}", outer.join(", from "))
             }
-            [only, ..] => format!(" in the dependency {only}"),
         }
     }
 }
@@ -368,5 +371,20 @@ impl Source {
             Self::Line(at) => at.dependency().map_or(Owner::User, |name| Owner::Dependency(name.into())),
             Self::Function(_) => Owner::User,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_names_each_dependency_on_the_way_once() {
+        let frames = ["netlink-sys", "netlink-sys", "netdev", "netlink-sys", "netdev", "iroh"];
+        let blame = Blame { source: None, dependencies: frames.map(String::from).into() };
+        assert_eq!(
+            blame.dependency_clause(),
+            " in the dependency netlink-sys, reached through netdev, from iroh"
+        );
     }
 }

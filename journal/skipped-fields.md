@@ -26,10 +26,11 @@ The writer lays the value's `Debug` text beside what serde writes, and keeps a d
 its copy, and refuses it if a place shows something else. Nothing decides whether such a part is skipped, computed or a marker. Where the two views cannot be matched, the
 whole part is compared. Events and commands use the same code.
 
-It is no smaller than the guesses were: about 220 lines in place of 150. It has no list of defaults and no rule about names of values.
+It is no smaller than the guesses were: about 250 lines in place of 150. It has no list of defaults and no rule about names of values.
 
-Three wrong turns showed in the test, which puts 16 types in 7 surroundings. A map's key of several lines was taken for part of its value, and so was one on the same line. And a renamed variant with no
-written field was taken for a number or a text, whose inside is not compared.
+Three wrong turns showed in the test, which puts 18 types in 7 surroundings. A map's key of several lines was taken for part of its value, and so was one on the same line. And a renamed variant with no
+written field was taken for a number or a text, whose inside is not compared. Reading the first version showed two more: a `Debug` that leaves out one field and shows a skipped one
+looked like a renamed field, and one that shows a field only while it is set looked like another type.
 
 ## What it costs
 
@@ -39,3 +40,6 @@ written field was taken for a number or a text, whose inside is not compared.
 
 `Debug` is the only witness, so a field that it hides is not compared. That is also the way out for a cache. And a type that encodes itself as a number, a text or bytes may lose what it
 likes: nothing tells a fraction that was reduced from one that was damaged.
+
+One intact value is still refused: a struct that skips a field, and also renames one that holds a key which reads differently after a round trip, as `ed25519-dalek`'s do. Nothing says which of
+the two fields was written. Keys of that crate and of `k256` were accepted in 11 other surroundings.

@@ -21,7 +21,7 @@ pub fn check_round_trip<T: Message>(message: &T, bytes: &[u8]) -> Result<(), Str
         ));
     }
     if format!("{message:?}") != format!("{copy:?}")
-        && let Some(part) = Unwritten::lost_in(&copy, &Unwritten::of(message).to_bytes())
+        && let Some(part) = Unwritten::lost_in(&copy, &Unwritten::of(message).to_bytes(), name)
     {
         return Err(format!(
             "a `{name}` would lose the value of a field of `{part}` that serde skips. Stop skipping it, or leave it out \
@@ -45,7 +45,7 @@ mod tests {
         let as_event = check_round_trip(&message, &bytes);
         // A published value is judged by the same rule, without the shortcut for equal texts.
         if let Some(copy) = ValueType::of(&message).read::<T>(&bytes) {
-            let lost = Unwritten::lost_in(&copy, &Unwritten::of(&message).to_bytes());
+            let lost = Unwritten::lost_in(&copy, &Unwritten::of(&message).to_bytes(), type_name::<T>());
             assert_eq!(lost.is_some(), as_event.is_err(), "{message:?}");
         }
         as_event
@@ -237,6 +237,26 @@ mod tests {
                 write!(f, "{} peers, {} errors", self.0, self.2)
             }
         }
+        /// Leaves out its table, and may show its errors only if there are any.
+        #[derive(Serialize, Deserialize)]
+        struct Terse<const ALWAYS: bool> {
+            peers: u8,
+            table: Vec<u8>,
+            #[serde(skip)]
+            errors: u8,
+        }
+        impl<const ALWAYS: bool> std::fmt::Debug for Terse<ALWAYS> {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                let mut shown = f.debug_struct("Terse");
+                shown.field("peers", &self.peers);
+                if ALWAYS || self.errors > 0 {
+                    shown.field("errors", &self.errors);
+                }
+                shown.finish()
+            }
+        }
+        loses_only_what_is_set(|errors| Terse::<true> { peers: 1, table: vec![2], errors });
+        loses_only_what_is_set(|errors| Terse::<false> { peers: 1, table: vec![2], errors });
         loses_only_what_is_set(|set| Pool { name: 1, free: 64 - 64 * set });
         loses_only_what_is_set(|set| Status(0, set));
         loses_only_what_is_set(|set| Status(0, [0, set]));
@@ -277,8 +297,11 @@ mod tests {
             errors: u8,
         }
         let original = Unwritten::of(&Mutex::new(Private { peers: 1, errors: 9 })).to_bytes();
-        assert_eq!(Unwritten::lost_in(&Without { peers: 1, network: Marker }, &original), None);
-        assert_eq!(Unwritten::lost_in(&With { peers: 1, errors: 0 }, &original).as_deref(), Some("With"));
+        assert_eq!(Unwritten::lost_in(&Without { peers: 1, network: Marker }, &original, "Private"), None);
+        assert_eq!(
+            Unwritten::lost_in(&With { peers: 1, errors: 0 }, &original, "Private").as_deref(),
+            Some("With")
+        );
     }
 
     #[test]

@@ -13,6 +13,9 @@ use std::fmt::{Arguments, Debug, Write};
 use serde::Serialize;
 use twox_hash::XxHash3_64;
 
+/// This bit of a place is set if the original may have it by chance, so that an intact copy may lack it.
+const BY_CHANCE: u64 = 1;
+
 /// The unwritten contents of one value.
 #[doc(hidden)]
 #[derive(Default)]
@@ -39,19 +42,23 @@ impl Unwritten {
         self.shown.keys().flat_map(|(place, shown)| [place, shown]).flat_map(|it| it.to_le_bytes()).collect()
     }
 
-    /// The name of a part of `copy` that shows something else than its original did, whose [bytes](Self::to_bytes) these
-    /// are. The copy may be of another type, and a field that this lacks is not misread.
-    pub fn lost_in(copy: &(impl Serialize + Debug), original: &[u8]) -> Option<String> {
+    /// The name of a part of `copy` that shows something else than its original did, whose [bytes](Self::to_bytes) and
+    /// type's name these are. If the copy is of another type, a field that it lacks is not misread.
+    pub fn lost_in<T: Serialize + Debug>(copy: &T, original: &[u8], original_type: &str) -> Option<String> {
         if original.is_empty() {
             return None;
         }
-        let copy = Self::of(copy).shown;
+        let (copy, own_type) = (Self::of(copy).shown, std::any::type_name::<T>());
+        let is_same_type = original_type.trim_start_matches('&') == own_type;
         let entries = original.as_chunks::<8>().0.as_chunks::<2>().0.iter();
         entries
             .map(|entry| entry.map(u64::from_le_bytes))
             .filter(|&[place, shown]| !copy.contains_key(&(place, shown)))
-            .find_map(|[place, _]| copy.range((place, 0)..=(place, u64::MAX)).next())
-            .map(|(_, part)| part.clone())
+            .find_map(|[place, _]| match copy.range((place, 0)..=(place, u64::MAX)).next() {
+                Some((_, part)) => Some(part.clone()),
+                // A `Debug` may show a field only while it is set.
+                None => (is_same_type && place & BY_CHANCE == 0).then(|| own_type.into()),
+            })
     }
 
     fn compare(&mut self, shown: &Part<'_>, written: &Part<'_>, place: u64) {
@@ -80,7 +87,10 @@ impl Unwritten {
         for (index, field) in shown.parts.iter().enumerate() {
             let place = field.place_within(place, index);
             let namesake = written.parts.iter().find(|it| it.has_same_label(field));
-            match namesake.or_else(|| renamed.next().filter(|_| is_as_long)) {
+            // A `Debug` that leaves out one field may show a skipped one instead, so plain data needs its name to match.
+            let may_be_renamed =
+                is_as_long && (field.label.is_empty() || field.has_bracket && !field.is_plain_data());
+            match namesake.or_else(|| renamed.next().filter(|_| may_be_renamed)) {
                 Some(written) => self.compare(field, written, place),
                 None => self.note(place, shown, field),
             }
@@ -101,14 +111,16 @@ impl Unwritten {
             let plain = if written.is_plain_data() { written.digest_of_contents() } else { 0 };
             let place = step(place ^ plain, kept.to_le_bytes());
             for (index, other) in shown.parts.iter().enumerate().filter(|(index, _)| *index != kept) {
-                self.note(other.place_within(place, index), shown, other);
+                let by_chance = if written.is_plain_data() { BY_CHANCE } else { 0 };
+                let place = other.place_within(place, index) & !BY_CHANCE | by_chance;
+                self.shown.insert((place, other.digest()), shown.name.into());
             }
         }
         !inner.is_empty()
     }
 
     fn note(&mut self, place: u64, whole: &Part<'_>, unwritten: &Part<'_>) {
-        self.shown.insert((place, unwritten.digest()), whole.name.into());
+        self.shown.insert((place & !BY_CHANCE, unwritten.digest()), whole.name.into());
     }
 }
 
@@ -202,7 +214,8 @@ impl<'a> Part<'a> {
 
     /// Whether it is a number, a text, a list of those or the like, with no struct or variant within.
     fn is_plain_data(&self) -> bool {
-        !self.name.starts_with(char::is_alphabetic) && self.parts.iter().all(Self::is_plain_data)
+        !self.name.starts_with(char::is_alphabetic)
+            && self.parts.iter().chain(self.key.as_deref()).all(Self::is_plain_data)
     }
 
     fn is_namesake_of(&self, other: &Self) -> bool {

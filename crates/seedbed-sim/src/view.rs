@@ -252,7 +252,7 @@ impl<'a> View<'a> {
             self.0.misreader.set(Some(reader));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
-        if let Some(part) = Unwritten::lost_in(&value, unwritten) {
+        if let Some(part) = Unwritten::lost_in(&value, unwritten, value_type.name) {
             self.0.misreader.set(Some(reader));
             let node = self.name(node);
             panic!(

@@ -164,7 +164,10 @@ impl fmt::Display for Tally {
         })?;
         if self.audits.abandoned > 0 {
             let audits = counted(self.audits.abandoned, "audit");
-            writeln!(f, "INCONCLUSIVE {audits} hung or died on every try; the workers' logs say why\n")?;
+            writeln!(
+                f,
+                "INCONCLUSIVE {audits} could not be finished, or could not compare enough; the unfinished attempts say why\n"
+            )?;
         }
         self.known_lines().iter().try_for_each(|line| writeln!(f, "{line}"))?;
         write_some(f, self.ends_hidden_by_known().into_iter(), |f, end| {

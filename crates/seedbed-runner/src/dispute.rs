@@ -140,7 +140,7 @@ impl Runner {
             Some(Executed::Searched { .. }) => (self.search_again(trace)?, None),
             Some(Executed::Continued { digest, log }) => {
                 let attempt = repeat(&trace.run, &None, &Until::End);
-                let again = self.attempt(&attempt, drop)?;
+                let again = self.execute(On::First, &attempt, &mut drop)?;
                 let side = |description, hash| {
                     Execution::new(description, &attempt, LogSummary { hash, ..log.clone() })
                 };

@@ -235,7 +235,7 @@ impl Runner {
     ) -> Result<Ending, Error> {
         let unshared = matches!(on, On::SecondUnshared) && self.hello.shared.is_some();
         let mut terms = Terms { limits: self.limits(attempt), log_filter, unshared };
-        if unshared && !self.shared_functions().is_empty() {
+        if unshared {
             terms.limits.cpu = terms.limits.cpu.saturating_mul(UNSHARED_SLOWDOWN);
         }
         let slot = usize::from(!matches!(on, On::First));

@@ -275,7 +275,13 @@ impl Runner {
             && !batch.is_empty()
         {
             let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
-            endings.iter().for_each(|ending| again.add(ending.as_ref().ok()));
+            for ending in &endings {
+                match (ending, &trace.evidence) {
+                    // Every attempt of a pass has finished once, so this shows no other log, but only a lower limit.
+                    (Err(why), Evidence::Passed(_)) => return Err(Error::Unfinished(why.clone())),
+                    _ => again.add(ending.as_ref().ok()),
+                }
+            }
             search.learn(endings);
         }
         let first = Attempt::new(trace.run.clone(), Choices::Strategy);
@@ -308,7 +314,9 @@ impl Runner {
         allowance: &TimeAllowance,
     ) -> Result<Vec<Finished>, Error> {
         while helpers.len() + 1 < self.options.cores.get().min(batch.len()) {
-            helpers.push(Runner::start(&self.build, self.options.clone())?);
+            let mut helper = Runner::start(&self.build, self.options.clone())?;
+            helper.stored_limits = self.stored_limits;
+            helpers.push(helper);
         }
         let (next, left) = (&AtomicUsize::new(0), allowance.left(self.usage.cpu));
         let work = |runner: &mut Runner| {

@@ -21,6 +21,8 @@ struct Helper {
     module: Vec<String>,
     is_private: bool,
     is_associated: bool,
+    /// A macro's names mean what they do where it is used.
+    is_macro: bool,
     scan: Scan,
 }
 
@@ -66,6 +68,7 @@ impl Crate {
                         module: module.into(),
                         is_private: matches!(visibility, Some(&Visibility::Inherited)),
                         is_associated: matches!(item, Item::Impl(_) | Item::Trait(_)),
+                        is_macro: matches!(item, Item::Macro(_)),
                         scan: Scan::of(quote!(#outer #(#own)* { #code })),
                     };
                     self.helpers.entry(name.to_string()).or_default().push(helper);
@@ -114,7 +117,7 @@ impl Crate {
         let mut queue = vec![(&body, file, module, Conditions::new())];
         let (mut visited, mut names) = (BTreeMap::<_, Vec<Conditions>>::new(), BTreeSet::new());
         while let Some((scan, file, module, outer)) = queue.pop() {
-            let earlier = visited.entry(std::ptr::from_ref(scan)).or_default();
+            let earlier = visited.entry((std::ptr::from_ref(scan), module)).or_default();
             if earlier.iter().any(|conditions| conditions.is_subset(&outer)) {
                 continue;
             }
@@ -127,7 +130,10 @@ impl Crate {
                     is_visible && (*form == Form::Path || helper.is_associated == (*form == Form::Method))
                 };
                 let helpers = self.helpers.get(name).into_iter().flatten().filter(may_be_meant);
-                queue.extend(helpers.map(|it| (&it.scan, &*it.file, &*it.module, &outer | own)));
+                for it in helpers {
+                    let (file, module) = if it.is_macro { (file, module) } else { (&*it.file, &*it.module) };
+                    queue.push((&it.scan, file, module, &outer | own));
+                }
             }
         }
         let element = |(name, conditions): (&String, Conditions)| {
@@ -185,6 +191,13 @@ mod tests {
             assert_eq!(demanded(body, &["", &item]), "\"name\"", "{item}");
             assert_eq!(demanded("unrelated()", &["", &item]), "", "{item}");
         }
+    }
+
+    #[test]
+    fn a_macro_may_call_a_private_function_of_the_file_that_uses_it() {
+        let files =
+            ["fn note() { sim.sometimes(\"name\", true) }", "macro_rules! twice { () => { note() } }"];
+        assert_eq!(demanded("twice!()", &files), "\"name\"");
     }
 
     #[test]

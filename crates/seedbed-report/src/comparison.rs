@@ -490,6 +490,19 @@ mod tests {
     }
 
     #[test]
+    fn a_like_panic_at_another_site_is_not_taken_for_the_old_one() {
+        let at = |site: &str| {
+            let mut sweep = sized(&[("network", 1, 400)]);
+            let group = &mut sweep.record.groups[0];
+            group.signature.circumstances = vec![format!("at site {site}")];
+            group.id = group.signature.group();
+            sweep
+        };
+        assert_eq!(compare(&at("one"), &at("one")).status(), Status::Passed);
+        assert_eq!(compare(&at("one"), &at("other")).status(), Status::Inconclusive);
+    }
+
+    #[test]
     fn an_old_sweep_that_diverged_vouches_for_no_group() {
         let (mut old, mut new) = (sweep("old"), sweep("new"));
         old.record.status = Some(107);

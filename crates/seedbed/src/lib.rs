@@ -122,7 +122,7 @@ pub use seedbed_macros::strategy;
 
 /// Registers a scenario for `seedbed run` and suites, but not for `cargo test`: a storm, say.
 ///
-/// It takes the `faults`, `params`, `sometimes` and `name` of [`#[seedbed::test]`](macro@test). The function stays
+/// It takes the `faults`, `params`, `sometimes`, `sometimes_if_reached` and `name` of [`#[seedbed::test]`](macro@test). The function stays
 /// callable. `cargo test` tries only the scenario's kept regressions, as `kept_regressions_of_NAME`.
 pub use seedbed_macros::scenario;
 
@@ -141,7 +141,8 @@ pub use seedbed_macros::scenario;
 /// | `exhaustive` | Short for `strategy = exhaustive`, which tries every order with one seed. See [`Sim::search_within`] | |
 /// | `params(nodes = 50, duration = "60s")` | Parameters and their defaults, for [`Sim::param`] | None |
 /// | `params(nodes = 8, ..list())` | Also those of a `Vec<Parameter>`; a named default wins | |
-/// | `sometimes = ["a retry"]` | The `sometimes` checks in functions that it calls, so that one that no run reaches is unmet | Those whose names are literals in the function itself |
+/// | `sometimes = ["a retry"]` | Further `sometimes` checks, such as another crate's, so that one that no run reaches is unmet | Those with literal names in the function, and in each item of its crate that it mentions |
+/// | `sometimes_if_reached = ["a retry"]` | Those that no run needs to reach, such as a shared helper's | None |
 /// | `name = "joins"` | What commands and suites call it | The function's name |
 /// | `fails = "reply-whole"` | Green only if a seed fails this check, which shows that it can | |
 ///

@@ -20,10 +20,4 @@ build() { "$seedbed" build --test "$@" 2> "$work/build.log" || { cat "$work/buil
 # Runs a seedbed command, leaves its output in $work/out and $work/err, and prints its exit status.
 status() { timeout 300 "$seedbed" "$@" > "$work/out" 2> "$work/err"; echo $?; }
 run() { status run "$@" --jobs "${JOBS:-2}" --json --out "$work/results"; }
-# Prints "green" or "red" for `cargo test` of one target, and leaves its output in $work/out.
-colour() {
-    timeout 600 cargo test --test "$@" > "$work/out" 2>&1
-    if grep -q '^test result: ok' "$work/out"; then echo green; elif grep -q '^test result: FAILED' "$work/out"; then echo red; else echo broken; fi
-}
 group() { jq -r 'select(.type == "group") | .id' "$work/out" | head -1; }
-known() { mkdir -p "seedbed-regressions/$1" && printf '[[known]]\ngroup = "%s"\nscenario = "%s"\nreason = "old"\n' "$3" "$2" > "seedbed-regressions/$1/known.toml"; }

@@ -1,7 +1,7 @@
 //! What keeps two sweeps from showing that nothing is new, whatever became of their groups.
 
 use crate::Status;
-use crate::record::SweepRecord;
+use crate::record::{GroupRecord, SweepRecord};
 use crate::text::counted;
 
 /// A sentence for each doubt.
@@ -29,6 +29,14 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
     gaps.extend(
         unmet.map(|(scenario, name)| format!("had no run of {scenario} that met sometimes \"{name}\"")),
     );
+    // An example counts as failing on the old build even at another site, since an edit may have renamed its own.
+    let is_twin = |own: &GroupRecord, other: &GroupRecord| {
+        other.signature.site().is_some() && other.signature.without_site() == own.signature.without_site()
+    };
+    for group in new.groups.iter().filter(|group| old.group(group.id).is_none() && !old.lists(group)) {
+        let twin = old.groups.iter().find(|other| is_twin(group, other));
+        gaps.extend(twin.map(|twin| format!("has {}, which is like {} at another site", group.id, twin.id)));
+    }
     let of_new = gaps.into_iter().map(|gap| format!("The new sweep {gap}, so it may have a new bug."));
     // Only a group needs the old sweep, to show that it is old and has not grown.
     let of_old = bad_status(old).filter(|_| !new.groups.is_empty());

@@ -38,23 +38,3 @@ fn one_bug_two_checks(sim: &mut Sim<Adder>) -> Outcome {
     let name = if sim.seed() < 100 { "the usual check" } else { "a rare check" };
     sim.never(name, event!(sum if *sum != 5)).during(secs(1))
 }
-
-fn note_a_retry(sim: &mut Sim<Adder>, retried: bool) {
-    if retried {
-        sim.sometimes("a retry completes", true);
-    }
-}
-
-#[seedbed::scenario]
-fn sometimes_in_a_shared_helper(sim: &mut Sim<Adder>) -> Outcome {
-    let ada = sim.start("ada", "none".into());
-    note_a_retry(sim, !sim.view().is_up(ada));
-    sim.run_for(secs(1))
-}
-
-#[seedbed::scenario]
-fn never_retries(sim: &mut Sim<Adder>) -> Outcome {
-    sim.start("ada", "none".into());
-    note_a_retry(sim, false);
-    sim.run_for(secs(1))
-}

@@ -41,44 +41,10 @@ pub struct Attempt {
     /// Whether an exhaustive search wants [`Ending::path`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_path: bool,
-    /// Unless it is 0, some random values are not those of the seed. Events keep their ids. No trace holds this, so
-    /// such an attempt is evidence only. [`Varied::salt`] makes it.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub random_salt: u32,
-}
-
-/// The random values that a try of a schedule changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Varied {
-    /// Those that the nodes draw.
-    Nodes,
-    /// Those that the scenario gets from its dice and its seed.
-    Scenario,
-    /// The writes that each crash keeps, which are drawn in place of those that the schedule lists.
-    Crashes,
-    /// Those of the nodes and of the crashes at once.
-    NodesAndCrashes,
-    /// All that the seed decides, including the ids of events. That takes another seed, and no salt.
-    Seed,
-    /// The seed and the schedule too, which the run's strategy makes anew among the same nodes.
-    Everything,
-}
-
-impl Varied {
-    /// A salt has its number in these low bits, and above them what it varies.
-    const NUMBER_BITS: u32 = 30;
-
-    /// The salt of a try, counted from 1.
-    pub fn salt(self, number: u32) -> u32 {
-        (self as u32) << Self::NUMBER_BITS | number
-    }
-
-    /// The attempt's salt if it varies these values, and otherwise 0.
-    pub fn salt_in(self, attempt: &Attempt) -> u32 {
-        let kind = attempt.random_salt >> Self::NUMBER_BITS;
-        let is_part = matches!(self, Self::Nodes | Self::Crashes) && kind == Self::NodesAndCrashes as u32;
-        if kind == self as u32 || is_part { attempt.random_salt } else { 0 }
-    }
+    /// Unless it is 0, each crash draws the writes that it keeps with this, in place of those that the schedule lists.
+    /// Earlier releases varied other things too, so their builds need [`CRASH_SALT_MIN`](Self::CRASH_SALT_MIN) added.
+    #[serde(default, skip_serializing_if = "is_zero", rename = "random_salt")]
+    pub crash_salt: u32,
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -86,6 +52,9 @@ fn is_zero(number: &u32) -> bool {
 }
 
 impl Attempt {
+    /// The first [`crash_salt`](Self::crash_salt) that every build understands.
+    pub const CRASH_SALT_MIN: u32 = 1 << 31;
+
     /// An attempt that runs to its end or its first failure, and returns no log.
     pub fn new(run: Run, choices: Choices) -> Self {
         Self {
@@ -98,7 +67,7 @@ impl Attempt {
             control: None,
             until: Until::FirstFailure,
             wants_path: false,
-            random_salt: 0,
+            crash_salt: 0,
         }
     }
 }

@@ -28,6 +28,9 @@ pub struct Exposure {
     pub is_overdue: bool,
     /// Whether that was the deadline of the last wait.
     pub is_of_wait: bool,
+    /// How many monitors the scenario had added, if one of them may be the only sign of the check.
+    #[serde(default)]
+    pub monitors: u64,
     /// How many nodes had booted.
     pub nodes: u32,
     /// How often the scenario's own code had acted in each way.
@@ -52,6 +55,9 @@ pub struct Pace {
     pub windows_end: VirtualTime,
     /// The checks whose windows a condition opens.
     pub opened_by_condition: BTreeSet<String>,
+    /// How many monitors it has added.
+    #[serde(default)]
+    pub monitors: u64,
 }
 
 /// A part of a scenario: some pauses, which are calls of `run_for` and `run_until`, and then a wait.

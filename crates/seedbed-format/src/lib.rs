@@ -44,7 +44,7 @@ mod verdict;
 pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
 pub use attempt::{
     Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
-    Participant, Sending, Sketch, Survey, Varied, Workload,
+    Participant, Sending, Sketch, Survey, Workload,
 };
 pub use digest::Digest;
 pub use duration::parse_duration;

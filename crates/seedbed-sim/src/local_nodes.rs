@@ -41,8 +41,6 @@ pub(crate) struct LocalNodes {
     effects: Effects,
     /// Those of the next turn.
     stalls: Option<Vec<Stall>>,
-    /// Where each turn starts in its sequence of random words.
-    first_draw: u64,
 }
 
 impl Nodes for LocalNodes {
@@ -62,10 +60,6 @@ impl Nodes for LocalNodes {
         if let Some(old) = &mut self.nodes[node.index()].program {
             old.setup = std::mem::replace(old, program).setup;
         }
-    }
-
-    fn set_random_salt(&mut self, salt: u32) {
-        self.first_draw = u64::from(salt) << 32;
     }
 
     fn plan_stalls(&mut self, stalls: Vec<Stall>) {
@@ -95,7 +89,7 @@ impl Nodes for LocalNodes {
             conditions,
             boot,
             event: id,
-            drawn: self.first_draw,
+            drawn: 0,
             timers,
             may_exit,
             stalls: stalls.as_deref(),
@@ -103,7 +97,7 @@ impl Nodes for LocalNodes {
             disk,
             memo,
         };
-        let entropy = mix(!boot.id.0 ^ self.first_draw, id.0);
+        let entropy = mix(!boot.id.0, id.0);
         let activation = Activation { node, boot: boot.number, now, skew, entropy };
         let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
         effects.failure = hosted.activate(activation, program, input, &mut port).err();

@@ -173,9 +173,6 @@ pub(crate) trait Nodes {
 
     /// Says whether nodes share the results of pure functions.
     fn set_sharing(&mut self, sharing: bool);
-
-    /// Varies the random values that nodes draw. With 0 they are those of the run's seed.
-    fn set_random_salt(&mut self, salt: u32);
 }
 
 #[cfg(test)]
@@ -219,10 +216,6 @@ mod tests {
             let mut effects = Effects::default();
             self.0.collect(&mut effects);
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
-        }
-
-        fn set_random_salt(&mut self, salt: u32) {
-            self.0.set_random_salt(salt);
         }
 
         fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {

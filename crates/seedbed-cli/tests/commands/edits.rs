@@ -263,6 +263,9 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
     match how.as_str() {
         "response" => sim.after_each("it is done", event!(Job::Begun), |_| event!(Job::Done)).within(secs(2)),
         "monitor" => sim.monitor(Foreman),
+        "unmonitored" => {}
+        "wait" => _ = sim.wait(event!(Job::Done)).within(length / 2)?,
+        "unchecked-wait" => _ = sim.wait(event!(Job::Done)).at_most(length / 2)?,
         "window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(..length),
         "opener" | "opener-and-pause" => {
             sim.never(UNSPOILT, event!(Job::Spoilt)).after(event!(Job::Done), length / 2);
@@ -495,6 +498,17 @@ fn a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed() {
         set_in(&kept, "code", "");
         test().exits(RED).says("is back");
     }
+}
+
+#[test]
+fn a_lost_monitor_or_a_raised_or_lost_deadline_confirms_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "one_job --set how=monitor");
+    adapt(&project, &file, "how=unmonitored").exits(106).says("`jobs-end` is no longer checked");
+    let file = failure(&project, "one_job --set how=wait");
+    adapt(&project, &file, "length=8s").exits(106).says("met only after 3s, and its deadline was 2s");
+    adapt(&project, &file, "how=unchecked-wait").exits(106).says("no longer checked");
+    adapt(&project, &file, "length=8s --set code=fixed").exits(0);
 }
 
 #[test]

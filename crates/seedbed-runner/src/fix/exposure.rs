@@ -5,11 +5,13 @@
 //! pauses that ends sooner may be a poll or may have lost rounds, and no run shows which.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{Attempt, Ending, Exposure, Failure, Leg, Pace, Run, VirtualTime};
 
 use super::Staleness;
+use super::excuse::UNCONDITIONAL;
 use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
@@ -56,6 +58,9 @@ impl Tracker {
             let waits = ending.pace.iter().flat_map(|pace| &pace.legs);
             exposure.is_of_wait = !exposure.is_counted && waits.last().is_some_and(|leg| !leg.is_met);
         }
+        if exposure.is_of_wait {
+            exposure.monitors = 0;
+        }
         // A node that has panicked crashes without the scenario's help.
         if !ending.conclusion.earlier_failures().is_empty() {
             exposure.actions.remove("crashes");
@@ -83,13 +88,16 @@ impl Tracker {
         });
         let count = |times: &[VirtualTime]| times.partition_point(|&time| time <= until) as u64;
         let faults = ending.coverage.faults.iter().filter(|(_, occurred)| **occurred);
+        let is_counted = ending.coverage.exercised.contains_key(&self.check);
+        let may_be_monitor = !is_counted && !UNCONDITIONAL.contains(&self.check.as_str());
         Exposure {
             until,
             legs: legs.unwrap_or_default(),
             opened_at: self.opened.iter().copied().rfind(|&time| time <= until),
             is_opened_by_condition,
             holds: self.held.len() as u64,
-            is_counted: ending.coverage.exercised.contains_key(&self.check),
+            is_counted,
+            monitors: pace.filter(|_| may_be_monitor).map_or(0, |pace| pace.monitors),
             is_overdue: false,
             is_of_wait: false,
             nodes: ending.nodes,
@@ -110,14 +118,21 @@ impl Tracker {
     /// How this log tests less than `old`, as a clause. `is_renamed` says that the log has another name for a wait.
     fn shortfall(&self, ending: &Ending, old: &Exposure, is_renamed: bool) -> Option<String> {
         let (check, pace) = (&self.check, ending.pace.as_ref());
-        let meets_wait = || {
-            let leg = pace.zip(old.legs.len().checked_sub(2)).and_then(|(pace, place)| pace.legs.get(place));
-            !self.held.is_empty() || (is_renamed && leg.is_some_and(|leg| leg.is_met))
-        };
+        let place = old.legs.len().checked_sub(2).filter(|_| old.is_of_wait);
+        let met = pace.zip(place).filter(|&(pace, place)| pace.legs.get(place).is_some_and(|leg| leg.is_met));
+        let meets_wait = !self.held.is_empty() || (is_renamed && met.is_some());
         if (old.is_counted && !ending.coverage.exercised.contains_key(check))
-            || (old.is_of_wait && !meets_wait())
+            || (old.is_of_wait && !meets_wait)
+            || pace.is_some_and(|pace| pace.monitors < old.monitors)
         {
             return Some(format!("`{check}` is no longer checked"));
+        }
+        let waited = |legs: &[Leg], place: usize| length(legs, place).saturating_sub(legs[place].paused);
+        if let Some((is, was)) =
+            met.map(|(pace, place)| (waited(&pace.legs, place), waited(&old.legs, place)))
+            && is > was
+        {
+            return Some(format!("`{check}` is met only after {is:?}, and its deadline was {was:?}"));
         }
         let moments = [Some(old.until), pace.and_then(|pace| counterpart(&old.legs, pace))];
         let is_judged = |(start, end): (VirtualTime, VirtualTime)| match old.opened_at {
@@ -151,13 +166,16 @@ fn start_of(legs: &[Leg], place: usize) -> VirtualTime {
     place.checked_sub(1).map_or(VirtualTime::ZERO, |previous| legs[previous].ended_at)
 }
 
+fn length(legs: &[Leg], place: usize) -> Duration {
+    legs[place].ended_at - start_of(legs, place)
+}
+
 /// When a run with this pace is where the `old` legs ended. There is no such moment if it has cut one of them short, other
 /// than by meeting its wait.
 fn counterpart(old: &[Leg], pace: &Pace) -> Option<VirtualTime> {
     let rest = Leg { paused: pace.paused, ended_at: VirtualTime::NEVER, is_met: false };
     let new = [&pace.legs[..], &[rest]].concat();
     let last = old.len().checked_sub(1).filter(|&last| last < new.len())?;
-    let length = |legs: &[Leg], place: usize| legs[place].ended_at - start_of(legs, place);
     let is_whole = |place: usize| {
         let (was, is) = (old[place], new[place]);
         let has_lasted = is.is_met || length(&new, place) >= length(old, place);

@@ -61,7 +61,7 @@ struct Fresh {
     /// A replay that has the wanted failure.
     found: Option<Attempt>,
     has_other_failure: bool,
-    /// Those of its other failures that may have kept it from the wanted one.
+    /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// Why it was not judged to its end.
     unfinished: Option<String>,
@@ -71,15 +71,17 @@ struct Fresh {
 
 impl Fresh {
     /// Notes an attempt that does not have the wanted signature.
-    fn note_others(&mut self, ending: &Ending) {
+    fn note_others(&mut self, ending: &Ending, wanted_check: &str) {
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
         self.has_other_failure = true;
-        // A panic is a crash too, and may take the race's events with it.
-        let panics = failures.iter().filter(|failure| failure.check == Failure::NO_PANIC);
+        // A panic is a crash too, and may take the race's events with it. And a failure of the wanted check may be the
+        // wanted one, in words that an edit has changed.
+        let suspects =
+            failures.iter().filter(|it| [Failure::NO_PANIC, wanted_check].contains(&it.check.as_str()));
         let last = (extent_of(ending) != Extent::Whole).then(|| failures.last());
         // An edit may change the circumstances of a failure that both builds have.
         let name = |failure: &Failure| Signature { circumstances: Vec::new(), ..failure.signature() };
-        self.hiders.extend(panics.chain(last).map(name));
+        self.hiders.extend(suspects.chain(last).map(name));
     }
 }
 
@@ -179,7 +181,7 @@ impl Runner {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
             if wanted.failure_in(ending).is_none() {
-                fresh.note_others(ending);
+                fresh.note_others(ending, &wanted.stored.failure.check);
                 return Ok(None);
             }
             let found = runner.same_group(wanted, attempt, ending.clone(), &mut fresh.events)?;

@@ -8,7 +8,7 @@ use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
     Artifact, Attempt, Choices, Ending, Failure, Reproduction, Run, Schedule, Sending, Sketch, Strategy,
-    Trace, Until, Varied, VirtualTime,
+    Trace, Until, VirtualTime,
 };
 
 use crate::Error;
@@ -114,7 +114,7 @@ impl<'a> Wanted<'a> {
                 }
             }
         }
-        Attempt { random_salt: Varied::Crashes.salt(number), ..self.attempt(Choices::Recorded(schedule)) }
+        Attempt { crash_salt: Attempt::CRASH_SALT_MIN + number, ..self.attempt(Choices::Recorded(schedule)) }
     }
 
     /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.

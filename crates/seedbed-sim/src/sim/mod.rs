@@ -40,8 +40,7 @@ use crate::world::World;
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
-    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, Varied,
-    VirtualTime,
+    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, VirtualTime,
 };
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -104,12 +103,11 @@ impl<L: Launch> Sim<L> {
         let mut world = World::new(root, scenario.faults, strategy, host);
         world.conclusion = error.map(|error| Conclusion::Rejected(error.0));
         world.failures.until.clone_from(&attempt.until);
-        world.turns.processes.set_random_salt(Varied::Nodes.salt_in(attempt));
         world.allow(scenario.faults);
         world.timeline.wake_strategy_at(VirtualTime::ZERO);
         let mut sim = Self {
             world,
-            seed: run.seed.wrapping_add(Varied::Scenario.salt_in(attempt).into()),
+            seed: run.seed,
             parameters: (scenario.parameters)().into_iter().map(|each| (each.name, each.default)).collect(),
             allows_sharing,
             absent: Vec::new(),

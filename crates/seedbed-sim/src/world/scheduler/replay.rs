@@ -5,7 +5,7 @@ use super::{Scheduler, StepSource};
 use crate::world::timeline::Timeline;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Decision, KeptWrite, Stall, Step, Trigger};
-use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Strategy, Varied, VirtualTime};
+use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Strategy, VirtualTime};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -70,8 +70,7 @@ impl Scheduler {
     pub fn load(&mut self, schedule: &Schedule, attempt: &Attempt, timeline: &mut Timeline) {
         // A schedule may set latencies although no fault is allowed.
         self.is_strategy_active = true;
-        let Attempt { horizon, control, .. } = *attempt;
-        let crash_salt = Varied::Crashes.salt_in(attempt);
+        let Attempt { horizon, control, crash_salt, .. } = *attempt;
         let mut replay =
             Replay { decisions: schedule.decisions.len(), horizon, control, crash_salt, ..Replay::default() };
         replay.is_of_search = attempt.run.strategy == Strategy::Exhaustive;

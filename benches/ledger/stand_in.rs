@@ -103,5 +103,5 @@ fn report(&Lease { job, ref audited, .. }: &Lease, corpus: &Corpus) -> JobReport
         return JobReport { job, result: JobResult::Audited(AuditFinding::Match) };
     }
     let (verdict, trace) = (Box::new(corpus.verdict(job.run)), corpus.trace(job.run).clone());
-    JobReport { job, result: JobResult::Verdict { verdict, trace } }
+    JobReport { job, result: JobResult::Verdict { id: fastrand::u64(..), verdict, trace } }
 }

@@ -35,6 +35,6 @@ impl Samples {
         (trace.build, trace.run) = (build, run);
         let trace = trace.encode();
         (verdict.checksum, verdict.cpu, verdict.shrink_cpu) = (Digest::of(&trace), time, Duration::ZERO);
-        JobReport { job, result: JobResult::Verdict { verdict: verdict.into(), trace: trace.into() } }
+        JobReport { job, result: JobResult::verdict(verdict, trace) }
     }
 }

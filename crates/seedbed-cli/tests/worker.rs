@@ -226,7 +226,7 @@ impl Leader {
 /// The trace of a result that must be a pass.
 #[track_caller]
 fn passed(result: JobResult) -> Trace {
-    let JobResult::Verdict { verdict, trace } = result else { panic!("not a verdict: {result:?}") };
+    let JobResult::Verdict { verdict, trace, .. } = result else { panic!("not a verdict: {result:?}") };
     assert_eq!((verdict.outcome, verdict.checksum), (RunOutcome::Pass, Digest::of(&trace)));
     Trace::decode(&trace).unwrap()
 }

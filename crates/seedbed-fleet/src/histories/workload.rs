@@ -173,7 +173,7 @@ impl World {
             None => {
                 let (mut verdict, file) = trace.verdict();
                 verdict.cpu = time;
-                JobResult::Verdict { verdict: verdict.into(), trace: file.into() }
+                JobResult::verdict(verdict, file)
             }
             Some(AuditStage::Trace(saved)) => match Trace::decode(saved).unwrap().log() {
                 Some(log) if log.hash == log_hash => JobResult::Audited(AuditFinding::Match),

@@ -212,6 +212,8 @@ mod separately {
 pub enum JobResult {
     /// A run ended in a pass, a failure or a divergence.
     Verdict {
+        /// Drawn at random, and kept when the report is sent again, so that a pass which is refused uses one try.
+        id: u64,
         /// The verdict.
         verdict: Box<Verdict>,
         /// The trace or artifact that its checksum names, of at most [`TRACE_BYTES_MAX`].
@@ -240,6 +242,11 @@ pub enum JobResult {
 }
 
 impl JobResult {
+    /// The result of a new attempt that has ended.
+    pub fn verdict(verdict: Verdict, trace: impl Into<Bytes>) -> JobResult {
+        JobResult::Verdict { id: fastrand::u64(..), verdict: verdict.into(), trace: trace.into() }
+    }
+
     /// Why the job has no result, if it has none.
     pub fn why_unfinished(&self) -> Option<&str> {
         match self {

@@ -198,7 +198,7 @@ fn run(
         return Err(Error::Unfinished(reason));
     }
     cut_to_fit(&mut judged.verdict);
-    Ok(JobResult::Verdict { verdict: judged.verdict.into(), trace: judged.file.into() })
+    Ok(JobResult::verdict(judged.verdict, judged.file))
 }
 
 fn audit(

@@ -36,7 +36,7 @@ fn lease(run: u64, memory: u64) -> Lease {
 
 fn verdict(trace_bytes: usize) -> JobResult {
     let (verdict, _) = Trace::new(HERE, lease(0, 0).run, Evidence::Inconclusive(vec![])).verdict();
-    JobResult::Verdict { verdict: verdict.into(), trace: vec![0; trace_bytes].into() }
+    JobResult::verdict(verdict, vec![0; trace_bytes])
 }
 
 fn unfinished() -> JobResult {

@@ -310,7 +310,7 @@ fn summary(log: &str) -> LogSummary {
 
 fn ended(lease: &Lease, evidence: Evidence) -> JobResult {
     let (verdict, file) = Trace::new(lease.build, lease.run.clone(), evidence).verdict();
-    JobResult::Verdict { verdict: verdict.into(), trace: file.into() }
+    JobResult::verdict(verdict, file)
 }
 
 pub fn unfinished(id: u64, uses_try: bool) -> JobResult {

@@ -90,15 +90,15 @@ fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
         let mut other_seed = lease.clone();
         other_seed.run.seed += 1;
         let other_build = Lease { build: Digest::of(b"other"), ..lease.clone() };
-        let JobResult::Verdict { verdict, trace } = passed(&lease, "log") else { unreachable!() };
+        let JobResult::Verdict { id, verdict, trace } = passed(&lease, "log") else { unreachable!() };
         let mut flipped = verdict.clone();
         flipped.outcome = RunOutcome::Fail;
 
         for forged in [
             passed(&other_seed, "log"),
             passed(&other_build, "log"),
-            JobResult::Verdict { verdict: flipped, trace: trace.clone() },
-            JobResult::Verdict { verdict, trace: trace.slice(1..) },
+            JobResult::Verdict { id, verdict: flipped, trace: trace.clone() },
+            JobResult::Verdict { id, verdict, trace: trace.slice(1..) },
             JobResult::Audited(AuditFinding::Match),
         ] {
             worker.report(&lease, forged).await;
@@ -374,7 +374,7 @@ fn an_early_audit_with_the_same_log_and_another_file_is_made_again() {
         let (attempts, release) = (trace.log().unwrap().clone(), String::new());
         let executed = Some(seedbed_format::log::Executed::Searched { attempts, release });
         let (verdict, file) = seedbed_format::Trace { executed, ..trace }.verdict();
-        auditor.report(&audit, JobResult::Verdict { verdict: verdict.into(), trace: file.into() }).await;
+        auditor.report(&audit, JobResult::verdict(verdict, file)).await;
         author.report(&run, passed(&run, "log")).await;
 
         assert!(matches!(auditor.lease().await.audited, Some(AuditStage::Trace(_))));
@@ -461,7 +461,6 @@ fn a_build_that_starts_nowhere_closes_its_runs() {
 }
 
 #[test]
-#[ignore = "UG3 is open; `tests/open-bugs/expect UG3` runs this"]
 fn a_refused_pass_that_is_sent_again_uses_one_try() {
     story(async {
         let cluster = Cluster::start(1);

@@ -123,9 +123,9 @@ impl Leader {
             return Ok(());
         }
         match (job.kind, result) {
-            (JobKind::Run, JobResult::Verdict { verdict, trace }) => {
+            (JobKind::Run, JobResult::Verdict { id, verdict, trace }) => {
                 self.dispatcher.finished(worker, job, Some(&verdict), now);
-                self.save(report, *verdict, trace);
+                self.save(report, id, *verdict, trace);
             }
             (JobKind::Audit, JobResult::Verdict { verdict, .. }) => {
                 self.dispatcher.finished_early_audit(worker, job, now);

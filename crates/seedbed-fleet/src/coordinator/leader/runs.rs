@@ -24,6 +24,8 @@ const UPLOADS_MAX: u32 = 3;
 /// A verdict on its way to the ledger, by commands that are sent one at a time.
 pub(super) struct Saving {
     pub report: OpenReport,
+    /// The id with which the attempt is listed, if the ledger refuses its pass.
+    attempt: u64,
     outcome: RunOutcome,
     commands: Vec<Command>,
     /// The command that is under way.
@@ -57,7 +59,7 @@ impl Unfinished {
 
 impl Leader {
     /// Saves a verdict. A large trace is uploaded first.
-    pub(super) fn save(&mut self, report: OpenReport, verdict: Verdict, file: Bytes) {
+    pub(super) fn save(&mut self, report: OpenReport, attempt: u64, verdict: Verdict, file: Bytes) {
         let (mut commands, trace) = match file.len() <= INLINE_BYTES_MAX {
             true => (Vec::new(), Some(file)),
             false => (Command::upload(file).collect(), None),
@@ -65,7 +67,7 @@ impl Leader {
         let Job { sweep, run, .. } = report.job;
         let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
         commands.push(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
-        self.take_step(Saving { report, outcome, commands, step: 0, uploads: 1 });
+        self.take_step(Saving { report, attempt, outcome, commands, step: 0, uploads: 1 });
     }
 
     fn take_step(&mut self, saving: Saving) {
@@ -89,15 +91,14 @@ impl Leader {
             Err(Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_)) if saving.uploads < UPLOADS_MAX => {
                 self.take_step(Saving { step: 0, uploads: saving.uploads + 1, ..saving })
             }
-            _ => self.verdict_saved(saving.report, saving.outcome, answer, context)?,
+            _ => self.verdict_saved(saving, answer, context)?,
         }
         Ok(())
     }
 
     fn verdict_saved(
         &mut self,
-        report: OpenReport,
-        outcome: RunOutcome,
+        Saving { report, attempt, outcome, .. }: Saving,
         answer: CommandResult,
         context: Context,
     ) -> Result<(), StoreError> {
@@ -106,7 +107,7 @@ impl Leader {
             let objection =
                 found(tries(context.ledger, report.job))?.and_then(|tries| tries.admit(outcome).err());
             let reason = objection.unwrap_or(refusal.to_string());
-            let attempt = Unfinished { id: self.random.u64(..), reason, uses_try: true };
+            let attempt = Unfinished { id: attempt, reason, uses_try: true };
             self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report));
             return Ok(());
         }
@@ -143,7 +144,10 @@ impl Leader {
                 self.abandon_audit(report, context)?
             }
             Ok(CommandEffect::Listed { .. }) => match found(inconclusive(context.ledger, &report))? {
-                Some((verdict, file)) => self.save(report, verdict, file.into()),
+                Some((verdict, file)) => {
+                    let attempt = self.random.u64(..);
+                    self.save(report, attempt, verdict, file.into())
+                }
                 None => self.confirm_and_drop_job(report, context.now),
             },
             _ => self.conclude(report, answer, context.now),

@@ -131,7 +131,7 @@ fn an_upload_begins_again_if_a_deleted_sweep_takes_its_file_along() {
     for id in [1, 2] {
         let lease = it.submit(id, "seeds = 1").remove(0);
         let (verdict, file) = Trace::new(lease.build, lease.run, Evidence::Passed(log.clone())).verdict();
-        it.report(lease.job, JobResult::Verdict { verdict: verdict.into(), trace: file.into() });
+        it.report(lease.job, JobResult::verdict(verdict, file));
         if id == 2 {
             while !matches!(it.commit().unwrap(), Command::PutChunk { .. }) {}
             it.ledger.execute(Command::Delete(SweepId(1))).unwrap();

@@ -29,7 +29,7 @@ enum Inspection {
 impl From<JobReport> for InspectedReport {
     fn from(report: JobReport) -> InspectedReport {
         let trace = match &report.result {
-            JobResult::Verdict { verdict, trace } => inspect(verdict, trace),
+            JobResult::Verdict { verdict, trace, .. } => inspect(verdict, trace),
             _ => Inspection::NoEvidence,
         };
         InspectedReport { report, trace }

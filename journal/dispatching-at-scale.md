@@ -1,0 +1,50 @@
+# Dispatching to 32,000 slots
+
+## The problem
+
+Twenty small sweeps at once stopped a fleet of 1,000 workers with 32 slots each ([XE2](bugs/XE2-small-sweeps-stop-the-leader.md)). Fifty sweeps of a
+million runs left 79% of its slots idle. Every sample of the leader's profile was in the dispatcher's tick, though 4,400 leases a second should take a small
+part of a core. On a fleet of three slots, a stream of small sweeps starved a long one ([XE4](bugs/XE4-small-sweeps-starve-another.md)).
+
+## What multiplied
+
+| Was | Cost | Is now |
+| --- | --- | --- |
+| Placing a straggler's copy | Stragglers × leases | Workers are ranked once a tick, by the stragglers that each had when last inspected |
+| Choosing a sweep | A sort of all sweeps for each lease | An ordered line, which holds only the sweeps that have something to give |
+| Filling a spare slot | Sweeps × the worker's leases, at every worker, each tick | Only at the workers that have reported or are inspected |
+| Sorting runs by cost | 8,192 runs of *each* sweep at each tick | That many of one sweep, and more when a sweep runs out |
+| Opening or closing a sweep | A look at every lease, and a whole tick | Its own leases, and one tick for all that opened together |
+| Timing shortages, reserving memory | Sweeps × workers | One pass over the workers |
+| Ticks | Queued whether or not the last was handled | One at a time |
+
+## Options
+
+**Cap the symptom.** One pending tick and eight copies a tick ended the standstill, but left a stall of 16 s, and did nothing for fifty large sweeps.
+
+**A timer for each lease** would make a tick proportional to what has changed, and nothing else. It was not built. When a run is late depends on an estimate
+that moves with every verdict, and on how fast the idle workers are, so each timer would have to be set again about once a second. That is a patrol with a heap added.
+
+**A patrol** was chosen. A tick inspects the leases of 4,096 slots, taking the workers in turn. A smaller fleet behaves as before, and the model's figures for
+[the order of work](dispatch-order.md) did not move. At 32,000 slots a straggler is noticed up to 0.8 s later, against a margin of 2 s. Free slots are still filled at every
+tick and every report, and a new sweep is offered to all workers at once.
+
+## Shares by key
+
+The line has two levels: keys, and within a key its sweeps. That alone gave a key with one sweep of long runs 35% beside a key with nine, in the model.
+Each of the nine was far behind the one, and so took spare slots. Sweeps of different keys are now compared by their keys' totals, and the test demands 40 to 60%.
+
+## What fair turns broke
+
+The first version that kept up sent each of 100 builds to 345 workers, where it had been 161. Sweeps that open together took strict turns, so each worker got
+32 different ones. The model then showed a second waste, which stand-ins cannot, since they do not slow each other: a run in a spare slot goes at half speed, so nearly
+all looked late and were copied. This is a burst of 20 sweeps of 120 runs, during a night on 100 workers of 16 slots.
+
+| | Workers for each build | Copies | The burst ends after |
+| --- | --- | --- | --- |
+| Strict turns | 87 | 37 | 20.0 s |
+| No allowance for sharing | 30 | 2,102 | 18.3 s |
+| **A worker keeps to its sweeps, and sharing is allowed for** | 24 | 39 | 18.3 s |
+
+The last 39 were a disagreement. When one message had both a lease for a free slot and leases for spare ones, the worker started the latter first, and the former then
+waited for as long as any spare slot was in use. Such a lease is now marked to start at once, and the burst needs no copy.

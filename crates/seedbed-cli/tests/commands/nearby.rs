@@ -6,6 +6,7 @@ use seedbed_format::Trace;
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
+use crate::trials::{adapt, keep, set_in};
 
 /// The artifacts of the first ten seeds that fail.
 fn failures(project: &Project, scenario: &str) -> Vec<String> {
@@ -52,6 +53,20 @@ fn cargo_test_searches_near_a_kept_regression() {
     trace.run.parameters.insert("boot_wait".into(), "3".into());
     Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
     project.test_at("", "pollers::polls").exits(101).says("is back").says("another schedule");
+}
+
+#[test]
+fn a_kept_regression_stays_green_when_a_harmless_edit_gives_its_events_other_ids() {
+    let project = Project::new();
+    let file = &failures(&project, "polls_on_tokio")[0];
+    adapt(&project, file, "boot_wait=3 --set takes_late=false")
+        .exits(106)
+        .says("although the failure was not found");
+    let kept = keep(&project, file);
+    set_in(&kept, "boot_wait", "3");
+    project.test_at("", "pollers::kept_regressions_of_polls_on_tokio").exits(101).says("is back");
+    set_in(&kept, "takes_late", "false");
+    project.test_at("", "pollers::kept_regressions_of_polls_on_tokio").exits(0);
 }
 
 /// Each commit holds the settings that stand in for its code.

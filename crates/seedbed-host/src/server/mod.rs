@@ -92,7 +92,8 @@ fn end_with(server: u32) {
     // SAFETY: this takes no pointer.
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) };
     if std::os::unix::process::parent_id() != server {
-        seal::stop::die("the server has gone");
+        // The attempt has been cancelled, and a message would land in the middle of the user's output.
+        seal::stop::exit(1);
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_format::log::Filter;
+use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
@@ -91,8 +91,12 @@ impl Runner {
             },
             (Finding::Absent(ruled_out), Adapted::Pass(..)) => Adapted::Pass(ending, ruled_out),
             (Finding::Unknown(why), Adapted::Pass(..)) => outside(ending, why),
-            (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(_))) if why.shows_bug() => {
+            (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(..))) if why.shows_bug() => {
                 Adapted::Stale(ending, why)
+            }
+            (Finding::Absent(ruled_out), Adapted::Stale(_, Staleness::Unmatched(count, _))) => {
+                let is_measured = ruled_out.old.as_ref().is_some_and(|rate| rate.runs_due().is_some());
+                Adapted::Stale(ending, Staleness::Unmatched(count, is_measured.then_some(ruled_out)))
             }
             (_, applied) => applied,
         })
@@ -163,16 +167,25 @@ impl Runner {
         Ok(Trace { schedule, ..self.trace(&run, evidence) })
     }
 
-    /// Every failure that the shrunk schedule of `trace` has on this build, each shrunk and so in its own group. If some
-    /// of its decisions find no event, the error is [`Error::Undecided`].
+    /// Whether the shrunk schedule of a failure still has every kind of datagram that its decisions concerned, or a user
+    /// has accepted that it does not. A kept regression outlives other ids, but not the end of its conversation.
+    pub fn has_conversation(&mut self, trace: &Trace) -> Result<bool, Error> {
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::of(&run, trace)?;
+        let kind = |entry: &Entry| entry.what.datagram().map(|datagram| datagram.label.kind);
+        let mut missing =
+            Vec::from_iter(wanted.artifact.events().iter().filter(|it| it.decided).filter_map(kind));
+        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..wanted.whole() });
+        self.attempt(&logged, |entry| missing.retain(|&it| Some(it) != kind(&entry)))?;
+        Ok(missing.is_empty() || wanted.artifact.acceptance.is_some())
+    }
+
+    /// Every failure that the shrunk schedule of `trace` has on this build, each shrunk and so in its own group.
     pub fn failures_under(&mut self, trace: &Trace) -> Result<Vec<Trace>, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::of(&run, trace)?;
         let (artifact, whole) = (wanted.artifact, Attempt { until: Until::End, ..wanted.whole() });
         let ending = self.attempt(&whole, drop)?;
-        if let Some(why) = self.doubt_about_decisions(artifact, &whole, &ending)? {
-            return Err(Error::Undecided(why));
-        }
         let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };
         let mut traces = Vec::new();
         for (place, failure) in failures.iter().enumerate() {
@@ -235,7 +248,7 @@ impl Runner {
         if ending.unmatched <= artifact.acceptance.as_ref().map_or(0, |it| it.unmatched) {
             return Ok(None);
         }
-        let doubt = Staleness::Unmatched(ending.unmatched);
+        let doubt = Staleness::Unmatched(ending.unmatched, None);
         let keeps = |decision: &Decision| matches!(decision, Decision::Kept { .. });
         let Some(listed) = attempt.choices.schedule().filter(|it| it.decisions.stream().any(|it| keeps(&it)))
         else {

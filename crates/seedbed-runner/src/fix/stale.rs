@@ -2,15 +2,17 @@
 
 use seedbed_format::Rate;
 
+use super::RuledOut;
+
 /// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Staleness {
     /// Nothing says how many runs would find the failure. This is the measurement, if there is one.
     #[error("{}", unmeasured(.0.as_ref()))]
     Unmeasured(Option<Rate>),
-    /// This many decisions found no event.
-    #[error("{0} of its decisions found no event")]
-    Unmatched(u32),
+    /// This many decisions found no event. If nothing else is in doubt, fresh runs have ruled this much out.
+    #[error("{0} of its decisions found no event{}", .1.as_ref().map(|it| format!(", although the failure was {it}")).unwrap_or_default())]
+    Unmatched(u32, Option<RuledOut>),
     /// The scenario tests less than it did, as this clause says.
     #[error("{0}")]
     Weakened(String),
@@ -51,7 +53,7 @@ impl Staleness {
             Self::Unmeasured(None) => {
                 "Measuring needs the failure's build in `builds/` beside its artifact, or `seedbed keep` while the code has the bug."
             }
-            Self::Unmatched(_) | Self::OutsideSearch(_) => {
+            Self::Unmatched(..) | Self::OutsideSearch(_) => {
                 "A fix that changes the conversation can be right: run the scenario over many seeds."
             }
             Self::Weakened(_) => "Let the scenario test as much as it did.",

@@ -79,6 +79,10 @@ impl Regression<'_> {
         let mut runner = Runner::start(build, options)?;
         let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
             Adapted::Pass(..) => return Ok(None),
+            // Most edits give events other ids. Fresh runs guard the fix all the same.
+            Adapted::Stale(_, Staleness::Unmatched(_, Some(_))) if runner.has_conversation(self.trace)? => {
+                return Ok(None);
+            }
             Adapted::Stale(_, why) => return Err(Error::Undecided(why)),
             Adapted::Fail(_, again) => (again, ""),
             Adapted::FailNearby(_, again) => (again, ", under another schedule,"),
@@ -91,11 +95,8 @@ impl Regression<'_> {
         match again.artifact() {
             // Its schedule is not shrunk, so the kept one says better which fault it needs.
             Some(failed) if is_own(&again) && (self.excuses(self.artifact) || self.excuses(failed)) => {
-                let others = match runner.failures_under(self.trace) {
-                    // The regression has just found its bug, so it is not stale.
-                    Err(Error::Undecided(_)) => Vec::new(),
-                    all => all?.into_iter().filter(|other| !is_own(other)).collect(),
-                };
+                let mut others = runner.failures_under(self.trace)?;
+                others.retain(|other| !is_own(other));
                 return Ok(self.first_new(build, &others));
             }
             // In other words it may be a known bug that does not need that fault.
@@ -113,10 +114,12 @@ impl Regression<'_> {
         if matches!(presence, Ok(Presence::Found)) {
             return is_back();
         }
-        match runner.failures_under(self.trace).map(|others| self.first_new(build, &others)) {
-            Ok(Some(red)) => Ok(Some(red)),
-            nothing_new => presence.and(nothing_new),
+        if let red @ Some(_) = self.first_new(build, &runner.failures_under(self.trace)?) {
+            return Ok(red);
         }
+        presence?;
+        let is_silent = Staleness::Weakened("a kind of datagram that it needs is no longer sent".into());
+        runner.has_conversation(self.trace)?.then_some(None).ok_or(Error::Undecided(is_silent))
     }
 
     /// The first of some other failures that is neither expected nor known.

@@ -311,6 +311,13 @@ fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
                 sim.check("no timer is left", false)?;
             }
         }
+        "branch" => {
+            sim.run_for(secs(1))?;
+            let is_busy = sim.view().pending_timers(ada) > 0;
+            if is_busy || sim.seed() % 2 == 1 {
+                sim.check("it is idle", !is_busy)?;
+            }
+        }
         "done-too-soon" => {
             sim.never("it is spoilt before it is done", event!(Job::Spoilt))
                 .after(event!(Job::Done), secs(1));
@@ -538,9 +545,9 @@ fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
 }
 
 #[test]
-fn a_fix_may_open_a_window_later_and_outlives_one_more_node() {
+fn a_fix_may_open_a_window_later_or_skip_a_check_that_other_runs_reach_and_outlives_one_more_node() {
     let project = Project::new();
-    for (how, code) in [("done-too-soon", "patient"), ("in-wait", "fixed,idler")] {
+    for (how, code) in [("done-too-soon", "patient"), ("branch", "fixed"), ("in-wait", "fixed,idler")] {
         let file = failure(&project, &format!("one_job --set how={how}"));
         adapt(&project, &file, &format!("code={code}")).exits(0);
     }

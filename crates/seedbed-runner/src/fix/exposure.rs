@@ -207,12 +207,18 @@ impl Runner {
     }
 
     /// Why the stored schedule, which no longer has its failure, does not test what it did or what was accepted.
-    pub(super) fn doubt_about_exposure(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+    /// `is_reached` says that other runs reach its check, so that one which it now skips has not been removed.
+    pub(super) fn doubt_about_exposure(
+        &mut self,
+        wanted: &Wanted<'_>,
+        is_reached: bool,
+    ) -> Result<Option<Staleness>, Error> {
         let (tracker, ending) = self.track(wanted, wanted.whole())?;
         let ending = crate::runner::decided(ending)?;
         let accepted = wanted.artifact.acceptance.as_ref().map(|it| &it.exposure);
         let mut doubt = None;
         for old in wanted.artifact.exposure.iter().chain(accepted) {
+            let old = &Exposure { is_counted: old.is_counted && !is_reached, ..old.clone() };
             doubt = match tracker.shortfall(&ending, old, wanted.stored.former.is_some()) {
                 None => self.former_defaults(wanted, old)?.map(Staleness::Weakened),
                 Some(why) => Some(match ending.conclusion.failure() {

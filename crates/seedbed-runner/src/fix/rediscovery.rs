@@ -37,6 +37,8 @@ pub struct RuledOut {
     pub runs: u32,
     /// How many of those had another.
     pub other_failures: u32,
+    /// Whether any of them reached the failure's check.
+    pub(super) reaches_check: bool,
     /// How often the old build had it.
     pub old: Option<Rate>,
 }
@@ -61,6 +63,7 @@ struct Fresh {
     /// A replay that has the wanted failure.
     found: Option<Attempt>,
     has_other_failure: bool,
+    reaches_check: bool,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// Why it was not judged to its end.
@@ -156,6 +159,7 @@ impl Runner {
                     return ControlFlow::Break(Some(Finding::Unknown(Staleness::Unfinished(why))));
                 }
                 ruled_out.runs += 1;
+                ruled_out.reaches_check |= fresh.reaches_check;
                 ruled_out.other_failures += u32::from(fresh.has_other_failure);
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
                 events += fresh.events;
@@ -180,6 +184,7 @@ impl Runner {
         let mut judge = |runner: &mut Self, attempt: &Attempt, ending: &Ending| {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
+            fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
             if wanted.failure_in(ending).is_none() {
                 fresh.note_others(ending, &wanted.stored.failure.check);
                 return Ok(None);

@@ -95,7 +95,8 @@ impl Runner {
                 return Ok(Finding::Unknown(Staleness::Hidden(panic.signature().to_string())));
             }
         }
-        Ok(self.doubt_about_exposure(wanted)?.map_or(finding, Finding::Unknown))
+        let is_reached = matches!(&finding, Finding::Absent(ruled_out) if ruled_out.reaches_check);
+        Ok(self.doubt_about_exposure(wanted, is_reached)?.map_or(finding, Finding::Unknown))
     }
 
     /// Takes a hang for no answer, and so a failure that its exhaustive test would not have.

@@ -11,7 +11,7 @@ pub enum Staleness {
     #[error("{}", unmeasured(.0.as_ref()))]
     Unmeasured(Option<Rate>),
     /// This many decisions found no event. If nothing else is in doubt, fresh runs have ruled this much out.
-    #[error("{0} of its decisions found no event{}", .1.as_ref().map(|it| format!(", although the failure was {it}")).unwrap_or_default())]
+    #[error("{}", unmatched(*.0, .1.as_ref()))]
     Unmatched(u32, Option<RuledOut>),
     /// The scenario tests less than it did, as this clause says.
     #[error("{0}")]
@@ -27,6 +27,11 @@ pub enum Staleness {
         "`{0}` fails under it but in no attempt of its search, so one of its faults may now fall outside the searched part"
     )]
     OutsideSearch(String),
+}
+
+fn unmatched(count: u32, ruled_out: Option<&RuledOut>) -> String {
+    let although = ruled_out.map(|it| format!(", although the failure was {it}"));
+    format!("{count} of its decisions found no event{}", although.unwrap_or_default())
 }
 
 fn unmeasured(rate: Option<&Rate>) -> String {

@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use crate::entry::points::uninterrupted;
+use crate::seal::interruptibility::uninterrupted;
 use crate::seal::outside::outside;
 use crate::seal::state::{is_sealed, seal_state};
 

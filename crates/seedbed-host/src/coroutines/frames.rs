@@ -8,7 +8,7 @@ use std::slice;
 
 use seedbed_sim::prefetch::prefetch;
 
-use crate::seal::Region;
+use crate::seal::memory::layout::Region;
 
 /// A copy of the part of the stack that a runtime is using.
 pub(super) struct Frames {

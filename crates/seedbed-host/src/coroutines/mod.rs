@@ -15,7 +15,9 @@ use std::ptr::NonNull;
 use seedbed_kernel::ThreadId;
 use seedbed_sim::prefetch::prefetch;
 
+use crate::seal::current;
 use crate::seal::memory::heap::Heap;
+use crate::seal::memory::layout::Region;
 use crate::seal::memory::map_keys;
 use crate::seal::memory::private::{self, FloatMode};
 use crate::seal::memory::stack::Continuation;
@@ -23,7 +25,6 @@ use crate::seal::memory::thread_record::Record;
 use crate::seal::outside::is_outside;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
-use crate::seal::{Region, current};
 use frames::Frames;
 
 /// What a stack has beyond the size that was asked for, since seedbed answers the thread's calls on it.

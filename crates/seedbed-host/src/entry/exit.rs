@@ -5,10 +5,10 @@ use std::sync::Mutex;
 
 use seedbed_format::Exit;
 
-use super::points::uninterrupted;
-use super::{with_kernel, with_port};
+use super::running::{with_kernel, with_port};
 use crate::hosted::locals;
 use crate::seal::current::NODE;
+use crate::seal::interruptibility::uninterrupted;
 use crate::seal::libc::interpose::interpose;
 use crate::seal::memory::mapped_files;
 use crate::seal::outside::is_outside;

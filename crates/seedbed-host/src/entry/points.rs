@@ -9,8 +9,9 @@ use std::cell::{Cell, RefCell};
 use seedbed_format::schedule::{Point, Stall};
 use seedbed_sim::PointCounts;
 
-use super::{suspend, with_kernel, with_port};
-use crate::seal::memory::heap::Heap;
+use super::running::{with_kernel, with_port};
+use super::waiting::suspend;
+use crate::seal::interruptibility::{is_in_node_code, uninterrupted};
 use crate::seal::outside::outside;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
@@ -20,8 +21,6 @@ use crate::seal::traps::fault::refuse;
 const BLOCKS_PER_SLICE: u32 = 50_000;
 
 seal_state! {
-    /// The heap of the node whose thread is running. It is `None` while no point may count.
-    static NODE_HEAP: Cell<Option<Heap>> = Cell::new(None);
     /// Whether the points of this turn are counted.
     static IS_COUNTING: Cell<bool> = Cell::new(false);
     static COUNTS: RefCell<PointCounts> = RefCell::new(PointCounts::NONE);
@@ -46,28 +45,6 @@ pub(crate) fn during_turn(run_threads: impl FnOnce()) {
         let mut counts = COUNTS.take();
         counts.threads = with_kernel(|kernel, _| kernel.threads_started());
         with_port(|_, port| port.report_points(counts));
-    }
-}
-
-/// Whether points count in some thread, which that thread keeps while it is suspended.
-pub(crate) struct Interruptibility(Option<Heap>);
-
-impl Interruptibility {
-    /// That of a thread that starts now.
-    pub(crate) fn of_new_thread() -> Self {
-        Self(Heap::current())
-    }
-
-    /// Stops points from counting, and returns what was the case before.
-    #[inline]
-    pub(crate) fn take() -> Self {
-        Self(NODE_HEAP.take())
-    }
-
-    /// Makes this the case.
-    #[inline]
-    pub(crate) fn restore(self) {
-        NODE_HEAP.set(self.0);
     }
 }
 
@@ -103,20 +80,6 @@ pub(crate) fn wait_in_spin() -> bool {
         }
         Err(refusal) => refuse(refusal.action, || "it spins, and no other thread lets it go on".into()),
     })
-}
-
-/// Runs `code` with no points in it. It can still block.
-#[inline]
-pub(crate) fn uninterrupted<R>(code: impl FnOnce() -> R) -> R {
-    let before = Interruptibility::take();
-    let result = code();
-    before.restore();
-    result
-}
-
-#[inline]
-fn is_in_node_code() -> bool {
-    NODE_HEAP.get().is_some_and(|heap| Some(heap) == Heap::current()) && !std::thread::panicking()
 }
 
 /// Passes a point, and stalls the thread if that is planned.

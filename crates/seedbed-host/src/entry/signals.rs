@@ -7,7 +7,7 @@ use seedbed_format::Exit;
 use seedbed_kernel::Delivery;
 
 use super::exit::end_process;
-use super::with_kernel;
+use super::running::with_kernel;
 
 /// A handler that takes only the signal's number ignores the other arguments.
 type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut libc::ucontext_t);

@@ -9,8 +9,8 @@ use seedbed_kernel::Sysno;
 
 use super::{call, call_numbered};
 use crate::seal::libc::interpose::interpose;
+use crate::seal::state::TRAPS_SYSTEM_CALLS;
 use crate::seal::state::is_sealed;
-use crate::seal::traps::TRAPS_SYSTEM_CALLS;
 
 /// Reports an error as the C library does.
 fn with_errno(result: i64) -> i64 {

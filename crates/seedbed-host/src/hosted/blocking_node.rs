@@ -3,12 +3,13 @@
 use std::marker::PhantomData;
 
 use seedbed_node::Message;
-use seedbed_sim::{Launch, Program};
+use seedbed_sim::{Launch, Program, decode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::scheduler::{self, Main};
-use super::{Link, Linked, PROCESSORS, decode, pthread};
+use super::link::{Link, Linked};
+use super::pthread;
+use super::scheduler::{self, Main, PROCESSORS};
 
 /// A node that is an ordinary `main`. Start it as `Sim<Blocking<T>>`.
 ///

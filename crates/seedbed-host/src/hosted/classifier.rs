@@ -6,8 +6,8 @@ use std::sync::{Mutex, OnceLock};
 
 use seedbed_node::Label;
 
-use crate::entry::points::uninterrupted;
-use crate::entry::with_kernel;
+use crate::entry::running::with_kernel;
+use crate::seal::interruptibility::uninterrupted;
 use crate::seal::traps::fault::refuse;
 
 /// Describes the datagrams of code that knows nothing of labels, for patterns, strategies and logs.

@@ -6,13 +6,14 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use seedbed_format::schedule::Point;
 use seedbed_node::{Message, Unwritten, ValueType, VirtualTime, check_round_trip};
+use seedbed_sim::decode;
 use serde::Serialize;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::classifier::{self, Classifier};
-use super::{decode, encode};
 use crate::entry::{self, FUTEX_CALLS, points, with_kernel, with_port};
+use crate::seal::interruptibility::uninterrupted;
 use crate::seal::memory::heap::Lent;
 use crate::seal::printing::log_text;
 use crate::seal::printing::logging;
@@ -91,7 +92,7 @@ impl<T: Linked> Link<T> {
     /// Reports an event.
     #[track_caller]
     pub fn emit(self, event: &T::Event) {
-        let (event, checked) = points::uninterrupted(|| {
+        let (event, checked) = uninterrupted(|| {
             // As in `publish`, another thread may change the event while this one waits for a lock in it.
             loop {
                 let calls = FUTEX_CALLS.get();
@@ -111,7 +112,7 @@ impl<T: Linked> Link<T> {
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     pub fn publish(self, name: &str, value: &(impl Serialize + std::fmt::Debug)) {
-        let (value_type, bytes, text, unwritten) = points::uninterrupted(|| {
+        let (value_type, bytes, text, unwritten) = uninterrupted(|| {
             // The value may lie behind locks. Once it has been read without a wait or a wake, no other thread has run
             // or wants those locks, so every reading is the same, and the one for the log leaves no trace.
             loop {
@@ -157,7 +158,7 @@ impl<T: Linked> Link<T> {
 
     /// The same, for a thread that can block.
     pub fn blocking_sync(self) {
-        points::uninterrupted(|| {
+        uninterrupted(|| {
             let token = with_port(|kernel, port| kernel.start_sync(port));
             while !with_kernel(|kernel, _| kernel.has_synced(token)) {
                 with_kernel(|kernel, _| kernel.wait_for_sync());
@@ -174,7 +175,7 @@ impl<T: Linked> Link<T> {
     /// Runs `code` with no point in it at which the thread could be preempted. An adapter needs this where it changes
     /// state that it shares with its [`Classifier`], or emits events that must not be torn apart.
     pub fn uninterrupted<R>(self, code: impl FnOnce() -> R) -> R {
-        points::uninterrupted(code)
+        uninterrupted(code)
     }
 
     /// Makes `subscriber` the `tracing` subscriber of this thread, and of every thread that the node starts from now on.
@@ -218,4 +219,9 @@ fn open() -> OwnedFd {
 #[allow(deprecated, reason = "its successor needs the newest tokio, and an owned descriptor makes it sound")]
 fn watch(interest: Interest) -> AsyncFd<OwnedFd> {
     AsyncFd::with_interest(open(), interest).expect("a runtime can watch the link")
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    uninterrupted(|| postcard::to_stdvec(value))
+        .expect("events and published values must be encodable with postcard")
 }

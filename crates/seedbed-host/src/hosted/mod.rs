@@ -13,19 +13,7 @@ mod scheduler;
 mod tokio_node;
 pub(crate) mod waits;
 
-use seedbed_sim::decode;
-use serde::Serialize;
-
-use crate::entry::points::uninterrupted;
 pub use blocking_node::{Blocking, BlockingNode};
 pub use classifier::Classifier;
 pub use link::{Link, Linked};
 pub use tokio_node::{Tokio, TokioNode};
-
-/// How many processors a node sees by default. With one, thread pools start one worker and their races never show.
-const PROCESSORS: u32 = 4;
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    uninterrupted(|| postcard::to_stdvec(value))
-        .expect("events and published values must be encodable with postcard")
-}

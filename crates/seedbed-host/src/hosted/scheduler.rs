@@ -14,6 +14,9 @@ use crate::seal::state::unsealed;
 use crate::seal::traps::fault;
 use crate::seal::{current, hindsight};
 
+/// How many processors a node sees by default. With one, thread pools start one worker and their races never show.
+pub(super) const PROCESSORS: u32 = 4;
+
 /// How a node's main thread starts.
 pub(super) struct Main {
     /// It is given the encoded configuration.

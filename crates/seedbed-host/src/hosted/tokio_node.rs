@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use seedbed_kernel::ThreadId;
 use seedbed_node::Message;
-use seedbed_sim::{Launch, Program};
+use seedbed_sim::{Launch, Program, decode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::{Handle, Runtime};
 
-use super::scheduler::{self, Main, with_threads};
-use super::{Link, Linked, PROCESSORS, decode};
+use super::link::{Link, Linked};
+use super::scheduler::{self, Main, PROCESSORS, with_threads};
 use crate::entry::{exit, with_kernel};
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.

@@ -92,6 +92,9 @@ impl HostedBoot for SealedBoot {
             // SAFETY: see the module's invariant. A node cannot reach a `HostedBoot`, so turns do not nest.
             self.coroutines.lend(|| unsafe { fault::activate(activation, &mut self.memory, &mut turn) })
         });
+        if fault::WAS_ABANDONED.take() {
+            crate::sharing::recover();
+        }
         if self.has_left_run {
             // The scenario's clocks show those of the latest turn.
             current::NOW.set(clocks.0);

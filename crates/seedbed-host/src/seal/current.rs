@@ -17,6 +17,9 @@ seal_state! {
     pub(crate) static NOW: Cell<VirtualTime> = Cell::new(VirtualTime::ZERO);
     /// How many nanoseconds the calendar of that activation's node is ahead.
     pub(crate) static SKEW: Cell<i64> = Cell::new(0);
+    /// Set while constructors run. They probe the machine where no user can prevent it, so they find
+    /// that files are absent, and are not refused.
+    pub(crate) static IN_CONSTRUCTORS: Cell<bool> = Cell::new(false);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
     pub(super) static ENTROPY: Cell<u64> = Cell::new(0);
 }

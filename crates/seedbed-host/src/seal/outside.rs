@@ -3,10 +3,10 @@
 use std::cell::Cell;
 
 use super::current::ENTROPY;
+use super::interruptibility::uninterrupted;
 use super::memory::heap::Heap;
 use super::memory::{allocator_counters, map_keys};
 use super::state::seal_state;
-use crate::entry::points::uninterrupted;
 
 seal_state! {
     /// A fault that abandons the code must clear it.

@@ -45,6 +45,8 @@ seal_state! {
     /// While set, the seal answers C library calls. The kernel reads this same byte to decide
     /// whether to trap a system call.
     pub(super) static SEALED: Cell<bool> = Cell::new(false);
+    /// Whether this kernel lets system calls be trapped.
+    pub(crate) static TRAPS_SYSTEM_CALLS: Cell<bool> = Cell::new(false);
 }
 
 /// Whether the calling code runs inside the seal.

@@ -6,11 +6,12 @@ use std::{io, mem, ptr};
 
 use seedbed_format::protocol::{self, Guard};
 
+use crate::seal;
 use crate::seal::libc::interpose::interpose;
 use crate::seal::libc::startup::PROGRAM;
+use crate::seal::memory::layout::Region;
 use crate::seal::memory::stack::Continuation;
 use crate::seal::symbols::executable::{self, Executable};
-use crate::seal::{self, Region};
 
 interpose! {
     // The library would run the executable's constructors, and then `main`. A server runs neither.

@@ -4,8 +4,10 @@ use std::arch::asm;
 use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
+use super::input::Input;
 use super::rehearsal::Obstacle;
-use super::{IS_ON, Input, Table};
+use super::switch::IS_ON;
+use super::table::Table;
 use crate::seal::memory::private::on_side_heap;
 use crate::seal::memory::statics;
 use crate::seal::outside::outside;
@@ -19,6 +21,20 @@ const CHECK_BASE: u64 = 8;
 seal_state! {
     /// Set in a trial, where every shortcut is compared with the real function.
     pub(super) static CHECKS_ALL: Cell<bool> = Cell::new(false);
+}
+
+/// Every group of hooks in the build, in no particular order.
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static HOOKS: [&'static [&'static Hook]];
+
+pub(super) fn hooks() -> impl Iterator<Item = &'static Hook> {
+    HOOKS.iter().copied().flatten().copied()
+}
+
+/// Puts back the hook of any real function that a fault has abandoned.
+pub(crate) fn recover() {
+    hooks().for_each(Hook::recover);
 }
 
 /// How the function that a hook replaces is found.

@@ -12,43 +12,21 @@ mod input;
 pub(crate) mod placement;
 mod rehearsal;
 mod shared;
+mod switch;
 mod table;
-
-use std::cell::Cell;
 
 use seedbed_format::protocol::SharedFunction;
 
+#[doc(hidden)]
+pub use hook::HOOKS;
+use hook::hooks;
+pub(crate) use hook::recover;
 pub use hook::{Hook, Target};
 pub use input::Input;
 #[doc(hidden)]
 pub use shared::Shared;
+pub(crate) use switch::set;
 pub use table::Table;
-
-use crate::seal::coverage;
-use crate::seal::state::seal_state;
-
-/// Every group of hooks in the build, in no particular order.
-#[doc(hidden)]
-#[linkme::distributed_slice]
-pub static HOOKS: [&'static [&'static Hook]];
-
-seal_state! {
-    static IS_ON: Cell<bool> = Cell::new(false);
-}
-
-fn hooks() -> impl Iterator<Item = &'static Hook> {
-    HOOKS.iter().copied().flatten().copied()
-}
-
-/// Turns sharing on or off in this attempt. It stays off in a coverage build, whose counts must be the real code's.
-pub(crate) fn set(sharing: bool) {
-    IS_ON.set(sharing && !coverage::is_instrumented());
-}
-
-/// Puts back the hook of any real function that a fault has abandoned.
-pub(crate) fn recover() {
-    hooks().for_each(Hook::recover);
-}
 
 /// The functions that this attempt has not called through their hooks. Those that have a trial are not listed, since
 /// the trial has shown that calls reach them.
@@ -100,7 +78,7 @@ macro_rules! share {
     ) => {
         const _: () = {
             #[unsafe(link_section = "seedbed_state")]
-            static SHARED: $crate::sharing::Shared<$output> = {
+            static RESULTS: $crate::sharing::Shared<$output> = {
                 let prepare = || { $(let prepare: fn() = $prepare; prepare())? };
                 // SAFETY: it is in the seal's section.
                 unsafe { $crate::sharing::Shared::new(prepare) }
@@ -114,9 +92,9 @@ macro_rules! share {
                         ::std::thread_local! {
                             static IS_PREPARED: ::core::cell::Cell<bool> = const { ::core::cell::Cell::new(false) };
                         }
-                        SHARED.prepare(&HOOK, &IS_PREPARED);
+                        RESULTS.prepare(&HOOK, &IS_PREPARED);
                     )?
-                    SHARED.call(&HOOK, || $inputs, || HOOK::real($($argument),*))
+                    RESULTS.call(&HOOK, || $inputs, || HOOK::real($($argument),*))
                 }
             }
             $crate::place_hooks!(&[&HOOK]);

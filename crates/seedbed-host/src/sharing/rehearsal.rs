@@ -80,8 +80,8 @@ impl Stage {
             private::as_no_node(image, || outside_on(heap, || contain(stack_top, run)))
         });
         result.unwrap_or_else(|| {
-            startup::IN_CONSTRUCTORS.set(false);
-            super::recover();
+            current::IN_CONSTRUCTORS.set(false);
+            super::hook::recover();
             Err(Obstacle::NeedsNode)
         })
     }

@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::thread::LocalKey;
 
-use super::hook::{differ, may_point_into_a_node};
+use super::hook::{Hook, differ, may_point_into_a_node};
+use super::input::Input;
 use super::rehearsal::{Obstacle, Stage};
-use super::{Hook, IS_ON, Input, Table};
-use crate::seal::libc::startup::IN_CONSTRUCTORS;
+use super::switch::IS_ON;
+use super::table::Table;
+use crate::seal::current::IN_CONSTRUCTORS;
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::private::on_side_heap;
 use crate::seal::state::is_sealed;

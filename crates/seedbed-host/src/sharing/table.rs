@@ -5,7 +5,8 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
-use super::{IS_ON, Input};
+use super::input::Input;
+use super::switch::IS_ON;
 use crate::seal::memory::heap::Heap;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::probe::probe;

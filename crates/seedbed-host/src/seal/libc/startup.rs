@@ -3,7 +3,6 @@
 //! The server runs none of the executable's constructors. The scenario and every boot run them for
 //! themselves, inside the seal, so what they read is simulated and what they allocate is private.
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_ulong};
 use std::sync::OnceLock;
 use std::{ptr, slice};
@@ -13,18 +12,12 @@ use seedbed_sim::Setup;
 use super::interpose::interpose;
 use super::libc_state;
 use crate::entry::with_kernel;
-use crate::seal::current;
+use crate::seal::current::{self, IN_CONSTRUCTORS};
 use crate::seal::printing::logging;
-use crate::seal::state::{is_sealed, seal_state};
+use crate::seal::state::is_sealed;
 
 /// The program's name, which is every process's first argument.
 pub(crate) const PROGRAM: &CStr = c"seedbed-build";
-
-seal_state! {
-    /// Set while constructors run. They probe the machine where no user can prevent it, so they find
-    /// that files are absent, and are not refused.
-    pub(crate) static IN_CONSTRUCTORS: Cell<bool> = Cell::new(false);
-}
 
 /// Starts the process whose statics are live: the scenario's, or a boot's.
 pub(crate) fn run(setup: &Setup) {

@@ -4,7 +4,7 @@ pub(super) mod allocator_counters;
 pub(super) mod allocators;
 pub(crate) mod anonymous_memory;
 pub(crate) mod heap;
-pub(super) mod layout;
+pub(crate) mod layout;
 pub(crate) mod malloc;
 pub(crate) mod map_keys;
 pub(crate) mod mapped_files;

@@ -25,7 +25,7 @@ use tracing_core::span::Current;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 
 use super::output;
-use crate::entry::points::{Interruptibility, uninterrupted};
+use crate::seal::interruptibility::{Interruptibility, uninterrupted};
 use crate::seal::memory::thread_record::Record;
 use crate::seal::outside::outside;
 use crate::seal::state::seal_state;

@@ -13,8 +13,8 @@ use seedbed_sim::{Activation, panics};
 
 use super::advice::advice;
 use super::containment;
-use crate::entry::points::Interruptibility;
 use crate::seal::current::{ENTROPY, NODE, NOW, SKEW};
+use crate::seal::interruptibility::Interruptibility;
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::private::PrivateMemory;
 use crate::seal::memory::stack::Continuation;
@@ -43,6 +43,8 @@ enum Fault {
 seal_state! {
     static SIMULATOR: Continuation = Continuation::new();
     static FAULT: Cell<Option<Box<Fault>>> = Cell::new(None);
+    /// Set when an activation is abandoned, until someone has cleared up after it.
+    pub(crate) static WAS_ABANDONED: Cell<bool> = Cell::new(false);
     /// Where the scenario's own code last panicked.
     pub(crate) static SCENARIO_PANIC: Cell<Option<(Location, Backtrace)>> = Cell::new(None);
 }
@@ -127,7 +129,7 @@ pub(crate) fn abandon() -> ! {
     SEALED.set(true);
     IS_OUTSIDE.set(false);
     super::probe::IS_PROBING.set(false);
-    crate::sharing::recover();
+    WAS_ABANDONED.set(true);
     Interruptibility::take();
     // SAFETY: `activate` is waiting in `SIMULATOR`, and the thread that was running never runs again.
     unsafe {

@@ -15,7 +15,6 @@ pub(crate) mod profile;
 pub(crate) mod spins;
 pub(super) mod vdso;
 
-use std::cell::Cell;
 use std::ffi::{c_int, c_ulong, c_void};
 use std::{mem, ptr};
 
@@ -24,9 +23,10 @@ use seedbed_format::protocol::Guard;
 
 use super::memory::mapped_files;
 use super::memory::private::FloatMode;
-use super::state::{SEALED, seal_state};
+use super::state::{SEALED, TRAPS_SYSTEM_CALLS};
 use super::symbols::executable;
-use crate::entry::{self, points::uninterrupted};
+use crate::entry;
+use crate::seal::interruptibility::uninterrupted;
 use fault::refuse;
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
@@ -37,11 +37,6 @@ const SIGNAL_STACK: usize = 256 << 10;
 const STACK_SLACK: usize = 64 << 10;
 
 type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
-
-seal_state! {
-    /// Whether this kernel lets system calls be trapped.
-    pub(crate) static TRAPS_SYSTEM_CALLS: Cell<bool> = Cell::new(false);
-}
 
 /// Installs the handlers, which attempts inherit, and returns the guards that this kernel withholds.
 pub(super) fn prepare() -> Vec<Guard> {

@@ -1,0 +1,111 @@
+//! The kernel and the port of whoever is running.
+//!
+//! Invariant: [`KERNEL`] and [`PORT`] point to a boot's kernel and port only during [`as_node`]. No code of the node's
+//! runs while either is lent out.
+
+use std::cell::{Cell, RefCell};
+use std::net::Ipv4Addr;
+use std::ptr::NonNull;
+
+use seedbed_kernel::{Host, Kernel, Role, Setup};
+use seedbed_sim::Port;
+
+use super::memory::OwnMemory;
+use crate::seal::memory::heap::Heap;
+use crate::seal::printing::output;
+use crate::seal::state::{self, seal_state};
+use crate::seal::traps::containment;
+use crate::seal::{current, outside};
+
+seal_state! {
+    /// The kernel of whoever is running.
+    static KERNEL: Cell<Option<NonNull<RefCell<Kernel>>>> = Cell::new(None);
+    /// The port of the turn that is under way.
+    static PORT: Cell<Option<NonNull<&'static mut dyn Port>>> = Cell::new(None);
+}
+
+/// Gives the scenario's own code a new kernel, which lasts as long as the attempt.
+pub(crate) fn start_scenario(seed: u64) {
+    KERNEL.set(Some(NonNull::from(Box::leak(Box::new(kernel_of_no_node(seed))))));
+}
+
+/// A kernel such as the scenario has, with no disk and no network.
+pub(crate) fn kernel_of_no_node(seed: u64) -> RefCell<Kernel> {
+    let address = (Ipv4Addr::LOCALHOST, 0).into();
+    Kernel::new(Setup { seed, node: None, boot: 0, address, prefix: 8, role: Role::Scenario }).into()
+}
+
+/// Runs `code`, whose calls go to a kernel that is no node's.
+pub(crate) fn with_calls_to<R>(kernel: &RefCell<Kernel>, code: impl FnOnce() -> R) -> R {
+    let before = (KERNEL.replace(Some(kernel.into())), PORT.take());
+    let result = code();
+    KERNEL.set(before.0);
+    PORT.set(before.1);
+    result
+}
+
+/// Runs a node's turn, whose calls go to `kernel` and whose effects to `port`. The turn is given the port too, and must
+/// not be using it while it makes a call.
+pub(crate) fn as_node<R>(
+    kernel: &RefCell<Kernel>,
+    mut port: &mut dyn Port,
+    turn: impl FnOnce(&mut dyn Port) -> R,
+) -> R {
+    let mut place = NonNull::from(&mut port);
+    let scenario = KERNEL.replace(Some(kernel.into()));
+    PORT.set(Some(place.cast()));
+    // SAFETY: it points to the argument.
+    let result = turn(unsafe { &mut **place.as_mut() });
+    PORT.set(None);
+    KERNEL.set(scenario);
+    result
+}
+
+/// What a kernel needs of this process.
+pub(crate) struct Seal(());
+
+impl Host for Seal {
+    fn port(&mut self) -> Option<&mut dyn Port> {
+        // SAFETY: see the module's invariant. A `Seal` exists only while the kernel is borrowed, so there is only one.
+        PORT.get().map(|mut port| unsafe { &mut **port.as_mut() } as &mut dyn Port)
+    }
+
+    fn random(&mut self) -> u64 {
+        current::random()
+    }
+
+    fn print(&mut self, bytes: &[u8]) {
+        if !containment::is_contained() {
+            output::print(bytes);
+        }
+    }
+
+    fn guards_files(&self) -> bool {
+        state::TRAPS_SYSTEM_CALLS.get()
+    }
+
+    fn is_starting(&self) -> bool {
+        current::IN_CONSTRUCTORS.get()
+    }
+
+    fn is_outside(&self) -> bool {
+        outside::is_outside()
+    }
+}
+
+/// Lends out the kernel of whoever is running. `code` runs on the simulator's heap, and must make no system call.
+pub(crate) fn with_kernel<R>(code: impl FnOnce(&mut Kernel, &mut Seal) -> R) -> R {
+    // SAFETY: see the module's invariant. The scenario's kernel is never freed.
+    let kernel = unsafe { KERNEL.get().expect("sealed code has a kernel").as_ref() };
+    Heap::SIMULATOR.during(|| code(&mut kernel.borrow_mut(), &mut Seal(())))
+}
+
+/// [`with_kernel`], for code that only a node can reach. The node's stores into mapped files come before its effects.
+pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -> R {
+    containment::give_up();
+    with_kernel(|kernel, seal| {
+        // SAFETY: the kernel uses only its own caches.
+        kernel.collect_stores(&mut unsafe { OwnMemory::new() }, seal);
+        code(kernel, seal.port().expect("only a node can use a link"))
+    })
+}

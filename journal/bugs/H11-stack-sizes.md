@@ -1,6 +1,6 @@
 # H11. A thread could overflow the stack that it had asked for
 
-Status: fixed
+Status: limit
 
 **Found by** a tester of hosted nodes.
 
@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** 64 KiB were added for shifting the stack's top, and the sum was rounded up to 256 KiB, all above the guard page.
 
 **Fix.** The shift now lies above the stack, and the guard page follows the size that was asked for, with 32 KiB to spare for seedbed's own
-frames. An overflow of less than that still passes. The least size is fixed, since the C library's differs between releases. It costs
+frames. An overflow of less than that still passes, and that is the limit: seedbed answers calls on the thread's stack, and the node's own frames differ in size by profile, so no
+guard page can stand just where production's does. The least size is fixed, since the C library's differs between releases. It costs
 nothing.
 
 **Test.** `processes::a_node_dies_where_linux_would_kill_it_and_only_there`.

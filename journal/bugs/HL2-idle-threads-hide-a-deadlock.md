@@ -12,7 +12,6 @@ job left. For a lock on a stack there was no block, so every idle thread counted
 **Fix.** A thread of rayon's whose stack has no job holds nothing. Jobs are called through a pointer, so the symbol table shows one in any build. A lock on a stack may be held by that stack's
 thread, or by one whose frames refer to that stack.
 
-Stale words in the frames of other pools can still make a thread seem a holder, and the deadlock then shows only as a missed wait. A lock does not name its holder, so that doubt cannot be
-removed, and deciding it the other way would fail correct pools.
+Stale words in the frames of other pools still made a thread seem a holder. These rules have since been replaced by [observing the holder](../lock-holders.md).
 
 **Test.** The programs `local-beside-idlers`, `local-beside-rayon` and `used-by-rayon` in the canaries' `threads::deadlocks`. `scoped-pool`, `rayon-job` and `rayon-caller` are correct nodes that must still pass.

@@ -15,8 +15,6 @@ the heap.
 The stack alone is not enough, because the compiler folds a static's address into the code that unlocks it. Unwinding the idle threads in a
 fork, to see which locks come free, was rejected: their waits are compiled as calls that cannot unwind.
 
-Two limits remain. An idle thread that refers to the locks' block without holding any still hides the deadlock, which then shows only as a
-missed wait. And a thread that idles for good with a guard in a box, while another waits for that lock and nothing can wake either, is now
-reported. Nothing is examined until a node is stuck with a lock wanted.
+That guess missed a deadlock if an idle thread merely referred to the lock, and failed a correct node whose guard was in a box. It has been replaced: the holder is now [observed](../lock-holders.md).
 
 **Test.** `statics-beside-idlers` and `boxed-beside-idlers` in `threads::deadlocks`. `gate` is the control, with a static lock.

@@ -1,6 +1,6 @@
 # K13. Three kinds of correct code failed
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -29,16 +29,15 @@ That left one order `diverged`: every boot that had run the function had made th
 turns the question round. Every static that a caller has changed is *suspected*, and a boot that lacks a suspect is not spared. It repeats the call for real, and
 either fills the table or clears the suspect for all. Each such call clears at least one word, so there are few in an attempt.
 
-**What is left,** and why.
+Both of those fixes left a remainder, and both remainders are now fixed at their roots.
 
-- A suspect is cleared for the function, and not for one input. So if only some inputs read the table, a boot that repeats another input clears it, and the old order diverges again.
-  The same holds for an entry on the heap. Clearing it for each input would make the first boot that lacks any word repeat every input, which is the cost that sharing exists to avoid. Only a trap on each read
-  would tell exactly. The run is never a pass.
-- A node that is killed in its only long loop has done exactly what an endless loop does up to that moment, so no rule can pass the one and fail the other. The canary `livelock`, which the
-  interface requires never to pass, is the endless one.
+- A suspect was cleared for the function, and not for one input. The suspects are gone: each call is [rehearsed](../rehearsing-shared-calls.md) before it is spared.
+- A node that is killed in its only long loop has done just what an endless loop does up to that moment. So the boot now runs on by itself before it is dropped, with a copy of its disk, its own timer and no other input,
+  and its effects are thrown away. It is blamed only if it is still in the loop after the 10 s that any loop gets. That costs at most 10,000 turns, once for each such kill.
+  Replaying the run without the kill was not built, since a scenario that has killed a node goes on to restart it and wait for it. A loop that only a datagram ends is still blamed. It would fail in the same way behind a partition.
 
 **Test.** `processes::every_boot_parses_its_options_afresh`, `busy_loops::*` and
 `sharing::neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show` in the canaries. The last two were seen to fail
 without the fix. `sharing::a_function_runs_once_for_each_input…` first had its three calls changed to four, because its function prints. A reviewer pointed out that it then no longer showed what
 its name says, so its nodes now print first, and it expects three again.
-`sharing::sharing_does_not_show_whoever_fills_a_table…` failed without the second fix. Both remainders are in `tests/open-bugs`.
+`sharing::sharing_does_not_show_whoever_fills_a_table…` failed without the second fix. Its orders now include the one that was left, and `busy_loops::a_node_that_is_stopped_in_its_only_loop…` has the loop.

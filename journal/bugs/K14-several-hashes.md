@@ -1,6 +1,6 @@
 # K14. One seed had several hashes
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -19,8 +19,7 @@ method may use the scenario's heap if it allocates the same in every attempt, an
 about fifteen places switch to the simulator's heap. A place that was missed would give `diverged`, as before, and never a pass. The cost is two indirect calls for each
 action of the scenario, and was not measured.
 
-**Still open:** monitors, conditions and prompters run inside the simulator, and so does the decoding of an event, so the addresses of what they allocate still differ. Putting them on
-the scenario's heap was not tried: a prompter's `invent` runs only in some attempts, and anything else that did would move the scenario's own addresses again. Such a run is `diverged`.
+Monitors, conditions, a prompter's `observe` and the decoding of events have a third heap, since they run alike in every attempt. That costs two indirect calls for each. A prompter's other methods run only in some attempts,
+so no heap could give them the same addresses, and a run that uses one of those is `diverged`.
 
-**Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` and `outside::the_scenarios_addresses_are_the_same_in_a_run_its_log_and_its_replay` in the canaries.
-Expected to fail: `monitor_address` in `tests/open-bugs/hosting`.
+**Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` and `outside::the_addresses_of_the_scenario_and_its_checks_are…` in the canaries.

@@ -1,6 +1,6 @@
 # K46. A hash can depend on the machine
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -10,8 +10,8 @@ processor.
 **Cause.** `cpuid` tells the real features, `rcpps` is approximate, and uninitialised memory and shared libraries' addresses are the
 machine's.
 
-**Fix.** None. `cpuid` could describe one fixed processor, but only by hiding every feature that some worker lacks, which would stop nodes
-from running the code that they ship with. `rcpps` and reads of uninitialised memory cannot be trapped. The manual lists all of these, and a
-run that is seen to differ is `diverged`.
+**Fix.** Nodes see [one fixed processor](../one-processor.md), and `rcpps` and its relatives are computed in software. This entry first said that they could not be trapped, but they can be found as `cpuid` is.
 
-**Test.** `tools/processors/check`, in CI, expects that canary to differ. `tests/open-bugs/README.md` points to it.
+Uninitialised memory, and the addresses and `cpuid` of shared libraries, are still the machine's. Nothing short of interpreting every instruction could see those reads. A run that is seen to differ is `diverged`.
+
+**Test.** `processor::` in the canaries. `tools/processors/check` expects the canary `processor` to agree with an emulated machine, and to differ only if the run opts out.

@@ -1,6 +1,6 @@
 # T4. A kept regression that nothing tried left the tests green
 
-Status: fixed
+Status: limit
 
 **Found by** a tester of the clients.
 
@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** An ignored test gets a second test for its kept regressions. For another target's files, a test asks that target's executable, which cargo has put beside its own, whether it has any
 scenario. An executable that is older than its sources is not asked. Compiling the other target from inside a test was rejected, since cargo might
 replace executables that are running. This costs one start of that executable for each test process, and only if its target has files. Once a package has no scenario
-at all, no code of seedbed's runs, so nothing can complain.
+at all, no code of seedbed's runs, so nothing can complain. That is the limit: `cargo test` has no test left to turn red.
 
 **Test.** `kept::a_kept_failure_whose_target_has_lost_its_last_scenario_is_red` and `kept::the_kept_failures_of_an_ignored_test_are_tried`.

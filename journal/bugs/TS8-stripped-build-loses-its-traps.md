@@ -12,4 +12,7 @@ Status: fixed
 `no-deadlock` tells a lock from a channel only by a function's name, so it still cannot see locks in such a build. The build now says that it is stripped, and the runner warns of that. Making every
 stuck node `inconclusive` was rejected, because a node that has finished its work is stuck too.
 
+That left a wrong pass, and has been reversed. A run of a stripped build that would pass is now `inconclusive` if a node was stuck with a thread on a futex. A node that listens or has a timer
+is never stuck, so this affects fewer runs than refusing all stripped builds with threads would.
+
 **Test.** `processor::a_stripped_build_has_the_same_traps_and_says_what_it_lacks` in the canaries. It was not run without the fix; the tester's case failed.

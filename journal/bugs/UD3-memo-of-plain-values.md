@@ -1,6 +1,6 @@
 # UD3. A shared function whose memo holds plain values is `diverged`
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the last fixes.
 
@@ -13,4 +13,6 @@ Status: open
 
 Calling the function a second time would tell the two apart, since only a memo then does less. That was not built. `Hook::remember` may call its closure only once, and it would not help the order in which each node computes one row.
 
-**Test.** `memo_table` in `tests/open-bugs/hosting`.
+**Fix.** A call is [rehearsed](../rehearsing-shared-calls.md) in a fresh process's statics before it is spared. There a memo is always empty, so the call keeps memory, and the function is not shared.
+
+**Test.** The memos in `sharing::sharing_does_not_show_whoever_fills_a_table…`, in the canaries.

@@ -32,7 +32,7 @@ impl World {
             Ok(to) => return self.deliver(slot, to),
             Err(loss) => loss,
         };
-        if self.network.flight(slot).datagram.to.is_none() {
+        if !self.routes.has_been_given(self.network.flight(slot).datagram.destination) {
             self.note_unowned(self.network.flight(slot).datagram);
         }
         self.network.lose(slot, loss, false, &mut self.timeline);

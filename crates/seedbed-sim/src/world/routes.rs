@@ -300,19 +300,11 @@ impl Routes {
         if let Some(&node) = self.given.get(&ip) {
             return Some(node);
         }
-        let state = |node: NodeId| {
-            self.sites.get(node.index()).map_or((self.place, 0), |site| (site.place, site.moves))
-        };
+        let place_of = |node: NodeId| self.sites.get(node.index()).map_or(self.place, |site| site.place);
         let told = Origin::of(ip).and_then(|origin| match origin {
-            Origin::Node { node, place, moves } => match (place, state(node)) {
-                (Place::Loopback, (Place::Loopback, _)) => Some(node),
-                (Place::Lan, (Place::Lan, moved)) | (Place::Internet, (Place::Internet, moved)) => {
-                    (moves <= moved).then_some(node)
-                }
-                _ => None,
-            },
+            Origin::Node { node, place, .. } => (place_of(node) == place).then_some(node),
             Origin::OwnNat { node, is_on_loopback } => {
-                let place = state(node).0;
+                let place = place_of(node);
                 (place.home().is_none() && (place == Place::Loopback) == is_on_loopback).then_some(node)
             }
             Origin::HomeNat(home) => {
@@ -336,6 +328,13 @@ impl Routes {
     pub fn owner(&self, address: SocketAddr) -> Option<NodeId> {
         let reused = self.reused.get(&ipv4(address)?).copied();
         reused.or_else(|| self.made_for(address).filter(|node| node.index() < self.sites.len()))
+    }
+
+    /// Whether a declared node has or had this address, or could be behind a NAT that has it.
+    pub fn has_been_given(&self, address: SocketAddr) -> bool {
+        let (Some(ip), Some(owner)) = (ipv4(address), self.owner(address)) else { return false };
+        let is_for_a_later_move = matches!(Origin::of(ip), Some(Origin::Node { moves, .. }) if moves > self.sites[owner.index()].moves);
+        !is_for_a_later_move || self.given.contains_key(&ip) || self.reused.contains_key(&ip)
     }
 
     /// Whether a datagram for an address of this `owner` reaches it if it arrives now, unless a NAT stops it.

@@ -45,6 +45,7 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
         }
         "send-v6" => _ = v6(0)?.send_to(b"x", ("2001:db8::1", PORT))?,
         "send-astray" => _ = v4(0)?.send_to(b"x", ("192.0.2.1", PORT))?,
+        "send-next-door" => _ = v4(0)?.send_to(b"x", ("10.0.1.2", PORT))?,
         "look-up" => _ = ("seed.example", PORT).to_socket_addrs()?,
         _ => panic!("as told"),
     }
@@ -78,6 +79,7 @@ fn talk(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
             Some(("ada", words)) => sim.command(ada, (words.into(), sim.view().address(bob))),
             Some((_, words)) => sim.command(bob, (words.into(), sim.view().address(ada))),
             None if step == "crash-bob" => sim.crash(bob),
+            None if step == "kill-bob" => sim.kill(bob),
             None if step == "restart-bob" => sim.restart(bob),
             None => sim.run_for(secs(1))?,
         }
@@ -121,7 +123,11 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
         ("bob:bind ada:join+multicast", &[("multicast sends", 1)]),
         ("ada:bind+broadcast", &[("broadcast sends", 1)]),
         ("bob:join ada:multicast-v6+send-v6+send-v6", &[("ipv6 sends", 3)]),
-        ("ada:send-astray+look-up", &[("sends to unowned addresses", 1), ("unknown names", 1)]),
+        ("kill-bob ada:dial wait restart-bob bob:listen", &[("tcp dials", 1)]),
+        (
+            "ada:send-astray+send-next-door+look-up",
+            &[("sends to unowned addresses", 2), ("unknown names", 1)],
+        ),
     ] {
         let verdict = play(script).verdict;
         let counts = counts.iter().map(|&(kind, count)| (kind.into(), count)).collect();

@@ -34,6 +34,11 @@ impl ClosedPorts {
         _ = if is_powered { self.powered.insert(node) } else { self.powered.remove(&node) };
     }
 
+    /// Whether the machine of a node that is down has power.
+    pub fn is_powered(&self, node: NodeId) -> bool {
+        self.powered.contains(&node)
+    }
+
     /// Takes the bytes that come with the answer of this id.
     pub fn take_returned(&mut self, answer: EventId) -> Vec<u8> {
         self.returned.remove(&answer).unwrap_or_default()
@@ -70,7 +75,7 @@ impl Network {
         receiver: NodeId,
         timeline: &mut Timeline,
     ) {
-        if self.closed_ports.powered.contains(&receiver) {
+        if self.closed_ports.is_powered(receiver) {
             self.answer(slot, receiver, timeline);
         }
         self.lose(slot, Loss::Down, false, timeline);

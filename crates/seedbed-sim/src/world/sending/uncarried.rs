@@ -36,14 +36,17 @@ impl World {
             Uncarried::Datagram(_) => None,
         };
         let under_way = UnderWay { to, from, traffic };
-        let is_unanswered = to.is_some_and(|to| self.nodes.get(to.index()).is_none_or(|node| !node.up));
+        let is_unanswered = to.is_some_and(|to| {
+            self.nodes.get(to.index()).is_none_or(|node| !node.up)
+                && !self.network.closed_ports.is_powered(to)
+        });
         let lifetime = if is_unanswered { DIAL_PATIENCE } else { self.network.latency_max() };
         self.network.unheard.keep_under_way(under_way, self.now() + lifetime);
         let nodes = to.map_or(0..self.nodes.len() as u32, |to| to.0..to.0 + 1);
         nodes.map(NodeId).for_each(|node| self.offer(under_way, node));
     }
 
-    /// Counts a datagram whose destination belongs to no node.
+    /// Counts a datagram whose destination no node has had.
     #[cold]
     pub(in crate::world) fn note_unowned(&mut self, Datagram { from, destination, .. }: Datagram) {
         let destination = address::unmapped(destination);

@@ -15,20 +15,22 @@ packet moves only when a step moves it, and both sides have the same list of pac
 | --- | --- |
 | The hosts are made once for a subject | With new ones for each run, an earlier probe took 160 ms a run. A run of 450 steps now takes about 10 ms |
 | The carrier clears the type of service and sets the time to live | The simulated network does, as a real one may |
-| Linux gets two ephemeral ports for each step | By chance it could reuse a port that a packet in flight is bound for, and the test would fail now and then |
+| Linux gets two ephemeral ports for each step, and the model a seed whose first 300 differ | By chance either could reuse a port that a packet is still bound for. The model did so once, in run 1,237 |
+| `SO_INCOMING_CPU` is reset after each step | Among equal sockets Linux prefers one that last received on the same processor, which is chance |
 | The model is probed for what it accepts | A list of options in the test would repeat the old mistake. Every call, level, option, control message, `ioctl` and routing request is tried |
 | A dial is compared as far as "would it have connected?" | That is what makes a run inconclusive, so it needs the same guard |
 
 ## What it found
 
-The known differences were mended from memory of Linux first. Eight of nine subjects then differed within six runs. About 35 further differences
-came out, the last two after 9,500 runs. These could have mattered to a program:
+The known differences were mended from memory of Linux first. Eight of nine subjects then differed within six runs. About 50 further differences
+came out, some only after 9,000 runs. These could have mattered to a program:
 
 | Linux | The model had |
 | --- | --- |
 | An IPv6 socket gets a multicast of IPv4 only if it has itself joined | Any socket on the port got it |
 | An IPv6 socket's multicasts of IPv4 loop back by `IPV6_MULTICAST_LOOP` | `IP_MULTICAST_LOOP` |
 | A wildcard source in `IP_PKTINFO` overrides the bound address | It was ignored |
+| `recvmmsg` reports a pending error before any message, on every kind of socket | Only where a single receive would |
 | An empty `writev` sends nothing | An empty datagram |
 | With `SO_REUSEADDR`, `listen` clashes only with another listener | It clashed with any bound socket |
 | A socket whose address changes becomes the newest on its port, and so gets the datagrams | It kept its place |
@@ -45,4 +47,5 @@ came out, the last two after 9,500 runs. These could have mattered to a program:
 | Which socket of several with `SO_REUSEPORT` gets a datagram | Linux hashes with a secret |
 | A mapped address on a socket for IPv6 only | The model lets it stand in for the IPv6 address that a node lacks |
 | A dial from a group's address, and joining with both a foreign address and an index | No program means either |
+| Changing `IPV6_V6ONLY` on a socket that has an address but no port | The same |
 | Full receive buffers | What a packet is charged depends on the driver |

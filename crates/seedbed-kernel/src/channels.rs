@@ -74,6 +74,10 @@ impl Channel {
         self.peer != Peer::None
     }
 
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
     /// The other end, while that is open.
     pub fn open_peer(&self) -> Option<ObjectId> {
         if let Peer::Open(peer) = self.peer { Some(peer) } else { None }
@@ -233,6 +237,8 @@ pub(crate) fn read(
         Some(_) if !end.keeps_boundaries() => {
             let bytes: Vec<u8> = end.unread.iter().flatten().take(room).copied().collect();
             check_whole(call.memory.scatter_valid(buffers, &bytes)?, bytes.len())?;
+            // Linux looks for an error before it finds that no more will come, and then drops it for the bytes.
+            end.error.take_if(|_| !only_look && flags & libc::MSG_WAITALL != 0 && bytes.len() < room);
             end.skip(if only_look { 0 } else { bytes.len() });
             Ok(bytes.len())
         }
@@ -290,6 +296,7 @@ fn append(
     }
     let peer = match end.peer {
         _ if length == 0 && end.socket.is_none() => return Ok(0),
+        Peer::None if end.follows_peer() => return Err(Errno::ENOTCONN.into()),
         _ if end.writing_shut && before > 0 => return Ok(before),
         _ if end.writing_shut => return Err(broken_pipe(kernel, id, flags)),
         Peer::None => return Err(Errno::ENOTCONN.into()),

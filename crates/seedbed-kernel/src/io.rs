@@ -133,7 +133,6 @@ impl Kernel {
                 Err(Errno::EINVAL)
             }
             Object::Inet(socket) => Ok(socket.readable_bytes()),
-            Object::Netlink(socket) => Ok(socket.readable_bytes()),
             Object::Channel(_) => Ok(channels::unread_bytes(self, id)),
             Object::Link => Ok(self.link.commands.front().map_or(0, Vec::len)),
             Object::Epoll(_) => Err(Errno::EINVAL),

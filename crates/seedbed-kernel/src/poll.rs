@@ -38,7 +38,7 @@ impl Kernel {
     pub(crate) fn readiness(&self, id: ObjectId) -> i32 {
         with_synonyms(match &self.descriptors[id].object {
             Object::Inet(socket) => socket.readiness(),
-            Object::Netlink(socket) => EPOLLOUT | when(socket.readable_bytes() > 0, EPOLLIN),
+            Object::Netlink(socket) => EPOLLOUT | when(socket.is_readable(), EPOLLIN),
             Object::Channel(_) => channels::readiness(self, id),
             Object::Counter(counter) => counter.readiness(),
             Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),

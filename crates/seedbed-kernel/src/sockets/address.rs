@@ -117,11 +117,12 @@ impl Name {
 
     /// The same for `bind`, which takes IPv4's wildcard without a family too.
     pub(super) fn endpoint_to_bind(&self, as_v6: bool) -> Result<Endpoint, Errno> {
-        if !as_v6 && self.is_long_enough(as_v6) && self.family() == libc::AF_UNSPEC && self.field(4) == [0; 4]
-        {
-            return Ok(Endpoint { ip: Ip::ANY_V4, port: u16::from_be_bytes(self.field(2)) });
-        }
-        self.endpoint(as_v6)
+        let is_bare_wildcard = !as_v6 && self.family() == libc::AF_UNSPEC && self.field(4) == [0; 4];
+        if is_bare_wildcard { self.with_family(libc::AF_INET).endpoint(false) } else { self.endpoint(as_v6) }
+    }
+
+    pub(super) fn with_family(&self, family: i32) -> Self {
+        Self::new(family, self.bytes().get(2..).unwrap_or_default())
     }
 
     fn field<const N: usize>(&self, offset: usize) -> [u8; N] {

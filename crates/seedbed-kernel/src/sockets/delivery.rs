@@ -95,7 +95,8 @@ impl Kernel {
             let flow = u64::from(from.ip.to_v4().to_bits()) << 16 | u64::from(from.port);
             let draw = shares.then(|| SplitMix64::scramble(SplitMix64::scramble(flow) ^ id.index() as u64));
             let is_connected = (socket.peer.is_some(), !from.ip.is_v4() && socket.latest_peer.is_some());
-            (!socket.local.ip.is_wildcard(), is_connected, socket.is_v6 == in_v6_form, draw)
+            let rank = (socket.peer == Some(from)).then_some(socket.peer_rank);
+            (rank, !socket.local.ip.is_wildcard(), is_connected, socket.is_v6 == in_v6_form, draw)
         };
         let candidates =
             self.sockets_on(Protocol::Udp, to.port).filter(|(_, socket)| takes(socket) && socket.hears(from));
@@ -248,7 +249,7 @@ fn receive_error(
         Returned::PortClosed(datagram) => (datagram.to, &datagram.payload[..]),
         Returned::TooLong { to, .. } => (*to, &[][..]),
     };
-    envelope.name = Some(Name::of(to, socket.is_v6));
+    (envelope.name, envelope.is_error) = (Some(Name::of(to, socket.is_v6)), true);
     control::describe_error(socket, &returned, &mut envelope.control);
     if !socket.returned.is_empty() {
         kernel.notify(id, EPOLLERR);

@@ -28,6 +28,8 @@ pub(crate) struct Envelope {
     pub(super) control: Vec<Message>,
     /// Whether the receiver's call can return control messages.
     pub(super) wants_control: bool,
+    /// Whether the message came from the queue of errors.
+    pub(super) is_error: bool,
 }
 
 /// One control message.

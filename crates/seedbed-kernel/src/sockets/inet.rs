@@ -26,6 +26,8 @@ pub(crate) struct InetSocket {
     /// The source for IPv4, if `connect` chose one while the socket's name had an IPv6 address or a group. That stays.
     pub(super) source_v4: Option<Ip>,
     pub(super) peer: Option<Endpoint>,
+    /// It is higher for the socket on a port that has chosen its peer later.
+    pub(super) peer_rank: u64,
     /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
     pub(super) latest_peer: Option<Ip>,
     pub options: Options,
@@ -42,7 +44,7 @@ pub(crate) struct InetSocket {
     pub(super) returned: VecDeque<Returned>,
     pub(super) multicast: Multicast,
     /// The MTU of the route to its peer.
-    pub(super) path_mtu: Option<usize>,
+    pub(super) path_mtu: Option<i32>,
     pub(super) career: Career,
     /// The port that TCP chose and has given up again. Linux goes on showing it in the socket's name.
     pub(super) former_port: u16,
@@ -74,6 +76,7 @@ impl InetSocket {
             keeps_address: false,
             source_v4: None,
             peer: None,
+            peer_rank: 0,
             latest_peer: None,
             options: Options::new(domain, kind),
             error: None,

@@ -3,7 +3,10 @@
 use std::mem::offset_of;
 
 use bytemuck::{Pod, Zeroable};
-use libc::{MSG_CTRUNC, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_MORE, MSG_OOB, MSG_TRUNC, MSG_WAITFORONE};
+use libc::{
+    MSG_CTRUNC, MSG_DONTROUTE, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_FASTOPEN, MSG_MORE, MSG_OOB, MSG_TRUNC,
+    MSG_WAITFORONE,
+};
 use syscalls::{Errno, Sysno};
 
 use super::address::{Name, Protocol};
@@ -11,6 +14,7 @@ use super::envelope::{self, Envelope};
 use super::{Family, delivery, netlink, tcp, udp, unix};
 use crate::abi::Buffer;
 use crate::calls::{Call, Handler, Outcome, Stop, refuse};
+use crate::constants::{Names, names};
 use crate::memory::total_length;
 use crate::{Kernel, channels};
 
@@ -25,6 +29,9 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
 
 /// The default of `net.core.optmem_max`, which bounds a sender's control messages.
 const CONTROL_MAX: u64 = 128 << 10;
+const MSG_PROBE: i32 = 0x10;
+/// The flags that change what a send does, in ways that are not modelled.
+const UNKNOWN_FLAGS: Names<i32> = names![MSG_OOB, MSG_MORE, MSG_DONTROUTE, MSG_PROBE, MSG_FASTOPEN];
 /// The most messages that one call handles.
 const BATCH_MAX: u32 = libc::UIO_MAXIOV as u32;
 
@@ -51,11 +58,13 @@ pub(crate) fn send(
     envelope: &Envelope,
 ) -> Outcome {
     let (id, family) = kernel.socket(call.arguments[0])?;
+    // Neither of these changes how a send fails on a TCP socket without a connection.
+    let harmless = if family == Family::Inet(Protocol::Tcp) { MSG_OOB | MSG_MORE } else { 0 };
+    if let Some((_, name)) = UNKNOWN_FLAGS.iter().find(|flag| envelope.flags & flag.0 & !harmless != 0) {
+        return Err(refuse("sent with a flag that is not simulated", *name));
+    }
     let sent = match (family, &envelope.name) {
         (Family::Inet(Protocol::Tcp), _) => return Err(tcp::send_error(kernel, id, envelope.flags).into()),
-        _ if envelope.flags & (MSG_OOB | MSG_MORE) != 0 => {
-            return Err(refuse("sent with `MSG_OOB` or `MSG_MORE`, which are not simulated", ""));
-        }
         (Family::Inet(Protocol::Udp), _) => udp::send(kernel, call, id, buffers, envelope)?,
         (Family::Netlink, _) => netlink::send(kernel, call, id, buffers)?,
         (Family::Unix, Some(name)) => return unix::reach(kernel, call.host, name),
@@ -78,10 +87,23 @@ pub(crate) fn receive(
     envelope: &mut Envelope,
 ) -> Outcome<usize> {
     match kernel.socket(call.arguments[0])? {
+        // There never is urgent data. UDP ignores the flag.
+        (id, Family::Netlink | Family::Unix) if envelope.flags & MSG_OOB != 0 => {
+            let kind = kernel.socket_options(id).kind;
+            Err(match kind {
+                libc::SOCK_STREAM => Errno::EINVAL,
+                libc::SOCK_SEQPACKET if !kernel.channel_mut(id).is_connected() => Errno::ENOTCONN,
+                _ => Errno::EOPNOTSUPP,
+            }
+            .into())
+        }
         (id, Family::Inet(Protocol::Udp)) => delivery::receive(kernel, call, id, buffers, envelope),
         (id, Family::Inet(Protocol::Tcp)) => Ok(tcp::receive(kernel, id, envelope.flags)?),
         (id, Family::Netlink) => netlink::receive(kernel, call, id, buffers, envelope),
-        (id, Family::Unix) => channels::read(kernel, call, id, buffers, envelope.flags),
+        (id, Family::Unix) => {
+            envelope.name = unix::sender_name(kernel, id);
+            channels::read(kernel, call, id, buffers, envelope.flags)
+        }
     }
 }
 
@@ -137,7 +159,7 @@ fn send_message(kernel: &mut Kernel, call: &mut Call<'_>, at: u64, flags: i32) -
         is_named.then(|| Name::read(call.memory, header.name, header.name_length.into())).transpose()?;
     let control = envelope::decode(&call.memory.array(header.control, header.control_length)?)?;
     let buffers = call.memory.buffers(header.buffers, header.buffer_count)?;
-    send(kernel, call, &buffers, &Envelope { flags, name, control, wants_control: false })
+    send(kernel, call, &buffers, &Envelope { flags, name, control, ..Envelope::default() })
 }
 
 fn receive_message(kernel: &mut Kernel, call: &mut Call<'_>, at: u64, flags: i32) -> Outcome {
@@ -152,10 +174,10 @@ fn receive_message(kernel: &mut Kernel, call: &mut Call<'_>, at: u64, flags: i32
     let (control, is_control_cut) = envelope::encode(&envelope.control, room);
     call.memory.write(header.control, &control)?;
     call.memory.put(field(offset_of!(Header, control_length)), &control.len())?;
+    let errors = if envelope.is_error { MSG_ERRQUEUE } else { 0 };
     let cut = if length > total_length(&buffers) { MSG_TRUNC } else { 0 }
         | if is_control_cut { MSG_CTRUNC } else { 0 };
-    call.memory
-        .put(field(offset_of!(Header, flags)), &(cut | flags & (MSG_ERRQUEUE | libc::MSG_CMSG_CLOEXEC)))?;
+    call.memory.put(field(offset_of!(Header, flags)), &(cut | errors | flags & libc::MSG_CMSG_CLOEXEC))?;
     Ok(reported(length, &buffers, flags))
 }
 
@@ -186,7 +208,11 @@ fn sendmmsg(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 /// On a blocking socket it waits for every message, unless told to wait only for the first.
 fn recvmmsg(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let (count, flags) = (BATCH_MAX.min(call.arguments[2] as u32).into(), call.integers()[3]);
-    let (id, _) = kernel.socket(call.arguments[0])?;
+    let (id, family) = kernel.socket(call.arguments[0])?;
+    let is_first_try = kernel.threads.progress().is_none() && flags & MSG_ERRQUEUE == 0;
+    if let Some(error) = kernel.socket_error(id, family).and_then(|error| error.take_if(|_| is_first_try)) {
+        return Err(error.into());
+    }
     if call.arguments[4] != 0 && kernel.may_wait(id, flags) && flags & MSG_WAITFORONE == 0 {
         return Err(refuse("gave a blocking `recvmmsg` a timeout, which is not simulated", ""));
     }
@@ -196,8 +222,8 @@ fn recvmmsg(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         match in_batch(call, index, |call, at| receive_message(kernel, call, at, flags)) {
             Err(Stop::Failed(errno)) if index > 0 => {
                 // The error is left for the next call.
-                if errno == Errno::ECONNREFUSED {
-                    kernel.inet_mut(id).error = Some(errno);
+                if let Some(error) = kernel.socket_error(id, family).filter(|_| errno != Errno::EAGAIN) {
+                    *error = Some(errno);
                 }
                 return Ok(index);
             }

@@ -74,6 +74,15 @@ impl Kernel {
         }
     }
 
+    /// The error that a socket's next call will report. A routing socket never has one.
+    fn socket_error(&mut self, id: ObjectId, family: Family) -> Option<&mut Option<Errno>> {
+        match family {
+            Family::Inet(_) => Some(&mut self.inet_mut(id).error),
+            Family::Unix => Some(&mut self.channel_mut(id).error),
+            Family::Netlink => None,
+        }
+    }
+
     fn socket_options(&mut self, id: ObjectId) -> &mut Options {
         match &mut self.descriptors[id].object {
             Object::Inet(socket) => &mut socket.options,
@@ -89,30 +98,35 @@ fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if kernel.setup.role != Role::Main {
         return Err(refuse("opened a real socket", ""));
     }
-    let object = match (domain, kind & !TYPE_FLAGS, protocol) {
-        (libc::AF_INET | libc::AF_INET6, libc::SOCK_DGRAM, 0 | libc::IPPROTO_UDP) => {
-            Object::Inet(InetSocket::new(domain, Protocol::Udp))
-        }
-        (libc::AF_INET | libc::AF_INET6, libc::SOCK_STREAM, 0 | libc::IPPROTO_TCP) => {
-            Object::Inet(InetSocket::new(domain, Protocol::Tcp))
-        }
-        // A node runs without privileges, and is in no group that may send pings.
-        (libc::AF_INET | libc::AF_INET6, libc::SOCK_RAW, _) | (libc::AF_PACKET, ..) => {
-            return Err(Errno::EPERM.into());
-        }
-        (libc::AF_INET | libc::AF_INET6, libc::SOCK_DGRAM, libc::IPPROTO_ICMP | libc::IPPROTO_ICMPV6) => {
-            return Err(Errno::EACCES.into());
-        }
-        (libc::AF_NETLINK, kind @ (libc::SOCK_RAW | libc::SOCK_DGRAM), libc::NETLINK_ROUTE) => {
-            Object::Netlink(NetlinkSocket::new(kind))
-        }
-        (libc::AF_INET | libc::AF_INET6 | libc::AF_NETLINK, ..) => return Err(Errno::EPROTONOSUPPORT.into()),
-        (libc::AF_UNIX, kind, _) => Object::Channel(Channel::unix(kind)?),
-        _ => return Err(Errno::EAFNOSUPPORT.into()),
-    };
+    let object = new_socket(domain, kind & !TYPE_FLAGS, protocol)?;
     kernel.has_main_opened_socket |=
         matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::ThreadId::MAIN;
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
+}
+
+fn new_socket(domain: i32, kind: i32, protocol: i32) -> Result<Object, Errno> {
+    use libc::*;
+    /// Linux's families and types of socket are numbered below these.
+    const LIMITS: (i32, i32) = (46, 11);
+    let inet = |protocol| Ok(Object::Inet(InetSocket::new(domain, protocol)));
+    match (domain, kind, protocol) {
+        _ if !(0..16).contains(&kind) => Err(Errno::EINVAL),
+        _ if (0..LIMITS.0).contains(&domain) && kind >= LIMITS.1 => Err(Errno::EINVAL),
+        (AF_INET | AF_INET6, SOCK_DGRAM, 0 | IPPROTO_UDP) => inet(Protocol::Udp),
+        (AF_INET | AF_INET6, SOCK_STREAM, 0 | IPPROTO_TCP) => inet(Protocol::Tcp),
+        // A node runs without privileges, and is in no group that may send pings.
+        (AF_INET | AF_INET6, SOCK_RAW, 1..) | (AF_PACKET, ..) => Err(Errno::EPERM),
+        (AF_INET, SOCK_DGRAM, IPPROTO_ICMP) | (AF_INET6, SOCK_DGRAM, IPPROTO_ICMPV6) => Err(Errno::EACCES),
+        (AF_NETLINK, SOCK_RAW | SOCK_DGRAM, NETLINK_ROUTE) => Ok(Object::Netlink(NetlinkSocket::new(kind))),
+        (AF_INET | AF_INET6, SOCK_STREAM, _)
+        | (AF_INET | AF_INET6 | AF_NETLINK, SOCK_RAW | SOCK_DGRAM, _) => Err(Errno::EPROTONOSUPPORT),
+        (AF_INET | AF_INET6 | AF_NETLINK, ..) => Err(Errno::ESOCKTNOSUPPORT),
+        (AF_UNIX, _, 0 | AF_UNIX) => {
+            Ok(Object::Channel(Channel::unix(if kind == SOCK_RAW { SOCK_DGRAM } else { kind })?))
+        }
+        (AF_UNIX, ..) => Err(Errno::EPROTONOSUPPORT),
+        _ => Err(Errno::EAFNOSUPPORT),
+    }
 }
 
 fn socketpair(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -141,6 +155,7 @@ fn connect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [descriptor, start, length, ..] = call.arguments;
     let ((id, family), name) = (kernel.socket(descriptor)?, Name::read(call.memory, start, length)?);
     match family {
+        _ if name.bytes().len() < size_of::<libc::sa_family_t>() => return Err(Errno::EINVAL.into()),
         Family::Inet(Protocol::Udp) => udp::connect(kernel, id, &name)?,
         Family::Inet(Protocol::Tcp) => tcp::connect(kernel, id, &name)?,
         Family::Unix => return unix::reach(kernel, call.host, &name),
@@ -166,7 +181,7 @@ fn accept(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     }
     let (id, _) = kernel.socket(call.arguments[0])?;
     let options = kernel.socket_options(id);
-    if options.kind == libc::SOCK_DGRAM {
+    if matches!(options.kind, libc::SOCK_DGRAM | libc::SOCK_RAW) {
         return Err(Errno::EOPNOTSUPP.into());
     }
     if !options.listening {
@@ -182,6 +197,7 @@ fn shutdown(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         libc::SHUT_RD => (true, false),
         libc::SHUT_WR => (false, true),
         libc::SHUT_RDWR => (true, true),
+        _ if family == Family::Netlink => (false, false),
         _ => return Err(Errno::EINVAL.into()),
     };
     match family {

@@ -1,5 +1,7 @@
 //! Multicast's options: the groups that a socket has joined, and how it sends to groups.
 
+use std::net::Ipv4Addr;
+
 use libc::*;
 use syscalls::Errno;
 
@@ -17,12 +19,12 @@ pub(super) struct Multicast {
     memberships: Vec<(Ip, Device)>,
     /// The interface and the address that `IP_MULTICAST_IF` has chosen. The address may be the wildcard.
     pub device: Option<Device>,
-    pub source: Ip,
+    pub source: Ipv4Addr,
 }
 
 impl Default for Multicast {
     fn default() -> Self {
-        Self { memberships: Vec::new(), device: None, source: Ip::ANY_V4 }
+        Self { memberships: Vec::new(), device: None, source: Ipv4Addr::UNSPECIFIED }
     }
 }
 
@@ -129,7 +131,7 @@ impl Multicast {
             (0, _) => Some(network.device_of(address).ok_or(Errno::EADDRNOTAVAIL)?),
             _ => Some(Device::with_index(index).ok_or(Errno::EADDRNOTAVAIL)?),
         };
-        self.source = address;
+        self.source = address.to_v4();
         Ok(())
     }
 

@@ -27,8 +27,8 @@ impl NetlinkSocket {
         Self { options: Options::new(libc::AF_NETLINK, kind), port: 0, groups: 0, unread: VecDeque::new() }
     }
 
-    pub fn readable_bytes(&self) -> usize {
-        self.unread.front().map_or(0, Vec::len)
+    pub fn is_readable(&self) -> bool {
+        !self.unread.is_empty()
     }
 }
 
@@ -65,8 +65,11 @@ pub(super) fn name(kernel: &mut Kernel, id: ObjectId) -> Name {
 
 pub(super) fn bind(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Errno> {
     let fields = name.bytes().get(4..size_of::<libc::sockaddr_nl>()).ok_or(Errno::EINVAL)?;
-    let socket = socket(kernel, id);
-    [socket.port, socket.groups] = bytemuck::pod_read_unaligned(fields);
+    let ([port, groups], socket) = (bytemuck::pod_read_unaligned::<[u32; 2]>(fields), socket(kernel, id));
+    if name.family() != libc::AF_NETLINK || socket.port != 0 && socket.port != port {
+        return Err(Errno::EINVAL);
+    }
+    (socket.port, socket.groups) = (port, groups);
     bound(kernel, id);
     Ok(())
 }

@@ -126,7 +126,7 @@ fn getsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (SOL_SOCKET, SO_SNDTIMEO) => timeout(options.send_timeout),
         (SOL_SOCKET, SO_LINGER) => value_of(options.linger),
         (SOL_SOCKET, SO_MAX_PACING_RATE) if room >= size_of::<u64>() => value_of(u64::MAX),
-        (SOL_IP, IP_MULTICAST_IF) => value_of(kernel.inet(id).multicast.source.to_v4().octets()),
+        (SOL_IP, IP_MULTICAST_IF) => value_of(kernel.inet(id).multicast.source.octets()),
         _ => match integer(kernel, id, family, level, name)? {
             byte @ 0..=255 if level == SOL_IP && room < size_of::<i32>() => vec![byte as u8],
             value => value_of(value),
@@ -152,14 +152,11 @@ fn integer(kernel: &mut Kernel, id: ObjectId, family: Family, level: i32, name: 
         (SOL_SOCKET, SO_ACCEPTCONN) => options.listening.into(),
         (SOL_SOCKET, SO_RCVBUF) => options.receive_buffer as i32,
         (SOL_SOCKET, SO_SNDBUF) => options.send_buffer as i32,
-        (SOL_SOCKET, SO_ERROR) => match family {
-            Family::Inet(_) => kernel.inet_mut(id).error.take(),
-            Family::Unix => kernel.channel_mut(id).error.take(),
-            Family::Netlink => None,
+        (SOL_SOCKET, SO_ERROR) => {
+            kernel.socket_error(id, family).and_then(Option::take).map_or(0, Errno::into_raw)
         }
-        .map_or(0, |errno| errno.into_raw()),
         (SOL_IPV6, IPV6_V6ONLY) => options.only_v6.into(),
-        (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => kernel.inet(id).path_mtu.ok_or(Errno::ENOTCONN)? as i32,
+        (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => kernel.inet(id).path_mtu.ok_or(Errno::ENOTCONN)?,
         _ => options.stored(level, name)?,
     })
 }

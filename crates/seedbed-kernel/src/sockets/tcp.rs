@@ -134,6 +134,9 @@ pub(super) fn receive(kernel: &mut Kernel, id: ObjectId, flags: i32) -> Result<u
     if socket.options.listening {
         return Err(Errno::ENOTCONN);
     }
+    if flags & libc::MSG_OOB != 0 {
+        return Err(Errno::EINVAL);
+    }
     match socket.error.take() {
         Some(error) => Err(error),
         None if socket.reading_shut => Ok(0),

@@ -8,7 +8,7 @@ use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
 use seedbed_sim::{SendError, Uncarried};
 use syscalls::Errno;
 
-use super::address::{Endpoint, Name};
+use super::address::{Endpoint, Name, Protocol};
 use super::control::Settings;
 use super::datagram::{Datagram, Returned};
 use super::envelope::Envelope;
@@ -30,7 +30,7 @@ impl InetSocket {
     /// Decodes the name of a peer. An IPv6 socket also takes a name of IPv4, unless it is for IPv6 only.
     fn destination(&self, name: &Name, network: &Network) -> Result<Endpoint, Errno> {
         match self.is_v6 && name.family() != libc::AF_INET {
-            false if self.options.only_v6 => name.endpoint(false).and(Err(Errno::ENETUNREACH)),
+            false if self.options.only_v6 => Err(Errno::ENETUNREACH),
             is_v6 => self.aim_at(name.endpoint(is_v6)?, network),
         }
     }
@@ -38,7 +38,11 @@ impl InetSocket {
     /// The address that it sends from, which one datagram can override. For multicasts it may have chosen a default.
     fn source_for(&self, wanted: Option<Ip>, to: Ip, network: &Network) -> Ip {
         let source = wanted.unwrap_or_else(|| self.bound_for(to, network));
-        if source.is_wildcard() && to.is_v4() && to.is_multicast() { self.multicast.source } else { source }
+        if source.is_wildcard() && to.is_v4() && to.is_multicast() {
+            Ip::v4(self.multicast.source)
+        } else {
+            source
+        }
     }
 
     /// The interface that it has chosen for datagrams to this address.
@@ -54,13 +58,18 @@ impl InetSocket {
 }
 
 pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Errno> {
-    let before = kernel.inet(id).local.ip;
+    let &InetSocket { local, peer, .. } = kernel.inet(id);
     match name.family() {
         libc::AF_UNSPEC => disconnect(kernel, id),
         _ => choose_peer(kernel, id, name)?,
     }
-    if kernel.inet(id).local.ip != before {
+    if kernel.inet(id).local.ip != local.ip {
         kernel.ports.renew(id);
+    }
+    if kernel.inet(id).peer != peer {
+        let rivals = kernel.sockets_on(Protocol::Udp, kernel.inet(id).local.port);
+        let latest = rivals.map(|(_, socket)| socket.peer_rank).max();
+        kernel.inet_mut(id).peer_rank = latest.unwrap_or(0) + 1;
     }
     Ok(())
 }
@@ -78,7 +87,7 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     let Route { source, destination: ip, .. } = route;
     socket.check_broadcast(ip, network)?;
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
-    socket.path_mtu = Some(network.mtu(&route));
+    socket.path_mtu = Some(network.mtu(&route) as i32);
     socket.take_source(source);
     Ok(())
 }
@@ -110,6 +119,9 @@ pub(super) fn send(
 ) -> Outcome<usize> {
     kernel.bind_if_unbound(id)?;
     let (socket, length) = (kernel.inet(id), total_length(buffers));
+    if socket.is_v6 && envelope.name.as_ref().is_some_and(|name| name.bytes().starts_with(&[0, 0])) {
+        return Err(refuse("sent on an IPv6 socket to a name without a family, which is not simulated", ""));
+    }
     let to = recipient(socket, envelope, length, &kernel.network)?;
     let settings = Settings::new(socket, to.ip, &envelope.control)?;
     let route = find_route(kernel, id, to, &settings)?;
@@ -147,16 +159,22 @@ fn recipient(
     network: &Network,
 ) -> Result<Endpoint, Errno> {
     let is_too_long_for_v4 = length > u16::MAX.into();
-    if !socket.is_v6 && is_too_long_for_v4 {
+    let name = envelope.name.as_ref();
+    let is_named_for_v4 = name.is_some_and(|name| name.family() == libc::AF_INET) && !socket.options.only_v6;
+    if is_too_long_for_v4 && (!socket.is_v6 || is_named_for_v4) {
         return Err(Errno::EMSGSIZE);
     }
-    let to = match &envelope.name {
-        Some(name) => socket.destination(name, network)?,
+    let to = match name.map(|name| (name, name.family())) {
+        // IPv4 takes a name without a family for one of its own.
+        Some((name, libc::AF_UNSPEC)) if !socket.is_v6 => name.with_family(libc::AF_INET).endpoint(false)?,
+        Some((name, libc::AF_INET | libc::AF_INET6)) => socket.destination(name, network)?,
+        Some(_) if socket.is_v6 => return Err(Errno::EINVAL),
+        Some((name, _)) => name.endpoint(false)?,
         None => socket.peer.ok_or(Errno::EDESTADDRREQ)?,
     };
     match to.port {
         _ if is_too_long_for_v4 && to.ip.is_v4() => Err(Errno::EMSGSIZE),
-        0 if envelope.name.is_some() || socket.is_v6 && to.ip.is_v4() => Err(Errno::EINVAL),
+        0 if name.is_some() || socket.is_v6 && to.ip.is_v4() => Err(Errno::EINVAL),
         _ => Ok(to),
     }
 }

@@ -102,6 +102,12 @@ fn name_of(path: Option<Vec<u8>>) -> Name {
     Name::new(libc::AF_UNIX, &path)
 }
 
+/// The name of whoever wrote what is next to be read, if there is something, and they have one.
+pub(super) fn sender_name(kernel: &mut Kernel, id: ObjectId) -> Option<Name> {
+    let has_unread = kernel.channel_mut(id).has_unread();
+    socket(kernel, id).peer_path.clone().filter(|_| has_unread).map(|path| name_of(Some(path)))
+}
+
 pub(super) fn peer_name(kernel: &mut Kernel, id: ObjectId) -> Option<Name> {
     kernel.channel_mut(id).is_connected().then(|| name_of(socket(kernel, id).peer_path.clone()))
 }

@@ -118,7 +118,7 @@ pub fn rehearse<Context>(seeds: u64, context: &Context, steps: &[Step<Context>])
 }
 
 fn model_of_hosts(seed: u64) -> Side {
-    Side::new(seed, Wire::default(), HOSTS.map(|host| host.model(seed)))
+    Side::new(seed, Wire::default(), HOSTS.map(|host| host.model()))
 }
 
 /// The seeds below `count`, unless `DIFFERENTIAL_SEEDS` gives another count, or a range such as `17..18`.

@@ -7,12 +7,14 @@ mod frames;
 mod namespaces;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::sync::LazyLock;
 
 pub use namespaces::isolated;
 use seedbed_format::NodeId;
-use seedbed_kernel::Setup;
-pub use wire::{Wire, carry, show};
+use seedbed_kernel::{Setup, Sysno};
+pub use wire::{EPHEMERAL_MIN, Wire, carry, show};
 
 use crate::machine::{Machine, usual_setup};
 
@@ -53,7 +55,25 @@ pub const HOSTS: [Host; 3] = [
 pub const NOBODY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 impl Host {
-    pub fn model(self, seed: u64) -> Machine {
+    /// The host as a model. Like the real one, it does not reuse an ephemeral port in a run.
+    pub fn model(self) -> Machine {
+        static SEEDS: LazyLock<[u64; 3]> =
+            LazyLock::new(|| HOSTS.map(|host| (0..).find(|&seed| host.has_distinct_ports(seed)).unwrap()));
+        self.model_with(SEEDS[usize::from(self.number)])
+    }
+
+    /// Whether this seed gives it more different ephemeral ports in a row than any run takes.
+    fn has_distinct_ports(self, seed: u64) -> bool {
+        let (mut machine, mut ports) = (self.model_with(seed), BTreeSet::new());
+        (0..300).all(|_| {
+            let socket = machine.bound("0.0.0.0:0");
+            let name = machine.name(Sysno::getsockname, socket).unwrap();
+            machine.call(Sysno::close, &[socket]).unwrap();
+            ports.insert(name)
+        })
+    }
+
+    fn model_with(self, seed: u64) -> Machine {
         let (node, address) = (Some(NodeId(self.number.into())), (self.ip, 9000).into());
         let mut machine =
             Machine::booted(Setup { seed, node, address, prefix: self.prefix, ..usual_setup() });

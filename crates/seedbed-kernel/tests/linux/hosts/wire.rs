@@ -195,6 +195,10 @@ impl Side {
     /// Describes what the present step has sent.
     pub fn collect(&mut self) -> String {
         self.settle();
+        // Among equals, Linux prefers a socket that last received on the present processor. That is chance.
+        for socket in self.slots.into_iter().filter(|_| self.wire.namespaces.is_some()) {
+            _ = self.machine.set_option(socket, (libc::SOL_SOCKET, libc::SO_INCOMING_CPU), -1);
+        }
         self.wire.news.drain(..).map(|packet| format!("; sent {packet}")).collect()
     }
 

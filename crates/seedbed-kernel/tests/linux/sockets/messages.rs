@@ -24,8 +24,8 @@ pub fn control_message(level: i32, kind: i32, value: &[u8]) -> Vec<u8> {
     bytes
 }
 
-/// Draws a control message for a datagram of this length.
-fn pick_control(side: &mut Side, length: usize) -> Vec<u8> {
+/// Draws a control message for a datagram with this name and length.
+fn pick_control(side: &mut Side, name: &[u8], length: usize) -> Vec<u8> {
     let (level, kind) = side.pick(&[
         (SOL_UDP, UDP_SEGMENT),
         (SOL_UDP, UDP_SEGMENT),
@@ -39,10 +39,16 @@ fn pick_control(side: &mut Side, length: usize) -> Vec<u8> {
     ]);
     coverage::note_control_message(level, kind);
     let sources = [Ipv4Addr::UNSPECIFIED, HOSTS[side.host].ip, Ipv4Addr::LOCALHOST, NOBODY];
+    // The model refuses an interface that exists, but that the route does not use.
+    let interfaces: &[i32] = match name.get(4..8).filter(|_| name.len() == size_of::<sockaddr_in>()) {
+        Some([224 | 239, ..] | [255, ..]) => &[0, 1, 2, 9],
+        Some([10 | 11 | 192, ..]) => &[0, 2, 2, 9],
+        _ => &[0, 0, 0, 9],
+    };
     let value: Vec<u8> = match (level, kind) {
         (SOL_UDP, _) => side.pick(&[length as u16 / 3, length as u16 / 3, 1473]).to_ne_bytes().into(),
         (SOL_IP, IP_PKTINFO) => {
-            [side.pick(&[0, 0, 0, 9i32]).to_ne_bytes(), side.pick(&sources).octets(), [0; 4]].concat()
+            [side.pick(interfaces).to_ne_bytes(), side.pick(&sources).octets(), [0; 4]].concat()
         }
         (SOL_IPV6, IPV6_PKTINFO) => {
             let mapped = side.pick(&sources).to_ipv6_mapped();
@@ -116,19 +122,24 @@ pub fn send(side: &mut Side, choices: &Choices) -> String {
         (side.descriptor(), side.pick(&[sendto, sendmsg, sendmsg, sendmsg, sendmmsg, write, writev]));
     let pick_message = |_| {
         // The longer ones just fit a frame, just do not, and are too long for IPv4, for IPv6 and for any datagram.
-        let is_long = side.random.u8(..5) == 0;
+        let is_long = side.random.u8(..5) == 0 && !choices.reached.is_empty();
         let length =
             side.pick(if is_long { &[600, 1472, 1473, 4500, 65_528, 70_000] } else { &[0, 1, 7, 30] });
         let first = side.random.u8(..);
         let bytes = Vec::from_iter((0..length).map(|index| first.wrapping_add(index as u8)));
-        let name =
-            if side.random.u8(..4) > 0 { pick_name(side, socket, choices.reached) } else { Vec::new() };
-        let has_control = matches!(number, sendmsg | sendmmsg) && side.random.bool();
-        let control = if has_control { pick_control(side, length) } else { Vec::new() };
+        let name = if side.random.u8(..4) > 0 && !choices.reached.is_empty() {
+            pick_name(side, socket, choices.reached)
+        } else {
+            Vec::new()
+        };
+        let has_control =
+            matches!(number, sendmsg | sendmmsg) && side.random.bool() && !choices.reached.is_empty();
+        let control = if has_control { pick_control(side, &name, length) } else { Vec::new() };
         Message { name, bytes, control, ..Message::default() }
     };
     let mut messages = Vec::from_iter((0..if number == sendmmsg { 2 } else { 1 }).map(pick_message));
-    let sent = transfer(side, number, socket, MSG_NOSIGNAL, &mut messages);
+    let flags = MSG_NOSIGNAL | side.pick(&[0, 0, MSG_DONTWAIT, MSG_CONFIRM, MSG_EOR]);
+    let sent = transfer(side, number, socket, flags, &mut messages);
     format!("sent {:?}", sent.map(|headers| Vec::from_iter(headers.iter().map(|header| header.msg_len))))
 }
 
@@ -149,6 +160,8 @@ pub fn receive(side: &mut Side, _: &Choices) -> String {
     let (socket, number) =
         (side.descriptor(), side.pick(&[recvfrom, recvmsg, recvmsg, recvmmsg, recvmmsg, read, readv]));
     let flags = side.pick(&[0, 0, 0, MSG_PEEK, MSG_TRUNC, MSG_ERRQUEUE, MSG_ERRQUEUE, MSG_WAITFORONE]);
+    let flags = flags
+        | if side.random.u8(..8) == 0 { side.pick(&[MSG_OOB, MSG_WAITALL, MSG_CMSG_CLOEXEC]) } else { 0 };
     let (length, control_length) = (side.pick(&[0, 5, 40, 40, 5000]), side.pick(&[0, 18, 30, 512, 512]));
     let [name, bytes, control] = [128, length, control_length].map(|room| vec![0; room]);
     let mut messages = [(); 3].map(|()| Message {

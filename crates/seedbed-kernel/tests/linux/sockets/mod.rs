@@ -17,7 +17,7 @@ use crate::streams::{control_epoll, open_epoll, wait_on_epoll};
 use interfaces::{ask_interface, ask_routing_socket};
 use messages::{receive, send};
 use names::Place::*;
-use names::{Place, accept, bind, connect, disconnect, listen, names, open, open_pair, shutdown};
+use names::{Place, accept, bind, connect, disconnect, listen, names, open, open_oddly, open_pair, shutdown};
 use options::{Group, get_option, join, set_option};
 
 /// How many runs each subject has by default.
@@ -45,7 +45,12 @@ fn visit(side: &mut Side, _: &Choices) -> String {
 }
 
 const UDP_ON_ONE_HOST: Subject = (
-    Choices { kinds: UDP, bound: LOCAL, reached: LOCAL, options: &[Group::Datagrams] },
+    Choices {
+        kinds: UDP,
+        bound: LOCAL,
+        reached: &[Any, Any, AnyV6, Localhost, OtherLoopback, LocalhostV6, Own, Malformed],
+        options: &[Group::Datagrams],
+    },
     &[
         (3, open),
         (8, bind),
@@ -130,7 +135,20 @@ const DIALS: Subject = (
     Choices {
         kinds: TCP,
         bound: &[Any, Any, AnyV6, Own, Localhost, LocalhostV6, Peer],
-        reached: &[Peer, Peer, Own, Any, AnyV6, Localhost, LocalhostV6, Nobody, FarV6, Multicast, Broadcast],
+        reached: &[
+            Peer,
+            Peer,
+            Own,
+            Any,
+            AnyV6,
+            Localhost,
+            LocalhostV6,
+            Nobody,
+            FarV6,
+            Multicast,
+            Broadcast,
+            Malformed,
+        ],
         options: &[Group::Binding],
     },
     &[
@@ -181,7 +199,37 @@ const UNIX: Subject = (
         reached: &[],
         options: &[],
     },
-    &[(4, open), (2, open_pair), (6, bind), (3, listen), (2, accept), (1, shutdown), (6, names), (3, look)],
+    &[
+        (4, open),
+        (2, open_pair),
+        (6, bind),
+        (3, listen),
+        (2, accept),
+        (1, shutdown),
+        (6, names),
+        (3, look),
+        (6, send),
+        (6, receive),
+    ],
+);
+
+const NETLINK: Subject = (
+    Choices {
+        kinds: &[(AF_NETLINK, SOCK_RAW), (AF_NETLINK, SOCK_DGRAM)],
+        bound: &[Netlink, Netlink, Own],
+        ..UNIX.0
+    },
+    &[
+        (3, open),
+        (3, bind),
+        (1, disconnect),
+        (1, listen),
+        (1, accept),
+        (1, shutdown),
+        (3, names),
+        (1, receive),
+        (1, look),
+    ],
 );
 
 const OPTIONS: Subject = (
@@ -191,7 +239,7 @@ const OPTIONS: Subject = (
         reached: &[],
         options: &[Group::All],
     },
-    &[(1, open), (12, set_option), (2, join), (12, get_option)],
+    &[(1, open), (12, set_option), (2, join), (12, get_option), (2, open_oddly)],
 );
 
 const INTERFACES: Subject = (
@@ -220,6 +268,7 @@ subjects! {
     tcp_without_connections_answers_as_linux_does: DIALS,
     ports_are_shared_as_on_linux: BINDING,
     unix_sockets_are_named_as_on_linux: UNIX,
+    routing_sockets_are_named_as_on_linux: NETLINK,
     options_answer_as_linux_does: OPTIONS,
     interfaces_and_routes_are_described_as_on_linux: INTERFACES,
 }

@@ -35,6 +35,8 @@ pub enum Place {
     Abstract,
     /// The one with which a Unix socket asks to be given a name.
     Nameless,
+    /// One of a routing socket, which leaves its port to the kernel.
+    Netlink,
 }
 
 fn bytes_of(address: SocketAddr) -> Vec<u8> {
@@ -59,7 +61,7 @@ pub fn pick_ip(side: &mut Side, place: Place) -> IpAddr {
         Place::Broadcast => {
             side.pick(&[Ipv4Addr::BROADCAST, host.broadcast, [127, 255, 255, 255].into()]).into()
         }
-        Place::Nobody | Place::Abstract | Place::Nameless => NOBODY.into(),
+        Place::Nobody | Place::Abstract | Place::Nameless | Place::Netlink => NOBODY.into(),
     }
 }
 
@@ -81,9 +83,12 @@ pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
     let mut name = bytes_of((ip, port).into());
     match place {
         Place::Malformed if side.pick(&[true, false]) => name.truncate(side.pick(&[0, 2, 15, 23, 24])),
-        Place::Malformed => name[0] = side.pick(&[AF_UNSPEC, AF_UNIX]) as u8,
+        Place::Malformed => name[0] = side.pick(&[if is_v6 { AF_UNIX } else { AF_UNSPEC }, AF_UNIX]) as u8,
         Place::Abstract => name = vec![AF_UNIX as u8, 0, 0, side.pick(b"ab")],
         Place::Nameless => name = vec![AF_UNIX as u8, 0],
+        Place::Netlink => {
+            name = vec![AF_NETLINK as u8, 0, 0, 0, 0, 0, 0, 0, side.pick(&[0, 1, 0x11]), 0, 0, 0]
+        }
         _ => {}
     }
     name
@@ -103,6 +108,7 @@ pub fn describe_name(name: &[u8]) -> String {
         (Some(AF_UNIX), 8) if name[2] == 0 && name[3..].iter().all(u8::is_ascii_hexdigit) => {
             return "a name that was given".into();
         }
+        (Some(AF_NETLINK), 12) => return format!("port {}, groups {:?}", name[4..8] != [0; 4], &name[8..]),
         _ => return format!("{name:?}"),
     };
     assert_eq!(name, bytes_of(address), "the rest of a name is zeros");
@@ -115,6 +121,19 @@ pub fn open(side: &mut Side, choices: &Choices) -> String {
     let (domain, kind) = side.pick(choices.kinds);
     let opened = call!(side.machine, socket, domain, kind | SOCK_NONBLOCK);
     side.replace(slot, opened)
+}
+
+/// Asks for a kind of socket that may not exist or be allowed. Kinds that depend on how Linux was built are left out.
+pub fn open_oddly(side: &mut Side, _: &Choices) -> String {
+    let domain = side.pick(&[AF_INET, AF_INET6, AF_UNIX, AF_NETLINK, AF_PACKET, AF_UNSPEC, 99]);
+    let kind = side.pick(&[SOCK_DGRAM, SOCK_DGRAM, SOCK_STREAM, SOCK_STREAM, SOCK_RAW, SOCK_RDM, 0, 15]);
+    let kind = kind | side.pick(&[0, 0, SOCK_CLOEXEC, 0x100]);
+    let ping = if domain == AF_INET6 { IPPROTO_ICMPV6 } else { IPPROTO_ICMP };
+    let protocol = if domain == AF_NETLINK { 0 } else { side.pick(&[0, 0, IPPROTO_UDP, IPPROTO_TCP, ping]) };
+    let opened = call!(side.machine, socket, domain, kind, protocol);
+    let describe =
+        |socket| (side.machine.option(socket, (SOL_SOCKET, SO_TYPE)), call!(side.machine, close, socket));
+    format!("socket {:?}", opened.map(describe))
 }
 
 pub fn open_pair(side: &mut Side, choices: &Choices) -> String {

@@ -183,7 +183,8 @@ impl Runner {
         let origin = self.scenario(&run.scenario).ok().filter(|_| matches!(evidence, Evidence::Failed(_)));
         let features = origin.and_then(|listing| listing.origin.features.clone());
         let recipe = features.map(|features| Recipe { features, ..Recipe::default() });
-        Trace { limits, recipe, ..Trace::new(self.build.digest(), run.clone(), evidence) }
+        let has_places = origin.is_some() && self.has_places();
+        Trace { limits, recipe, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
     /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones.

@@ -13,7 +13,9 @@ use seedbed_format::log::Entry;
 use seedbed_format::protocol::{
     Guard, Hello, Limits, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
 };
-use seedbed_format::{Attempt, Conclusion, Ending, Failure, RaisedLimits, Strategy, VirtualTime};
+use seedbed_format::{
+    Attempt, Conclusion, Ending, Failure, Parameter, RaisedLimits, Run, Strategy, Trace, VirtualTime,
+};
 
 use crate::interruption::Progress;
 use crate::server::Server;
@@ -164,6 +166,26 @@ impl Runner {
     /// The functions whose results the build's nodes are to share.
     pub(crate) fn shared_functions(&self) -> &[SharedFunction] {
         self.hello.shared.as_deref().unwrap_or_default()
+    }
+
+    /// Whether the build has places. Otherwise all its nodes are on loopback.
+    pub(crate) fn has_places(&self) -> bool {
+        self.hello.has_places
+    }
+
+    /// A stored run as this build must be given it, for its nodes to have the addresses that they had.
+    pub(crate) fn run_of(&self, trace: &Trace) -> Run {
+        const LOOPBACK: &str = "loopback";
+        let (mut run, name) = (trace.run.clone(), Parameter::DEFAULT_PLACE);
+        if self.scenario(&run.scenario).is_ok_and(|listing| listing.declares(name)) {
+            return run;
+        }
+        if !self.has_places() {
+            run.parameters.retain(|key, value| (key.as_str(), value.as_str()) != (name, LOOPBACK));
+        } else if !trace.has_places {
+            run.parameters.insert(name.into(), LOOPBACK.into());
+        }
+        run
     }
 
     /// A line for the user about each guard that is withheld, a missing symbol table, and each function that cannot be shared.

@@ -18,6 +18,7 @@ mod long_failures;
 mod measurements;
 mod mistakes;
 mod nearby;
+mod network;
 mod out;
 mod planted;
 mod pollers;

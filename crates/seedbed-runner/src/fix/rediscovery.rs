@@ -102,7 +102,7 @@ impl Runner {
             self.restore(trace, Which::Shrunk)?;
         }
         self.adopt_limits(trace);
-        let run = trace.run.clone();
+        let run = self.run_of(trace);
         let artifact = trace.artifact_mut().expect("it is a failure");
         let wanted = Wanted::new(&run, artifact);
         let (tracker, ending) = self.track(&wanted, wanted.itself())?;

@@ -120,7 +120,7 @@ impl Runner {
     ) -> Result<Run, Error> {
         trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
         self.adopt_limits(trace);
-        let mut run = trace.run.clone();
+        let mut run = self.run_of(trace);
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
         Ok(run)

@@ -106,7 +106,8 @@ impl Routes {
             .is_some_and(|first| (first.place == Place::Loopback) != (place == Place::Loopback))
         {
             Some(format!(
-                "a run has all its nodes at {} or none, since no other node could reach them",
+                "a run has all its nodes at {} or none, since no other node could reach them. A failure that was \
+ stored before there were places has that as its default, and must be found again",
                 Place::Loopback
             ))
         } else if let Some(promised) =

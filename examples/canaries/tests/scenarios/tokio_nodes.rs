@@ -133,7 +133,7 @@ impl Errand {
 
 async fn bind_many(count: u16) -> std::io::Result<usize> {
     let mut sockets = Vec::new();
-    for port in 1..=count {
+    for port in 7000..7000 + count {
         sockets.push(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).await?);
     }
     sockets[0].writable().await?;
@@ -210,16 +210,16 @@ fn v4_and_v6(sim: &Clerks, node: NodeId, port: u16) -> [SocketAddr; 2] {
 fn each_datagram_finds_the_socket_of_its_port(sim: &mut Clerks) -> Outcome {
     let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
     let (four, six) = (Ipv4Addr::UNSPECIFIED, Ipv6Addr::UNSPECIFIED);
-    expect(sim, bob, Errand::Serve((four, 1).into(), "four".into()), "serving")?;
-    expect(sim, bob, Errand::Serve((six, 1).into(), "six".into()), ErrorKind::AddrInUse)?;
-    expect(sim, bob, Errand::Serve((six, 2).into(), "both".into()), "serving")?;
-    expect(sim, bob, Errand::Serve((four, 1).into(), "again".into()), ErrorKind::AddrInUse)?;
+    expect(sim, bob, Errand::Serve((four, 7001).into(), "four".into()), "serving")?;
+    expect(sim, bob, Errand::Serve((six, 7001).into(), "six".into()), ErrorKind::AddrInUse)?;
+    expect(sim, bob, Errand::Serve((six, 7002).into(), "both".into()), "serving")?;
+    expect(sim, bob, Errand::Serve((four, 7001).into(), "again".into()), ErrorKind::AddrInUse)?;
 
-    let addresses = [1, 2].map(|port| v4_and_v6(sim, bob, port));
+    let addresses = [7001, 7002].map(|port| v4_and_v6(sim, bob, port));
     for (address, name) in addresses.into_iter().flatten().zip(["four", "four", "both", "both"]) {
         expect(sim, ada, Errand::Ask(address), format!("{name} hello"))?;
     }
-    expect(sim, ada, Errand::Ask(v4_and_v6(sim, bob, 3)[0]), ErrorKind::ConnectionRefused)
+    expect(sim, ada, Errand::Ask(v4_and_v6(sim, bob, 7003)[0]), ErrorKind::ConnectionRefused)
 }
 
 #[seedbed::test(seeds = 1)]

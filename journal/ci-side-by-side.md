@@ -14,3 +14,19 @@ take 12 minutes for 26 minutes of processor time, and a small project's compilat
 
 One run then took 26 minutes, beside two other builds. The workspace's tests are the longest chain, at 24, and the fault schedules take 2.
 The price is disk: the folders now exist at the same time, and the checkout ends at 18 GB.
+
+## Tests run concurrently, and the command is compiled once
+
+CI had grown to 31 minutes, against a goal of 20. Its longest chain ran 36 test executables in turn, and each ended with one slow test on
+one core. Two tests take five minutes each on a loaded machine.
+
+- **Nextest runs the tests,** and starts the longest first. Doc tests run beside it, since it leaves them out.
+- **Tests with limits in real time run afterwards,** when nothing is being compiled. They used to come late in the long chain, when the other
+  chains had ended. Running everything at once would have crowded them. `.config/nextest.toml` divides the tests by one filter and its negation.
+- **One folder serves the tests and the steps that need the command.** Those steps wait until cargo has compiled the command with the features
+  of the workspace's tests, and `.ci/compile` then does nothing. That saves compiling it a second time, and the folder `target/tests`. The price is that they
+  run a command with the tests' features, such as tokio's `test-util`. The two installations still have exactly a user's.
+- **The two installations run side by side,** each in its own folder. That compiles other people's crates twice, so the one from packages uses level 1.
+- **Small test targets were not merged.** Each costs about 10 s of processor time of the 2,500 that the workspace's tests take to compile.
+
+The machine was too loaded to time the whole of it when this was written.

@@ -48,6 +48,26 @@ fn a_sweep_is_not_passed_for_ever_by_sweeps_with_lower_ids() {
     }
 }
 
+/// Each newcomer's run starts in the spare slot, and is shared in its turn, so the ordinary slot never comes free.
+#[test]
+fn a_sweep_is_not_kept_out_by_runs_that_pass_the_spare_slot_on() {
+    let (fits_beside_none, waits_in_the_queue) = (series("storm", 8), networks(60, "200..300"));
+    for suite in [fits_beside_none, waits_in_the_queue] {
+        let mut fleet = Model::with_workers(0);
+        fleet.add("only", Kind { memory: GIB, ..PLAIN });
+        let (sweep, mut open) = (fleet.submit(plan(&suite)), Vec::new());
+        let mut random = fastrand::Rng::with_seed(1);
+        while fleet.runs_left(sweep) > 0 {
+            assert!(fleet.time < secs(2000.0), "{} runs are starved of {suite}", fleet.runs_left(sweep));
+            close_finished(&mut fleet, &mut open);
+            while open.len() < 5 {
+                open.push(fleet.submit(plan(&networks(1, &random.u32(200..300).to_string()))));
+            }
+            fleet.run_for(secs(0.1));
+        }
+    }
+}
+
 #[test]
 fn a_team_with_one_sweep_gets_as_much_as_a_team_with_nine() {
     for nodes in ["10", "300"] {

@@ -29,6 +29,23 @@ that moves with every verdict, and on how fast the idle workers are, so each tim
 [the order of work](dispatch-order.md) did not move. At 32,000 slots a straggler is noticed up to 0.8 s later, against a margin of 2 s. Free slots are still filled at every
 tick and every report, and a new sweep is offered to all workers at once.
 
+## With stand-ins
+
+These are single trials with `benches/crowd`: 1,000 stand-ins and three coordinators on one machine of 32 cores, which other work kept at a load of 65 to 130.
+They were taken before the changes of the last section.
+
+| | Before | After |
+| --- | --- | --- |
+| 100 sweeps of 500 runs during a night | None ends in 75 s | All end in 15.2 s, and 126 attempts are stopped |
+| Slots busy with 50 sweeps of a million runs | 21% | 99% |
+| The leader's peak with six fresh builds | Over 8 GB | 534 MiB |
+| The dispatcher's part of the leader's profile, in the first row | All | 2.5% |
+
+The longest wait for a confirmation in the first row was still 1.9 to 4.7 s. The rest of the leader's time goes on decoding, copying and storing verdicts.
+
+Where the machine was busier still, the stand-ins lost their sessions and the same trials failed. In the one that was profiled, half of the leader's time went on
+TLS handshakes, whose keys and key exchange are P-384 by the libraries' defaults. A cheaper curve has not been tried.
+
 ## Shares by key
 
 The line has two levels: keys, and within a key its sweeps. That alone gave a key with one sweep of long runs 35% beside a key with nine, in the model.

@@ -4,9 +4,13 @@ Status: fixed
 
 **Found by** an audit of the fleet's promises.
 
-**How it showed.** On three workers of one slot, while 72 small sweeps arrived in 45 s, none of three endless runs got 3 s of processor time.
+**How it showed.** On three workers of one slot, 80 small sweeps arrived in 45 s beside three endless runs. The three were stopped within 7 s, and none
+started again. With the fix they are stopped as before, and one is back at once and runs for the remaining 37 s, which is that sweep's share.
 
-**Cause.** Reading the dispatcher for it gave four ways to starve a sweep.
+The audit's own sign of it was false. It waited for a run to use 3 s of *user* time, but its run spins on `pause`, which the seal traps, so 96% of its time is the
+kernel's. That wait failed with the fix too, while all three runs went on undisturbed.
+
+**Cause.** Reading the dispatcher gave four ways to starve a sweep.
 
 | Way | Fix |
 | --- | --- |
@@ -18,4 +22,5 @@ Status: fixed
 Workers are also reserved for memory in the order of waiting, where it was that of the ids.
 
 **Test.** `every_sweep_gets_its_next_verdict_within_a_round_however_many_others_come` replaces each sweep that ends with another, on 150 seeded fleets.
-`a_stream_of_small_sweeps_stops_no_long_run_twice` and `a_sweep_is_not_passed_for_ever_by_sweeps_with_lower_ids` tell the first two ways.
+`a_stream_of_small_sweeps_stops_no_long_run_twice` and `a_sweep_is_not_passed_for_ever_by_sweeps_with_lower_ids` tell the first two ways, and
+`a_sweep_is_not_kept_out_by_runs_that_pass_the_spare_slot_on` the others. Undoing any one of the five changes fails one of these tests.

@@ -32,7 +32,7 @@ tick and every report, and a new sweep is offered to all workers at once.
 ## With stand-ins
 
 These are single trials with `benches/crowd`: 1,000 stand-ins and three coordinators on one machine of 32 cores, which other work kept at a load of 65 to 130.
-They were taken before the changes of the last section.
+They were taken before the changes of the last section. "Before" is an earlier measurement, on seven cores of a busy machine.
 
 | | Before | After |
 | --- | --- | --- |
@@ -43,7 +43,11 @@ They were taken before the changes of the last section.
 
 The longest wait for a confirmation in the first row was still 1.9 to 4.7 s. The rest of the leader's time goes on decoding, copying and storing verdicts.
 
-Where the machine was busier still, the stand-ins lost their sessions and the same trials failed. In the one that was profiled, half of the leader's time went on
+With those changes, at loads of 150 to 210, the burst took 29.5 s in one trial and 33.8 s in another. Confirmations waited up to 19 s, and about 9,100 attempts were
+stopped to make way. In a profiled trial the dispatcher still took under 3%, and verdicts were saved at about 5,000 a second, so the ledger is the next limit. A leader
+that is behind should probably stop no attempt. Fifty large sweeps kept 94% of the slots busy.
+
+Two trials of twenty large sweeps left half the slots idle. In the one that was profiled, the stand-ins kept losing their sessions, and half of the leader's time went on
 TLS handshakes, whose keys and key exchange are P-384 by the libraries' defaults. A cheaper curve has not been tried.
 
 ## Shares by key

@@ -11,8 +11,9 @@ Status: fixed
 run for a straggler. Ticks were queued every 100 ms whether or not the last had been handled, so reports waited behind ever more of them. The
 status counted leases whose reports had not been read.
 
-**Fix.** See [dispatching at scale](../dispatching-at-scale.md). The status also gives `seconds_behind`, the time for which reports have waited,
-and claims no busy slots in words unless that is 0.
+**Fix.** See [dispatching at scale](../dispatching-at-scale.md). The status also gives `seconds_behind`, the time since no report was held back,
+and claims no busy slots in words unless that is 0. Timing one wait for memory was tried first. Each session waits with only one message, so that would miss
+the rest, which wait in their connections.
 
 **Test.** `sweeps_that_arrive_together_each_go_to_few_workers_and_get_no_copies` and `the_load_says_for_how_long_reports_have_not_been_read`.
 The leader's speed is measured by `benches/crowd`.

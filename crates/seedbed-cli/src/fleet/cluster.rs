@@ -143,7 +143,7 @@ fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus) -> Strin
     let slots = match load.seconds_behind {
         0 => format!("{} of {} slots busy", load.slots_busy, load.slots),
         seconds => {
-            format!("{} slots that may be idle, since their reports have waited {seconds}s", load.slots)
+            format!("{} slots that may be idle, since it has been behind for {seconds}s", load.slots)
         }
     };
     format!(

@@ -20,7 +20,7 @@ pub(super) fn describe() {
     describe_gauge!("seedbed_workers_benched", "Workers that get no work for now, because they keep failing");
     describe_gauge!("seedbed_slots", "Slots of the connected workers");
     describe_gauge!("seedbed_slots_busy", "Slots that hold a lease");
-    describe_gauge!("seedbed_leader_seconds_behind", "How long workers' reports have waited to be read");
+    describe_gauge!("seedbed_leader_seconds_behind", "How long it has been behind in reading reports");
     describe_gauge!("seedbed_sweeps_open", "Sweeps that have not ended");
     describe_gauge!("seedbed_jobs_open", "Runs and audits of open sweeps that lack a result");
     describe_gauge!("seedbed_second_copies", "Copies of stragglers that this leader has started in its term");

@@ -220,13 +220,15 @@ impl Term {
         }
     }
 
-    /// Waits in the queues that a report waits in: for memory, and then for the leader.
+    /// Notes each moment at which no report was held back, once the leader has handled all that came before it. While
+    /// memory is short, reports wait unseen in their connections, for much longer than the one being read does.
     async fn measure_lag(&self) {
         loop {
-            let arrived_at = Instant::now();
-            self.reserve(1).await;
+            let caught_up_at = (self.unsaved_bytes.available_permits() > 0).then(Instant::now);
             self.ticked.notified().await;
-            *lock(&self.heard_until) = arrived_at;
+            if let Some(time) = caught_up_at {
+                *lock(&self.heard_until) = time;
+            }
         }
     }
 

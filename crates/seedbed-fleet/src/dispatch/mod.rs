@@ -94,7 +94,7 @@ pub struct FleetLoad {
     pub jobs: u64,
     /// Further copies of stragglers that this leader has started.
     pub second_copies: u64,
-    /// For how many whole seconds workers' reports have waited to be read. Unless it is 0, `slots_busy` counts slots
+    /// For how many whole seconds the leader has been behind in reading workers' reports. Unless it is 0, `slots_busy` counts slots
     /// that may have been idle for that long.
     #[serde(default)]
     pub seconds_behind: u64,

@@ -29,7 +29,9 @@ figure is from one run. `benches/compile-cost 3d005244 HEAD` repeats the compari
 | The same by `cargo test`, twice | 3.5 and 3.7 s | 3.1 and 3.2 s |
 | Four runs of the reference node's `network`, three times, with equal hashes | 12.0 to 13.2 s, 97 MB | 11.6 to 13.0 s, 56 MB |
 
-After these figures `seedbed` itself lost its line tables too, and its macros moved to the `syn` that serde uses. The figures already have the second, which saves 4 s.
+Those figures include the macros' move to the `syn` that serde uses, which saves 4 s. Afterwards `seedbed` itself lost its line tables too. With that, and with
+the other new code of the same day, the builds had 38 and 35 MB. They took 278 and 269 s on a busier machine, counting cargo and build scripts, with no old
+build beside them. A rebuild after one line has not been compared.
 
 **The goal of half the time was missed:** a command's build takes 57%, and `cargo test` 70%. What is left is spread out. The simulator, the host and
 the discovery kit take about 100 s, and runs spend their time there. Other people's crates take about 85.

@@ -21,6 +21,9 @@ The documentation and benchmarking ranges would be nobody's, but filters for glo
 `view().address` answers for nodes that have yet to be declared, and a later `set_place` would make that answer quietly wrong. Keeping the promised address would instead
 ignore the place. The run is rejected. A kit's default place yields to such a promise, so programs that ask before running the stock scenario keep working, on the `Lan`.
 
+We first made an address that a node would get only by a later move belong to nobody. The model of scenarios disagreed on 343 seeds of 1,000, since it sends to such addresses and expects
+patterns to name that node. A node therefore owns them, as before, and sends to them are only counted as unheard.
+
 A home's NAT is an ordinary impairment that nothing ends. The log, the story and the discovery kit therefore know of it with no new code. `Nat` is stored by position and
 built by users' literals, so keeping ports is a new `NatKind` and not a field. Making every cone keep ports would have taken away the changes of port that `nat` and `rebind` test.
 
@@ -51,3 +54,8 @@ Asking once, at the send, was wrong twice. Two nodes that boot at one instant di
 latency, or for 131 s if a dialled machine is off. And a node may listen, dial itself and close within one turn, or dial and then listen, so its own kernel answers that at the call.
 
 A run that missed traffic goes on to its end, so its failures are still found. It is not tried again, since every try would end alike, and a verdict made of unfinished tries has no counts.
+
+## What was checked
+
+With `default_place=loopback`, both echo storms and the reference node under NATs, swaps and mapped addresses gave the hashes of 0.3.0 on four seeds each, and an artifact of 0.3.0 adapted to the same
+log hash. On the `Internet` the reference node passed 180 runs of 180, of which 60 allowed those faults. The cost of resolving addresses was not measured by itself.

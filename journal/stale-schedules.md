@@ -1,5 +1,7 @@
 # When a passing schedule is stale
 
+Most of this was replaced by [rediscovery](rediscovery.md).
+
 ## The problem
 
 A failure's schedule that passes on changed code was taken as proof of a fix if every decision found its event. That test misses

@@ -12,3 +12,6 @@ Status: fixed
 since an executable does not know whether its package has any regressions.
 
 **Test.** `kept::an_executable_that_is_started_without_cargo_looks_in_its_own_package`.
+
+**Later.** A warning left the test green with its bug there. It is now red, unless `SEEDBED_REGRESSIONS=none` says that nothing is kept.
+Test: `kept::an_executable_that_cannot_find_its_package_is_red_unless_told_that_nothing_is_kept`.

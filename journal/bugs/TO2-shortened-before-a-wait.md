@@ -1,8 +1,6 @@
 # TO2. A shortened scenario counts as a fix if it ends with a wait
 
-Status: open
-
-It is fixed while the nodes do what they did. It is open if they have changed as well, and the scenario looks at them in the loop that was cut.
+Status: fixed
 
 **Found by** a tester of the fix of TI6.
 
@@ -27,4 +25,7 @@ edit is the true fix. By reading, these are left too: a shorter `at_most` togeth
 A rule for the removed `check` was built and [undone](TW5-check-in-a-branch.md). No attempt was made at the others. A removed monitor could be seen if an artifact said which monitor had failed.
 
 **Tests.** `edits::a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it` and `edits::a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things`. Both fail with the command of a4b9cde2.
-Expected to fail: `tests/open-bugs/trials/fewer-pauses.sh`.
+
+**Fixed at its root.** The transcript and the guess at polls are gone. Only a wait that is met sooner excuses an earlier end, and a lost check, monitor, command, node or kind of fault is stale too (see [rediscovery](../rediscovery.md)). The price is
+that a fix which ends a poll is stale until `keep --confirm`. [XA2](XA2-easier-conditions.md) has the limit. Tests: `rediscovery::fewer_rounds_are_no_fix_even_if_the_nodes_say_other_things`,
+`rediscovery::a_scenario_without_its_check_its_command_or_its_faults_is_not_good` and `edits::a_lost_monitor_or_a_raised_or_lost_deadline_confirms_no_fix`.

@@ -16,3 +16,5 @@ a generator of the node's own leaves no trace.
 **Test.** `trials::a_common_bug_whose_schedule_suits_few_values_is_tried_with_new_schedules`. It fails with the command of a4b9cde2. An older test made a failure too rare by writing its measurement, and now writes this one too.
 
 A review found that this test and TR3's never reached the new tries with the bug there, since the search's other seeds found it first. Both now turn those off, and demand the tries' own message.
+
+**Later.** Fresh runs are now the only measurement (see [rediscovery](../rediscovery.md)). A group with a far commoner bug is in [XA1](XA1-edit-makes-a-bug-rarer.md).

@@ -12,3 +12,5 @@ Status: fixed
 moved, under a deadline that has also grown more than tenfold, is still missed.
 
 **Test.** `edits::a_deadline_that_was_raised_and_is_still_missed_is_no_fix`. It fails with the command of a4b9cde2. Its first two versions did not, since some long new schedule of the search found the failure.
+
+**Later.** The fresh runs of [rediscovery](../rediscovery.md) go on to their end, so the limit of ten times is gone.

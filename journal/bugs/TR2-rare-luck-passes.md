@@ -1,8 +1,6 @@
 # TR2. A bug that needs very rare luck can pass for fixed
 
-Status: open
-
-Rare ties and latencies are fixed where nothing else is rare. The kinds under "What is left" are open.
+Status: fixed
 
 **Found by** a reading of the README's limits, which had it without an id.
 
@@ -25,4 +23,7 @@ that can be passed to another seed. Without those conditions, most failures of a
 - A race that an edit has moved, if it is rare under a strategy of one's own (UA2), is with a `sim.crash` at a drawn time (UA3), or needs a duplicate or a delay of another datagram (UA5). So it is with a declared fault if the edit also changes how many inputs of that sort its node has. No attempt was made at these.
 - An edit that rewords a panic, or renames a kind of datagram that the group names, and also moves the race.
 
-**Test.** `edits::a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order`. It fails with the command of a4b9cde2. Expected to fail: `tests/open-bugs/trials/rare-luck-passes.sh`, for the first of the kinds that are left. The others come from reading.
+**Test.** `edits::a_failure_that_needs_very_rare_ties_confirms_a_fix_only_while_they_keep_their_order`. It fails with the command of a4b9cde2.
+
+**Fixed at its root.** The doubts above are gone. A pass now needs [rediscovery](../rediscovery.md), which has no theory of the edit, and a failure that is too rare or has no measurement is stale. What no number of runs can show is in
+[XA1](XA1-edit-makes-a-bug-rarer.md). Tests: `rediscovery::a_copy_whose_race_has_moved_to_another_datagram_is_found` and `rediscovery::one_more_draw_from_a_generator_of_the_scenarios_own_is_no_fix`.

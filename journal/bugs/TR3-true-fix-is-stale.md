@@ -1,8 +1,6 @@
 # TR3. A true fix can be stale, and so would any fresh failure be
 
-Status: open
-
-A bug that needs both a node's value and a torn write is fixed. The kinds under "What is left" are open.
+Status: fixed
 
 **Found by** a reading of the README's limits, which had it without an id.
 
@@ -24,4 +22,6 @@ A bug that needs both a node's value and a torn write is fixed. The kinds under 
 In each of these the harmless edit and the fix look alike, and stale is the true answer to what is known. The cost is a red test.
 
 **Test.** `trials::a_failure_that_needs_a_value_and_a_torn_write_outlives_an_edit_of_both_but_not_its_fix`. It fails with the command of a4b9cde2. An older test had demanded that such a fix be stale. It now does so for a pair that is too rare to try.
-Expected to fail: `tests/open-bugs/trials/rare-value-is-stale.sh`.
+
+**Fixed at its root.** Fresh runs vary everything at once, and are measured for two minutes of processor time or for `--effort` (see [rediscovery](../rediscovery.md)). If that is too little, `seedbed keep --confirm` turns the test green.
+Test: `trials::a_failure_that_is_too_rare_to_measure_is_red_until_its_fix_is_confirmed`.

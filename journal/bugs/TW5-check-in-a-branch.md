@@ -11,3 +11,6 @@ Status: fixed
 **Fix.** That rule is undone for `check`, and stays for windows and waits, which seldom stand in such a branch. The two edits give the same run, and a true fix that is red for ever was judged worse than a removed check that passes. The latter is in TO2.
 
 **Test.** `edits::a_fix_may_open_a_window_later_or_skip_a_check_and_outlives_one_more_node`. It has not been run without the fix; the tester's script was.
+
+**Later.** Such a fix passes if a fresh run still reaches the check. If none does, it looks just like a removed check, and is stale. That is no longer red for ever, since there is `keep --confirm` (see [rediscovery](../rediscovery.md)).
+The tests are now `edits::a_fix_may_open_a_window_later_or_skip_a_check_that_other_runs_reach_and_outlives_one_more_node` and `edits::a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed`.

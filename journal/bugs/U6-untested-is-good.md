@@ -16,3 +16,5 @@ which stops git. A stale schedule whose full search finds nothing is still good:
 A mistyped flag at first still exited 2, and now gives 128 too.
 
 **Test.** `trials::code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it`.
+
+**Later.** A commit is now good only after [rediscovery](../rediscovery.md). Test: `trials::a_pass_says_what_it_rules_out_and_needs_a_measurement`.

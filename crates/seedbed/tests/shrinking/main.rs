@@ -7,7 +7,7 @@ mod quorum;
 mod replicas;
 mod scenario;
 
-use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Run, Strategy, Which};
+use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Run, Strategy, Trace, Which};
 use seedbed_runner::{Adapted, Build, Options, Runner};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Debug, Default)]
 struct Tally {
     failures: usize,
-    stale: usize,
     nodes: [usize; 2],
     decisions: [usize; 2],
     /// The seeds whose shrunk schedule fails on the fix, and the check that fails.
@@ -41,9 +40,13 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
         };
         let unchanged = runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()).unwrap();
         assert!(matches!(unchanged, Adapted::Fail(..)), "seed {seed} no longer fails with its bug");
-        match runner.adapt(&trace, Which::Shrunk, &fix).unwrap() {
-            Adapted::Pass(..) => {}
-            Adapted::Stale(..) => tally.stale += 1,
+        // Only a failure on the fix matters here, and a measurement would be most of the test's time.
+        let unmeasured = |trace: &mut Trace| {
+            trace.artifact_mut().unwrap().rate = Some(Default::default());
+            Ok(())
+        };
+        match runner.adapt_and_measure(&mut trace.clone(), Which::Shrunk, &fix, unmeasured).unwrap() {
+            Adapted::Pass(..) | Adapted::Stale(..) => {}
             Adapted::Fail(ending, _) | Adapted::FailNearby(ending, _) => {
                 tally.wrong.push((seed, ending.conclusion.failure().unwrap().check.clone()));
             }

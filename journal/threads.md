@@ -77,7 +77,7 @@ a reply that has arrived. With those excused, 55 runs had 19 failures, and none 
 
 The kernel cannot tell a lock from an empty channel, and `std`'s locks do not record their holder. Failing whenever all threads wait would fail a node
 that has finished. Failing whenever one waits for a lock would fail the common pool whose workers share a receiver under a mutex. So the host reads the
-names of the waiting functions, once, when nothing can wake the node. It reports a deadlock if more locks are wanted than there are idle threads to hold them.
+names of the waiting functions, once, when nothing can wake the node. It first reported a deadlock if more locks were wanted than there were idle threads to hold them, and now [sees who holds them](lock-holders.md).
 
 ## What we checked
 

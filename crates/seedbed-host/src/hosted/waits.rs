@@ -202,7 +202,10 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
     // SAFETY: the caller's promise.
     let threads = unsafe { Waiter::all(kernel, coroutines) };
     let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());
-    let waits_on_futex = |thread: &Waiter<'_>| matches!(thread.state.wait, Some(Wait::Futex { .. }));
+    // A main thread that has ended is parked, which needs no symbols to tell.
+    let waits_on_futex = |thread: &Waiter<'_>| {
+        thread.meaning != Meaning::Finished && matches!(thread.state.wait, Some(Wait::Futex { .. }))
+    };
     WAS_BLIND.set(WAS_BLIND.get() || threads.iter().any(waits_on_futex) && executable::is_stripped());
     let with_holders = |lock| {
         let holders = holders::of(lock)?;

@@ -24,7 +24,7 @@ pub enum Traffic {
         /// Whether the sender wants to hear of a closed port.
         wants_errors: bool,
     },
-    /// The node read it. This is reported only [on request](Kernel::report_reads).
+    /// The node read it. This is reported only [on request](crate::Kernel::report_reads).
     Received {
         /// The sender's address.
         source: SocketAddr,

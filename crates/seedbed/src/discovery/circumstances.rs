@@ -8,6 +8,7 @@
 //! around it, so that a passing fault does not split a group. And a phrase is as narrow as can be seen from outside the
 //! node, so that a known bug leaves the neighbouring phrases free for new ones.
 
+use super::excuses::Excuses;
 use super::history::{History, Lookup, Request};
 use super::observation::EndedRequest;
 use seedbed_format::NodeId;
@@ -69,7 +70,7 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
         UNSENT_ON_RENEWAL
     } else if outstayed.is_some() {
         "left unsent when the peer's handshake began their session"
-    } else if !history[node].is_steady_since(last_handshake.unwrap_or(request.started)) {
+    } else if !history.is_live(node, last_handshake.unwrap_or(request.started)) {
         "after its node was paused"
     } else if progress.challenged && progress.handshake_sent_at.is_none() && request.answers.is_empty() {
         "with the peer's challenge unanswered"
@@ -81,7 +82,7 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
         "after a handshake was sent"
     } else if !progress.sent {
         "with nothing sent"
-    } else if peer.is_some_and(|peer| history.lost_since(node, peer, request.started)) {
+    } else if history.is_excused(Excuses::FAULT_ON_LINK, node, peer, request.started) {
         "with no response after a fault on the link"
     } else {
         "with no response"

@@ -2,7 +2,7 @@
 
 pub(super) use super::checks::Check;
 use super::checks::CheckSet;
-use super::history::Member;
+use super::history::{Member, OfPair};
 use super::judge::Judge;
 use super::observation::{MemberDatagram, Observation};
 use super::rules::Rule;
@@ -272,7 +272,7 @@ impl Fixture {
     }
 
     pub fn forge_as(&mut self, from: NodeId, to: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
-        self.judge.history.note_forgery(from, to);
+        self.judge.history.disturbances.note_pair(from, to, OfPair::Forged, self.judge.history.now);
         self.judge.history.handle_forgery(from, to, kind);
         self.lose(from, to)
     }
@@ -329,11 +329,11 @@ impl Fixture {
     }
 
     pub fn lose(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
-        self.chat(from, to).see(Observation::Disturbed { from, to, lost: true })
+        self.chat(from, to).see(Observation::Disturbed { from, to, kind: OfPair::Lost })
     }
 
     pub fn delay(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
-        self.chat(from, to).see(Observation::Disturbed { from, to, lost: false })
+        self.chat(from, to).see(Observation::Disturbed { from, to, kind: OfPair::Slow })
     }
 
     pub fn hold(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {

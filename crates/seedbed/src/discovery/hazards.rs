@@ -3,7 +3,7 @@
 //! The checks take a datagram to come from the node that sent it, and to be meant for the node that it reaches. This
 //! keeps from them the datagrams for which that is not so.
 
-use super::history::History;
+use super::history::{History, OfNode, OfPair};
 use super::judge::Judge;
 use super::observation::Observation;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -49,7 +49,7 @@ impl Hazards {
                 if self.displaced.contains(&datagram.from)
                     && self.sources.insert((datagram.from, node), datagram.source) != Some(datagram.source)
                 {
-                    disturb(judge, datagram.from, node, false);
+                    disturb(judge, datagram.from, node, OfPair::Rebound);
                 }
             }
             Happening::Sent(datagram, _) => {
@@ -73,7 +73,7 @@ impl Hazards {
             Happening::Machine(MachineChange::Impaired(Impairment::Nat(_))) => {
                 self.displaced.insert(node);
                 if judge.history.member(node).is_some() {
-                    judge.history[node].has_moved = true;
+                    judge.history.disturbances.begin(node, OfNode::Moved);
                 }
             }
             _ => {}
@@ -85,8 +85,8 @@ impl Hazards {
     fn deceive(&mut self, node: NodeId, senders: [Option<NodeId>; 2], judge: &mut Judge) {
         self.deceived_at.insert(node, judge.history.now);
         for from in senders.into_iter().flatten().filter(|&from| from != node) {
-            disturb(judge, from, node, true);
-            judge.history.note_forgery(from, node);
+            disturb(judge, from, node, OfPair::Lost);
+            judge.history.disturbances.note_pair(from, node, OfPair::Forged, judge.history.now);
         }
     }
 
@@ -114,8 +114,8 @@ impl Hazards {
     }
 }
 
-fn disturb(judge: &mut Judge, from: NodeId, to: NodeId, lost: bool) {
+fn disturb(judge: &mut Judge, from: NodeId, to: NodeId, kind: OfPair) {
     if judge.history.member(from).and(judge.history.member(to)).is_some() {
-        judge.see(Observation::Disturbed { from, to, lost });
+        judge.see(Observation::Disturbed { from, to, kind });
     }
 }

@@ -65,7 +65,7 @@ impl Judge {
         let (now, position, member) = (self.history.now, self.history.position, &mut self.history[node]);
         match *event {
             WireEvent::OpenerSent { peer } => member.opener_sent(peer, now),
-            WireEvent::ChallengeSent { peer } => member.challenge_sent(peer, now),
+            WireEvent::ChallengeSent { peer } => self.history.challenge_sent(node, peer),
             WireEvent::RequestSent { peer, to, ref query, wire_id } => {
                 let deadline = member.profile.request_deadline;
                 if member.request_sent(peer, to, query, wire_id, now, position)
@@ -82,7 +82,7 @@ impl Judge {
                 }
             }
             WireEvent::ReplyArrived { peer, wire_id, ref records } => {
-                if let Some(request) = member.reply_arrived(peer, wire_id, now)
+                if let Some(request) = self.history.reply_arrived(node, peer, wire_id)
                     && self.unanswered_on_wire.close(
                         node,
                         |&open| open == (peer, wire_id),
@@ -107,15 +107,7 @@ impl Judge {
 
     fn see_end(&mut self, node: NodeId, request: &Request, reply: &Reply, inferred: bool) {
         let peer = self.history.node_of(request.peer);
-        let undisturbed = peer.is_some_and(|peer| self.history.has_no_excuse(node, request, peer));
-        self.see(Observation::RequestOver(&EndedRequest {
-            node,
-            request,
-            reply,
-            peer,
-            undisturbed,
-            inferred,
-        }));
+        self.see(Observation::RequestOver(&EndedRequest { node, request, reply, peer, inferred }));
     }
 
     /// Whether any command has yet to take effect.

@@ -6,6 +6,7 @@
 use super::checks::{Check, SAMPLE_INTERVAL};
 use super::findings::{CheckAlarm, Violation};
 use super::hazards::Hazards;
+use super::history::OfPair;
 use super::judge::Judge;
 use super::kit::{Shared, State};
 use super::observation::{MemberDatagram, Observation, canonical};
@@ -73,7 +74,8 @@ impl Monitor<Event> for KitMonitor {
                 let is_booting =
                     receiver.is_some_and(|to| to.addr == Some(datagram.destination) && !to.is_ready());
                 if loss != Loss::Unreachable || is_booting {
-                    disturb(judge, datagram, ![Loss::Down, Loss::Unreachable].contains(&loss));
+                    let is_unreceived = [Loss::Down, Loss::Unreachable].contains(&loss);
+                    disturb(judge, datagram, if is_unreceived { OfPair::Unreceived } else { OfPair::Lost });
                 }
             }
             _ if judge.history.member(node).is_none() => {}
@@ -92,7 +94,7 @@ impl Monitor<Event> for KitMonitor {
                 land(judge, datagram, mark);
                 let again = mark == Some(Mark::Copy);
                 if again || is_slow(now - datagram.sent) {
-                    disturb(judge, datagram, false);
+                    disturb(judge, datagram, if again { OfPair::Copied } else { OfPair::Slow });
                 }
                 judge.history.handling = None;
                 let astray = self.hazards.is_astray(datagram, &judge.history, review.view);
@@ -110,10 +112,11 @@ impl Monitor<Event> for KitMonitor {
                 }
             }
             Happening::Delayed(datagram, latency) if is_slow(latency) => {
-                disturb(judge, datagram, false);
-                datagram
-                    .to
-                    .inspect(|&to| judge.history.note_delay(datagram.from, to, datagram.sent + latency));
+                disturb(judge, datagram, OfPair::Slow);
+                if let Some(to) = datagram.to {
+                    let due = datagram.sent + latency;
+                    judge.history.disturbances.note_pair(datagram.from, to, OfPair::Delayed, due);
+                }
             }
             Happening::Timer(_) => {
                 judge.history.handling = None;
@@ -222,7 +225,7 @@ impl Monitor<Event> for KitMonitor {
 
 fn sample(judge: &mut Judge, view: View<'_>) {
     for node in view.nodes() {
-        if judge.history.member(node).is_some_and(|member| member.steady_since().is_some()) {
+        if judge.history.member(node).is_some() && judge.history.is_live(node, judge.history.now) {
             judge.see(Observation::Sampled {
                 node,
                 bytes: view.live_bytes(node),
@@ -249,9 +252,9 @@ fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>)
     }
 }
 
-fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
+fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, kind: OfPair) {
     if let Some(MemberDatagram { from, to, .. }) = between_members(judge, datagram, &[]) {
-        judge.see(Observation::Disturbed { from, to, lost });
+        judge.see(Observation::Disturbed { from, to, kind });
     }
 }
 

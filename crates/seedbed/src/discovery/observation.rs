@@ -1,6 +1,7 @@
 //! What the stock checks are shown: the simulator's observations of discovery nodes, and nothing else.
 
-use super::history::{Lookup, Request};
+use super::history::{History, Lookup, OfNode, OfPair, Request};
+use super::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
@@ -31,19 +32,22 @@ pub(super) struct EndedRequest<'a> {
     pub reply: &'a Reply,
     /// The node that was asked, if it has published a record.
     pub peer: Option<NodeId>,
-    /// Whether the request went to that node's address, and nothing excuses a failure.
-    pub undisturbed: bool,
     /// Whether this end is inferred from the wire. `reply` is then what reached the node, not what it made of that.
     pub inferred: bool,
 }
 
 impl EndedRequest<'_> {
-    pub fn undisturbed_peer(&self) -> Option<NodeId> {
-        self.peer.filter(|_| self.undisturbed)
+    /// The node that was asked, if the request went to its address and nothing since its start excuses the rule.
+    #[inline]
+    pub fn undisturbed_peer(&self, rule: Rule, history: &History) -> Option<NodeId> {
+        let &EndedRequest { node, request, peer, .. } = self;
+        peer.filter(|&peer| {
+            history[peer].addr == Some(request.to) && !history.is_excused(rule, node, peer, request.started)
+        })
     }
 }
 
-/// One observation. Checks see it before the [`History`](super::history::History) takes it in.
+/// One observation. Checks see it before the [`History`] takes it in.
 #[derive(Clone, Copy)]
 pub(super) enum Observation<'a> {
     Booted {
@@ -103,11 +107,11 @@ pub(super) enum Observation<'a> {
         again: bool,
         astray: bool,
     },
-    /// A fault touched a datagram, either as it left or as it arrived. `lost` marks a loss in the network.
+    /// A fault touched a datagram, either as it left or as it arrived.
     Disturbed {
         from: NodeId,
         to: NodeId,
-        lost: bool,
+        kind: OfPair,
     },
     /// A datagram is held back. How late it will be is not known until it is `Released`.
     Held {
@@ -148,6 +152,17 @@ pub(super) enum Observation<'a> {
 }
 
 impl Observation<'_> {
+    /// The disturbances of its node that begin with it.
+    pub fn begins(self) -> &'static [OfNode] {
+        match self {
+            Observation::Crashed { .. } => &[OfNode::Down],
+            Observation::Paused { is_stall: false, .. } => &[OfNode::Paused],
+            Observation::Paused { is_stall: true, .. } => &[OfNode::Paused, OfNode::Stalled],
+            Observation::Muted { is_mute: true, .. } => &[OfNode::Muted],
+            _ => &[],
+        }
+    }
+
     /// The node that acts, or is acted on.
     pub fn node(self) -> NodeId {
         use Observation::*;

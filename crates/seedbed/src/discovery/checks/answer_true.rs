@@ -170,7 +170,7 @@ impl Answer<'_> {
         let member = self.member();
         let is_owed = |peer, entry: &TableEntry| match member.failures_tolerated() {
             Some(limit) => entry.confirmed_at.is_some() && entry.failures_most < limit,
-            None => self.history.is_trusted(self.node, peer, entry),
+            None => self.history.is_trusted(Rule::AnswerHasLivePeers, self.node, peer, entry),
         };
         let missing = member.table.iter().filter(|&(&peer, entry)| {
             self.is_asked_for(peer)

@@ -6,6 +6,7 @@
 use super::duties::Duties;
 use super::partial_replies::{Part, must_keep_parts};
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
 use crate::discovery::history::NodeMap;
 use crate::discovery::observation::MemberDatagram;
 use seedbed_format::NodeId;
@@ -22,6 +23,12 @@ struct Owed {
     /// The request to end. Without one, the node must answer the peer.
     request: Option<RequestId>,
     arrived_at: VirtualTime,
+}
+
+impl Owed {
+    fn rule(&self) -> Rule {
+        if self.request.is_some() { Rule::ReplyAccepted } else { Rule::RequestAnswered }
+    }
 }
 
 /// An answer that is on its way to an open request.
@@ -58,8 +65,7 @@ impl Checker for DeliveryHandled {
         match seen {
             Observation::Delivered { datagram, again, astray } => {
                 self.defer_latest(history, findings);
-                // Only a node with a stalled thread gets a datagram while it counts as paused. A timer may then overtake it.
-                if !history[datagram.to].is_paused() {
+                if !history.is_excused(Excuses::TIMER_MAY_OVERTAKE, datagram.to, None, history.now) {
                     self.delivered(datagram, again, astray, history, findings);
                 }
             }
@@ -98,13 +104,11 @@ impl Checker for DeliveryHandled {
                     must_have_waited(ended, history, findings);
                 }
             }
-            Observation::Muted { node, is_mute: true } => {
-                self.latest.take_if(|(debtor, _)| *debtor == node);
-                self.duties.close_all(node, |_| true, findings);
-            }
-            Observation::Paused { node, .. } => _ = self.latest.take_if(|(debtor, _)| *debtor == node),
             Observation::Booted { node, .. } => self.coming.get_mut(node).clear(),
             _ => {}
+        }
+        if !seen.begins().is_empty() {
+            self.release(seen, history, findings);
         }
         if let Some((node, owed)) = self.duties.overdue(seen, history, findings) {
             report(node, owed, history, findings);
@@ -113,6 +117,15 @@ impl Checker for DeliveryHandled {
 }
 
 impl DeliveryHandled {
+    /// Drops what a node owes, if the disturbance that is beginning excuses it.
+    fn release(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        let is_excused = |owed: &Owed| history.begins_excuse(owed.rule(), seen);
+        let may_be_overtaken = history.begins_excuse(Excuses::TIMER_MAY_OVERTAKE, seen);
+        self.latest
+            .take_if(|(debtor, owed)| *debtor == seen.node() && (may_be_overtaken || is_excused(owed)));
+        self.duties.close_all(seen.node(), is_excused, findings);
+    }
+
     fn delivered(
         &mut self,
         datagram: MemberDatagram<'_>,
@@ -125,20 +138,20 @@ impl DeliveryHandled {
         // A node may say nothing of a packet that it cannot read while its last challenge is unanswered.
         // That may be one which it failed to send. Nor does a challenge show, if it goes to an address's new owner.
         let member = &history[node];
-        let may_ignore = || {
+        let may_ignore = |rule: Rule| {
             astray
                 || history.challenges.may_be_open(node, peer, member.unpaused(history.now))
-                || member.has_been_mute_since(history.now - member.profile.settling)
+                || history.is_excused(rule, node, None, history.now)
         };
         let can_answer = !again && member.is_ready() && Rule::RequestAnswered.judges(&member.profile);
         match label.kind {
             kind::Opener | kind::Ping | kind::FindNodes | kind::TalkRequest
-                if can_answer && !may_ignore() =>
+                if can_answer && !may_ignore(Rule::RequestAnswered) =>
             {
                 findings.exercise(Rule::RequestAnswered);
                 self.latest = Some((node, Owed { peer, request: None, arrived_at: history.now }));
             }
-            kind::Pong | kind::Nodes | kind::TalkReply if may_ignore() => {
+            kind::Pong | kind::Nodes | kind::TalkReply if may_ignore(Rule::ReplyAccepted) => {
                 self.coming.get_mut(node).retain(|coming| coming.peer != peer);
             }
             kind::Pong | kind::Nodes | kind::TalkReply => {
@@ -202,7 +215,7 @@ impl DeliveryHandled {
         let member = &history[node];
         let was_held_up = |owed: &Owed| {
             member.has_just_read(owed.arrived_at, history.now)
-                || member.has_been_paused_since(owed.arrived_at)
+                || history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at)
         };
         self.duties.close_all(node, |owed| is_paid(owed) && (!is_prompt || was_held_up(owed)), findings);
     }
@@ -242,13 +255,11 @@ fn report(
 fn must_have_waited(ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, reply: Reply::Missing, peer, .. } = ended else { return };
     let member = &history[node];
-    // When one request times out, a node may give up on all its requests to that peer. After a stall, it is unknown what
-    // the node is handling and when it began to wait.
+    // When one request times out, a node may give up on all its requests to that peer.
     if history.prompted_by(node).is_some()
         || !Rule::WaitsForReply.judges(&member.profile)
         || member.may_have_waited_before(request)
-        || member.has_been_stalled_since(request.started)
-        || member.may_have_escaped_tap_since(request.started)
+        || history.is_excused(Rule::WaitsForReply, node, None, request.started)
     {
         return;
     }

@@ -35,10 +35,7 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
     if !lookup.calm && history.now + request_deadline >= lookup.started + lookup_deadline {
         return;
     }
-    // A tap does not see timeouts. After a stall, one may end a request before it is sent, or after its reply was read.
-    let is_hidden =
-        member.has_been_stalled_since(lookup.started) || member.may_have_escaped_tap_since(lookup.started);
-    if !member.profile.reports.lookup_requests && is_hidden {
+    if history.is_excused(Rule::LookupFindsClosest, node, None, lookup.started) {
         return;
     }
     findings.exercise(Rule::LookupFindsClosest);

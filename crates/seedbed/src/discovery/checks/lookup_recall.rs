@@ -48,13 +48,13 @@ impl Checker for LookupRecall {
 impl Batch {
     fn add(&mut self, node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History) {
         let is_found = |peer: PeerTag| found.iter().any(|record| record.peer() == peer);
-        let others = history.members().filter(|member| member.is_steady_since(lookup.started));
+        let others = history.live_members(lookup.started);
         let mut live: Vec<_> =
             others.filter_map(Member::tag).filter(|&peer| Some(peer) != history[node].tag()).collect();
         live.sort_unstable_by_key(|peer| peer.distance(lookup.target));
         let mut chains = Chains::from(node, lookup.started, history);
         // Even now a request can fail with an excuse, as when a small cache has lost the session.
-        let is_disturbed = |peer| !history.undisturbed(node, peer, lookup.started);
+        let is_disturbed = |peer: NodeId| history.is_excused(Rule::LookupRecall, node, peer, lookup.started);
         let is_excused =
             |peer| lookup.unanswered.contains(&peer) && history.node_of(peer).is_some_and(is_disturbed);
         let is_owed = |&peer: &PeerTag| is_found(peer) || (!is_excused(peer) && chains.lead_to(peer));

@@ -107,7 +107,7 @@ fn bad_request_on_wire(node: NodeId, lookup: &Lookup, peer: PeerTag, history: &H
     let member = &history[node];
     let mut closer = closer(lookup, &lookup.named, peer);
     closer.retain(|&other| Some(other) != member.tag());
-    let open = member.awaited_on_wire(lookup.id, history.now);
+    let open = history.awaited_on_wire(node, lookup.id);
     if let Some(limit) = member.profile.lookup_parallelism.filter(|&limit| open > limit) {
         Some(too_many_open(limit, peer, history))
     } else if closer.len() >= lookup.size
@@ -185,7 +185,7 @@ fn stalled(node: NodeId, lookup: &Lookup, next: &str, history: &History) -> Opti
     let member = &history[node];
     let idle = member.unpaused(history.now) - lookup.active_at;
     (idle > member.profile.request_deadline + member.profile.settling
-        && !member.may_have_escaped_tap_since(lookup.started))
+        && !history.is_excused(Rule::LookupKeepsMoving, node, None, lookup.started))
     .then(|| (STALLED, None, format!("did nothing for {idle:?} before it {next}")))
 }
 

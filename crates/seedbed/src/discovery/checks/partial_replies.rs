@@ -42,7 +42,7 @@ pub(super) fn must_keep_parts(
     let Some(arrived_at) = parts.iter().map(|part| part.arrived_at).min() else { return };
     if reply.is_complete()
         || !Rule::PartialReplyKept.judges(&member.profile)
-        || member.has_been_stalled_since(arrived_at)
+        || history.is_excused(Rule::PartialReplyKept, node, None, arrived_at)
     {
         return;
     }

@@ -86,7 +86,9 @@ impl Recovers {
     fn pinged(&mut self, ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
         let &EndedRequest { node, request, .. } = ended;
         let Member { profile, table, .. } = &history[node];
-        let Some(peer) = ended.undisturbed_peer().filter(|_| profile.refreshes_records) else {
+        let Some(peer) =
+            ended.undisturbed_peer(Rule::RefreshesRecords, history).filter(|_| profile.refreshes_records)
+        else {
             return;
         };
         let Some(&Record { seq, .. }) = history[peer].record.as_ref() else { return };
@@ -117,7 +119,8 @@ fn must_find_someone(
     findings: &mut Findings,
 ) {
     let member = &history[node];
-    if !Rule::LookupFindsSomeone.judges(&member.profile) || member.may_have_escaped_tap_since(lookup.started)
+    if !Rule::LookupFindsSomeone.judges(&member.profile)
+        || history.is_excused(Rule::LookupFindsSomeone, node, None, lookup.started)
     {
         return;
     }
@@ -141,8 +144,9 @@ fn still_alone(node: NodeId, history: &History, findings: &mut Findings) {
     let calm = history.calm();
     let reachable = |record: &Record| {
         let bootnode = history.node_of(record.id.tag())?;
-        (history[bootnode].addr == Some(record.addr) && history.undisturbed(node, bootnode, calm))
-            .then_some(bootnode)
+        (history[bootnode].addr == Some(record.addr)
+            && !history.is_excused(Rule::Rejoins, node, bootnode, calm))
+        .then_some(bootnode)
     };
     if let Some(bootnode) = history[node].bootnodes.iter().find_map(reachable) {
         let (name, bootnode_name) = (&history[node].name, &history[bootnode].name);
@@ -155,7 +159,7 @@ fn refresh_is_due(node: NodeId, refresh: &Refresh, history: &History, findings: 
     let &Refresh { peer, seq, pinged_at } = refresh;
     let held = history[peer].tag().and_then(|tag: PeerTag| history[node].table.get(&tag));
     if let Some(held) = held.filter(|held| held.seq < seq && held.since <= pinged_at)
-        && history.undisturbed(node, peer, pinged_at)
+        && !history.is_excused(Rule::RefreshesRecords, node, peer, pinged_at)
     {
         let message = format!(
             "{} pinged {} at {pinged_at} and still holds its record {}, though {seq} is out",

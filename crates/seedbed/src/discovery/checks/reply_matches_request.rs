@@ -4,6 +4,7 @@
 //! must come from such an answer. A stray reply that says just what the true one has already brought cannot be told from it.
 
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
 use seedbed_node::discovery::RecordTags;
 
 const CHECK: Check = Check::ReplyMatchesRequest;
@@ -24,9 +25,10 @@ impl Checker for ReplyMatchesRequest {
 
 fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
+    let is_excused = || history.is_excused(Rule::ReplyMatchesRequest, node, peer, request.started);
     if request.wire_id.is_none() || !history[peer].profile.reports.answers {
         // Whatever the nodes report, the simulator knows whether anything came.
-        if !request.progress.heard && !history.forged_since(node, peer, request.started) {
+        if !request.progress.heard && !is_excused() {
             let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
             let message = format!(
                 "{name}'s request {id} ended with a reply, though nothing has arrived from {peer_name}"
@@ -47,8 +49,8 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
     // An answer is known by the instant at which it left, unless its parts can have left later.
     let has_none_arrived = !request.answers.iter().any(|answer| answer.has_arrived)
         && history[peer].answers_at_once == Some(true)
-        && !history[peer].has_been_paused_since(request.started)
-        && !history.forged_since(node, peer, request.started);
+        && !history.is_excused(Excuses::HELD_UP, peer, None, request.started)
+        && !is_excused();
     if has_none_arrived || request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
             format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");

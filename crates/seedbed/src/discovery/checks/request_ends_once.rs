@@ -115,7 +115,7 @@ fn is_free_to_ask(node: NodeId, peer: PeerTag, history: &History) -> bool {
 fn report_unsent(node: NodeId, id: RequestId, history: &History, findings: &mut Findings) {
     let member = &history[node];
     let Some(request) = member.request(id) else { return };
-    if !member.has_been_mute_since(request.started - member.profile.settling) {
+    if !history.is_excused(Rule::RequestIsSent, node, None, request.started) {
         let peer = history.name_of(request.peer);
         let message = format!(
             "{} has sent nothing for its request {} to {peer}, begun at {}",

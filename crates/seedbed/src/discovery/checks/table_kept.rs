@@ -4,6 +4,7 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Handling, Member};
 use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
@@ -114,8 +115,9 @@ impl TableKept {
         };
         let peer = &history[handshake.peer];
         // A peer may be unable to outbid a record of its old address that it does not remember.
-        if peer.is_steady_since(handshake.opened_at)
-            && !(peer.may_have_forgotten_a_record && peer.has_moved)
+        let may_be_outbid = peer.may_have_forgotten_a_record && has_moved(handshake.peer, history);
+        if !may_be_outbid
+            && !history.is_excused(Rule::SessionPeerStored, node, handshake.peer, handshake.opened_at)
             && let Some(record) = peer.record.as_ref().filter(|record| record.id.tag() == tag)
             // A node may decline a record that gives another address than the one that it heard from.
             && record.addr == canonical(source)
@@ -138,7 +140,7 @@ impl TableKept {
             }
             if member.profile.upkeep.adopts_relayed_records
                 && matches!(request.origin, Origin::Lookup(_))
-                && (ended.undisturbed || !ended.inferred)
+                && (!ended.inferred || ended.undisturbed_peer(Rule::RelayedRecordAdopted, history).is_some())
             {
                 for (peer, low_bits) in records.iter().map(|record| (record.peer(), record.seq())) {
                     if let Some(seq) =
@@ -219,6 +221,10 @@ fn newer_seq(held: u64, low_bits: u32) -> Option<u64> {
     held.checked_add_signed(ahead.into()).filter(|&seq| seq > held)
 }
 
+fn has_moved(node: NodeId, history: &History) -> bool {
+    history.is_excused(Excuses::MOVED, node, None, history.now)
+}
+
 fn bucket_max(member: &Member) -> usize {
     member.profile.bucket_size.max(BUCKET_MAX)
 }
@@ -247,7 +253,11 @@ fn neglected(
     let (member, name) = (&history[node], history.name_of(peer));
     let entry = member.table.get(&peer);
     let is_older = |seq| entry.is_some_and(|entry| entry.seq < seq);
-    let is_undisturbed = || history.node_of(peer).is_some_and(|peer| history.undisturbed(node, peer, since));
+    let is_undisturbed = || {
+        history
+            .node_of(peer)
+            .is_some_and(|peer| !history.is_excused(Rule::PingersRecordFetched, node, peer, since))
+    };
     match change {
         Change::Admit { seq } if is_older(seq) => Some((
             "a handshake did not bring the peer's newer record",
@@ -287,10 +297,10 @@ fn must_have_failed(node: NodeId, peer: PeerTag, history: &History, findings: &m
     findings.exercise(Rule::LivePeerKept);
     let is_too_soon = match member.failures_tolerated() {
         Some(limit) => entry.failures_most < limit,
-        None => history.is_trusted(node, peer, entry),
+        None => history.is_trusted(Rule::LivePeerKept, node, peer, entry),
     };
     // A node may drop a peer that turns up at another address than its record's.
-    let has_moved = history.node_of(peer).is_some_and(|peer| history[peer].has_moved);
+    let has_moved = history.node_of(peer).is_some_and(|peer| has_moved(peer, history));
     let (cause, flaw) = if is_too_soon {
         ("a peer was evicted too soon", format!("which had failed {} requests in a row", entry.failures_most))
     } else if member.profile.upkeep.evicts_only_for_room && member.room_for(peer) > 0 && !has_moved {

@@ -7,6 +7,7 @@
 
 use super::{Checker, EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
+use crate::discovery::excuses::Excuses;
 
 #[derive(Default)]
 pub(super) struct UndisturbedRequestSucceeds;
@@ -21,13 +22,12 @@ impl Checker for UndisturbedRequestSucceeds {
 
 /// Fails the rule's check if the request failed with no excuse.
 pub(super) fn must_succeed(rule: Rule, ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
-    let (&EndedRequest { node, request, reply, .. }, Some(peer)) = (ended, ended.undisturbed_peer()) else {
-        return;
-    };
+    let &EndedRequest { node, request, reply, .. } = ended;
+    let Some(peer) = ended.undisturbed_peer(rule, history) else { return };
     findings.exercise(rule);
     let cut_short = request.over_parts_limit && reply.records().is_some();
     if !reply.is_complete() && !cut_short {
-        let losses = if history.lost_since(node, peer, request.started) {
+        let losses = if history.is_excused(Excuses::FAULT_ON_LINK, node, peer, request.started) {
             "only one datagram was lost"
         } else {
             "nothing disturbed them"

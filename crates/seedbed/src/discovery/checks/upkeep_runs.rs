@@ -5,10 +5,12 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::{Lookup, Member, NodeMap, TableEntry};
+use crate::discovery::excuses::Excuses;
+use crate::discovery::history::{Lookup, NodeMap, TableEntry};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, Origin, PeerTag, Query, RecordTags, WireEvent};
+use std::time::Duration;
 
 const CHECK: Check = Check::UpkeepRuns;
 
@@ -108,7 +110,7 @@ impl UpkeepRuns {
         let is_bootnode = |peer: &PeerTag| member.bootnodes.iter().any(|record| record.id.tag() == *peer);
         if *self.has_saved.get_mut(node)
             && !lookup.heard_from.iter().any(is_bootnode)
-            && !member.may_have_escaped_tap_since(lookup.started)
+            && !history.is_excused(Rule::SavesPeers, node, None, lookup.started)
         {
             findings.exercise(Rule::SavesPeers);
             if found.is_empty() && lookup.unanswered.iter().all(is_bootnode) {
@@ -130,7 +132,7 @@ impl UpkeepRuns {
     fn must_have_looked_up(&mut self, node: NodeId, history: &History, findings: &mut Findings) {
         let member = &history[node];
         let Some(within) = member.profile.upkeep.looks_up_within else { return };
-        if history.now > steady_from(member, history) + within {
+        if has_had_time(Rule::RefreshesTable, node, within, history) {
             findings.exercise(Rule::RefreshesTable);
             if history.now > *self.looked_up_at.get_mut(node) + within {
                 let message = format!("{} has begun no lookup of its own for {within:?}", member.name);
@@ -144,9 +146,9 @@ fn is_fetch(query: &Query) -> bool {
     matches!(query, Query::FindNodes(distances) if distances[..] == [0])
 }
 
-/// The time from which nothing has kept a running node from its upkeep.
-fn steady_from(member: &Member, history: &History) -> VirtualTime {
-    history.calm().max(member.steady_since().unwrap_or(VirtualTime::NEVER))
+/// Whether nothing has kept a node from its upkeep for longer than this, in the calm tail.
+fn has_had_time(rule: Rule, node: NodeId, time: Duration, history: &History) -> bool {
+    history.now > history.calm() + time && !history.is_excused(rule, node, None, history.now - time)
 }
 
 fn must_need_record(node: NodeId, tag: PeerTag, history: &History, findings: &mut Findings) {
@@ -160,7 +162,7 @@ fn must_need_record(node: NodeId, tag: PeerTag, history: &History, findings: &mu
     let decided_at = history.now - member.profile.request_deadline;
     if history[peer].record.as_ref().is_some_and(|record| record.content == entry.content)
         && entry.stored_at < decided_at
-        && history.undisturbed(node, peer, decided_at)
+        && !history.is_excused(Rule::FetchesOnlyNewer, node, peer, decided_at)
     {
         let message = format!(
             "{} asked {} for its record, which it has held since {}",
@@ -177,7 +179,7 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
         return;
     };
     let within = base + upkeep.time_per_check * member.table_peak as u32 + member.profile.request_deadline;
-    if history.now <= steady_from(member, history) + within {
+    if !has_had_time(Rule::ChecksPeers, node, within, history) {
         return;
     }
     findings.exercise(Rule::ChecksPeers);
@@ -187,7 +189,7 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
             || (entry.came_by_handshake
                 && !entry.has_ever_failed
                 && history.node_of(peer).is_some_and(|peer| {
-                    !history[peer].has_moved && history.undisturbed(node, peer, entry.since)
+                    !history.is_excused(Excuses::UNSEEN_FAILED_CHECK, node, peer, entry.since)
                 }))
     };
     let neglected = member.table.iter().filter(|&(&peer, entry)| {

@@ -7,6 +7,7 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Challenge, Member, NodeMap};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
@@ -104,10 +105,10 @@ impl Checker for ValidHandshakeAccepted {
                 let was_unread = |owed: &Owed| since <= owed.arrived_at && owed.expires_at <= now;
                 self.deferred.close_all(node, was_unread, findings);
             }
-            Observation::Muted { node, is_mute: true } if history[node].profile.reports.wire => {
-                self.deferred.close_all(node, |_| true, findings);
-            }
             Observation::AlarmRang { .. } => self.settle(history, findings),
+            _ if !seen.begins().is_empty() && history.begins_excuse(Rule::HandshakeAccepted, seen) => {
+                self.deferred.close_all(seen.node(), |_| true, findings);
+            }
             _ => {}
         }
         self.deferred.overdue(seen, history, findings).inspect(|(_, owed)| owed.report(history, findings));
@@ -121,8 +122,7 @@ impl Pace {
         if label.kind == kind::Challenge {
             let lifetime = member.profile.challenge_lifetime;
             let was_held_up = self.released_at == Some(now) && history.handled_by(from).is_none();
-            // A challenge that it failed to send may be sent again.
-            if was_held_up || member.is_paused() || member.has_been_mute_since(now - lifetime) {
+            if was_held_up || history.is_excused(Excuses::LATE_CHALLENGE, from, None, now) {
                 self.late_challenges.retain(|&sent| now < sent + lifetime);
                 self.late_challenges.push(now);
             }
@@ -138,7 +138,8 @@ impl ValidHandshakeAccepted {
             history.answering(node, peer).is_some_and(|handling| handling.label.kind == kind::Handshake);
         let pace = self.paces.get_mut(node);
         let paid = self.deferred.take_all(node, |owed| history[owed.peer].tag() == Some(peer), findings);
-        for owed in paid.iter().filter(|owed| !history[node].has_been_paused_since(owed.arrived_at)) {
+        let was_held_up = |owed: &Owed| history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at);
+        for owed in paid.iter().filter(|owed| !was_held_up(owed)) {
             let lag = history.now - owed.arrived_at;
             if !is_prompt {
                 pace.longest_lag = pace.longest_lag.max(lag);
@@ -150,10 +151,8 @@ impl ValidHandshakeAccepted {
 
     /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake.
     fn challenged(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
-        // While a thread was stalled, the node may have made the session and dropped it again, unseen by a tap.
-        let member = &history[node];
         let is_unseen = |owed: &Owed| {
-            owed.peer == peer && member.profile.reports.wire && member.has_been_stalled_since(owed.arrived_at)
+            owed.peer == peer && history.is_excused(Excuses::UNSEEN_SESSION, node, None, owed.arrived_at)
         };
         self.deferred.close_all(node, is_unseen, findings);
         let message = history[peer].tag().and_then(|tag| history.answering(node, tag));
@@ -163,7 +162,7 @@ impl ValidHandshakeAccepted {
             owed.peer == peer
                 && owed.sent_at <= message.sent_at
                 && owed.arrived_at + longest_lag <= history.now
-                && !history[node].has_been_stalled_since(owed.arrived_at)
+                && !history.is_excused(Excuses::OUT_OF_ORDER, node, None, owed.arrived_at)
         };
         self.deferred
             .take_all(node, is_refused, findings)
@@ -184,7 +183,7 @@ impl ValidHandshakeAccepted {
             // A challenge belongs to an address, and a NAT may have given the peer another.
             && challenge.addressing.destination == canonical(*datagram.source)
             && !pace.late_challenges.contains(&challenge.issued_at)
-            && !member.may_have_escaped_tap_since(history.now)
+            && !history.is_excused(Rule::HandshakeAccepted, challenger, None, history.now)
         {
             findings.exercise(Rule::HandshakeAccepted);
             let other_lacked_record = arrivals.iter().any(|other| {

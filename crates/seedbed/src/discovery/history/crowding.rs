@@ -9,23 +9,23 @@ use std::net::SocketAddr;
 pub(crate) struct Crowding {
     /// The address of each session and when the node last used it, the latest first.
     recent: VecDeque<(SocketAddr, VirtualTime)>,
-    /// When the node had last used the session that was forgotten last.
-    forgotten: Option<VirtualTime>,
 }
 
 impl Crowding {
     /// Notes a datagram to an address that `owners` nodes have had. A session belongs to an id and an address, and a
-    /// datagram does not show its id, so this uses a session for each of them.
-    pub fn note_send(&mut self, to: SocketAddr, owners: usize, now: VirtualTime, limit: usize) {
+    /// datagram does not show its id, so this uses a session for each of them. If one had to be forgotten, says when the
+    /// node had last used it.
+    pub fn note_send(
+        &mut self,
+        to: SocketAddr,
+        owners: usize,
+        now: VirtualTime,
+        limit: usize,
+    ) -> Option<VirtualTime> {
         self.recent.retain(|&(addr, _)| addr != to);
         (0..owners).for_each(|_| self.recent.push_front((to, now)));
-        while self.recent.len() > limit {
-            self.forgotten = self.recent.pop_back().map(|(_, used_at)| used_at);
-        }
-    }
-
-    /// Whether the node has used more sessions from `start` on than its cache holds.
-    pub fn overflowed_since(&self, start: VirtualTime) -> bool {
-        self.forgotten >= Some(start)
+        let forgotten = self.recent.get(limit).map(|&(_, used_at)| used_at);
+        self.recent.truncate(limit);
+        forgotten
     }
 }

@@ -65,15 +65,11 @@ pub(crate) struct Member {
     pub booted_at: VirtualTime,
     /// Its address, while it is up.
     pub addr: Option<SocketAddr>,
-    /// When this boot published its first record.
-    ready_at: Option<VirtualTime>,
-    /// When the present pause began, when the last one ended, and how long all the earlier ones took.
+    /// Whether this boot has published a record.
+    is_ready: bool,
+    /// When the present pause began, and how long all the earlier ones took.
     paused_at: Option<VirtualTime>,
-    pub(super) resumed_at: Option<VirtualTime>,
     paused_for: Duration,
-    /// When its last stall and its last spell of failing sends ended. Each is `NEVER` while it lasts.
-    stalled_until: Option<VirtualTime>,
-    mute_until: Option<VirtualTime>,
     /// When it last read datagrams that had waited for it, from the arrival of the first.
     pub(super) late_read: Option<Range<VirtualTime>>,
     /// When it last reported an answer, and whether each reply that it has sent left at such a time, if it has sent any.
@@ -87,9 +83,8 @@ pub(crate) struct Member {
     pub wiped: bool,
     /// Whether peers can hold a record of it that its disk does not have.
     pub may_have_forgotten_a_record: bool,
-    /// The address in its first record, and whether peers can have seen it at another: a boot's, or a NAT's.
+    /// The address in its first record.
     pub(super) first_addr: Option<SocketAddr>,
-    pub has_moved: bool,
     pub moved: Option<Move>,
     /// The addresses that a NAT has given its datagrams in this boot.
     pub public_addrs: FxHashSet<SocketAddr>,
@@ -123,12 +118,9 @@ impl Member {
             boots: 0,
             booted_at: VirtualTime::NEVER,
             addr: None,
-            ready_at: None,
+            is_ready: false,
             paused_at: None,
-            resumed_at: None,
             paused_for: Duration::ZERO,
-            stalled_until: None,
-            mute_until: None,
             late_read: None,
             answered_at: None,
             answers_at_once: None,
@@ -137,7 +129,6 @@ impl Member {
             wiped: false,
             may_have_forgotten_a_record: false,
             first_addr: None,
-            has_moved: false,
             moved: None,
             public_addrs: FxHashSet::default(),
             table: FxHashMap::default(),
@@ -160,7 +151,7 @@ impl Member {
 
     /// Whether this boot has published a record.
     pub fn is_ready(&self) -> bool {
-        self.ready_at.is_some()
+        self.is_ready
     }
 
     /// Whether two peers are at the same logarithmic distance from this node.
@@ -201,44 +192,10 @@ impl Member {
         self.paused_at
     }
 
-    pub fn is_paused(&self) -> bool {
-        self.paused_at.is_some()
-    }
-
-    /// Whether it has been paused, or had a stalled thread, at any time from `start` until now.
-    pub fn has_been_paused_since(&self, start: VirtualTime) -> bool {
-        self.is_paused() || self.resumed_at >= Some(start)
-    }
-
-    /// Whether it has had a stalled thread at any time from `start` until now.
-    pub fn has_been_stalled_since(&self, start: VirtualTime) -> bool {
-        self.stalled_until >= Some(start)
-    }
-
-    /// Whether its sends have failed, or would have, at any time from `start` until now.
-    pub fn has_been_mute_since(&self, start: VirtualTime) -> bool {
-        self.mute_until >= Some(start)
-    }
-
     /// Whether it has only now read a datagram that arrived at this time.
     pub fn has_just_read(&self, arrived_at: VirtualTime, now: VirtualTime) -> bool {
         arrived_at == now
             || self.late_read.as_ref().is_some_and(|wait| wait.end == now && wait.contains(&arrived_at))
-    }
-
-    /// Whether a tap can have missed some of what it did from `start` on.
-    pub fn may_have_escaped_tap_since(&self, start: VirtualTime) -> bool {
-        self.profile.reports.wire && self.has_been_mute_since(start - self.profile.settling)
-    }
-
-    /// Whether it has been ready and unpaused from `start` until now.
-    pub fn is_steady_since(&self, start: VirtualTime) -> bool {
-        self.steady_since().is_some_and(|since| since <= start)
-    }
-
-    /// Since when it has been ready and unpaused, if it is now.
-    pub fn steady_since(&self) -> Option<VirtualTime> {
-        self.ready_at.filter(|_| !self.is_paused()).and(self.ready_at.max(self.resumed_at))
     }
 
     /// The time on a clock that stops while this node is paused.
@@ -349,7 +306,7 @@ impl Member {
     }
 
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
-        self.ready_at.get_or_insert(now);
+        self.is_ready = true;
         // The kit hands out a node's first record before the node has made it.
         self.may_have_forgotten_a_record |= self.record.is_none() && self.first_addr != self.addr;
         if self.record.replace(record.clone()).is_some_and(|earlier| earlier.addr != record.addr) {
@@ -362,14 +319,14 @@ impl Member {
     pub(super) fn boot(&mut self, addr: SocketAddr, now: VirtualTime) {
         self.resume(now);
         self.addr = Some(addr);
-        self.has_moved |= *self.first_addr.get_or_insert(addr) != addr;
+        self.first_addr.get_or_insert(addr);
         self.boots += 1;
         self.booted_at = now;
     }
 
     pub(super) fn crash(&mut self) {
         self.addr = None;
-        self.ready_at = None;
+        self.is_ready = false;
         self.public_addrs.clear();
         self.requests.clear();
         self.lookups.clear();
@@ -389,25 +346,16 @@ impl Member {
         }
     }
 
-    pub(super) fn mute(&mut self, is_mute: bool, now: VirtualTime) {
-        self.mute_until = Some(if is_mute { VirtualTime::NEVER } else { now });
-    }
-
-    pub(super) fn pause(&mut self, is_stall: bool, now: VirtualTime) {
+    pub(super) fn pause(&mut self, now: VirtualTime) {
         self.paused_at.get_or_insert(now);
-        if is_stall {
-            self.stalled_until = Some(VirtualTime::NEVER);
-        }
     }
 
     pub(super) fn resume(&mut self, now: VirtualTime) {
         if let Some(paused_at) = self.paused_at.take() {
             self.paused_for += now - paused_at;
-            self.resumed_at = Some(now);
             for entry in self.table.values_mut().filter(|entry| entry.alive_at > paused_at) {
                 entry.alive_at = entry.alive_at + (now - paused_at);
             }
-            self.stalled_until = self.stalled_until.min(Some(now));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 mod challenges;
 mod crowding;
-mod links;
+mod disturbances;
 mod member;
 mod progress;
 mod requests;
@@ -11,14 +11,16 @@ mod table;
 mod wire;
 
 pub(super) use challenges::{Challenge, Challenges};
+pub(super) use disturbances::{OfNode, OfPair, PairRow};
 pub(super) use member::{Member, NodeMap};
 pub(super) use progress::can_ask;
 pub(super) use requests::{Answer, Lookup, Request};
 pub(super) use table::TableEntry;
 
+use super::excuses::Excuses;
 use super::observation::{MemberDatagram, Observation, canonical};
 use challenges::{Addressing, HandledHandshake};
-use links::LinkFaults;
+use disturbances::Disturbances;
 use progress::{Progress, is_reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
@@ -65,6 +67,7 @@ pub(super) struct History {
     /// The last forged datagram to arrive: when, at which node, whose it was, and its kind.
     forgery: Option<(VirtualTime, NodeId, NodeId, Kind)>,
     pub challenges: Challenges,
+    pub disturbances: Disturbances,
     /// The owners of the records that the kit has made for nodes, which need not have booted.
     pub declared_tags: FxHashMap<PeerTag, NodeId>,
     members: NodeMap<Option<Member>>,
@@ -73,7 +76,6 @@ pub(super) struct History {
     addresses: Addresses,
     /// The nodes that have booted at each address.
     owners: FxHashMap<SocketAddr, FxHashSet<NodeId>>,
-    links: LinkFaults,
     sessions: Sessions,
     /// The last handshake from one node to another, if either says that overtaking it can lose a request.
     handshakes: FxHashMap<(NodeId, NodeId), Handshake>,
@@ -89,12 +91,12 @@ impl History {
             handling: None,
             forgery: None,
             challenges: Challenges::default(),
+            disturbances: Disturbances::default(),
             members: NodeMap::default(),
             declared_tags: FxHashMap::default(),
             by_tag: FxHashMap::default(),
             addresses: Addresses::default(),
             owners: FxHashMap::default(),
-            links: LinkFaults::default(),
             sessions: Sessions::default(),
             handshakes: FxHashMap::default(),
         }
@@ -105,6 +107,7 @@ impl History {
         self.settling = self.settling.max(member.profile.settling);
         member.bootnodes.iter().for_each(|record| self.addresses.note(record));
         *self.members.get_mut(node) = Some(member);
+        self.disturbances.add_node(node);
     }
 
     /// Notes the address that a node's first record gives, if it is a member.
@@ -132,6 +135,12 @@ impl History {
         self.members.values().filter_map(Option::as_ref)
     }
 
+    /// Those that have been up and unpaused from `since` until now.
+    pub fn live_members(&self, since: VirtualTime) -> impl Iterator<Item = &Member> {
+        let numbered = (0..).map(NodeId).zip(self.members.values());
+        numbered.filter_map(move |(node, member)| member.as_ref().filter(|_| self.is_live(node, since)))
+    }
+
     /// The node that has published a record with this id.
     pub fn node_of(&self, peer: PeerTag) -> Option<NodeId> {
         self.by_tag.get(&peer).copied()
@@ -144,7 +153,12 @@ impl History {
 
     /// The peer's node, if it has been up and unpaused from `since` until now.
     pub fn live(&self, peer: PeerTag, since: VirtualTime) -> Option<NodeId> {
-        self.node_of(peer).filter(|&node| self[node].is_steady_since(since))
+        self.node_of(peer).filter(|&node| self.is_live(node, since))
+    }
+
+    /// Whether a node has been up and unpaused from `since` until now.
+    pub fn is_live(&self, node: NodeId, since: VirtualTime) -> bool {
+        !self.is_excused(Excuses::AWAY, node, None, since)
     }
 
     /// When the calm tail begins.
@@ -159,41 +173,14 @@ impl History {
 
     /// The datagram from `peer` that `node` is acting on, if that is known. After a stall it may act on several at once.
     pub fn answering(&self, node: NodeId, peer: PeerTag) -> Option<Handling> {
-        let handling = self.handled_by(node).filter(|_| !self[node].has_been_stalled_since(self.now));
+        let handling =
+            self.handled_by(node).filter(|_| !self.is_excused(Excuses::OUT_OF_ORDER, node, None, self.now));
         handling.filter(|handling| self[handling.from].tag() == Some(peer))
     }
 
     /// When the datagram from `peer` that `node` is acting on left, at the latest.
     pub fn cause_sent_at(&self, node: NodeId, peer: PeerTag) -> VirtualTime {
         self.answering(node, peer).map_or(self.now, |handling| handling.sent_at)
-    }
-
-    /// Whether a request went to its peer's address, and nothing excuses a failure.
-    pub fn has_no_excuse(&self, node: NodeId, request: &Request, peer: NodeId) -> bool {
-        self[peer].addr == Some(request.to) && self.undisturbed(node, peer, request.started)
-    }
-
-    /// Whether nothing has disturbed two nodes, or their link, since shortly before `start`.
-    pub fn undisturbed(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
-        let ends = [&self[one], &self[other]];
-        let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
-        let ignore_one_loss = ends.iter().all(|end| end.profile.survives_one_loss);
-        ends.iter().all(|end| end.is_steady_since(start) && end.resumed_at < Some(window))
-            && !ends
-                .iter()
-                .any(|end| end.crowding.overflowed_since(window) || end.has_been_mute_since(window))
-            && !self.links.is_holding(one, other, self.now)
-            && !self.links.faulted_since(one, other, window, ignore_one_loss)
-    }
-
-    /// Whether a datagram between two nodes has been lost since shortly before `start`.
-    pub fn lost_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
-        self.links.faulted_since(one, other, start - self.settling, false)
-    }
-
-    /// Whether a forged datagram has seemed to pass between two nodes since shortly before `start`.
-    pub fn forged_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
-        self.links.forged_since(one, other, start - self.settling)
     }
 
     /// Notes that `to` is handling a damaged or forged copy of a datagram that `from` sent.
@@ -208,38 +195,28 @@ impl History {
         genuine.or(forgery.map(|(_, _, from, kind)| (from, kind)))
     }
 
-    /// Takes in a datagram that will be on its way until `due`, which is longer than the base latency allows.
-    pub fn note_delay(&mut self, from: NodeId, to: NodeId, due: VirtualTime) {
-        self.links.delay(from, to, due);
-    }
-
-    /// Takes in a forged datagram, which no check sees.
-    pub fn note_forgery(&mut self, from: NodeId, to: NodeId) {
-        self.links.forge(from, to, self.now);
-    }
-
     /// Takes in an observation that the checks have seen.
     pub fn record(&mut self, seen: Observation<'_>) {
         let now = self.now;
         self.record_progress(seen);
+        self.record_disturbances(seen);
         match seen {
             Observation::Booted { node, addr } => {
                 self.owners.entry(addr).or_default().insert(node);
                 self[node].boot(addr, now);
+                if self[node].first_addr != Some(addr) {
+                    self.disturbances.begin(node, OfNode::Moved);
+                }
             }
             Observation::Crashed { node } => self.crashed(node),
             Observation::Wiped { node } => {
                 (self[node].wiped, self[node].may_have_forgotten_a_record) = (true, true);
             }
-            Observation::Paused { node, is_stall } => self[node].pause(is_stall, now),
-            Observation::Muted { node, is_mute } => self[node].mute(is_mute, now),
+            Observation::Paused { node, .. } => self[node].pause(now),
             Observation::ReadLate { node, since } => self[node].late_read = Some(since..now),
             Observation::Resumed { node } => self[node].resume(now),
             Observation::Sent(datagram) => self.sent(datagram),
             Observation::Delivered { datagram, .. } => self.delivered(datagram),
-            Observation::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
-            Observation::Held { from, to } => self.links.hold(from, to),
-            Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
             Observation::RequestOver(ended) => {
                 self[ended.node].note_end(ended, now);
@@ -253,16 +230,43 @@ impl History {
             Observation::Transmitted { node, to, .. } => {
                 if let Some(limit) = self[node].profile.session_limit {
                     let owners = self.owners.get(to).map_or(1, FxHashSet::len);
-                    self[node].crowding.note_send(*to, owners, now, limit);
+                    if let Some(used_at) = self[node].crowding.note_send(*to, owners, now, limit) {
+                        self.disturbances.note(node, OfNode::Crowded, used_at);
+                    }
                 }
             }
             Observation::Commanded { node, command } => self.commanded(node, command),
-            Observation::Woke { .. }
+            Observation::Muted { .. }
+            | Observation::Disturbed { .. }
+            | Observation::Held { .. }
+            | Observation::Released { .. }
+            | Observation::Woke { .. }
             | Observation::Synced { .. }
             | Observation::Sampled { .. }
             | Observation::SeenAsking { .. }
             | Observation::LookupOver { .. }
             | Observation::AlarmRang { .. } => {}
+        }
+    }
+
+    /// Enters the disturbances that an observation itself begins or ends.
+    fn record_disturbances(&mut self, seen: Observation<'_>) {
+        let (now, table) = (self.now, &mut self.disturbances);
+        seen.begins().iter().for_each(|&kind| table.begin(seen.node(), kind));
+        match seen {
+            Observation::Emitted { node, event: Event::Published(_) } => table.end(node, OfNode::Down, now),
+            Observation::Resumed { node } | Observation::Booted { node, .. } => {
+                table.end(node, OfNode::Paused, now);
+                table.end(node, OfNode::Stalled, now);
+            }
+            Observation::Muted { node, is_mute: false } => {
+                table.end(node, OfNode::Muted, now);
+                table.note(node, OfNode::Muted, now);
+            }
+            Observation::Disturbed { from, to, kind } => table.note_pair(from, to, kind, now),
+            Observation::Held { from, to } => table.hold(from, to),
+            Observation::Released { from, to } => table.release(from, to, now),
+            _ => {}
         }
     }
 
@@ -323,7 +327,7 @@ impl History {
     fn crashed(&mut self, node: NodeId) {
         for (peer, sent_at) in std::mem::take(&mut self[node].last_sent) {
             if sent_at + self.settling >= self.now {
-                self.links.disturb(node, peer, false, self.now);
+                self.disturbances.note_pair(node, peer, OfPair::SenderCrashed, self.now);
             }
         }
         self[node].crash();
@@ -426,11 +430,11 @@ impl History {
             self.note_life(to, sender);
         }
         if !self[to].is_ready() {
-            self.links.disturb(from, to, false, self.now);
+            self.disturbances.note_pair(from, to, OfPair::Unreceived, self.now);
         }
         if label.kind == kind::Handshake {
             if self.handshakes.remove(&(from, to)).is_some_and(|handshake| handshake.overtaken) {
-                self.links.disturb(from, to, false, self.now);
+                self.disturbances.note_pair(from, to, OfPair::Overtaken, self.now);
             }
         } else if let Some(handshake) = self.handshakes.get_mut(&(from, to)) {
             handshake.overtaken |= sent_at >= handshake.sent_at;

@@ -2,6 +2,7 @@
 
 use super::History;
 use crate::discovery::observation::EndedRequest;
+use crate::discovery::rules::Rule;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -94,9 +95,7 @@ impl History {
             && time >= worked_at + self.settling
             && time - worked_at < lifetime
             && self[peer].addr == Some(addr)
-            && self.undisturbed(node, peer, worked_at)
-            // A forgery counts as one loss, and draws a challenge even from a node that survives that.
-            && !self.forged_since(node, peer, worked_at);
+            && !self.is_excused(Rule::SessionKept, node, peer, worked_at);
         is_kept.then_some(worked_at)
     }
 }

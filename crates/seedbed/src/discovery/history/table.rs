@@ -2,6 +2,7 @@
 
 use super::{History, Request};
 use crate::discovery::observation::EndedRequest;
+use crate::discovery::rules::Rule;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -106,13 +107,14 @@ impl Addresses {
 }
 
 impl History {
-    /// Whether the peer has answered the node's ping, and has since given the node no reason to doubt it.
-    pub fn is_trusted(&self, node: NodeId, peer: PeerTag, entry: &TableEntry) -> bool {
+    /// Whether the peer has answered the node's ping, and has since given the node no reason to doubt it that excuses
+    /// this rule.
+    pub fn is_trusted(&self, rule: Rule, node: NodeId, peer: PeerTag, entry: &TableEntry) -> bool {
         let (Some(peer), Some(ponged_at)) = (self.node_of(peer), entry.ponged_at) else { return false };
         entry.failures_most == 0
             && entry.doubted_until < Some(ponged_at)
             && self[peer].addr == entry.addr
-            && self.undisturbed(node, peer, ponged_at)
+            && !self.is_excused(rule, node, peer, ponged_at)
     }
 
     pub(super) fn stored(&mut self, node: NodeId, peer: PeerTag, seq: u64, content: Digest) {

@@ -4,8 +4,10 @@
 //! inferred, and any doubt counts in the node's favour.
 
 use super::progress::Progress;
-use super::{Lookup, Member, Request};
+use super::{History, Lookup, Member, Request};
+use crate::discovery::excuses::Excuses;
 use rustc_hash::FxHashMap;
+use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId};
 use std::net::SocketAddr;
@@ -111,18 +113,6 @@ impl Member {
         }
     }
 
-    pub fn challenge_sent(&mut self, peer: PeerTag, now: VirtualTime) {
-        self.wire.challenges.insert(peer, now);
-        let is_challenged =
-            |seen: &&mut SeenRequest| seen.request.peer == peer && seen.answered_at == Some(now);
-        self.wire.requests.iter_mut().filter(is_challenged).for_each(|seen| seen.answered_at = None);
-        // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.
-        if self.crowding.overflowed_since(now - self.profile.settling) {
-            let unpaused = self.unpaused(now);
-            self.lookups.iter_mut().for_each(|lookup| lookup.forget_answer_on_wire(peer, unpaused));
-        }
-    }
-
     /// Notes that a request was sent. Says whether it is new, and one that the node does not report itself.
     pub fn request_sent(
         &mut self,
@@ -178,14 +168,6 @@ impl Member {
         Some(&self.wire.requests[self.wire.position(peer, wire_id)?].request)
     }
 
-    /// How many of a lookup's requests are on the wire, unanswered and too young to have timed out.
-    pub fn awaited_on_wire(&self, lookup: LookupId, now: VirtualTime) -> usize {
-        let is_open = |seen: &&SeenRequest| {
-            seen.request.origin == Origin::Lookup(lookup) && !seen.is_answered() && self.is_awaited(seen, now)
-        };
-        self.wire.requests.iter().filter(is_open).count()
-    }
-
     /// Whether a request to this peer may have had to wait for a handshake.
     pub fn may_have_queued(&self, peer: PeerTag, now: VirtualTime) -> bool {
         let last =
@@ -238,43 +220,6 @@ impl Member {
         (self.unpaused(time) <= series.ends_at).then_some(series.first)
     }
 
-    /// Notes that a whole reply has arrived. Returns its request, if that is known.
-    ///
-    /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
-    /// to act on the reply.
-    pub fn reply_arrived(&mut self, peer: PeerTag, wire_id: Digest, now: VirtualTime) -> Option<Request> {
-        let index = self.wire.position(peer, wire_id)?;
-        let is_awaited = self.is_awaited(&self.wire.requests[index], now);
-        let seen = &mut self.wire.requests[index];
-        seen.answered_at.get_or_insert(now);
-        let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
-        Some(Request { origin, ..seen.request.clone() })
-    }
-
-    /// Whether the node must still be waiting for this request's reply, and able to read it.
-    fn is_awaited(&self, seen: &SeenRequest, now: VirtualTime) -> bool {
-        let Request { peer, started, over_parts_limit, .. } = seen.request;
-        let (timeout, settling) = (self.profile.reply_timeout, self.profile.settling);
-        // When one request times out, a node may give up on all its requests to that peer.
-        let has_timed_out = |other: &SeenRequest| {
-            let Request { peer: asked, started: sent, .. } = other.request;
-            asked == peer
-                && other.may_time_out(timeout)
-                && sent + timeout <= now
-                && started <= sent + settling
-        };
-        // A challenge shows that the two disagree about their session.
-        let has_challenged = self.wire.challenges.get(&peer).is_some_and(|&sent| started <= sent + settling);
-        // The node's timer may have started with an opener.
-        let waiting_since = self.opening_since(peer, started).map_or(started, |first| first.min(started));
-        now < waiting_since + timeout
-            && !seen.resent
-            && !over_parts_limit
-            && !has_challenged
-            && !self.may_have_escaped_tap_since(started)
-            && !self.wire.requests.iter().any(has_timed_out)
-    }
-
     /// Forgets the requests and lookups that are older than the request deadline.
     fn forget_old(&mut self, now: VirtualTime) {
         let is_recent = |time: VirtualTime| now <= time + self.profile.request_deadline;
@@ -303,6 +248,71 @@ impl Member {
         if !busy.is_empty() {
             ended_lookups.push(EndedLookup { target: lookup.target, ended: now, busy });
         }
+    }
+}
+
+impl History {
+    pub fn challenge_sent(&mut self, node: NodeId, peer: PeerTag) {
+        let may_lack_session = self.is_excused(Excuses::DROPPED_SESSION, node, None, self.now);
+        let (now, member) = (self.now, &mut self[node]);
+        member.wire.challenges.insert(peer, now);
+        let is_challenged =
+            |seen: &&mut SeenRequest| seen.request.peer == peer && seen.answered_at == Some(now);
+        member.wire.requests.iter_mut().filter(is_challenged).for_each(|seen| seen.answered_at = None);
+        // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.
+        if may_lack_session {
+            let unpaused = member.unpaused(now);
+            member.lookups.iter_mut().for_each(|lookup| lookup.forget_answer_on_wire(peer, unpaused));
+        }
+    }
+
+    /// How many of a lookup's requests are on the wire, unanswered and too young to have timed out.
+    pub fn awaited_on_wire(&self, node: NodeId, lookup: LookupId) -> usize {
+        let is_open = |seen: &&SeenRequest| {
+            seen.request.origin == Origin::Lookup(lookup)
+                && !seen.is_answered()
+                && self.is_awaited(node, seen)
+        };
+        self[node].wire.requests.iter().filter(is_open).count()
+    }
+
+    /// Notes that a whole reply has arrived. Returns its request, if that is known.
+    ///
+    /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
+    /// to act on the reply.
+    pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
+        let index = self[node].wire.position(peer, wire_id)?;
+        let is_awaited = self.is_awaited(node, &self[node].wire.requests[index]);
+        let (now, seen) = (self.now, &mut self[node].wire.requests[index]);
+        seen.answered_at.get_or_insert(now);
+        let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
+        Some(Request { origin, ..seen.request.clone() })
+    }
+
+    /// Whether the node must still be waiting for this request's reply, and able to read it.
+    fn is_awaited(&self, node: NodeId, seen: &SeenRequest) -> bool {
+        let (now, member) = (self.now, &self[node]);
+        let Request { peer, started, over_parts_limit, .. } = seen.request;
+        let (timeout, settling) = (member.profile.reply_timeout, member.profile.settling);
+        // When one request times out, a node may give up on all its requests to that peer.
+        let has_timed_out = |other: &SeenRequest| {
+            let Request { peer: asked, started: sent, .. } = other.request;
+            asked == peer
+                && other.may_time_out(timeout)
+                && sent + timeout <= now
+                && started <= sent + settling
+        };
+        // A challenge shows that the two disagree about their session.
+        let has_challenged =
+            member.wire.challenges.get(&peer).is_some_and(|&sent| started <= sent + settling);
+        // The node's timer may have started with an opener.
+        let waiting_since = member.opening_since(peer, started).map_or(started, |first| first.min(started));
+        now < waiting_since + timeout
+            && !seen.resent
+            && !over_parts_limit
+            && !has_challenged
+            && !self.is_excused(Excuses::UNSEEN_GIVING_UP, node, None, started)
+            && !member.wire.requests.iter().any(has_timed_out)
     }
 }
 

@@ -101,6 +101,12 @@ impl<'a> View<'a> {
         (wait.end == self.now()).then_some(wait.start)
     }
 
+    /// Whether any impairment makes the node's sends fail now.
+    #[doc(hidden)]
+    pub fn has_failing_sends(self, node: NodeId) -> bool {
+        self.0.impairments.send_error(node).is_some()
+    }
+
     /// Tells a search that something is being read which any turn of a node can change, with no entry to show for it.
     fn note_reading(self) {
         if let Some(recorder) = &self.0.recorder {

@@ -134,7 +134,10 @@ impl Monitor<Event> for KitMonitor {
             Happening::Machine(MachineChange::Impaired(Impairment::FailedSends(_))) => {
                 judge.see(Observation::Muted { node, is_mute: true });
             }
-            Happening::Machine(MachineChange::Restored(Impairment::FailedSends(_))) => {
+            // Spells of failing sends can overlap, and one that another replaces has no end of its own.
+            Happening::Machine(MachineChange::Restored(Impairment::FailedSends(_)))
+                if !review.view.has_failing_sends(node) =>
+            {
                 judge.see(Observation::Muted { node, is_mute: false });
             }
             Happening::Machine(MachineChange::Upgraded) => judge.history[node].upgrade(),

@@ -3,10 +3,10 @@
 use crate::stock;
 use larkspur::{Config, Defect, Larkspur};
 use seedbed::discovery::{
-    Command, DiscoveryConfig, Event, Kit, Network, NodeType, Record, identity_of, kind,
+    Command, DiscoveryConfig, Event, Kit, Network, NodeType, Query, Record, identity_of, kind,
 };
 use seedbed::prelude::*;
-use seedbed::{Impairment, Nat, NatKind};
+use seedbed::{Action, Impairment, Nat, NatKind, SendError};
 
 #[seedbed::test(seeds = 2, fails = "reply-whole")]
 fn a_mixed_network_runs_its_second_type_of_node_too(sim: &mut Sim<Larkspur>) -> Outcome {
@@ -67,6 +67,36 @@ fn a_node_that_a_nat_gives_another_address_may_shake_hands_again(sim: &mut Sim<L
     let ping = sim.ping(ada, bob);
     sim.wait(ping.ok()).within(secs(2))?;
     Ok(())
+}
+
+/// Ada's sends fail for a minute. A second spell of that begins with the first, and lasts for a second.
+fn overlapping_failed_sends(sim: &mut Sim<Larkspur>, ada: NodeId) {
+    let impairment = Impairment::FailedSends(SendError::NoRoute);
+    for length in [secs(60), secs(1)] {
+        sim.declare(sim.now(), Action::Impair { node: ada, impairment, duration: Some(length) });
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn failed_sends_excuse_a_node_until_the_last_spell_ends(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let [ada, bob] =
+        ["ada", "bob"].map(|name| sim.start(name, |id, bootnodes| Config::new(id, bootnodes).quiet()));
+    overlapping_failed_sends(&mut sim, ada);
+    sim.run_for(secs(30))?;
+    sim.ping(ada, bob);
+    sim.run_for(secs(10))
+}
+
+#[seedbed::test(seeds = 1, fails = "undisturbed-request-succeeds")]
+fn a_node_is_judged_again_once_its_sends_work(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let node = |id, bootnodes| Config::new(id, bootnodes).quiet().with_defects(Defect::ZeroTotalHang);
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, node));
+    overlapping_failed_sends(&mut sim, ada);
+    sim.run_for(secs(90))?;
+    sim.request(ada, bob, Query::FindNodes(vec![1]));
+    sim.run_for(secs(10))
 }
 
 /// Faults that `all` leaves out, and floods of commands. The correct node passes each with every check.

@@ -259,10 +259,7 @@ impl History {
                 table.end(node, OfNode::Paused, now);
                 table.end(node, OfNode::Stalled, now);
             }
-            Observation::Muted { node, is_mute: false } => {
-                table.end(node, OfNode::Muted, now);
-                table.note(node, OfNode::Muted, now);
-            }
+            Observation::Muted { node, is_mute: false } => table.end(node, OfNode::Muted, now),
             Observation::Disturbed { from, to, kind } => table.note_pair(from, to, kind, now),
             Observation::Held { from, to } => table.hold(from, to),
             Observation::Released { from, to } => table.release(from, to, now),

@@ -35,8 +35,11 @@ a sync or a blocking call); and whether one datagram is a copy or astray.
 of it through the tap, 46 with one of 23 defects, and 9 with the `discv5` crate. 42 fail, in 37 groups. Log hashes, failures, messages,
 groups, shrunk sizes and the counts of exercised rules are all equal, and every rule was exercised.
 
-The machine was overloaded, so times are rough. Three storms of 200 nodes took 6.46 s on average before and 6.44 s after, in
-200 MB both. The kit's own functions had 17.7% of a storm's samples before and 16.6% after, and 13.7% both times at 50 nodes.
+So are 20 runs of the `discv5` crate with two workers and `preempt`, which had 5,329 stalls and of which 17 fail. Those need both
+sides built by the same cargo command: with another selection of packages, the unchanged kit gave other logs under `preempt`.
+
+The machine was overloaded, so times are rough. As means of three, a storm of 200 nodes took 6.21 s before and 6.13 s after, in
+200 MB both. Three runs of 50 nodes took 5.39 s and 5.18 s, in at most 62 and 63 MB.
 
 ## Differences that the table shows
 

@@ -255,6 +255,25 @@ mod tests {
                 shown.finish()
             }
         }
+        #[derive(Debug, Serialize, Deserialize)]
+        struct NameTaken {
+            #[serde(skip)]
+            errors: u8,
+            #[serde(rename = "errors")]
+            total: u8,
+        }
+        #[derive(Debug, Serialize, Deserialize)]
+        struct NameAlike {
+            peers: u8,
+            #[serde(skip)]
+            _peers: u8,
+        }
+        for written in [0, 1, 2] {
+            assert!(check(NameTaken { errors: 1, total: written }).is_err(), "{written}");
+            assert!(check(NameAlike { peers: written, _peers: 1 }).is_err(), "{written}");
+        }
+        loses_only_what_is_set(|errors| NameTaken { errors, total: 2 });
+        loses_only_what_is_set(|_peers| NameAlike { peers: 2, _peers });
         loses_only_what_is_set(|errors| Terse::<true> { peers: 1, table: vec![2], errors });
         loses_only_what_is_set(|errors| Terse::<false> { peers: 1, table: vec![2], errors });
         loses_only_what_is_set(|set| Pool { name: 1, free: 64 - 64 * set });
@@ -302,6 +321,29 @@ mod tests {
             Unwritten::lost_in(&With { peers: 1, errors: 0 }, &original, "Private").as_deref(),
             Some("With")
         );
+    }
+
+    #[test]
+    fn a_collection_may_be_written_in_another_order_than_it_is_shown() {
+        #[derive(Debug, Serialize, Deserialize)]
+        enum State {
+            Idle,
+            Dialing(u8),
+            Up {
+                #[serde(skip)]
+                _errors: u8,
+            },
+        }
+        #[derive(Debug, Serialize, Deserialize)]
+        struct Table(#[serde(serialize_with = "sorted")] HashMap<u8, State>);
+        fn sorted<S: serde::Serializer>(map: &HashMap<u8, State>, to: S) -> Result<S::Ok, S::Error> {
+            std::collections::BTreeMap::from_iter(map).serialize(to)
+        }
+        // Each map has an order of its own.
+        for _errors in [0, 1].repeat(50) {
+            let states = [State::Idle, State::Dialing(1), State::Up { _errors }, State::Dialing(2)];
+            assert_eq!(check(Table((0..).zip(states).collect())).is_err(), _errors == 1);
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub struct Unwritten {
     /// By a digest of the place and one of what it shows: the name of the struct or variant that has it. The items of a
     /// collection share their places.
     shown: BTreeMap<(u64, u64), String>,
+    /// A digest of all that `Debug` shows, in any order.
+    whole: u64,
 }
 
 impl Unwritten {
@@ -32,20 +34,27 @@ impl Unwritten {
         if text(format_args!("{value:?}")) != text(format_args!("{written:?}")) {
             let texts = [text(format_args!("{value:#?}")), text(format_args!("{written:#?}"))];
             let [shown, written] = texts.each_ref().map(|text| Vec::from_iter(text.lines()));
-            found.compare(&Part::parse(&shown), &Part::parse(&written), 0);
+            let shown = Part::parse(&shown);
+            found.compare(&shown, &Part::parse(&written), 0);
+            found.whole = shown.digest();
         }
         found
     }
 
     /// What the reader of a copy needs to know of them. It is empty if nothing is unwritten.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.shown.keys().flat_map(|(place, shown)| [place, shown]).flat_map(|it| it.to_le_bytes()).collect()
+        let whole = (!self.shown.is_empty()).then_some(&self.whole);
+        let places = self.shown.keys().flat_map(|(place, shown)| [place, shown]);
+        whole.into_iter().chain(places).flat_map(|it| it.to_le_bytes()).collect()
     }
 
     /// The name of a part of `copy` that shows something else than its original did, whose [bytes](Self::to_bytes) and
     /// type's name these are. If the copy is of another type, a field that it lacks is not misread.
     pub fn lost_in<T: Serialize + Debug>(copy: &T, original: &[u8], original_type: &str) -> Option<String> {
-        if original.is_empty() {
+        let (whole, original) = original.split_first_chunk()?;
+        // Serde may write a collection in another order than `Debug` shows, and its items then seem to be unwritten.
+        let shown = text(format_args!("{copy:#?}"));
+        if digest_of_lines(&Vec::from_iter(shown.lines())) == u64::from_le_bytes(*whole) {
             return None;
         }
         let (copy, own_type) = (Self::of(copy).shown, std::any::type_name::<T>());
@@ -90,7 +99,8 @@ impl Unwritten {
             // A `Debug` that leaves out one field may show a skipped one instead, so plain data needs its name to match.
             let may_be_renamed =
                 is_as_long && (field.label.is_empty() || field.has_bracket && !field.is_plain_data());
-            match namesake.or_else(|| renamed.next().filter(|_| may_be_renamed)) {
+            let counterpart = namesake.or_else(|| renamed.next().filter(|_| may_be_renamed));
+            match counterpart.filter(|it| is_as_long || !shown.has_other_source(it, field, written)) {
                 Some(written) => self.compare(field, written, place),
                 None => self.note(place, shown, field),
             }
@@ -139,6 +149,11 @@ fn step(place: u64, step: impl AsRef<[u8]>) -> u64 {
 fn digest_of_words(text: &str) -> u64 {
     let words = text.split([' ', '\t', ',', '{', '}', '[', ']', '(', ')']).filter(|word| !word.is_empty());
     words.map(|word| step(0, word)).fold(0, u64::wrapping_add)
+}
+
+/// A digest that ignores the order of the lines too.
+fn digest_of_lines(lines: &[&str]) -> u64 {
+    lines.iter().map(|line| step(digest_of_words(line), "")).fold(0, u64::wrapping_add)
 }
 
 /// Whether two names are one under any of serde's `rename_all` rules.
@@ -230,6 +245,15 @@ impl<'a> Part<'a> {
         self.parts.iter().any(|own| own.has_same_label(field))
     }
 
+    /// Whether `value`, a field of `written`, may come from another of these fields than its `namesake`, which is then a
+    /// skipped one whose name it has taken.
+    fn has_other_source(&self, value: &Self, namesake: &Self, written: &Self) -> bool {
+        let shows_it = |field: &Self| field.digest_of_contents() == value.digest_of_contents();
+        let could_be_it = |field: &Self| field.has_same_label(value) || !written.has_label_of(field);
+        let mut others = self.parts.iter().filter(|field| !std::ptr::eq(*field, namesake));
+        others.any(|field| could_be_it(field) && shows_it(field))
+    }
+
     /// Whether this or a part of it is shown as `written` is.
     fn holds(&self, written: &Self) -> bool {
         let is_alike = match written.is_collection() {
@@ -246,10 +270,10 @@ impl<'a> Part<'a> {
     }
 
     fn digest(&self) -> u64 {
-        self.lines.iter().map(|line| step(digest_of_words(line), "")).fold(0, u64::wrapping_add)
+        digest_of_lines(self.lines)
     }
 
-    /// A digest of plain data, without its label.
+    /// A digest of the value, without its labels.
     fn digest_of_contents(&self) -> u64 {
         self.parts.iter().map(Self::digest_of_contents).fold(step(0, self.name), u64::wrapping_add)
     }

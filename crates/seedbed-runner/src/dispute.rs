@@ -12,6 +12,7 @@
 //! A machine that does not repeat its own log ends the exchange, and looks for the difference by itself.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Executed, Filter};
@@ -22,6 +23,7 @@ use seedbed_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
+use crate::later_failures::may_be_green;
 use crate::runner::On;
 use crate::{Error, Runner};
 
@@ -97,7 +99,7 @@ impl Runner {
         self.audit_unshared(trace, false)
     }
 
-    /// The same, but a long pass is repeated with sharing off too if `even_if_long`.
+    /// The same, but a long pass, or all of a long run that failed, is repeated with sharing off too if `even_if_long`.
     pub fn audit_unshared(&mut self, trace: &Trace, even_if_long: bool) -> Result<Option<Dispute>, Error> {
         self.adopt(trace)?;
         let last = trace.artifacts().last().map(|artifact| &artifact.original);
@@ -114,18 +116,19 @@ impl Runner {
             Some(divergence) => (Some(divergence), Some(DisputeStep::HashBlocks)),
             // A failure was repeated without sharing before it was saved. This machine can find such a difference alone.
             None if last.is_none() => {
-                (self.differs_unshared(&run, self.usage.cpu - cpu, even_if_long)?.map(|found| *found), None)
+                let found = self.differs_unshared(&run, self.usage.cpu - cpu, even_if_long, "its audit")?;
+                (found.map(|found| *found), None)
             }
             None => (None, None),
         };
         match divergence {
             Some(divergence) => Ok(Some(Dispute { divergence, until, schedule, next })),
-            None => self.audit_the_rest(trace),
+            None => self.audit_the_rest(trace, even_if_long),
         }
     }
 
     /// Compares what the logs of a trace's evidence do not cover.
-    fn audit_the_rest(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
+    fn audit_the_rest(&mut self, trace: &Trace, unshared: bool) -> Result<Option<Dispute>, Error> {
         let is_plain_pass = trace.artifact().is_none() && trace.run.strategy != Strategy::Exhaustive;
         let (divergence, next) = match &trace.executed {
             None if is_plain_pass => return Ok(None),
@@ -146,7 +149,15 @@ impl Runner {
                 };
                 if again.log_hash == log.hash {
                     let theirs = side("the run with its failures", *digest);
-                    (theirs.divergence_from(&side("its audit, with other failures", digest_of(&again))), None)
+                    let mut found =
+                        theirs.divergence_from(&side("its audit, with other failures", digest_of(&again)));
+                    if found.is_none() && unshared && may_be_green(&again) {
+                        let run = side("the run", log.hash);
+                        found = self
+                            .differs_unshared(&run, Duration::MAX, true, "its audit")?
+                            .map(|found| *found);
+                    }
+                    (found, None)
                 } else {
                     let ours = Execution::new("its audit", &attempt, &again);
                     (side("the run", log.hash).divergence_from(&ours), Some(DisputeStep::HashBlocks))

@@ -12,6 +12,7 @@ use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
 
 use crate::runner::On;
+use crate::tries::SHARING_SHOWS;
 use crate::{Error, Runner};
 
 /// How many fresh pairs of attempts are logged, at most, in the hope that the difference recurs.
@@ -105,7 +106,7 @@ impl Runner {
         let hooked = String::from_iter(hooked.map(|function| format!("`{}`, ", function.name)));
         let or = if hooked.is_empty() { "" } else { "or " };
         format!(
-            "it repeats with sharing on and with sharing off, but the two logs part between events {} and {}. A shared \
+            "{SHARING_SHOWS} between events {} and {}. A shared \
              function is not pure, or leaves something behind: {hooked}{or}one that is given to `cx.shared`. Stop sharing \
              it, or set `sharing=false`",
             window.start, window.end

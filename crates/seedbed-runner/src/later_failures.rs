@@ -5,11 +5,12 @@
 //! run, and over a sweep every kind of failure gets its turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use fastrand::Rng;
 use seedbed_format::log::Executed;
 use seedbed_format::{
-    Artifact, Attempt, Checkpoint, Choices, Ending, Evidence, Extent, Failure, Run, Until, Vec1,
+    Artifact, Attempt, Checkpoint, Choices, Conclusion, Ending, Evidence, Extent, Failure, Run, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
@@ -106,6 +107,13 @@ impl Runner {
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
+        if let Some(whole) = continuation.ending.as_ref().ok().filter(|whole| may_be_green(whole))
+            && let run = Execution::new("the run", &continuation.attempt, whole)
+            // Only its events say whether it is short, so that every try and every machine decides alike.
+            && let Some(divergence) = self.differs_unshared(&run, Duration::MAX, false, "its repeat")?
+        {
+            return Ok((Evidence::Diverged(divergence), Extent::Unknown));
+        }
         // The chosen failures may together be as long as the run, so any one fits.
         let mut replay_budget =
             continuation.ending.as_ref().map_or(0, |ending| ending.events).max(REPLAY_BUDGET_MIN);
@@ -171,6 +179,14 @@ impl Runner {
             return Err(Error::Unfinished("it did not fail when it was repeated".into()));
         }
         self.confirm(&attempt, &ending, separation)
+    }
+}
+
+/// Whether an attempt passed, or was judged so far that a list of known failures could excuse it.
+pub(crate) fn may_be_green(ending: &Ending) -> bool {
+    match ending.conclusion {
+        Conclusion::Failed(_) => extent_of(ending).shortfall().is_none(),
+        _ => ending.conclusion == Conclusion::Passed,
     }
 }
 

@@ -88,22 +88,23 @@ impl Runner {
         })
     }
 
-    /// Repeats with sharing off a pass that took `cpu`, if it is short or `even_if_long`, and says how that differs.
+    /// Repeats with sharing off an attempt that took `cpu`, if it is short or `even_if_long`, and says how that differs.
     pub(crate) fn differs_unshared(
         &mut self,
         pass: &Execution,
         cpu: Duration,
         even_if_long: bool,
+        description: &'static str,
     ) -> Result<Option<Box<Divergence>>, Error> {
         if !even_if_long && !is_short(cpu, &pass.log) {
             return Ok(None);
         }
         let ending = self.attempt_on(On::SecondUnshared, &pass.attempt, &mut drop)?;
-        self.compare(pass, &self.unshared(Execution::new("its audit", &pass.attempt, &ending)))
+        self.compare(pass, &self.unshared(Execution::new(description, &pass.attempt, &ending)))
     }
 
-    /// Repeats the attempt with this index in its search, which has passed, if it is chosen as a run would be.
-    pub(crate) fn check_searched_pass(
+    /// Repeats the attempt with this index in its search, if it is chosen as a run would be.
+    pub(crate) fn check_searched_attempt(
         &mut self,
         index: u64,
         can_afford: bool,
@@ -121,12 +122,11 @@ impl Runner {
             self.attempt_on(if is_unshared { On::SecondUnshared } else { On::Second }, attempt, &mut drop)?;
         let second = Execution::new("its repeat", attempt, &again);
         let second = if is_unshared { self.unshared(second) } else { second };
-        self.has_differed = false;
-        let divergence = self.compare(&first, &second);
-        if self.has_differed {
+        // This is so if only sharing is the cause too, since another try may not afford this repeat.
+        if first.log.hash != second.log.hash {
             on_difference();
         }
-        divergence
+        self.compare(&first, &second)
     }
 
     /// Repeats a pass with sharing off if it is short or `even_if_long`, as an [audit](Self::audit) does. This is for an
@@ -135,7 +135,7 @@ impl Runner {
         let Evidence::Passed(log) = &judged.trace.evidence else { return Ok(judged) };
         let run = &judged.trace.run;
         let pass = Execution::new("the run", &Attempt::new(run.clone(), Choices::Strategy), log.clone());
-        Ok(match self.differs_unshared(&pass, judged.verdict.cpu, even_if_long)? {
+        Ok(match self.differs_unshared(&pass, judged.verdict.cpu, even_if_long, "its audit")? {
             Some(divergence) => self.trace(run, Evidence::Diverged(divergence)).into(),
             None => judged,
         })

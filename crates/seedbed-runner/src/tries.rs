@@ -26,10 +26,12 @@ impl FailureAlarm {
         Self { check: None, log_hash: pass.log_hash }
     }
 
-    /// Whether a try that did not finish, for this reason, had raised an alarm. Only the text of a reason is stored.
+    /// Whether a try that did not finish, for this reason, had raised an alarm or seen two logs differ. Only the text of a
+    /// reason is stored.
     pub fn is_named_in(reason: &str) -> bool {
         reason.split_once("the check `").is_some_and(|(_, rest)| rest.contains("` failed"))
             || reason.contains(DIFFERED)
+            || reason.contains(SHARING_SHOWS)
     }
 }
 
@@ -74,6 +76,8 @@ impl LaterFailure {
 }
 
 const DIFFERED: &str = "two attempts had different event logs";
+pub(crate) const SHARING_SHOWS: &str =
+    "it repeats with sharing on and with sharing off, but the two logs part";
 
 impl fmt::Display for FailureAlarm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -43,7 +43,7 @@ use holder::{HeldLease, LeaseHolder, QUEUE_TIME_MAX, Removed};
 use line::{Line, Standing, Turn};
 pub use location::{WorkerKey, WorkerLocation};
 use patrol::Patrol;
-use placement::Placement;
+use placement::{AUDIT_WAIT_MAX, Placement};
 
 use crate::ledger::SweepId;
 use crate::protocol::work::{Job, Join};
@@ -51,7 +51,7 @@ use crate::protocol::work::{Job, Join};
 /// How often [`Dispatcher::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
 
-/// How long an audit waits for a machine that may be reconnecting, rather than go to its author's.
+/// How long an audit waits for machines to reconnect to a new leader, rather than go to its author's.
 const RECONNECT_TIME: Duration = Duration::from_secs(5);
 
 /// A build that has started nowhere is blamed once it has failed on this many workers, or on all.
@@ -201,25 +201,31 @@ impl Dispatcher {
             self.requeue(job);
         }
         let left = self.holders.remove(&worker).expect("it was present");
-        let mut others = self.holders.values().map(|other| other.location).peekable();
-        if !left.is_draining
-            && others.peek().is_some()
-            && !others.any(|other| other.shares_machine_with(left.location))
-        {
-            self.expects_machines_until = Some(now + RECONNECT_TIME);
-        }
+        self.expect_back(left.location, now);
         self.orders.remove(&worker);
         started
+    }
+
+    /// Has audits wait for a machine whose last worker is going, since none can match on its author's machine any more.
+    fn expect_back(&mut self, going: WorkerLocation, now: Instant) {
+        let is_there = |holder: &LeaseHolder| holder.location.shares_machine_with(going);
+        if !self.holders.values().all(is_there)
+            && self.holders.values().all(|holder| holder.is_draining || !is_there(holder))
+        {
+            self.expects_machines_until = Some(now + AUDIT_WAIT_MAX);
+        }
     }
 
     /// Leases nothing more to a worker, and requeues its jobs except those that it has `kept`.
     pub fn drain(&mut self, worker: WorkerKey, kept: &[Job], now: Instant) {
         let Some(holder) = self.holders.get_mut(&worker) else { return };
         holder.is_draining = true;
+        let location = holder.location;
         for job in holder.jobs().filter(|job| !kept.contains(job)).collect::<Vec<_>>() {
             self.release(worker, job, now);
             self.requeue(job);
         }
+        self.expect_back(location, now);
     }
 
     /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.

@@ -344,6 +344,30 @@ fn a_match_on_the_runs_own_machine_does_not_count_if_the_sweep_has_had_another()
 }
 
 #[test]
+fn a_match_does_not_make_up_for_an_attempt_in_which_sharing_showed() {
+    for (reason, findings) in [
+        ("it was killed", (1, 0)),
+        (
+            "it repeats with sharing on and with sharing off, but the two logs part between events 0 and 9",
+            (0, 1),
+        ),
+    ] {
+        story(async {
+            let cluster = Cluster::start(1);
+            let sweep =
+                cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+            let mut worker = cluster.worker("a").await;
+            worker.pass(1).await;
+            let audit = worker.lease().await;
+            worker.report(&audit, JobResult::unfinished(reason, true)).await;
+
+            let totals = worker.match_during(cluster.read(sweep, ReadUntil::Ended)).await.sweep.totals;
+            assert_eq!((totals.audit_matches, totals.audits_abandoned), findings);
+        });
+    }
+}
+
+#[test]
 fn an_audit_moves_to_a_machine_that_joins_while_it_runs_on_its_own() {
     story(async {
         let cluster = Cluster::start(1);
@@ -382,14 +406,14 @@ fn an_early_audit_with_the_same_log_and_another_file_is_made_again() {
 }
 
 #[test]
-fn only_the_audits_of_a_tables_first_runs_are_without_sharing_at_any_length() {
+fn only_the_audit_of_a_tables_first_run_is_without_sharing_at_any_length() {
     story(async {
         let cluster = Cluster::start(1);
         cluster.submit_with(3, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
         let mut worker = cluster.worker("a").await;
         for _ in 0..6 {
             let lease = worker.lease().await;
-            assert_eq!(lease.unshared, lease.job.is_audit() && lease.job.run < 2);
+            assert_eq!(lease.unshared, lease.job.is_audit() && lease.job.run == 0);
             let result = if lease.job.is_audit() {
                 JobResult::Audited(AuditFinding::Match)
             } else {

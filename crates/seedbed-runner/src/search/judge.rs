@@ -19,7 +19,7 @@ use super::alarms::Alarms;
 use super::attempt_log::{AttemptLog, RELEASE};
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
-use crate::later_failures::extent_of;
+use crate::later_failures::{extent_of, may_be_green};
 use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
 use crate::shrink::Separation;
@@ -200,17 +200,17 @@ impl Runner {
             for ((attempt, ending), index) in batch.iter().zip(&endings).zip(&mut indices) {
                 attempts.add(ending.as_ref().ok());
                 let Ok(ending) = ending else { continue };
+                findings.add(attempt, ending);
+                alarms.raise_for(ending, &mut on_alarm);
                 let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
                 let (before, can_afford) = (self.usage.cpu, allowance.can_afford_repeat(self));
-                if ending.conclusion == Conclusion::Passed
+                if may_be_green(ending)
                     && let Some(divergence) =
-                        self.check_searched_pass(index, can_afford, attempt, ending, raise)?
+                        self.check_searched_attempt(index, can_afford, attempt, ending, raise)?
                 {
                     return Ok(self.trace(run, Evidence::Diverged(divergence)).into());
                 }
                 allowance.repeats += self.usage.cpu - before;
-                findings.add(attempt, ending);
-                alarms.raise_for(ending, &mut on_alarm);
             }
             search.learn(endings);
         }

@@ -3,7 +3,7 @@
 
 use metrics::counter;
 use seedbed_format::{RunOutcome, Verdict};
-use seedbed_runner::{Dispute, DisputeRole};
+use seedbed_runner::{Dispute, DisputeRole, FailureAlarm};
 
 use super::reports::OpenReport;
 use super::runs::REASONS_MAX;
@@ -62,10 +62,8 @@ impl Leader {
                         && !WorkerLocation::named(&early.worker).shares_machine_with(author)
                 };
                 if let Some(early) = early.iter().find(proves) {
-                    self.commit(
-                        audit_command(job, &early.worker, AuditFinding::Match),
-                        Write::EarlyMatch(job),
-                    );
+                    let finding = finding_of_match(ledger, job)?;
+                    self.commit(audit_command(job, &early.worker, finding), Write::EarlyMatch(job));
                     return Ok(());
                 }
                 self.dispatcher.audit(sweep, run, author);
@@ -157,6 +155,15 @@ impl Leader {
         }
         Ok(())
     }
+}
+
+/// What an attempt that matched amounts to. It does not make up for one that saw a difference, as a faster one may have
+/// in a repeat without sharing.
+pub(super) fn finding_of_match(ledger: &LedgerView, job: Job) -> Result<AuditFinding, QueryError> {
+    let is_pass =
+        ledger.verdict(job.sweep, job.run)?.is_some_and(|it| it.verdict.outcome == RunOutcome::Pass);
+    let differed = deaths(ledger, job)?.find(|attempt| is_pass && FailureAlarm::is_named_in(&attempt.reason));
+    Ok(differed.map_or(AuditFinding::Match, |attempt| AuditFinding::Abandoned { reason: attempt.reason }))
 }
 
 /// The attempts at an audit that hung or died.

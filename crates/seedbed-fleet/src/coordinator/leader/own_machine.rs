@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 
+use super::audits::finding_of_match;
 use super::reports::OpenReport;
 use super::runs::{REASONS_MAX, Unfinished};
 use super::writes::Write;
@@ -70,11 +71,12 @@ impl Leader {
         let (job @ Job { sweep, run, .. }, here) = (report.job, report.worker.location);
         let is_elsewhere = |other: WorkerLocation| !other.shares_machine_with(here);
         let saved = found(context.ledger.verdict(sweep, run))?.flatten();
+        let finding = found(finding_of_match(context.ledger, job))?.unwrap_or(AuditFinding::Match);
         // The ledger keeps an earlier finding whatever this one is.
         if saved.is_none_or(|saved| is_elsewhere(WorkerLocation::named(&saved.worker)))
             || found(context.ledger.audit(sweep, run))?.flatten().is_some()
         {
-            self.save_finding(report, AuditFinding::Match);
+            self.save_finding(report, finding);
             return Ok(());
         }
         self.forget_machines_of_ended_sweeps();
@@ -90,7 +92,7 @@ impl Leader {
             self.commit(listed.into_command(job, &report.worker), Write::LostAttempt);
             self.save_finding(report, AuditFinding::Abandoned { reason: REASON.into() });
         } else {
-            self.save_finding(report, AuditFinding::Match);
+            self.save_finding(report, finding);
         }
         Ok(())
     }

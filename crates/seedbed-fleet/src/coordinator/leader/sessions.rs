@@ -139,8 +139,10 @@ impl Leader {
         let run = submission.plan.run(job.run).expect("only planned runs are leased");
         let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = submission.sweep.spec;
         let audited = if job.is_audit() { self.audit_stage(job, ledger)? } else { None };
-        // These are the first runs of each table, so every table has a long pass checked without sharing.
-        let unshared = job.is_audit() && submission.sweep.spec.always_audited.binary_search(&job.run).is_ok();
+        // Every table has its first run checked without sharing, however long. That costs as much as several runs.
+        let unshared = job.is_audit()
+            && submission.sweep.spec.always_audited.binary_search(&job.run).is_ok()
+            && submission.plan.series().any(|(runs, _)| runs.start == job.run);
         Ok(Lease {
             job,
             build,

@@ -10,7 +10,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use seedbed_format::{Digest, Evidence, Plan, Trace};
 
-use super::{Backlog, RECONNECT_TIME, WorkerKey, WorkerLocation};
+use super::placement::AUDIT_WAIT_MAX;
+use super::{Backlog, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::Job;
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
@@ -360,7 +361,7 @@ fn the_last_worker_finishes_a_sweep_though_it_reconnected_during_its_early_audit
     fleet.run_for(secs(30.0));
     fleet.lose(author);
 
-    assert!(fleet.finish(sweep) < secs(50.0));
+    assert!(fleet.finish(sweep) < AUDIT_WAIT_MAX + secs(45.0));
 }
 
 #[test]
@@ -374,7 +375,7 @@ fn an_early_result_stops_the_other_copies_of_its_audit() {
     assert_eq!(fleet.dispatcher.load(fleet.now()).slots_busy, 2, "only the run's two copies go on");
     slow.into_iter().chain([author]).for_each(|worker| fleet.lose(worker));
 
-    assert!(fleet.finish(sweep) < secs(50.0));
+    assert!(fleet.finish(sweep) < AUDIT_WAIT_MAX + secs(45.0));
 }
 
 #[test]
@@ -392,7 +393,7 @@ fn an_audit_is_leased_anew_after_each_of_two_early_results_from_the_authors_mach
 
     for worker in [one, other] {
         fleet.dispatcher.audit_again(worker, audit, moved_to, now);
-        fleet.dispatcher.top_up(other, now + RECONNECT_TIME);
+        fleet.dispatcher.top_up(other, now + AUDIT_WAIT_MAX);
         assert_eq!(fleet.dispatcher.take_orders()[&other].lease.len(), 1);
     }
 }
@@ -672,6 +673,25 @@ fn an_audit_that_has_run_for_minutes_still_waits_for_a_machine_that_is_reconnect
     fleet.add("bob", PLAIN);
     fleet.finish(sweep);
     assert!(fleet.starts.iter().filter(|start| start.job.is_audit()).all(|start| start.machine == "bob"));
+}
+
+#[test]
+fn an_audit_waits_for_the_only_other_machine_while_that_is_restarted() {
+    for drains in [false, true] {
+        let (mut fleet, sweep) = audited_storm_at_ada();
+        let bob = fleet.add("bob", PLAIN);
+        if drains {
+            let now = fleet.now();
+            fleet.dispatcher.drain(bob, &[], now);
+            fleet.run_for(secs(20.0));
+        }
+        fleet.lose(bob);
+        fleet.run_for(secs(40.0));
+        fleet.add("bob", PLAIN);
+        fleet.finish(sweep);
+        let audits = fleet.starts.iter().filter(|start| start.job.is_audit());
+        assert_eq!(Vec::from_iter(audits.map(|start| start.machine.as_str())), ["bob"], "{drains}");
+    }
 }
 
 #[test]

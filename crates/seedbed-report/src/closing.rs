@@ -44,6 +44,17 @@ impl Tally {
             let (runs, reason) = (counted(group.runs, "run"), group.known.as_deref().unwrap_or_default());
             format!("KNOWN {} {} ({runs}): {reason}", group.id, group.title())
         });
+        let unmatched = self.unmatched_known().into_iter().map(|entry| {
+            format!(
+                "warning: no run had the known failure {} ({}); remove it if it is fixed",
+                entry.group, entry.reason
+            )
+        });
+        groups.chain(self.known_gaps()).chain(unmatched).map(|line| printable(&line)).collect()
+    }
+
+    /// A line for each thing that the list of known failures keeps from being judged, or from being told apart.
+    pub(crate) fn known_gaps(&self) -> Vec<String> {
         let unjudged = self.unjudged().into_iter().filter_map(|(scenario, name)| {
             let KnownFailure { group, reason, .. } = self.known_sometimes(scenario, name)?;
             Some(format!("KNOWN {group} sometimes \"{name}\" held in no run of {scenario}: {reason}"))
@@ -64,20 +75,7 @@ impl Tally {
         let outdated = self.known.outdated.iter().map(|(old, new)| {
             format!("warning: {old} is an id of an earlier release, which can cover several places; list {new} instead")
         });
-        let unmatched = self.unmatched_known().into_iter().map(|entry| {
-            format!(
-                "warning: no run had the known failure {} ({}); remove it if it is fixed",
-                entry.group, entry.reason
-            )
-        });
-        groups
-            .chain(unjudged)
-            .chain(open)
-            .chain(ended)
-            .chain(outdated)
-            .chain(unmatched)
-            .map(|line| printable(&line))
-            .collect()
+        unjudged.chain(open).chain(ended).chain(outdated).collect()
     }
 
     /// The work done, in one line.

@@ -58,19 +58,13 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         ]
     });
     text += &table("Known failures", ["Runs", "Group", "Cause", "Reason", "Command"], known);
-    let open = tally
-        .open_windows()
-        .into_iter()
-        .map(|(scenario, name, runs)| [code(scenario), code(name), grouped(runs)]);
-    text += &table("Windows that known failures left open", ["Scenario", "Window", "Runs"], open);
+    let gaps = tally.known_gaps().into_iter().map(|gap| [code(&gap)]);
+    text += &table("What the list of known failures leaves open", ["Gap"], gaps);
     let unmatched = tally
         .unmatched_known()
         .into_iter()
         .map(|entry| [code(&entry.group.to_string()), code(&entry.reason)]);
     text += &table("Known failures that no run had", ["Group", "Reason"], unmatched);
-    let unjudged = tally.unjudged().into_iter().map(pairs);
-    text +=
-        &table("`sometimes` not judged, since every run had a known failure", ["Scenario", "Name"], unjudged);
     let unfinished = tally.unfinished.iter().map(|(reason, of)| [grouped(of.attempts), code(reason)]);
     text += &table("Inconclusive attempts", ["Attempts", "Reason"], unfinished);
     let measured = sweep.measurements.iter().map(|of| {

@@ -43,6 +43,7 @@ fn a_known_wait_that_ends_every_run_is_no_pass_unless_its_entry_says_so() {
     run(&entry, "--strategy exhaustive").exits(106).says("reached its end");
 
     run(&entry, "--set every=3").exits(0).says("known failures ended 2 of 3 runs");
+    assert!(["report.html", "summary.md"].iter().all(|name| read(name).contains("ended 2 of 3 runs")));
     run(&entry, "--set every=3 --strategy exhaustive").exits(0);
     run(&entry, "--set every=3 --set is_sound=false").exits(100);
     run(&format!("{entry}ends_run = true"), "").exits(0);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs};
 
@@ -27,11 +27,14 @@ pub(crate) fn register() -> TokenStream {
     let mut packages = BTreeMap::new();
     add_package(Path::new(&package), true, &mut packages);
     let files = packages.iter().flat_map(|(folder, name)| {
-        files_in(folder).into_iter().filter_map(move |path| {
-            let title = format!("{name}/{}", path.strip_prefix(folder).ok()?.to_str()?);
+        files_in(folder, &[]).into_iter().filter_map(move |path| {
+            let inner = path.strip_prefix(folder).ok()?;
+            let title = format!("{name}/{}", inner.to_str()?);
             let lines = Literal::byte_string(&lines(&title, &fs::read_to_string(&path).ok()?));
-            let path = path.to_str()?;
-            Some(quote!((#path, #lines)))
+            // Cargo spells a path as it was given, but the compiler's own folder has no links in it.
+            let spellings = BTreeSet::from([folder.canonicalize().ok()?.join(inner), path]);
+            let spellings = spellings.iter().filter_map(|it| it.to_str());
+            Some(quote!(#((#spellings, #lines)),*))
         })
     });
     let root = root.to_string_lossy();
@@ -61,7 +64,11 @@ fn add_package(folder: &Path, is_tested: bool, found: &mut BTreeMap<PathBuf, Str
     let wanted = BTreeMap::from_iter(tables.flat_map(entries).filter(|(name, _)| *name != "seedbed"));
     let mut follow = |from: &Path, dependency: &DeValue<'_>| {
         let path = at(dependency, &["path"]).and_then(DeValue::as_str);
-        if let Some(folder) = path.and_then(|path| from.join(path).canonicalize().ok()) {
+        if let Some(path) = path {
+            let mut folder = PathBuf::new();
+            for part in from.join(path).components() {
+                if part == Component::ParentDir { _ = folder.pop() } else { folder.push(part) }
+            }
             add_package(&folder, false, found);
         }
     };
@@ -87,17 +94,23 @@ fn entries<'v, 'a>(value: Option<&'v DeValue<'a>>) -> impl Iterator<Item = (&'v 
     table.map(|(key, value)| (key.get_ref().as_ref(), value.get_ref()))
 }
 
-/// The Rust files of a package, apart from those in hidden folders, caches and other packages.
-fn files_in(folder: &Path) -> BTreeSet<PathBuf> {
+/// The Rust files of a package, apart from those in hidden folders, caches and other packages. Links are followed, unless
+/// they lead back to one of the `outer` folders, or above it.
+fn files_in(folder: &Path, outer: &[PathBuf]) -> BTreeSet<PathBuf> {
     let mut files = BTreeSet::new();
+    let Some(real) = folder.canonicalize().ok().filter(|real| outer.iter().all(|it| !it.starts_with(real)))
+    else {
+        return files;
+    };
+    let outer = [outer, &[real]].concat();
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let path = entry.path();
-        if !entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+        if !path.is_dir() {
             files.extend(path.extension().is_some_and(|it| it == "rs").then_some(path));
         } else if !entry.file_name().as_encoded_bytes().starts_with(b".")
             && ["Cargo.toml", "CACHEDIR.TAG"].iter().all(|mark| !path.join(mark).exists())
         {
-            files.append(&mut files_in(&path));
+            files.append(&mut files_in(&path, &outer));
         }
     }
     files
@@ -106,24 +119,36 @@ fn files_in(folder: &Path) -> BTreeSet<PathBuf> {
 /// Five bytes for each line: its indentation, and a digest that no other line of the file has.
 ///
 /// The digest is of the line's text and the latest function's name. Lines that are alike in those are numbered, and have
-/// their count too, so that a new one changes them all and takes the digest of none. A wait's deadline is left out.
+/// their count too, so that a new one changes them all and takes the digest of none. They are numbered in the order of
+/// the heads of their `impl`s, so that moving one changes nothing. A wait's deadline is left out.
 /// Users keep the ids that these lead to, so they must not change.
 fn lines(title: &str, text: &str) -> Vec<u8> {
-    let mut function = "";
+    let (mut function, mut block) = ("", "");
     let keys = Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(|line| {
         let code = line.trim();
         function = function_named_in(code).unwrap_or(function);
+        if code.starts_with("impl ") || code.starts_with("impl<") {
+            block = code;
+        } else if line.starts_with('}') {
+            block = "";
+        }
         let indentation =
             line.bytes().map_while(|byte| [(b' ', 1), (b'\t', 4)].iter().find(|it| it.0 == byte));
         let code = code.split_once(".within(").map_or(code, |(wait, _)| wait);
-        (indentation.fold(0u8, |sum, it| sum.saturating_add(it.1)), digest(0, &[title, function, code]))
+        (
+            indentation.fold(0u8, |sum, it| sum.saturating_add(it.1)),
+            digest(0, &[title, function, code]),
+            block,
+        )
     }));
-    let mut alike = BTreeMap::<u64, (u32, u32)>::new();
-    keys.iter().for_each(|(_, key)| alike.entry(*key).or_default().1 += 1);
+    let mut alike = BTreeMap::<u64, Vec<_>>::new();
+    for (index, &(_, key, block)) in keys.iter().enumerate() {
+        alike.entry(key).or_default().push((block, index));
+    }
+    alike.values_mut().for_each(|lines| lines.sort());
     let mut bytes = Vec::new();
-    for (indentation, key) in keys {
-        let (number, count) = alike.get_mut(&key).expect("each was counted");
-        *number += 1;
+    for (index, (indentation, key, block)) in keys.into_iter().enumerate() {
+        let (number, count) = (alike[&key].partition_point(|it| *it <= (block, index)), alike[&key].len());
         let digest = digest(key, &[&number.to_string(), &count.to_string()]);
         bytes.push(indentation);
         bytes.extend(((digest >> 32 ^ digest) as u32).to_be_bytes());
@@ -173,6 +198,35 @@ mod tests {
         }
         let wait = |limit| digests(&format!("sim.wait(it).within({limit})?;"), "wait");
         assert_eq!(wait("secs(1)"), wait("secs(2)"));
+    }
+
+    #[test]
+    fn like_lines_keep_their_digests_if_their_impls_change_places() {
+        let [ping, pong] =
+            ["Ping", "Pong"].map(|it| format!("impl {it} {{\n fn decode() {{\n  a.unwrap();\n }}\n}}\n"));
+        let mut swapped = digests(&format!("{pong}{ping}"), "unwrap");
+        swapped.reverse();
+        assert_eq!(digests(&(ping + &pong), "unwrap"), swapped);
+    }
+
+    #[test]
+    fn links_keep_their_spelling_and_are_followed_once() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |path: &str| root.path().join(path);
+        for (name, rest) in [("tested", "dependencies.node.path = '../link'"), ("node", "")] {
+            fs::create_dir_all(at(name).join("code")).unwrap();
+            fs::write(at(name).join("Cargo.toml"), format!("package.name = '{name}'\n{rest}")).unwrap();
+        }
+        fs::write(at("tested/code/lib.rs"), "").unwrap();
+        for (link, target) in
+            [("link", "node"), ("node/src", "tested/code"), ("tested/code/loop", "tested/code")]
+        {
+            std::os::unix::fs::symlink(at(target), at(link)).unwrap();
+        }
+        let mut found = BTreeMap::new();
+        add_package(&at("tested"), true, &mut found);
+        assert_eq!(found[&at("link")], "node");
+        assert_eq!(files_in(&at("link"), &[]), [at("link/src/lib.rs")].into());
     }
 
     #[test]

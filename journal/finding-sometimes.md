@@ -18,6 +18,10 @@ The attribute follows each name to every function, method, macro, constant and r
 no other target. So its errors are red and not green, and the report prints the one edit: `sometimes_if_reached = ["name"]`. That settles what the source cannot tell,
 namely whether a shared helper's branch is meant for this scenario. A waived name that is reached must still hold in some run.
 
+A name alone was too little: `sim.start(…)` meant `Cluster::start`, and so turned every scenario red ([YB1](bugs/YB1-sometimes-of-a-namesake.md)). So the attribute applies those of
+Rust's rules that need no inference. A variable or a field is no item, an item of the module that a path names hides its namesakes, and a method needs `self` and a type that the
+scenario comes upon. Another crate's trait, such as `Drop`, counts with its type. Two types that both turn up and have a method of one name still need the waiver.
+
 Runs check the rest. One that would pass, but reached a name that is written in the executable and that the attribute does not know, is refused with the line to add. That covers other
 crates and names in constants. A run that fails is never refused, so no failure is lost. A name that a run makes up is on the heap, and needs no declaration.
 

@@ -1,7 +1,10 @@
 //! The `sometimes` checks of a scenario, and of every item of its crate that it may use.
 //!
 //! An attribute cannot resolve names, so it errs on one side: an item counts wherever its name is mentioned and could mean
-//! it. That can demand a check too many, which is red and which the attribute can waive, but it drops none.
+//! it. A method counts only if the scenario comes upon its type. That can demand a check too many, which is red and which the
+//! attribute can waive.
+
+mod items;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
@@ -9,29 +12,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use proc_macro2::TokenStream;
-use quote::{ToTokens, quote};
-use syn::{Attribute, ImplItem, Item, ItemFn, TraitItem, UseTree, Visibility};
+use quote::quote;
+use syn::ItemFn;
 
-use crate::modules::{self, Source, conditions};
+use crate::modules;
 use crate::sometimes::{Conditions, Form, Scan};
-
-/// A function, macro, constant or renamed import.
-struct Helper {
-    file: PathBuf,
-    module: Vec<String>,
-    is_private: bool,
-    is_associated: bool,
-    /// A macro's names mean what they do where it is used.
-    is_macro: bool,
-    scan: Scan,
-}
-
-/// The helpers of a crate by name, and the module of each of its files.
-#[derive(Default)]
-struct Crate {
-    helpers: BTreeMap<String, Vec<Helper>>,
-    modules: BTreeMap<PathBuf, Vec<String>>,
-}
+use items::{Crate, Helper, Kind, function};
 
 /// An element of an array for each name, under the `cfg`s on the way to it.
 pub(crate) fn sometimes_of(scenario: &ItemFn) -> Vec<TokenStream> {
@@ -49,117 +35,100 @@ pub(crate) fn sometimes_of(scenario: &ItemFn) -> Vec<TokenStream> {
 }
 
 impl Crate {
-    fn new(sources: Vec<Source>) -> Self {
-        let mut all = Self::default();
-        for Source { path, module, conditions, code } in sources {
-            all.add_items(&code.items, &path, &module, &conditions);
-            all.modules.insert(path, module);
-        }
-        all
-    }
-
-    fn add_items(&mut self, items: &[Item], file: &Path, module: &[String], outer: &TokenStream) {
-        for item in items {
-            let mut add =
-                |name: &dyn ToString, attributes: &[&[Attribute]], visibility, code: &dyn ToTokens| {
-                    let own = attributes.iter().map(|each| conditions(each));
-                    let helper = Helper {
-                        file: file.into(),
-                        module: module.into(),
-                        is_private: matches!(visibility, Some(&Visibility::Inherited)),
-                        is_associated: matches!(item, Item::Impl(_) | Item::Trait(_)),
-                        is_macro: matches!(item, Item::Macro(_)),
-                        scan: Scan::of(quote!(#outer #(#own)* { #code })),
-                    };
-                    self.helpers.entry(name.to_string()).or_default().push(helper);
-                };
-            match item {
-                // No code can call a test.
-                Item::Fn(it) if it.attrs.iter().any(is_test) => {}
-                Item::Fn(it) => add(&it.sig.ident, &[&it.attrs], Some(&it.vis), &it.block),
-                Item::Const(it) => add(&it.ident, &[&it.attrs], Some(&it.vis), &it.expr),
-                Item::Static(it) => add(&it.ident, &[&it.attrs], Some(&it.vis), &it.expr),
-                Item::Macro(it) => {
-                    it.ident.iter().for_each(|name| add(name, &[&it.attrs], None, &it.mac.tokens))
-                }
-                Item::Use(it) => {
-                    for rename in renames(&it.tree) {
-                        let original = &rename.ident;
-                        add(&rename.rename, &[&it.attrs], Some(&it.vis), &quote!(::#original));
-                    }
-                }
-                Item::Impl(block) => {
-                    for each in &block.items {
-                        let ImplItem::Fn(it) = each else { continue };
-                        let visibility = block.trait_.is_none().then_some(&it.vis);
-                        add(&it.sig.ident, &[&block.attrs, &it.attrs], visibility, &it.block);
-                    }
-                }
-                Item::Trait(block) => {
-                    for each in &block.items {
-                        let TraitItem::Fn(it) = each else { continue };
-                        add(&it.sig.ident, &[&block.attrs, &it.attrs], None, &it.default);
-                    }
-                }
-                Item::Mod(it) => {
-                    let Some((_, items)) = &it.content else { continue };
-                    let (inner, own) = ([module, &[it.ident.to_string()]].concat(), conditions(&it.attrs));
-                    self.add_items(items, file, &inner, &quote!(#outer #own));
-                }
-                _ => {}
-            }
-        }
-    }
-
     fn sometimes_of(&self, scenario: &ItemFn, file: &Path) -> Vec<TokenStream> {
-        let body = Scan::of(scenario.block.to_token_stream());
-        let module = self.modules.get(file).map_or(&[][..], Vec::as_slice);
-        let mut queue = vec![(&body, file, module, Conditions::new())];
-        let (mut visited, mut names) = (BTreeMap::<_, Vec<Conditions>>::new(), BTreeSet::new());
-        while let Some((scan, file, module, outer)) = queue.pop() {
-            let earlier = visited.entry((std::ptr::from_ref(scan), module)).or_default();
-            if earlier.iter().any(|conditions| conditions.is_subset(&outer)) {
-                continue;
+        let (code, parameters) = function(&scenario.sig, &scenario.block);
+        let (body, name) = (Scan::of(code, &parameters), scenario.sig.ident.to_string());
+        let unknown = vec![Default::default()];
+        let all = self.modules.get(file).unwrap_or(&unknown);
+        // One that a macro writes may be in any module of its file.
+        let is_written = all.iter().any(|(_, functions)| functions.contains(&name));
+        let modules = all.iter().filter(|(_, functions)| !is_written || functions.contains(&name));
+        let modules = Vec::from_iter(modules.map(|(module, _)| &module[..]));
+        // Each type that turns up gives a meaning to more names.
+        let mut types = self.given_to_macros.clone();
+        let names = loop {
+            let before = types.len();
+            let names = self.names_within_reach(&body, &modules, &mut types);
+            if types.len() == before {
+                break names;
             }
-            earlier.push(outer.clone());
-            names.extend(scan.names.iter().map(|(name, own)| (name, &outer | own)));
-            for (name, form, own) in &scan.mentions {
-                let may_be_meant = |helper: &&Helper| {
-                    let is_visible =
-                        !helper.is_private || helper.file == file || module.starts_with(&helper.module);
-                    is_visible && (*form == Form::Path || helper.is_associated == (*form == Form::Method))
-                };
-                let helpers = self.helpers.get(name).into_iter().flatten().filter(may_be_meant);
-                for it in helpers {
-                    let (file, module) = if it.is_macro { (file, module) } else { (&*it.file, &*it.module) };
-                    queue.push((&it.scan, file, module, &outer | own));
-                }
-            }
-        }
-        let element = |(name, conditions): (&String, Conditions)| {
+        };
+        let element = |(name, conditions): (String, Conditions)| {
             let conditions = conditions.iter().filter_map(|text| text.parse::<TokenStream>().ok());
             quote!(#(#[cfg(#conditions)])* #name)
         };
         names.into_iter().map(element).collect()
     }
-}
 
-fn is_test(attribute: &Attribute) -> bool {
-    attribute.path().segments.last().is_some_and(|last| last.ident == "test")
-}
+    /// The checks of a scenario that is in one of `modules`. It adds the types that it meets to `types`.
+    fn names_within_reach(
+        &self,
+        body: &Scan,
+        modules: &[&[String]],
+        types: &mut BTreeSet<String>,
+    ) -> BTreeSet<(String, Conditions)> {
+        let mut queue = Vec::from_iter(modules.iter().map(|&module| (body, module, Conditions::new())));
+        let (mut visited, mut names) = (BTreeMap::<_, Vec<Conditions>>::new(), BTreeSet::new());
+        while let Some((scan, module, outer)) = queue.pop() {
+            let earlier = visited.entry((std::ptr::from_ref(scan), module)).or_default();
+            if earlier.iter().any(|conditions| conditions.is_subset(&outer)) {
+                continue;
+            }
+            earlier.push(outer.clone());
+            names.extend(scan.names.iter().map(|(name, own)| (name.clone(), &outer | own)));
+            for (name, form, own) in &scan.mentions {
+                let mut helpers = self.meanings(name, form, module, types);
+                if helpers.iter().any(|it| it.kind == Kind::Type) {
+                    types.insert(name.clone());
+                    // Another crate can call its own traits with no mention here, as it does `drop`.
+                    let implementations = self.implementations.get(name).into_iter().flatten();
+                    helpers.extend(implementations.filter(|it| !self.traits.contains(&it.0)).map(|it| &it.1));
+                }
+                for it in helpers {
+                    queue.push((
+                        &it.scan,
+                        if it.kind == Kind::Macro { module } else { &it.module },
+                        &outer | own,
+                    ));
+                }
+            }
+        }
+        names
+    }
 
-fn renames(tree: &UseTree) -> Vec<&syn::UseRename> {
-    match tree {
-        UseTree::Path(path) => renames(&path.tree),
-        UseTree::Group(group) => group.items.iter().flat_map(renames).collect(),
-        UseTree::Rename(rename) => vec![rename],
-        UseTree::Name(_) | UseTree::Glob(_) => Vec::new(),
+    /// What a name can mean in `module`, for a scenario that has only these of the crate's types.
+    fn meanings(&self, name: &str, form: &Form, module: &[String], types: &BTreeSet<String>) -> Vec<&Helper> {
+        let named = |name: &str| self.helpers.get(name).into_iter().flatten();
+        let is_out_of_reach =
+            |owner: &String| !types.contains(owner) && named(owner).any(|it| it.kind == Kind::Type);
+        let fits = |it: &&Helper| match &it.kind {
+            _ if it.is_private && !module.starts_with(&it.module) => false,
+            Kind::Associated { owner: Some(owner), .. } if is_out_of_reach(owner) => false,
+            Kind::Associated { is_method, .. } => {
+                *form != Form::Bare && (*is_method || *form != Form::Method)
+            }
+            _ => *form != Form::Method,
+        };
+        // An item that is just where the name points hides all others.
+        let is_nearest = |it: &Helper| match (form, &it.kind) {
+            (_, Kind::Macro) => false,
+            (Form::Bare, _) => it.module == module,
+            (Form::Path(Some(parent)), Kind::Associated { owner, .. }) => owner.as_ref() == Some(parent),
+            (Form::Path(Some(parent)), _) => it.module.last().map_or("crate", String::as_str) == parent,
+            _ => false,
+        };
+        let mut all = Vec::from_iter(named(name).filter(fits));
+        if all.iter().any(|it| is_nearest(it) && !it.has_cfg) {
+            all.retain(|it| is_nearest(it) || matches!(it.kind, Kind::Macro | Kind::Type));
+        }
+        all
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::modules::Source;
 
     /// What a scenario with this body demands. It is in the first of these files, which are sibling modules.
     fn demanded(body: &str, files: &[&str]) -> String {
@@ -186,6 +155,21 @@ mod tests {
             ("It::note(it)", "impl Noting for It { fn note(&self) { CHECK } }"),
             ("it.note()", "trait Noting { fn note(&self) { CHECK } }"),
             ("STEPS[0](sim)", "pub const STEPS: [Step; 1] = [|sim| CHECK];"),
+            ("It::STEPS[0](sim)", "pub struct It; impl It { pub const STEPS: [Step; 1] = [|sim| CHECK]; }"),
+            (
+                "let _guard = Guard(sim);",
+                "pub struct Guard(S); impl Drop for Guard { fn drop(&mut self) { CHECK } }",
+            ),
+            ("let note = note(sim);", "pub fn note() { CHECK }"),
+            ("{ let note = 1; } note(sim)", "pub fn note() { CHECK }"),
+            ("Hooks { note: note }", "pub fn note() { CHECK }"),
+            ("a::note(sim)", "pub mod a { pub use super::b::note; } mod b { pub fn note() { CHECK } }"),
+            (
+                "make().it.note()",
+                "pub fn make() -> Has { x() } struct Has { it: It } struct It; impl It { pub fn note(&self) { CHECK } }",
+            ),
+            ("Fast.note()", "pub enum It { Fast } impl It { pub fn note(&self) { CHECK } }"),
+            ("IT.note()", "lazy! { static IT: It } struct It; impl It { pub fn note(&self) { CHECK } }"),
         ] {
             let item = item.replace("CHECK", "sim.sometimes(\"name\", true)");
             assert_eq!(demanded(body, &["", &item]), "\"name\"", "{item}");
@@ -206,7 +190,18 @@ mod tests {
             ("note(sim)", "fn note() { CHECK }"),
             ("it.note()", "pub fn note() { CHECK }"),
             ("note(it.note)", "impl It { pub fn note(&self) { CHECK } }"),
-            ("let note = 1;", "#[seedbed::test] pub fn note() { CHECK }"),
+            ("sim.start(It)", "pub struct It; impl It { pub fn start(sim: S) { CHECK } }"),
+            ("Vec::new()", "pub struct It; impl It { pub fn new() { CHECK } }"),
+            ("nodes.push(1)", "pub struct It; impl It { pub fn push(&self) { CHECK } }"),
+            ("b::note(sim)", "pub mod a { pub fn note() { CHECK } } pub mod b { pub fn note() {} }"),
+            (
+                "c::go()",
+                "mod a { pub fn note() { CHECK } } mod b { pub fn note() {} } mod c { use super::b::note; pub fn go() { note() } }",
+            ),
+            ("b::go()", "mod a { fn note() { CHECK } } mod b { pub fn go() { note() } }"),
+            ("let (note, b) = x; if note { f(Settings { note: 1 }) }", "pub fn note() { CHECK }"),
+            ("go(1)", "pub fn go(note: u8) { f(note) } pub fn note() { CHECK }"),
+            ("note(sim)", "#[seedbed::test] pub fn note() { CHECK }"),
         ] {
             assert_eq!(
                 demanded(body, &["", &item.replace("CHECK", "sim.sometimes(\"name\", true)")]),

@@ -4,8 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use proc_macro2::TokenStream;
-use quote::quote;
-use syn::{Attribute, Expr, ExprLit, Item, Lit};
+use quote::{ToTokens, quote};
+use syn::ext::IdentExt;
+use syn::punctuated::Punctuated;
+use syn::{Attribute, Item, LitStr, Meta, Token};
 
 /// One file of a crate.
 pub(crate) struct Source {
@@ -38,35 +40,73 @@ fn add_file(path: &Path, folder: &Path, module: &[String], outer: &TokenStream, 
     };
     let (own, items) = (conditions(&code.attrs), code.items.clone());
     let (conditions, beside) = (quote!(#outer #own), path.with_file_name(""));
-    found.push(Source { path, module: module.into(), conditions: conditions.clone(), code });
-    add_modules(&items, [&beside, folder], module, &conditions, found);
+    found.push(Source { path: path.clone(), module: module.into(), conditions: conditions.clone(), code });
+    add_modules(&items, [&path, &beside, folder], module, &conditions, found);
 }
 
-/// A `#[path]` counts from `beside`.
+/// The items are in `file`, and a `#[path]` counts from `beside`.
 fn add_modules(
     items: &[Item],
-    [beside, folder]: [&Path; 2],
+    [file, beside, folder]: [&Path; 3],
     parent: &[String],
     outer: &TokenStream,
     found: &mut Vec<Source>,
 ) {
     for item in items {
+        if let Item::Macro(item) = item
+            && item.mac.path.is_ident("include")
+            && let Ok(path) = item.mac.parse_body::<LitStr>()
+        {
+            let own = conditions(&item.attrs);
+            add_file(&file.with_file_name(path.value()), folder, parent, &quote!(#outer #own), found);
+        }
         let Item::Mod(item) = item else { continue };
-        let (name, own) = (item.ident.to_string(), conditions(&item.attrs));
-        let (inner, conditions, module) =
-            (folder.join(&name), quote!(#outer #own), [parent, &[name]].concat());
-        let path = item.attrs.iter().find(|it| it.path().is_ident("path"));
-        match (&item.content, path.and_then(|it| it.meta.require_name_value().ok()).map(|it| &it.value)) {
-            (Some((_, items)), _) => add_modules(items, [&inner, &inner], &module, &conditions, found),
-            (None, Some(Expr::Lit(ExprLit { lit: Lit::Str(path), .. }))) => {
-                let path = beside.join(path.value());
-                add_file(&path, &path.with_file_name(""), &module, &conditions, found);
-            }
-            (None, _) => {
-                for path in [inner.with_extension("rs"), inner.join("mod.rs")] {
-                    add_file(&path, &inner, &module, &conditions, found);
-                }
-            }
+        let (own, inner) = (conditions(&item.attrs), folder.join(item.ident.unraw().to_string()));
+        let (mut conditions, module) = (quote!(#outer #own), [parent, &[item.ident.to_string()]].concat());
+        if let Some((_, items)) = &item.content {
+            add_modules(items, [file, &inner, &inner], &module, &conditions, found);
+            continue;
+        }
+        let paths = Vec::from_iter(item.attrs.iter().filter_map(|it| path_in(&it.meta)));
+        for (path, predicate) in &paths {
+            let path = beside.join(path);
+            add_file(
+                &path,
+                &path.with_file_name(""),
+                &module,
+                &quote!(#conditions #[cfg(#predicate)]),
+                found,
+            );
+        }
+        conditions.extend(paths.iter().map(|(_, predicate)| quote!(#[cfg(not(#predicate))])));
+        for path in [inner.with_extension("rs"), inner.join("mod.rs")] {
+            add_file(&path, &inner, &module, &conditions, found);
         }
     }
+}
+
+/// The file that an attribute gives a module, and the predicate under which it does.
+fn path_in(attribute: &Meta) -> Option<(String, TokenStream)> {
+    match attribute {
+        Meta::NameValue(it) if it.path.is_ident("path") => {
+            Some((syn::parse2::<LitStr>(it.value.to_token_stream()).ok()?.value(), quote!(all())))
+        }
+        Meta::List(it) if it.path.is_ident("cfg_attr") => {
+            let parts = it.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok()?;
+            Some((parts.iter().find_map(path_in)?.0, parts.first()?.to_token_stream()))
+        }
+        _ => None,
+    }
+}
+
+#[test]
+fn files_are_found_however_they_are_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let root =
+        r#"mod r#async; #[cfg_attr(unix, path = "unix.rs")] mod system; mod inner { include!("part.rs"); }"#;
+    for (name, text) in [("main.rs", root), ("async.rs", ""), ("unix.rs", ""), ("part.rs", "")] {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    let modules = of_crate(&folder.path().join("main.rs")).into_iter().map(|it| it.module.concat());
+    assert_eq!(Vec::from_iter(modules), ["", "r#async", "system", "inner"]);
 }

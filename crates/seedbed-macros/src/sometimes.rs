@@ -12,11 +12,11 @@ use syn::LitStr;
 pub(crate) type Conditions = BTreeSet<String>;
 
 /// How a name is written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Form {
     Bare,
-    /// After `::`.
-    Path,
+    /// After `::`, with the name before that if there is one.
+    Path(Option<String>),
     /// After a dot, and before arguments.
     Method,
 }
@@ -26,27 +26,43 @@ pub(crate) enum Form {
 pub(crate) struct Scan {
     /// The literal name in each call of `sometimes`.
     pub names: Vec<(String, Conditions)>,
-    /// Every identifier but those of fields.
+    /// Every identifier but those of fields and variables.
     pub mentions: BTreeSet<(String, Form, Conditions)>,
 }
 
 impl Scan {
-    pub fn of(code: TokenStream) -> Self {
+    pub fn of(code: TokenStream, parameters: &[String]) -> Self {
         let mut found = Self::default();
-        scan(code, &[], &mut found);
+        scan(code, &[], parameters, &mut found);
         found
     }
 }
 
-fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Scan) {
+fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &mut Scan) {
     let tokens: Vec<_> = code.into_iter().collect();
     // Those of the present statement, item or arm.
     let mut conditions = outer.to_vec();
+    // A `let` hides an item in its own pattern, and again after its statement.
+    let (mut variables, mut declared, mut pattern) = (variables.to_vec(), Vec::new(), 0..0);
     for (index, token) in tokens.iter().enumerate() {
-        let (before, next) = (&tokens[..index], tokens.get(index + 1));
-        let texts = |conditions: &[TokenStream]| conditions.iter().map(ToString::to_string).collect();
+        let (before, after, next) = (&tokens[..index], &tokens[index + 1..], tokens.get(index + 1));
+        // Only a macro's caller can complete a predicate that has one of its arguments.
+        let texts = |conditions: &[TokenStream]| {
+            conditions.iter().map(ToString::to_string).filter(|text| !text.contains('$')).collect()
+        };
+        if is(token, "let") && present_statement(before).is_empty() && conditions.len() == outer.len() {
+            let length = after.iter().take_while(|it| ![":", "=", ";"].iter().any(|end| is(it, end))).count();
+            (declared, pattern) = (variables_in(&after[..length]), index + 1..index + 1 + length);
+        } else if is(token, ";") {
+            variables.append(&mut declared);
+        }
+        let hidden = if pattern.contains(&index) { &declared } else { &variables };
         let TokenTree::Group(group) = token else {
-            if let (TokenTree::Ident(name), Some(form)) = (token, form(before, next)) {
+            if let (TokenTree::Ident(name), Some(form)) = (token, form(before, after))
+                && (form != Form::Bare
+                    || next.is_some_and(|it| is(it, "!"))
+                    || !hidden.iter().any(|it| name == it))
+            {
                 found.mentions.insert((name.to_string(), form, texts(&conditions)));
             }
             if is(token, ";") || (is(token, ",") && !is_inner_comma(before)) {
@@ -65,10 +81,14 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Scan) {
         {
             found.names.push((name.value(), texts(&conditions)));
         }
+        if starts_with_colons(&before[index.saturating_sub(2)..]) {
+            let imported = group.stream().into_iter().filter(|it| matches!(it, TokenTree::Ident(_)));
+            found.mentions.extend(imported.map(|it| (it.to_string(), Form::Path(None), texts(&conditions))));
+        }
         let is_block = group.delimiter() == Delimiter::Brace;
         let terms = if is_block { terms_of_if(before) } else { Vec::new() };
         let branch = terms.iter().flatten().cloned();
-        scan(group.stream(), &Vec::from_iter(conditions.iter().cloned().chain(branch)), found);
+        scan(group.stream(), &Vec::from_iter(conditions.iter().cloned().chain(branch)), hidden, found);
         if is_block && next.is_some_and(|next| is(next, "else")) {
             if let [Some(predicate)] = &terms[..] {
                 conditions.push(quote!(not(#predicate)));
@@ -80,15 +100,38 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Scan) {
 }
 
 /// The form of an identifier between these tokens, unless it is a field's.
-fn form(before: &[TokenTree], next: Option<&TokenTree>) -> Option<Form> {
-    let is_called = next.is_some_and(|next| {
-        is(next, ":") || matches!(next, TokenTree::Group(it) if it.delimiter() == Delimiter::Parenthesis)
-    });
+fn form(before: &[TokenTree], after: &[TokenTree]) -> Option<Form> {
+    let is_called = starts_with_colons(after)
+        || matches!(after, [TokenTree::Group(it), ..] if it.delimiter() == Delimiter::Parenthesis);
     match before {
-        [.., one, other] if is(one, ":") && is(other, ":") => Some(Form::Path),
+        [.., TokenTree::Ident(parent), one, other] if is(one, ":") && is(other, ":") => {
+            Some(Form::Path(Some(parent.to_string())))
+        }
+        [.., one, other] if is(one, ":") && is(other, ":") => Some(Form::Path(None)),
+        _ if !is_called && after.first().is_some_and(|next| is(next, ":")) => None,
         [.., one, other] if is(one, ".") && is(other, ".") => Some(Form::Bare),
         [.., dot] if is(dot, ".") => is_called.then_some(Form::Method),
         _ => Some(Form::Bare),
+    }
+}
+
+fn starts_with_colons(tokens: &[TokenTree]) -> bool {
+    matches!(tokens, [one, other, ..] if is(one, ":") && is(other, ":"))
+}
+
+/// The variables of a pattern, as far as they are outside any struct or path.
+fn variables_in(pattern: &[TokenTree]) -> Vec<String> {
+    let of_token = |token: &TokenTree| match token {
+        TokenTree::Group(it) if it.delimiter() != Delimiter::Brace => {
+            variables_in(&Vec::from_iter(it.stream()))
+        }
+        TokenTree::Ident(it) if it.to_string().starts_with(char::is_lowercase) => vec![it.to_string()],
+        _ => Vec::new(),
+    };
+    if pattern.iter().any(|it| is(it, ":")) {
+        Vec::new()
+    } else {
+        pattern.iter().flat_map(of_token).collect()
     }
 }
 
@@ -123,6 +166,8 @@ fn present_statement(before: &[TokenTree]) -> &[TokenTree] {
 /// Whether a comma after these tokens is in a closure's head or between angle brackets, and so ends nothing.
 fn is_inner_comma(before: &[TokenTree]) -> bool {
     let statement = present_statement(before);
+    // The bars of an arm's pattern open no closure.
+    let arrow = statement.windows(2).rposition(|pair| is(&pair[0], "=") && is(&pair[1], ">"));
     // Only `::<` surely opens angle brackets, and any other `<` outside them compares.
     let depth = statement.windows(2).fold(0usize, |depth, pair| match &pair[1] {
         open if is(open, "<") && (depth > 0 || is(&pair[0], ":")) => depth + 1,
@@ -131,7 +176,7 @@ fn is_inner_comma(before: &[TokenTree]) -> bool {
     });
     depth > 0
         || statement.first().is_some_and(|first| is(first, "let") || is(first, "fn"))
-        || statement.iter().filter(|token| is(token, "|")).count() % 2 == 1
+        || statement[arrow.unwrap_or(0)..].iter().filter(|token| is(token, "|")).count() % 2 == 1
 }
 
 /// For each term of `if a && b`, the predicate under which it holds, if it is `cfg!(…)` or `!cfg!(…)`.
@@ -158,7 +203,10 @@ fn terms_of_if(before_block: &[TokenTree]) -> Vec<Option<TokenStream>> {
 
 fn literal_argument(arguments: TokenStream, place: usize) -> Option<LitStr> {
     let tokens = Vec::from_iter(arguments);
-    syn::parse2(tokens.split(|token| is(token, ",")).nth(place)?.iter().cloned().collect()).ok()
+    syn::parse2(
+        tokens.split(|token| is(token, ",")).nth(place)?.iter().filter(|it| !is(it, "&")).cloned().collect(),
+    )
+    .ok()
 }
 
 #[cfg(test)]
@@ -166,7 +214,7 @@ mod tests {
     use super::*;
 
     fn expansion(code: TokenStream) -> String {
-        let found = Scan::of(code).names.into_iter().map(|(name, conditions)| {
+        let found = Scan::of(code, &[]).names.into_iter().map(|(name, conditions)| {
             let conditions = conditions.into_iter().map(|text| text.parse::<TokenStream>().unwrap());
             quote!(#(#[cfg(#conditions)])* #name)
         });
@@ -186,6 +234,18 @@ mod tests {
             Sim::sometimes(sim, "by its path", true);
         };
         assert_eq!(expansion(code), quote!("plain", "nested", "by its path").to_string());
+    }
+
+    #[test]
+    fn a_cfg_ends_with_its_arm_and_counts_only_if_it_is_complete() {
+        let code = quote!(match mode {
+            #[cfg(a)]
+            1 | 2 => (),
+            _ => sim.sometimes(&"next arm", true),
+        });
+        assert_eq!(expansion(code), r#""next arm""#);
+        let code = r#"#[cfg(feature = $name)] sim.sometimes("in a macro", true);"#;
+        assert_eq!(expansion(code.parse().unwrap()), r#""in a macro""#);
     }
 
     #[test]

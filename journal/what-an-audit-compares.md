@@ -29,13 +29,13 @@ between two logs also say in which attempts it lies. A plain pass has none, sinc
 The ledger's verdicts gain nothing: an audit reads the trace, and an early audit counts only if it gave the same file.
 
 Another release may search in another order. A revision number that someone must raise would be forgotten, so the trace names its release. Equal digests match under any release, and unequal ones under two are "cannot tell". So is a trace of an
-earlier release that lacks the field, and a run that died behind its failures. Such an audit uses its three tries and is abandoned.
+earlier release that lacks the field. Such an audit uses its three tries and is abandoned. A run that died behind its failures is compared up to the last of them, since it is never green anyway.
 
 **The run's own machine.** An audit still goes there when no other can take it, since a mismatch there is true. But a match stands only if the sweep has had no other machine. The first design abandoned it at once. On paper
 that made a sweep exit 106 whenever a second machine joined during an audit, as at the start of any fleet, so the leader first queues it once more if another is connected. The leader knows the machines that left in its own term, and reads
 the earlier ones from the listed attempts and up to 1,024 verdicts and their audits. Writing each machine to the ledger would be exact, for a new command and a write at each join.
 
-**Sharing.** The first two runs of each table, which are always audited, are repeated without sharing whatever their length. Two make it likelier that one is a pass. One run of 250 reference nodes took 28.1 s without sharing and 5.9 s with it, on a busy machine.
+**Sharing.** The first run of each table, which is always audited, is repeated without sharing whatever its length and its verdict. Repeating two [doubled the cost of a small sweep](bugs/YA6-audits-double-a-small-sweep.md). One run of 250 reference nodes took 28.1 s without sharing and 5.9 s with it, on a busy machine.
 
 If two logs differ only with sharing off, each side is repeated, up to 16 times if it is short. When both keep their logs the node is deterministic, so `diverged` would be false, and so might be the pass. The run is `inconclusive`, and names the shared functions.
 

@@ -94,7 +94,7 @@ impl Runner {
     /// Executes again all that a trace's run did. If anything differs, this machine is the auditor. A short pass is also
     /// repeated with sharing off.
     ///
-    /// `None` means that all of it was compared. If some cannot be, and the rest agrees, it is [`Error::Unfinished`].
+    /// `None` means that all of it was compared, up to where it died if it did. If some cannot be, and the rest agrees, it is [`Error::Unfinished`].
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
         self.audit_unshared(trace, false)
     }
@@ -132,12 +132,11 @@ impl Runner {
         let is_plain_pass = trace.artifact().is_none() && trace.run.strategy != Strategy::Exhaustive;
         let (divergence, next) = match &trace.executed {
             None if is_plain_pass => return Ok(None),
+            // It died behind its failures, which have been compared. No list of known failures can make it green.
+            None if matches!(trace.extent, Extent::CutShort(_)) => return Ok(None),
             None => {
-                let why = match &trace.extent {
-                    Extent::CutShort(why) => why,
-                    _ => "an earlier release of seedbed made it",
-                };
-                return Err(Error::Unfinished(format!("only a part of the run can be compared: {why}")));
+                let why = "only a part of the run can be compared: an earlier release of seedbed made it";
+                return Err(Error::Unfinished(why.into()));
             }
             Some(Executed::ToFirstFailure) => return Ok(None),
             Some(Executed::Searched { .. }) => (self.search_again(trace)?, None),

@@ -137,6 +137,17 @@ fn a_known_failure_does_not_excuse_a_run_that_later_dies() {
 }
 
 #[test]
+fn the_audit_of_a_run_that_fails_and_then_dies_matches() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let mut run = Series::new("many_failures", Seeds::only(0)).run(0);
+    run.parameters.insert("mib".into(), "3000".into());
+    let trace = runner.run(&run).unwrap().trace;
+    assert!(matches!(trace.extent, Extent::CutShort(_)));
+    assert!(runner.audit(&trace).unwrap().is_none());
+}
+
+#[test]
 fn a_run_that_stops_at_the_limit_of_distinct_failures_is_not_green() {
     let project = Project::new();
     list(&project, &run(&project, "--set failures=65").exits(100));

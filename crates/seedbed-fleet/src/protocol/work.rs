@@ -308,7 +308,7 @@ pub struct Lease {
     /// Whether the job passes the queue, and shares a core with a running attempt if every slot is taken.
     #[serde(default)]
     pub at_once: bool,
-    /// Whether an audit also repeats a pass with sharing off however long it is, as it always does a short one.
+    /// Whether an audit also repeats its run with sharing off however long it is, as it always does a short pass.
     #[serde(default)]
     pub unshared: bool,
 }

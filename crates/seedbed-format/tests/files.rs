@@ -8,6 +8,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
+use rmpv::Value;
 use seedbed_format::encoding::compact;
 use seedbed_format::log::What;
 use seedbed_format::schedule::{Decision, Fate};
@@ -66,10 +67,48 @@ fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
     }
 }
 
+/// What version 3 cached in an artifact, so as to confirm its fix in a way that is gone. None of it describes the run.
+const RETIRED: [&str; 9] = [
+    "luck",
+    "scenario_luck",
+    "crash_luck",
+    "joint_luck",
+    "seed_luck",
+    "fresh_luck",
+    "timing",
+    "aims",
+    "referents",
+];
+
+fn remove_retired_fields(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(remove_retired_fields),
+        Value::Map(fields) => {
+            fields.retain(|(name, _)| !name.as_str().is_some_and(|name| RETIRED.contains(&name)));
+            fields.iter_mut().for_each(|(_, value)| remove_retired_fields(value));
+        }
+        _ => {}
+    }
+}
+
+/// The body of `file`, read with no knowledge of its types.
+fn body(file: &[u8]) -> Value {
+    rmpv::decode::read_value(&mut &file[16..]).unwrap()
+}
+
 #[test]
-fn each_sample_of_versions_2_and_3_is_written_back_with_only_its_version_changed() {
-    for file in [SAMPLES_2, SAMPLES_3].concat().into_iter().chain([LONG_2, LONG_3, STOCK_3]) {
+fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
+    for file in SAMPLES_2.into_iter().chain([LONG_2]) {
         assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 4));
+    }
+}
+
+#[test]
+fn each_sample_of_version_3_is_written_back_whole_but_for_the_retired_fields() {
+    for file in SAMPLES_3.into_iter().chain([LONG_3, STOCK_3]) {
+        let mut expected = body(file);
+        remove_retired_fields(&mut expected);
+        assert_eq!(body(&Trace::decode(file).unwrap().encode()), expected);
     }
 }
 

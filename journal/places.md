@@ -51,7 +51,10 @@ refuse. Falling back to loopback would make hashes depend on the machine.
 | The world asks the receiving kernel, only when such traffic is sent | Chosen. Nothing is logged, so no hash changes |
 
 Asking once, at the send, was wrong twice. Two nodes that boot at one instant dial before the other listens, so the question is repeated after each of the receiver's turns, for the longest
-latency, or for 131 s if a dialled machine is off. And a node may listen, dial itself and close within one turn, or dial and then listen, so its own kernel answers that at the call.
+latency, or for 131 s if a dialled machine is off or cut off. And a node may listen, dial itself and close within one turn, or dial and then listen, so its own kernel answers that at the call.
+
+At a NAT, asking for a listener was wrong both ways, as two Linux NATs showed: a lone dial times out at a listener, and two crossing dials connect without one. So the world
+matches the dials of both sides, and asks no kernel.
 
 A run that missed traffic goes on to its end, so its failures are still found. It is not tried again, since every try would end alike, and a verdict made of unfinished tries has no counts.
 

@@ -53,7 +53,7 @@ fn refuse_dial(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     if to.ip.to_v6().is_multicast() {
         return Err(Errno::ENETUNREACH);
     }
-    let Route { source, destination, .. } = kernel.route_or_report(bound, to, None, Uncarried::Dial)?;
+    let Route { source, destination, .. } = kernel.route_or_report(id, bound, to, None)?;
     if kernel.network.is_group(destination) {
         return Err(Errno::ENETUNREACH);
     }
@@ -65,10 +65,8 @@ fn refuse_dial(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     (socket.reading_shut, socket.writing_shut) = (true, true);
     // A socket that dials its own name is its own listener.
     let dial = match kernel.network.is_local(destination) {
-        true => {
-            Uncarried::LocalDial { to, has_listener: from == to || kernel.would_receive(Uncarried::Dial(to)) }
-        }
-        false => Uncarried::Dial(to),
+        true => Uncarried::LocalDial { to, has_listener: from == to || kernel.listens_at((&to).into()) },
+        false => Uncarried::Dial { to, from_port: from.port() },
     };
     kernel.traffic.push_back(Traffic::Uncarried(dial));
     kernel.release_chosen_port(id);

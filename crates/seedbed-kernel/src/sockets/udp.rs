@@ -2,10 +2,10 @@
 //!
 //! A datagram for the node's own address, or for a loopback address, is delivered during the call that sends it. Any
 //! other leaves the kernel as [`Traffic`](super::Traffic). The network carries no broadcast or multicast, so those reach
-//! only the node's own sockets, and are reported as [`Uncarried`].
+//! only the node's own sockets, and are reported as [`Uncarried`](seedbed_sim::Uncarried).
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
-use seedbed_sim::{SendError, Uncarried};
+use seedbed_sim::SendError;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
@@ -82,8 +82,13 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
         return Err(Errno::EAFNOSUPPORT);
     }
     let peer = socket.destination(name, network)?;
-    let route =
-        network.route(socket.source_for(None, peer.ip, network), peer.ip, socket.device_for(peer.ip))?;
+    let (bound, device) = (socket.source_for(None, peer.ip, network), socket.device_for(peer.ip));
+    // If this fails for a group, no send follows that could be reported. Any other peer may be only a probe for a route.
+    let route = match peer.ip.is_multicast() {
+        true => kernel.route_or_report(id, bound, peer, device),
+        false => network.route(bound, peer.ip, device),
+    }?;
+    let socket = kernel.inet_mut(id);
     let Route { source, destination: ip, .. } = route;
     socket.check_broadcast(ip, network)?;
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
@@ -197,8 +202,7 @@ fn find_route(kernel: &mut Kernel, id: ObjectId, to: Endpoint, settings: &Settin
         network.route(bound, to.ip, None)?;
     }
     let chosen = chosen.transpose()?;
-    let route =
-        kernel.route_or_report(bound, to, chosen.or(socket.device_for(to.ip)), Uncarried::Datagram)?;
+    let route = kernel.route_or_report(id, bound, to, chosen.or(socket.device_for(to.ip)))?;
     if chosen.is_some_and(|device| device != route.device) {
         return Err(refuse(
             "sent a datagram by an interface that its route does not use, which is not simulated",

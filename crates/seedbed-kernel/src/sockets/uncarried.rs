@@ -1,47 +1,66 @@
 //! Traffic that the network does not carry. The simulator hears of each attempt, and asks the machines that it would have
 //! reached whether anything there would have taken it.
 
-use std::net::SocketAddr;
-
 use seedbed_sim::Uncarried;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Protocol};
 use super::datagram::Traffic;
+use super::multicast;
 use crate::Kernel;
+use crate::descriptors::ObjectId;
 use crate::network::{Device, Ip, Route};
+
+/// The scope of a group of IPv6 that does not leave its machine.
+const INTERFACE_LOCAL: u16 = 1;
 
 impl Kernel {
     /// Whether a socket would take this, if it arrived now.
     pub fn would_receive(&self, uncarried: Uncarried) -> bool {
         match uncarried {
-            Uncarried::Dial(to) | Uncarried::LocalDial { to, .. } => {
-                let Endpoint { ip, port } = (&to).into();
-                let mut sockets = self.sockets_on(Protocol::Tcp, port);
-                sockets.any(|(_, socket)| socket.options.listening && socket.covers(ip))
-            }
-            Uncarried::Datagram(to) => {
-                let Endpoint { ip, port } = (&to).into();
-                (self.network.is_broadcast(ip) || ip.is_multicast() && self.has_joined(ip, Device::Ethernet))
-                    && self
-                        .sockets_on(Protocol::Udp, port)
-                        .any(|(_, socket)| socket.takes_for_group(ip, Device::Ethernet))
-            }
+            Uncarried::Dial { to, .. } | Uncarried::LocalDial { to, .. } => self.listens_at((&to).into()),
+            Uncarried::Datagram(to) | Uncarried::Ipv6Multicast { to, .. } => self.is_in_group((&to).into()),
         }
     }
 
-    /// Finds a route, and reports traffic that has none only because IPv6 does not leave the machine.
+    pub(super) fn listens_at(&self, Endpoint { ip, port }: Endpoint) -> bool {
+        self.sockets_on(Protocol::Tcp, port).any(|(_, socket)| socket.options.listening && socket.covers(ip))
+    }
+
+    /// Whether a socket would take a broadcast or a multicast that came by `eth0`.
+    fn is_in_group(&self, Endpoint { ip, port }: Endpoint) -> bool {
+        (self.network.is_broadcast(ip) || ip.is_multicast() && self.has_joined(ip, Device::Ethernet))
+            && self
+                .sockets_on(Protocol::Udp, port)
+                .any(|(_, socket)| socket.takes_for_group(ip, Device::Ethernet))
+    }
+
+    /// Finds a socket's route, and reports traffic that has none only because IPv6 does not leave the machine.
     pub(super) fn route_or_report(
         &mut self,
+        id: ObjectId,
         bound: Ip,
         to: Endpoint,
         device: Option<Device>,
-        kind: fn(SocketAddr) -> Uncarried,
     ) -> Result<Route, Errno> {
         let route = self.network.route(bound, to.ip, device);
         if !to.ip.is_v4() && !bound.is_v4() && matches!(route, Err(Errno::ENETUNREACH)) {
-            self.traffic.push_back(Traffic::Uncarried(kind(to.unmapped())));
+            self.traffic.push_back(Traffic::Uncarried(self.over_ipv6(id, to)));
         }
         route
+    }
+
+    /// What a socket would have sent to an address of IPv6.
+    fn over_ipv6(&self, id: ObjectId, to: Endpoint) -> Uncarried {
+        let socket = self.inet(id);
+        if socket.protocol == Protocol::Tcp {
+            Uncarried::Dial { to: to.unmapped(), from_port: 0 }
+        } else if to.ip.is_multicast() {
+            let leaves = to.ip.to_v6().segments()[0] & 0xf > INTERFACE_LOCAL;
+            let has_own_receiver = (multicast::loops(&socket.options) || !leaves) && self.is_in_group(to);
+            Uncarried::Ipv6Multicast { to: to.unmapped(), has_own_receiver, leaves }
+        } else {
+            Uncarried::Datagram(to.unmapped())
+        }
     }
 }

@@ -147,7 +147,7 @@ impl World {
                     self.wipe(node, id, true);
                 }
                 if moved {
-                    self.routes.relocate(node);
+                    self.relocate(node);
                     self.timeline.log.occurrences.note(Faults::MOVE);
                 }
                 if let Some(downtime) = downtime {

@@ -29,6 +29,7 @@ impl World {
             Redeployment::SwapAddresses(other) => {
                 self.take_down(other, follow(id, Branch::Copy, 0), downtime);
                 self.routes.swap(node, other);
+                [node, other].into_iter().for_each(|node| self.leave_address(node));
             }
             Redeployment::MapAddress => self.routes.map_address(node),
             Redeployment::Upgrade => {
@@ -49,6 +50,19 @@ impl World {
         }
         if downtime.is_some() {
             self.timeline.log.occurrences.note(Faults::of_redeployment(how));
+        }
+    }
+
+    /// Gives the node's next boot an address that it has never had.
+    pub fn relocate(&mut self, node: NodeId) {
+        self.routes.relocate(node);
+        self.leave_address(node);
+    }
+
+    /// A home's NAT maps private addresses, so its mappings do not follow a member to another.
+    pub fn leave_address(&mut self, node: NodeId) {
+        if self.routes.home(node).is_some() {
+            self.impairments.forget_mappings(node);
         }
     }
 

@@ -261,6 +261,11 @@ impl Routes {
         self.sites.get(node.index())?.place.home()
     }
 
+    /// Whether other nodes are behind this node's NAT too.
+    pub fn shares_a_nat(&self, node: NodeId) -> bool {
+        self.home(node).is_some_and(|home| self.members[&Place::Home(home)].len() > 1)
+    }
+
     /// Whether a datagram can pass between two nodes without leaving their home, or their one machine.
     pub fn are_inside(&self, one: NodeId, other: NodeId) -> bool {
         one == other || self.home(one).is_some_and(|home| self.home(other) == Some(home))

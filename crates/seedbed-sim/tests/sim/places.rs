@@ -108,6 +108,26 @@ fn a_home_shares_one_nat_that_keeps_ports_and_lets_in_only_answers() {
 }
 
 #[test]
+fn a_homes_mapping_does_not_follow_a_member_to_another_address() {
+    passes(|sim| {
+        let [ada, bob, server] =
+            [Place::Home(0), Place::Home(0), Place::Internet].map(|place| start_at(sim, place));
+        for change in 0..4 {
+            let public = seen_as(sim, ada, server)?;
+            match change {
+                0 => sim.crash(ada),
+                1 => sim.relocate(ada),
+                2 => sim.swap_addresses(bob, ada),
+                _ => sim.set_address(ada, at("192.168.1.9:9000")),
+            }
+            sim.restart(ada);
+            assert_eq!(reached(sim, server, public)?, (change == 0).then_some(ada), "{change}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn two_homes_punch_a_hole_with_the_ports_that_they_listen_on() {
     passes(|sim| {
         let [ada, bob, server] =

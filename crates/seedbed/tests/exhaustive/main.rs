@@ -7,6 +7,7 @@ mod deadlines;
 mod endless;
 mod gaps;
 mod generated;
+mod homes;
 mod node;
 mod other_times;
 mod parts;

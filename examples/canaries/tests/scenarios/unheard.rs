@@ -13,6 +13,27 @@ use crate::fixture::{run, runner};
 const PORT: u16 = 7000;
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 255, 70, 1);
 const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff12, 0, 0, 0, 0, 0, 0, 0x7000);
+const INTERFACE_GROUP: Ipv6Addr = Ipv6Addr::new(0xff11, 0, 0, 0, 0, 0, 0, 0x7000);
+/// The public addresses of the first two homes.
+const NATS: [Ipv4Addr; 2] = [Ipv4Addr::new(38, 141, 223, 251), Ipv4Addr::new(78, 27, 190, 251)];
+
+/// Dials `PORT` from `PORT`, as a node does to punch a hole.
+fn dial_from_the_port(ip: Ipv4Addr) {
+    let [own, peer] = [Ipv4Addr::UNSPECIFIED, ip].map(|ip| libc::sockaddr_in {
+        sin_family: libc::AF_INET as u16,
+        sin_port: PORT.to_be(),
+        sin_addr: libc::in_addr { s_addr: ip.to_bits().to_be() },
+        sin_zero: [0; 8],
+    });
+    let length = size_of_val(&own) as u32;
+    // SAFETY: both names have that length.
+    unsafe {
+        let socket = libc::socket(libc::AF_INET, libc::SOCK_STREAM, 0);
+        assert_eq!(libc::bind(socket, (&raw const own).cast(), length), 0);
+        libc::connect(socket, (&raw const peer).cast(), length);
+        libc::close(socket);
+    }
+}
 
 /// Does what the words of each command say, and keeps the sockets that it opens.
 struct Talker;
@@ -38,6 +59,21 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
         "dial-itself" => _ = TcpStream::connect(("127.0.0.1", PORT))?,
         "multicast" => _ = v4(0)?.send_to(b"x", (GROUP, PORT))?,
         "multicast-v6" => _ = v6(0)?.send_to(b"x", (GROUP_V6, PORT))?,
+        "connect-v6" => v6(0)?.connect((GROUP_V6, PORT))?,
+        "multicast-v6-to-others" => {
+            let socket = v6(0)?;
+            socket.set_multicast_loop_v6(false)?;
+            socket.send_to(b"x", (GROUP_V6, PORT))?;
+        }
+        "join-interface" => {
+            let socket = v6(PORT)?;
+            socket.join_multicast_v6(&INTERFACE_GROUP, 0)?;
+            kept.push(Box::new(socket));
+        }
+        "multicast-interface" => _ = v6(0)?.send_to(b"x", (INTERFACE_GROUP, PORT))?,
+        "dial-home-0" => _ = TcpStream::connect((NATS[0], PORT))?,
+        "punch-home-0" => dial_from_the_port(NATS[0]),
+        "punch-home-1" => dial_from_the_port(NATS[1]),
         "broadcast" => {
             let socket = v4(0)?;
             socket.set_broadcast(true)?;
@@ -67,11 +103,15 @@ impl BlockingNode for Talker {
 }
 
 /// Each step of the script is a node's name and its command, or else an action of the scenario.
-#[seedbed::scenario(params(script = "", homes = ""))]
+#[seedbed::scenario(params(script = "", homes = "", lodgers = false))]
 fn talk(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
     let homes: String = sim.param("homes")?;
+    let has_lodgers: bool = sim.param("lodgers")?;
     let [ada, bob] = [(0, "ada"), (1, "bob")].map(|(index, name)| {
         homes.as_bytes().get(index).into_iter().for_each(|digit| sim.set_place(Place::Home(digit - b'0')));
+        if has_lodgers {
+            sim.start(&format!("lodger-of-{name}"), ());
+        }
         sim.start(name, ())
     });
     for step in sim.param::<String>("script")?.split(' ') {
@@ -81,6 +121,9 @@ fn talk(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
             None if step == "crash-bob" => sim.crash(bob),
             None if step == "kill-bob" => sim.kill(bob),
             None if step == "restart-bob" => sim.restart(bob),
+            None if step == "restart-ada" => sim.restart(ada),
+            None if step == "swap" => sim.swap_addresses(ada, bob),
+            None if step == "cut" => sim.partition(&[ada], &[bob]),
             None => sim.run_for(secs(1))?,
         }
     }
@@ -102,6 +145,12 @@ fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
         ("ada:multicast bob:join", "multicast", "multicast sends"),
         ("bob:bind ada:broadcast", "broadcast", "broadcast sends"),
         ("bob:join-v6 ada:multicast-v6", "IPv6", "ipv6 sends"),
+        ("bob:join-v6 ada:connect-v6", "IPv6", "ipv6 sends"),
+        ("bob:join-v6 ada:multicast-v6-to-others", "IPv6", "ipv6 sends"),
+        ("ada:join-v6+multicast-v6", "IPv6", "ipv6 sends"),
+        ("ada:join-interface+multicast-interface", "IPv6", "ipv6 sends"),
+        ("cut ada:dial wait bob:listen", "TCP", "tcp dials"),
+        ("crash-bob ada:dial wait swap restart-ada ada:listen", "TCP", "tcp dials"),
     ] {
         let JudgedRun { verdict, trace, .. } = play(script);
         let Evidence::Inconclusive(reasons) = trace.evidence else { panic!("{script}: {}", verdict.outcome) };
@@ -123,6 +172,9 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
         ("bob:bind ada:join+multicast", &[("multicast sends", 1)]),
         ("ada:bind+broadcast", &[("broadcast sends", 1)]),
         ("bob:join ada:multicast-v6+send-v6+send-v6", &[("ipv6 sends", 3)]),
+        ("ada:join-v6+multicast-v6-to-others", &[("ipv6 sends", 1)]),
+        ("bob:join-interface ada:multicast-interface", &[("ipv6 sends", 1)]),
+        ("ada:connect-v6", &[("ipv6 sends", 1)]),
         ("kill-bob ada:dial wait restart-bob bob:listen", &[("tcp dials", 1)]),
         (
             "ada:send-astray+send-next-door+look-up",
@@ -144,6 +196,22 @@ fn only_nodes_that_it_could_get_to_miss_traffic() {
         });
         let on_the_internet = if script.ends_with("dial") { "inconclusive" } else { "pass" };
         assert_eq!(outcomes, ["inconclusive", "pass", on_the_internet], "{script}");
+    }
+}
+
+#[test]
+fn a_dial_gets_through_a_nat_only_by_a_hole_that_any_member_has_made() {
+    let mut runner = runner();
+    for (script, expected) in [
+        ("ada:punch-home-1 bob:punch-home-0", RunOutcome::Inconclusive),
+        ("bob:dial-home-0 wait ada:punch-home-1", RunOutcome::Inconclusive),
+        ("ada:listen bob:punch-home-0", RunOutcome::Pass),
+        ("ada:punch-home-1", RunOutcome::Pass),
+    ] {
+        for lodgers in ["false", "true"] {
+            let run = run("talk", &[("script", script), ("homes", "01"), ("lodgers", lodgers)]);
+            assert_eq!(runner.run(&run).unwrap().verdict.outcome, expected, "{script}, {lodgers}");
+        }
     }
 }
 

@@ -105,7 +105,7 @@ impl Wire {
     fn note_uncarried(&mut self, traffic: Uncarried) {
         let (kind, to) = match traffic {
             Uncarried::Datagram(to) => (Kind::Datagram, to),
-            Uncarried::Dial(to) => (Kind::Dial, to),
+            Uncarried::Dial { to, .. } => (Kind::Dial, to),
             _ => return,
         };
         let note = format!("{kind:?} to {} is not carried", show(to));
@@ -154,7 +154,7 @@ impl Side {
                 Kind::Datagram if is_group => self.wire.note_uncarried(Uncarried::Datagram(to)),
                 Kind::Datagram | Kind::PortClosed => self.wire.send(packet),
                 Kind::Dial => {
-                    self.wire.note_uncarried(Uncarried::Dial(to));
+                    self.wire.note_uncarried(Uncarried::Dial { to, from_port: packet.from.port() });
                     self.wire.give_real(&packet);
                 }
                 Kind::Segment => self.wire.give_real(&packet),
@@ -180,7 +180,7 @@ impl Side {
     fn is_open(&mut self, traffic: Uncarried) -> bool {
         match traffic {
             Uncarried::LocalDial { has_listener, .. } => has_listener,
-            Uncarried::Dial(to) if to.is_ipv4() => {
+            Uncarried::Dial { to, .. } if to.is_ipv4() => {
                 let Some(receiver) = HOSTS.iter().position(|host| host.ip == to.ip()) else { return true };
                 let dialler = self.host;
                 self.visit(receiver);

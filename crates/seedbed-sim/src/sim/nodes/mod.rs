@@ -193,7 +193,7 @@ impl<L: Launch> Sim<L> {
     /// Crashes a node and gives its next boot another address.
     pub fn relocate(&mut self, node: NodeId) {
         self.crash(node);
-        self.world.routes.relocate(node);
+        self.world.relocate(node);
     }
 
     /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of

@@ -45,6 +45,7 @@ impl<L: Launch> Sim<L> {
         if let Err(why) = self.inside(|sim| sim.world.routes.choose(node, address)) {
             self.reject(format!("node {} cannot have the address {address}: {why}", node.0));
         }
+        self.world.leave_address(node);
     }
 
     /// Declares a node at the present place. One that the schedule leaves out has no program.

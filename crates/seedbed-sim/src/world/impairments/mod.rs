@@ -184,12 +184,16 @@ impl Impairments {
         }
     }
 
-    fn forget_mappings(&mut self, node: NodeId) {
+    pub fn forget_mappings(&mut self, node: NodeId) {
         self.mappings.values_mut().for_each(|mappings| mappings.forget(node));
     }
 
     pub fn is_behind_nat(&self, node: NodeId) -> bool {
-        self.machines.get(&node).is_some_and(|machine| machine.nat(Faults::empty()).is_some())
+        self.nat(node).is_some()
+    }
+
+    pub fn nat(&self, node: NodeId) -> Option<Nat> {
+        self.machines.get(&node)?.nat(Faults::empty())
     }
 
     /// How many nanoseconds the node's calendar is ahead.

@@ -9,6 +9,7 @@ mod forgeries;
 mod gates;
 mod links;
 mod order;
+mod punches;
 pub(super) mod unheard;
 
 pub(crate) use gates::Treatment;
@@ -38,6 +39,7 @@ pub(crate) struct Network {
     pub links: Links,
     pub closed_ports: closed_ports::ClosedPorts,
     pub unheard: unheard::Tally,
+    pub punches: punches::Punches,
     /// The schedule's constant base latency, if it has one.
     pub constant_latency: Option<Duration>,
     pub(super) allows_reordering: bool,

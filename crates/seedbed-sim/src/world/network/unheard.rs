@@ -4,6 +4,7 @@ use crate::Uncarried;
 use seedbed_format::{NodeId, Unheard, VirtualTime};
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::net::IpAddr;
 
 /// The ways in which traffic goes nowhere.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +20,8 @@ pub(in crate::world) enum Kind {
 impl Kind {
     pub fn of(traffic: Uncarried) -> Self {
         match traffic {
-            Uncarried::Dial(_) | Uncarried::LocalDial { .. } => Self::Tcp,
+            Uncarried::Dial { .. } | Uncarried::LocalDial { .. } => Self::Tcp,
+            Uncarried::Ipv6Multicast { .. } => Self::Ipv6,
             Uncarried::Datagram(to) if to.is_ipv6() => Self::Ipv6,
             Uncarried::Datagram(to) if to.ip().is_multicast() => Self::Multicast,
             Uncarried::Datagram(_) => Self::Broadcast,
@@ -53,8 +55,6 @@ impl Kind {
 /// Uncarried traffic that a real network would still be carrying.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::world) struct UnderWay {
-    /// The one node that it is for. Without one, it is for any on its sender's link.
-    pub to: Option<NodeId>,
     pub from: NodeId,
     pub traffic: Uncarried,
 }
@@ -103,10 +103,12 @@ impl Tally {
         !self.under_way.is_empty()
     }
 
-    /// What could arrive at the node now.
-    pub(in crate::world) fn under_way_to(&mut self, node: NodeId, now: VirtualTime) -> Vec<UnderWay> {
+    /// What could arrive now at the machine that has this address.
+    pub(in crate::world) fn under_way_to(&mut self, ip: IpAddr, now: VirtualTime) -> Vec<UnderWay> {
         self.under_way.retain(|_, until| *until >= now);
-        self.under_way.keys().copied().filter(|each| each.to.is_none_or(|to| to == node)).collect()
+        let is_elsewhere =
+            |each: &UnderWay| matches!(each.traffic, Uncarried::Dial { to, .. } if to.ip() != ip);
+        self.under_way.keys().copied().filter(|each| !is_elsewhere(each)).collect()
     }
 
     pub fn all(&self) -> Vec<Unheard> {

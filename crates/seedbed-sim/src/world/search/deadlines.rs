@@ -252,11 +252,23 @@ impl World {
         cause: EventId,
         time: VirtualTime,
     ) {
+        self.record_expiry_at(node, Some(node), what, cause, time);
+    }
+
+    /// The same, for an end that matters only to the node `at`, or else to all.
+    pub(super) fn record_expiry_at(
+        &mut self,
+        node: NodeId,
+        at: Option<NodeId>,
+        what: &str,
+        cause: EventId,
+        time: VirtualTime,
+    ) {
         self.with_recorder(|recorder, _| {
             let source = Source::Expiry(node, Dice::new(0, what).bits());
             recorder.cancel(|tracked| tracked.source == source);
             let id = EventId(Dice::new(cause.0, what).bits());
-            let mut expiry = recorder.anchor.fixed(id, time).at(Some(node));
+            let mut expiry = recorder.anchor.fixed(id, time).at(at);
             expiry.event.precedence = Precedence::Expiry(id.0);
             if time != VirtualTime::NEVER {
                 recorder.track(expiry, source, time);

@@ -466,14 +466,28 @@ impl World {
     pub(super) fn begin_transition(&mut self, due: Due) {
         self.with_recorder(|recorder, world| {
             recorder.begin(Source::Queue(due), world.now());
-            // An address can pass to another node while a datagram is on its way there.
-            if let Task::Arrive(slot) = due.task
-                && let flight = world.network.flight(slot)
-                && world.routes.owner(flight.datagram.destination) != flight.receiver
+            let Task::Arrive(slot) = due.task else { return };
+            let (flight, routes) = (world.network.flight(slot), &world.routes);
+            let destination = flight.datagram.destination;
+            // An address can pass to another node while a datagram is on its way there. At a shared NAT, whom it reaches
+            // depends on the sends of every member.
+            if routes.owner(destination) != flight.receiver
+                || routes.is_of_a_nat(destination)
+                    && flight.receiver.is_some_and(|to| routes.shares_a_nat(to))
             {
                 recorder.widen(Footprint::World);
             }
         });
+    }
+
+    /// Notes that a datagram has made or renewed a mapping of the node's NAT, which lasts until `end`.
+    pub(super) fn record_mapping(&mut self, node: NodeId, what: &str, cause: EventId, end: VirtualTime) {
+        // The members of a home compete for its ports.
+        let is_shared = self.routes.shares_a_nat(node);
+        self.with_recorder(|recorder, _| {
+            recorder.widen(if is_shared { Footprint::World } else { Footprint::Node })
+        });
+        self.record_expiry_at(node, Some(node).filter(|_| !is_shared), what, cause, end);
     }
 
     /// Starts a part of the run that is to be searched, and says whether one had been started already.

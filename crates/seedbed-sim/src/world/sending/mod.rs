@@ -34,7 +34,7 @@ impl World {
             network.report_errors(slot, source.port());
         }
         if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
-            self.record_expiry(node, &format!("the mapping from {source} to {destination}"), id, end);
+            self.record_mapping(node, &format!("the mapping from {source} to {destination}"), id, end);
         }
         self.decide_fate(slot, event);
         self.count_datagram(node, length as usize);

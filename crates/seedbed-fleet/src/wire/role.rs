@@ -100,7 +100,8 @@ impl Service {
             Service::Work => b"seedbed-work/5",
             Service::Builds => b"seedbed-builds/2",
             Service::Sweeps => b"seedbed-sweeps/5",
-            Service::Backup => b"seedbed-backup/2",
+            // The client labels a backup with its own data format, so this is that format's number.
+            Service::Backup => b"seedbed-backup/4",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
             Service::Forward => b"seedbed-forward/5",

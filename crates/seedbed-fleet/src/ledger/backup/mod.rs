@@ -230,3 +230,8 @@ fn founding_entries(
     pauses.log_id.index += 1;
     Ok([voters, pauses])
 }
+
+#[test]
+fn a_client_backs_up_only_a_cluster_of_the_format_that_it_writes_in_the_file() {
+    assert_eq!(Service::Backup.protocol(), format!("seedbed-backup/{}", super::stored::FORMAT).as_bytes());
+}

@@ -145,9 +145,9 @@ impl Session<'_> {
                 })
                 .await
             }
-            ClientRequest::Resume(sweep) => self.change_sweeps(Command::Resume(sweep)).await,
-            ClientRequest::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
-            ClientRequest::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
+            ClientRequest::Resume(sweep) => self.change_sweep(sweep, Command::Resume(sweep)).await,
+            ClientRequest::Cancel(sweep) => self.change_sweep(sweep, Command::Cancel(sweep)).await,
+            ClientRequest::Delete(sweep) => self.change_sweep(sweep, Command::Delete(sweep)).await,
         }
     }
 
@@ -167,7 +167,7 @@ impl Session<'_> {
             known => known.map(|_| false),
         };
         if !self.term.ledger.read(self.seen, is_new).await?.0 {
-            return self.change_sweeps(command).await;
+            return self.change_sweep(sweep, command).await;
         }
         self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
         self.write(vec![Command::SealFile { file, bytes: build_file_bytes }]).await?;
@@ -178,11 +178,11 @@ impl Session<'_> {
         if manifest.digest != build {
             return Err(Rejection::BadBuild("it is not the build that the sweep names".into()).into());
         }
-        self.change_sweeps(command).await
+        self.change_sweep(sweep, command).await
     }
 
-    async fn change_sweeps(&self, command: Command) -> ReplyResult {
-        self.write(vec![command]).await.inspect(|_| self.term.tell(LeaderEvent::SweepsChanged))
+    async fn change_sweep(&self, sweep: SweepId, command: Command) -> ReplyResult {
+        self.write(vec![command]).await.inspect(|_| self.term.tell(LeaderEvent::SweepChanged(sweep)))
     }
 
     async fn write(&self, commands: Vec<Command>) -> ReplyResult {

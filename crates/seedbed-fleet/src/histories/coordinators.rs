@@ -11,7 +11,7 @@ use crate::coordinator::leader::{
 };
 use crate::dispatch::TICK;
 use crate::ledger::simulated::{Disk, PeerMessage, Replica, ReplicaOutput};
-use crate::ledger::{Command, CommandResult, Refusal};
+use crate::ledger::{Command, CommandResult, Refusal, SweepId};
 use crate::protocol::work::FromWorker;
 use crate::wire::ClusterIdentity;
 
@@ -31,7 +31,7 @@ pub(super) enum CoordinatorEvent {
 #[derive(Debug)]
 pub(super) enum Waiter {
     Leader(Vec<Ticket>),
-    Client,
+    Client(SweepId),
     /// The write is applied, but its caller does not learn that and sends it again.
     Nobody,
 }
@@ -127,7 +127,7 @@ impl World {
                     let answers = tickets.into_iter().zip(answers);
                     for_leader.extend(answers.map(|(ticket, answer)| LeaderEvent::Committed(ticket, answer)));
                 }
-                Waiter::Client => for_leader.push(LeaderEvent::SweepsChanged),
+                Waiter::Client(sweep) => for_leader.push(LeaderEvent::SweepChanged(sweep)),
                 Waiter::Nobody => {}
             },
             // The event belongs to a term that has ended.

@@ -132,18 +132,18 @@ impl World {
         let requests = self.workload.sweeps.iter().filter_map(|sweep| {
             match (ledger.sweep(sweep.id), &sweep.withdrawal) {
                 (Err(QueryError::Refused(Refusal::NoSuchSweep(_))), _) if self.time >= sweep.submit_at => {
-                    Some(sweep.submission())
+                    Some((sweep.id, sweep.submission()))
                 }
                 (Ok(saved), Some((time, command)))
                     if saved.state == SweepState::Open && self.time >= *time =>
                 {
-                    Some(vec![command.clone()])
+                    Some((sweep.id, vec![command.clone()]))
                 }
                 _ => None,
             }
         });
-        for commands in Vec::from_iter(requests) {
-            self.write(leader, commands, Waiter::Client);
+        for (sweep, commands) in Vec::from_iter(requests) {
+            self.write(leader, commands, Waiter::Client(sweep));
         }
     }
 

@@ -61,8 +61,8 @@ pub(crate) enum LeaderEvent {
     Lost(SessionId, String),
     /// The answer to a [`LeaderEffect::Commit`].
     Committed(Ticket, CommandResult),
-    /// A client has submitted, cancelled or deleted a sweep.
-    SweepsChanged,
+    /// A client has submitted, resumed, cancelled or deleted this sweep.
+    SweepChanged(SweepId),
     /// What runs cost under earlier leaders; see [`sample_costs`].
     Recalled(Vec<(Run, Verdict)>),
     /// Another [`TICK`](crate::dispatch::TICK) has passed.
@@ -97,6 +97,8 @@ pub(crate) struct Leader {
     /// The open sweeps.
     sweeps: BTreeMap<SweepId, Arc<Submission>>,
     refresh_at: Instant,
+    /// Whether a client's sweep has been opened since the last effects. Those that open together share one tick.
+    has_opened: bool,
     sessions: Sessions,
     writes: BTreeMap<Ticket, Write>,
     last_ticket: Ticket,
@@ -117,6 +119,7 @@ impl Leader {
             dispatcher: Dispatcher::default(),
             sweeps: BTreeMap::new(),
             refresh_at: context.now,
+            has_opened: false,
             sessions: Sessions::default(),
             writes: BTreeMap::new(),
             last_ticket: Ticket::default(),
@@ -141,7 +144,7 @@ impl Leader {
             LeaderEvent::Draining(session, kept) => self.drain(session, &kept, context.now),
             LeaderEvent::Lost(session, reason) => self.lose(session, &reason, context.now),
             LeaderEvent::Committed(ticket, answer) => self.committed(ticket, answer, context)?,
-            LeaderEvent::SweepsChanged => self.refresh(context)?,
+            LeaderEvent::SweepChanged(sweep) => self.refresh_sweep(sweep, context)?,
             LeaderEvent::Recalled(samples) => {
                 samples.iter().for_each(|(run, verdict)| self.dispatcher.learn_cost(run, verdict))
             }
@@ -157,6 +160,9 @@ impl Leader {
 
     /// What must be done as a result of the events so far, in order.
     pub fn take_effects(&mut self, context: Context) -> Result<Vec<LeaderEffect>, StoreError> {
+        if std::mem::take(&mut self.has_opened) {
+            self.dispatcher.tick(context.now);
+        }
         // Confirmations go first, because a worker ignores a lease on a job whose result it still holds.
         for (session, jobs) in std::mem::take(&mut self.confirmations) {
             self.effects.push(LeaderEffect::Send(session, ToWorker::Confirmed(jobs)));

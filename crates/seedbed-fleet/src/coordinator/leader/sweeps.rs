@@ -1,9 +1,10 @@
 //! Keeps the dispatcher in step with the ledger, which says which sweeps are open and what they lack.
 //!
-//! The leader reads that when its term begins, whenever a client changes it, and once a second. A sweep that is open
+//! The leader reads that when its term begins and once a second, and reads one sweep when a client changes it. A sweep that is open
 //! in the ledger although the leader has nothing left of it is read again, so a result that went missing for any
 //! reason only costs a rerun.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use seedbed_format::{Plan, Run, RunOutcome, Verdict};
 
 use super::{Context, Leader, found};
 use crate::dispatch::Backlog;
-use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId};
+use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
 use crate::protocol::work::Job;
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
@@ -47,17 +48,25 @@ impl Leader {
     pub(super) fn refresh(&mut self, context: Context) -> Result<(), StoreError> {
         self.refresh_at = context.now + REFRESH_INTERVAL;
         let open = found(context.ledger.open_sweeps())?.unwrap_or_default();
-        for (ended, _) in self.sweeps.extract_if(.., |id, _| !open.contains(id)) {
+        let still_open: HashSet<_> = open.iter().collect();
+        for (ended, _) in self.sweeps.extract_if(.., |id, _| !still_open.contains(id)) {
             self.dispatcher.close(ended, context.now);
         }
-        let mut has_opened = false;
         for id in open {
             if !self.sweeps.contains_key(&id) || !(self.dispatcher.has_work(id) || self.is_writing_to(id)) {
-                has_opened |= found(self.open(id, context))?.is_some();
+                found(self.open(id, context))?;
             }
         }
-        if has_opened {
-            self.dispatcher.tick(context.now);
+        Ok(())
+    }
+
+    /// Opens or closes one sweep. It reads no other, since a burst of submissions would then hold up every report.
+    pub(super) fn refresh_sweep(&mut self, id: SweepId, context: Context) -> Result<(), StoreError> {
+        if found(context.ledger.sweep(id))?.is_none_or(|sweep| sweep.state != SweepState::Open) {
+            self.sweeps.remove(&id);
+            self.dispatcher.close(id, context.now);
+        } else if !self.sweeps.contains_key(&id) {
+            self.has_opened |= found(self.open(id, context))?.is_some();
         }
         Ok(())
     }

@@ -80,7 +80,7 @@ impl Fixture {
             self.ledger.execute(command).unwrap();
         }
         self.sent.clear();
-        self.handle(LeaderEvent::SweepsChanged);
+        self.handle(LeaderEvent::SweepChanged(SweepId(id)));
         let leases = self
             .sent
             .iter()
@@ -104,6 +104,21 @@ fn only_a_quorum_can_say_that_a_reports_sweep_does_not_exist() {
     assert!(!it.has_confirmed(), "a deposed leader would have made the worker forget the report");
     it.commit_all();
     assert!(it.has_confirmed());
+}
+
+#[test]
+fn a_change_to_one_sweep_reads_no_other_and_the_rest_follow_within_a_second() {
+    let mut it = Fixture::new(1);
+    for id in 1..=2 {
+        it.submit(id, "seeds = 1");
+        it.ledger.execute(Command::Cancel(SweepId(id))).unwrap();
+    }
+    assert_eq!(it.leader.load(it.now).sweeps, 2);
+    it.handle(LeaderEvent::SweepChanged(SweepId(2)));
+    assert_eq!(it.leader.load(it.now).sweeps, 1);
+    it.now += Duration::from_secs(1);
+    it.handle(LeaderEvent::Tick);
+    assert_eq!(it.leader.load(it.now).sweeps, 0);
 }
 
 #[test]

@@ -16,7 +16,8 @@ use super::{Dispatcher, Grant, Placement};
 use crate::ledger::SweepId;
 use crate::protocol::work::Job;
 
-/// A sweep is small if the whole fleet could do its waiting runs in this time. It may then use every spare slot.
+/// A sweep is small if the whole fleet could do its waiting runs in this time. It may then use every spare slot,
+/// until its team's small sweeps together have as many attempts as another team whose large sweep must leave them.
 const SMALL_SWEEP_TIME: Duration = Duration::from_secs(30);
 /// A larger sweep uses spare slots only while it has this many times fewer attempts running than the sweep in its way.
 /// That leaves most of them for small sweeps.
@@ -79,20 +80,35 @@ impl Dispatcher {
         let mut long =
             Vec::from_iter(long.map(|held| (occupancy(&self.backlogs[&held.job.sweep]), held.since)));
         let expects_machines = Some(now) < self.expects_machines_until;
+        // The first large sweep in line that has to leave this slot to small ones.
+        let mut passed_over = None;
         for sweep in self.spare_line.order_at(holder.sweeps(), self.spare_line.total() / self.backlogs.len())
         {
             if long.len() <= shared {
                 break;
             }
-            let backlog = self.backlogs.get_mut(&sweep).expect("only open sweeps are in line");
-            let (queued, own) = (holder.first_queued(sweep), occupancy(backlog));
-            let is_small = backlog.untouched_time <= SMALL_SWEEP_TIME * self.slots as u32;
+            let backlog = &self.backlogs[&sweep];
+            let (queued, own, is_small) =
+                (holder.first_queued(sweep), occupancy(backlog), self.is_small(backlog));
             let mut in_the_way = long
                 .iter()
                 .filter(|(other, _)| other.sweep != sweep && (is_small || other.is_far_ahead_of(own)));
-            if (queued.is_none() && backlog.waiting_jobs() == 0) || in_the_way.nth(shared).is_none() {
+            if queued.is_none() && backlog.waiting_jobs() == 0 {
                 continue;
             }
+            if in_the_way.nth(shared).is_none() {
+                passed_over = passed_over.or((!is_small).then_some(own));
+                continue;
+            }
+            // A spare slot that is handed on keeps an ordinary one from coming free, so it would cost that team its share.
+            if passed_over.is_some_and(|large: Occupancy| {
+                is_small
+                    && large.team != own.team
+                    && self.attempts_of_small_sweeps(own.team) >= large.team_attempts.max(1)
+            }) {
+                break;
+            }
+            let backlog = self.backlogs.get_mut(&sweep).expect("only open sweeps are in line");
             let time_short_of_workers = backlog.time_short_of_workers;
             let placement =
                 Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
@@ -114,6 +130,14 @@ impl Dispatcher {
             }
         }
         None
+    }
+
+    fn is_small(&self, backlog: &Backlog) -> bool {
+        backlog.untouched_time <= SMALL_SWEEP_TIME * self.slots as u32
+    }
+
+    fn attempts_of_small_sweeps(&self, team: Team) -> usize {
+        self.backlogs.values().filter(|it| it.team == team && self.is_small(it)).map(|it| it.running).sum()
     }
 
     /// Keeps workers for each sweep that has less than its share, and whose runs do not fit in their memory. Smaller
@@ -147,10 +171,11 @@ impl Dispatcher {
     }
 
     /// Stops runs for each new sweep that has had no slot, once, and up to its share. No job is stopped twice, so each
-    /// finishes in the end.
+    /// finishes in the end. The sweeps that a leader inherits are not new, and it cannot tell how far their runs have come.
     pub(super) fn make_way(&mut self, now: Instant) {
         let share = (self.slots / self.backlogs.len()).max(1);
-        let overdue = self.backlogs.values_mut().map(|backlog| backlog.take_overdue(WAIT_FOR_A_SLOT, now));
+        let new = self.backlogs.values_mut().filter(|backlog| backlog.waiting_since >= self.held_until);
+        let overdue = new.map(|backlog| backlog.take_overdue(WAIT_FOR_A_SLOT, now));
         let wanted: usize = overdue.map(|jobs| share.min(jobs as usize)).sum();
         if wanted == 0 {
             return;

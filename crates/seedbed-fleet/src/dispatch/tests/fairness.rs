@@ -85,6 +85,43 @@ fn a_team_with_one_sweep_gets_as_much_as_a_team_with_nine() {
 }
 
 #[test]
+fn a_team_gains_nothing_by_splitting_its_work_into_small_sweeps() {
+    for (workers, slots) in [(4, 4), (20, 1)] {
+        let mut fleet = Model::with_workers(0);
+        for machine in 0..workers {
+            fleet.add(&format!("m{machine}"), Kind { slots, ..PLAIN });
+        }
+        let night = fleet.submit_as(SweepId(0), team(1), plan(&networks(20_000, "300")));
+        fleet.run_for(secs(10.0));
+        let before = fleet.starts.len();
+        for id in 1..=100 {
+            fleet.submit_as(SweepId(id), team(2), plan(&networks(15, "300")));
+        }
+        fleet.run_for(secs(200.0));
+
+        let starts = &fleet.starts[before..];
+        let share =
+            starts.iter().filter(|start| start.job.sweep == night).count() as f64 / starts.len() as f64;
+        assert!((0.4..0.6).contains(&share), "{share:.2} with {slots} slots each");
+    }
+}
+
+#[test]
+fn a_failover_stops_no_run_for_the_sweeps_that_were_waiting_before_it() {
+    let mut fleet = Model::with_workers(2);
+    for _ in 0..10 {
+        fleet.submit(plan(&series("long", 3)));
+    }
+    fleet.run_for(secs(60.0));
+    let wasted = fleet.wasted;
+
+    fleet.fail_over();
+    fleet.run_for(secs(10.0));
+
+    assert_eq!(fleet.wasted, wasted);
+}
+
+#[test]
 fn sweeps_that_arrive_together_each_go_to_few_workers_and_get_no_copies() {
     let mut fleet = Model::with_workers(0);
     for machine in 0..100 {

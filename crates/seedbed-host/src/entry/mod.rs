@@ -72,12 +72,6 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
     {
         CONTAINED_CALLS.set(CONTAINED_CALLS.get() + 1);
     }
-    if matches!(
-        number,
-        Sysno::open | Sysno::openat | Sysno::statx | Sysno::access | Sysno::read | Sysno::pread64
-    ) {
-        coroutines::note_look_at_disk();
-    }
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }
@@ -88,7 +82,7 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
         return as_register(result);
     }
     loop {
-        let (answer, has_traffic, signal) = with_kernel(|kernel, seal| {
+        let (answer, has_traffic, has_looked_at_disk, signal) = with_kernel(|kernel, seal| {
             kernel.advance(current::NOW.get());
             kernel.skew_calendar(current::SKEW.get());
             // SAFETY: the caller's promise.
@@ -98,8 +92,11 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             } else {
                 kernel.take_signal()
             };
-            (answer, kernel.has_traffic(), signal)
+            (answer, kernel.has_traffic(), kernel.take_look_at_disk(), signal)
         });
+        if has_looked_at_disk {
+            coroutines::note_look_at_disk();
+        }
         if let count @ 1.. = mapped_files::CALL_STORES.replace(0) {
             exit::refuse_unless_stores_fit(count);
         }

@@ -125,6 +125,8 @@ pub(crate) struct Files {
     unheld: Vec<InodeId>,
     /// The inodes that have been made for the machine's fixed files, by path.
     system_files: BTreeMap<Vec<u8>, InodeId>,
+    /// Whether the latest call has learnt something from the node's own files.
+    has_been_read: bool,
     locks: locks::Locks,
     mappings: mappings::Mappings,
     syncs: syncs::Syncs,
@@ -138,6 +140,7 @@ impl Default for Files {
             holds: BTreeMap::new(),
             unheld: Vec::new(),
             system_files: BTreeMap::new(),
+            has_been_read: false,
             locks: locks::Locks::default(),
             mappings: mappings::Mappings::default(),
             syncs: syncs::Syncs::default(),
@@ -180,6 +183,13 @@ pub(crate) struct OpenFile {
 }
 
 impl Kernel {
+    /// Whether a call has looked for one of the node's own files, or read one, since this was last asked.
+    /// Devices and the facts about the machine are not its own.
+    #[inline]
+    pub fn take_look_at_disk(&mut self) -> bool {
+        std::mem::take(&mut self.files.has_been_read)
+    }
+
     /// Whether the code that makes the calls can use files.
     fn has_disk(&self, host: &dyn Host) -> bool {
         self.setup.role != Role::Scenario && host.guards_files()

@@ -38,6 +38,7 @@ pub(super) fn open(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     };
     let flags = if flags & O_PATH == 0 { flags | O_LARGEFILE } else { flags & PATH_FLAGS };
     let mode = mode as u32 & PERMISSION_BITS & !kernel.files.umask;
+    kernel.note_look_at(&path);
     let object = match device(&path.text) {
         Some(device) => device,
         None => open_on_disk(kernel, call, &path, flags, mode)?,

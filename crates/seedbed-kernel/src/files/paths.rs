@@ -33,6 +33,10 @@ impl Path {
     pub fn from_here(text: impl Into<Vec<u8>>) -> Self {
         Self { start: libc::AT_FDCWD as u64, text: text.into() }
     }
+
+    fn is_probed(&self) -> bool {
+        PROBED.iter().any(|probed| self.text.starts_with(probed.as_bytes()))
+    }
 }
 
 /// What to do with a symbolic link at the end of a path.
@@ -105,6 +109,13 @@ impl Call<'_> {
 }
 
 impl Kernel {
+    /// Notes that a call asks what is at this path, for [`take_look_at_disk`](Self::take_look_at_disk).
+    pub(super) fn note_look_at(&mut self, path: &Path) {
+        let is_of_machine =
+            path.is_probed() || path.text.starts_with(b"/dev/") || self.system_file(&path.text).is_some();
+        self.files.has_been_read |= !path.text.is_empty() && !is_of_machine;
+    }
+
     /// Follows a path, and returns the disk with where the path ends.
     pub(super) fn locate<'a>(
         &mut self,
@@ -112,8 +123,7 @@ impl Kernel {
         path: &Path,
         last_link: LastLink,
     ) -> Outcome<(Disk<'a>, Place)> {
-        let is_probe =
-            || host.is_starting() || PROBED.iter().any(|probed| path.text.starts_with(probed.as_bytes()));
+        let is_probe = || host.is_starting() || path.is_probed();
         if path.text.is_empty()
             || !self.has_disk(host) && (is_probe() || self.system_file(&path.text).is_some())
         {

@@ -1,6 +1,7 @@
 //! A process ends when its `main` returns, so what the node has left running may do nothing more.
 
 use std::fs::File;
+use std::io::{Read, Write};
 use std::net::UdpSocket;
 use std::thread;
 
@@ -261,4 +262,29 @@ fn a_run_that_gives_up_after_reading_the_disk_has_not_handed_over() {
         let conclusion = attempt(&mut runner(), &run("quits", &[("place", place)])).conclusion;
         assert_eq!(conclusion.failure().expect(place).cause, "a node went on after its `main` had returned");
     }
+}
+
+/// Hands over to a thread that emits, and then reads things that are not its own files.
+struct Prober;
+
+impl TokioNode for Prober {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    async fn run((): (), link: Link<Self>) {
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        thread::spawn(move || (writer.write(b"x"), thread::sleep(millis(5)), link.emit(&())));
+        reader.read_exact(&mut [0]).unwrap();
+        for path in ["/dev/urandom", "/dev/zero", "/etc/hostname", "/proc/cpuinfo"] {
+            File::open(path).unwrap().read_exact(&mut [0]).unwrap();
+        }
+        thread::available_parallelism().unwrap();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn pipes_devices_and_facts_about_the_machine_undo_no_hand_over(sim: &mut Sim<Tokio<Prober>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(())).within(secs(1)).map(drop)
 }

@@ -101,6 +101,13 @@ impl Kernel {
         true
     }
 
+    /// The inputs that will come whatever other nodes and the scenario do: the ends of its stalls and of its syncs.
+    pub fn owed_inputs(&self) -> Vec<Input<'static>> {
+        let stalled = self.threads().filter(|thread| thread.wait == Some(crate::threads::Wait::Stall));
+        let syncs = self.unfinished_file_syncs().chain(self.unfinished_sync());
+        stalled.map(|thread| Input::EndOfStall(thread.id.0)).chain(syncs.map(Input::Synced)).collect()
+    }
+
     /// The time that its clocks show, which is ahead of the run after a busy wait that could not be suspended.
     pub fn now(&self) -> VirtualTime {
         self.now

@@ -58,6 +58,11 @@ impl Kernel {
         self.threads.block(Wait::Sync, None);
     }
 
+    /// The token of the latest sync, if that is under way.
+    pub(crate) fn unfinished_sync(&self) -> Option<u64> {
+        Some(self.link.sync_started).filter(|&token| !self.has_synced(token))
+    }
+
     pub(crate) fn finish_sync(&mut self, token: u64) {
         self.link.sync_finished = self.link.sync_finished.max(token);
         self.threads.wake_all(Wait::Sync);

@@ -4,7 +4,7 @@ use crate::panics::Code;
 use crate::prefetch::Depth;
 use crate::{Input, Port, Process, Program, Uncarried};
 use seedbed_format::log::Entry;
-use seedbed_format::{Failure, Location, NodeId, VirtualTime};
+use seedbed_format::{Failure, Location, NodeId, Signal, VirtualTime};
 use std::any::Any;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -115,6 +115,16 @@ pub trait HostedBoot {
 
     /// Says that the boot has ended for the run. What it is still given must leave no trace in the process.
     fn leave_run(&mut self) {}
+
+    /// The inputs that the node's own machine owes it, other than timers.
+    fn owed_inputs(&self) -> Vec<Input<'static>> {
+        Vec::new()
+    }
+
+    /// Whether this signal would end the node at once.
+    fn would_die_of(&self, _signal: Signal) -> bool {
+        true
+    }
 
     /// Asks the processor for state that the next activation will need.
     fn prefetch(&self, _depth: Depth) {}

@@ -7,12 +7,14 @@ use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::turn::{Effects, Nodes, Turn};
 use crate::{Activation, Conditions, Host, HostedBoot, Input, Program, Setup, Uncarried};
-use seedbed_format::NodeId;
 use seedbed_format::schedule::Stall;
+use seedbed_format::{NodeId, Signal};
 use std::time::Duration;
 
 /// How long a node in a busy loop pauses.
 const LOOP_STEP: Duration = Duration::from_millis(1);
+/// The cause with which a node fails once its loop has lasted too long.
+pub(crate) const ENDLESS_LOOP: &str = "a node kept its runtime busy without ever waiting";
 
 struct LocalNode {
     program: Option<Program>,
@@ -120,17 +122,27 @@ impl Nodes for LocalNodes {
         };
         hosted.leave_run();
         let (mut turn, disk) = (**turn, disk.clone());
-        // Its kernel refuses a loop that has lasted long enough.
-        let has_left = loop {
+        self.stalls = None;
+        // Its kernel refuses a loop that has lasted long enough. Any other failure is an end of the loop.
+        let has_left = 'looping: loop {
             turn.now = turn.now + LOOP_STEP;
-            self.post(turn, host);
-            if !self.effects.is_spinning || self.effects.failure.is_some() {
-                break self.effects.failure.is_none();
+            let owed = self.nodes[node.index()].hosted.as_ref().map(|hosted| hosted.owed_inputs());
+            for input in owed.into_iter().flatten().chain([turn.input]) {
+                self.post(Turn { input, ..turn }, host);
+                match &self.effects.failure {
+                    Some(failure) => break 'looping failure.cause != ENDLESS_LOOP,
+                    None if !self.effects.is_spinning => break 'looping true,
+                    None => {}
+                }
             }
         };
         self.nodes[node.index()].disk = disk;
         drop(host.take_printed(node));
         has_left
+    }
+
+    fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {
+        self.nodes[node.index()].hosted.as_ref().is_none_or(|hosted| hosted.would_die_of(signal))
     }
 
     fn crash(&mut self, node: NodeId) {

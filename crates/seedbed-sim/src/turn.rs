@@ -9,7 +9,7 @@ use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
 use crate::prefetch::Depth;
 use crate::{Conditions, Host, Input, PointCounts, Program, Setup, Uncarried};
 use seedbed_format::schedule::Stall;
-use seedbed_format::{EventId, Exit, Failure, Label, NodeId, VirtualTime};
+use seedbed_format::{EventId, Exit, Failure, Label, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -149,9 +149,12 @@ pub(crate) trait Nodes {
     /// Replaces `out` with what came of the oldest turn that has not been collected.
     fn collect(&mut self, out: &mut Effects);
 
-    /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it any more. Whatever it does
-    /// meanwhile is no part of the run, and its boot must get no further turn.
+    /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it from outside any more.
+    /// Whatever it does meanwhile is no part of the run, and its boot must get no further turn.
     fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
+
+    /// Whether this signal would end the node's present boot at once.
+    fn would_die_of(&self, node: NodeId, signal: Signal) -> bool;
 
     /// Ends the node's boot.
     fn crash(&mut self, node: NodeId);
@@ -220,6 +223,10 @@ mod tests {
 
         fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
             self.0.leaves_its_loop(node, host)
+        }
+
+        fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {
+            self.0.would_die_of(node, signal)
         }
 
         fn crash(&mut self, node: NodeId) {

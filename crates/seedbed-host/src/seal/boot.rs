@@ -3,11 +3,11 @@
 //! Invariant: nothing that the node allocates is used outside its own turns. A [`Program`] is a function and
 //! bytes, its process is reached only here, and the [`Boundary`] lets only bytes out.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 
-use seedbed_format::{Failure, NodeId, VirtualTime};
+use seedbed_format::{Failure, NodeId, Signal, VirtualTime};
 use seedbed_kernel::{Kernel, Role, Setup};
 use seedbed_sim::prefetch::{Depth, prefetch};
 use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program, Uncarried};
@@ -55,6 +55,11 @@ impl SealedBoot {
             has_left_run: false,
             process: ManuallyDrop::new(None),
         }
+    }
+
+    /// Its kernel, unless a turn that was cut short has left that borrowed.
+    fn kernel(&self) -> Option<Ref<'_, Kernel>> {
+        self.kernel.as_ref()?.try_borrow().ok()
     }
 }
 
@@ -130,9 +135,15 @@ impl HostedBoot for SealedBoot {
     }
 
     fn would_receive(&self, traffic: Uncarried) -> bool {
-        // A turn that was cut short may have left the kernel borrowed.
-        let kernel = self.kernel.as_ref().and_then(|kernel| kernel.try_borrow().ok());
-        kernel.is_some_and(|kernel| kernel.would_receive(traffic))
+        self.kernel().is_some_and(|kernel| kernel.would_receive(traffic))
+    }
+
+    fn would_die_of(&self, signal: Signal) -> bool {
+        self.kernel().is_none_or(|kernel| kernel.would_die_of(signal.number().into()))
+    }
+
+    fn owed_inputs(&self) -> Vec<Input<'static>> {
+        self.kernel().map_or(Vec::new(), |kernel| kernel.owed_inputs())
     }
 
     fn live_bytes(&self) -> usize {

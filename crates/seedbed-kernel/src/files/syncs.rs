@@ -103,6 +103,11 @@ impl Kernel {
         Some(result.or_else(|errno| self.files.mappings.watch(memory).and(Err(errno))).map_err(Into::into))
     }
 
+    /// The token of each part of a file call's sync that is under way.
+    pub(crate) fn unfinished_file_syncs(&self) -> impl Iterator<Item = u64> {
+        self.files.syncs.awaited.iter().flat_map(|(&token, sync)| std::iter::repeat_n(token, sync.parts))
+    }
+
     /// Takes the end of a sync, and says whether it was one of a file call's.
     pub(crate) fn end_file_sync(&mut self, token: u64, has_failed: bool) -> bool {
         let Syncs { awaited, failures, latest_failures, .. } = &mut self.files.syncs;

@@ -103,6 +103,13 @@ impl Kernel {
         }
     }
 
+    /// Whether this signal would end the process, with no handler run, if it came now.
+    pub fn would_die_of(&self, signal: i32) -> bool {
+        self.signals.action(signal).handler as usize == libc::SIG_DFL
+            && !self.signals.is_ignored(signal)
+            && self.receiver(signal, None).is_some()
+    }
+
     /// The thread that gets a signal. As on Linux, the main thread comes first if it has not blocked the signal.
     fn receiver(&self, signal: i32, sent_to: Option<ThreadId>) -> Option<ThreadId> {
         let open = self.threads.all.iter().filter(|(_, thread)| thread.signal_mask & bit(signal) == 0);

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use seedbed_format::NodeId;
 
 use super::World;
+use crate::Host;
+use crate::turn::Nodes;
 
 #[derive(Default)]
 pub(crate) struct BusyLoops {
@@ -30,17 +32,19 @@ impl BusyLoops {
     pub fn never_left(&self) -> BTreeSet<NodeId> {
         &self.entered - &self.left
     }
+
+    /// Finds out whether a node that will not run again would have left its loop, if it is in one and has never left one.
+    pub(super) fn run_out(&mut self, node: NodeId, processes: &mut dyn Nodes, host: &mut dyn Host) {
+        if self.spinning.remove(&node) && !self.left.contains(&node) && processes.leaves_its_loop(node, host)
+        {
+            self.left.insert(node);
+        }
+    }
 }
 
 impl World {
-    /// Finds out whether a node that will not run again would have left its loop, if it is in one and has never left one.
+    /// See [`BusyLoops::run_out`].
     pub fn let_loop_run_out(&mut self, node: NodeId) {
-        let loops = &mut self.turns.busy_loops;
-        if loops.spinning.remove(&node)
-            && !loops.left.contains(&node)
-            && self.turns.processes.leaves_its_loop(node, &mut *self.host)
-        {
-            loops.left.insert(node);
-        }
+        self.turns.busy_loops.run_out(node, &mut *self.turns.processes, &mut *self.host);
     }
 }

@@ -4,8 +4,8 @@ use crate::bytes::{Bytes, Span};
 use crate::dice::{Branch, follow};
 use crate::local_nodes::LocalNodes;
 use crate::turn::{Effect, Effects, Nodes, Turn};
-use crate::{Host, PointCounts};
-use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
+use crate::{Host, Input, PointCounts};
+use seedbed_format::{EventId, Exit, Failure, NodeId, Signal, VirtualTime};
 
 /// An [`Input`](crate::Input) whose bytes stay where the world keeps them.
 #[derive(Clone, Copy)]
@@ -92,6 +92,16 @@ impl Turns {
     pub(super) fn run(&mut self, turn: Turn<'_>, host: &mut dyn Host) -> bool {
         debug_assert!(self.open.is_none(), "a turn starts only once the previous one is over");
         let node = turn.node;
+        if let Input::Signal(signal) = turn.input
+            && self.busy_loops.spinning.contains(&node)
+            && self.processes.would_die_of(node, signal)
+        {
+            // The node does not leave its loop by dying in it, and once dead it could not show whether it would have.
+            self.busy_loops.run_out(node, &mut *self.processes, host);
+            self.effects.clear();
+            self.effects.list.push(Effect::Exit(Exit::Signal(signal.number())));
+            return true;
+        }
         self.processes.post(turn, host);
         self.processes.collect(&mut self.effects);
         if !self.effects.refused {

@@ -6,7 +6,7 @@ use std::time::Instant;
 use std::{hint, thread};
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Link, Tokio, TokioNode};
+use seedbed::{Blocking, BlockingNode, Link, Signal, Tokio, TokioNode};
 
 use crate::fixture::{run, runner};
 
@@ -63,6 +63,7 @@ fn stopped_in_the_loop(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
     match stop.as_str() {
         "crash" => sim.crash(ada),
         "kill" => sim.kill(ada),
+        "signal" => sim.signal(ada, Signal::Terminate),
         _ => sim.pause(ada),
     }
     sim.run_for(secs(1))?;
@@ -73,7 +74,7 @@ fn stopped_in_the_loop(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
 #[test]
 fn a_node_that_is_stopped_in_its_only_loop_fails_only_if_the_loop_would_not_have_ended() {
     let mut runner = runner();
-    for stop in ["crash", "kill", "pause"] {
+    for stop in ["crash", "kill", "pause", "signal"] {
         let mut conclusion = |length| {
             let run = run("stopped_in_the_loop", &[("length", length), ("stop", stop)]);
             format!("{:?}", crate::fixture::attempt(&mut runner, &run).conclusion)
@@ -81,6 +82,53 @@ fn a_node_that_is_stopped_in_its_only_loop_fails_only_if_the_loop_would_not_have
         assert_eq!(conclusion("5000"), "Passed", "{stop}");
         assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"), "{stop}");
     }
+}
+
+/// Yields until a thread has done what its configuration names.
+struct Waiter;
+
+impl TokioNode for Waiter {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    async fn run(deed: String, link: Link<Self>) {
+        let ending = deed.clone();
+        let worker = thread::spawn(move || match deed.as_str() {
+            "work" => (0..5).for_each(|_| _ = hint::black_box(Instant::now())),
+            _ => {
+                thread::sleep(secs(2));
+                std::fs::File::create("/tmp/state").unwrap().sync_all().unwrap();
+                link.blocking_sync();
+            }
+        });
+        while !worker.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        match ending.as_str() {
+            "panic" => panic!("no command came"),
+            "exit" => std::process::exit(1),
+            _ => std::future::pending().await,
+        }
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_stopped_loop_may_wait_for_the_disk_and_end_in_any_way(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
+    for deed in ["sync", "panic", "exit"] {
+        let node = sim.start(deed, deed.into());
+        sim.run_for(millis(300))?;
+        sim.kill(node);
+    }
+    sim.run_for(secs(3))
+}
+
+#[seedbed::test(seeds = 200, faults = [preempt])]
+fn a_stopped_loop_may_wait_for_a_stalled_thread(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
+    let ada = sim.start("ada", "work".into());
+    sim.run_for(millis(200))?;
+    sim.kill(ada);
+    sim.run_for(millis(1))
 }
 
 /// Spins until a thread has slept for this many milliseconds. Then takes turns with it at a spin lock.

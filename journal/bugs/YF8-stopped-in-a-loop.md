@@ -1,0 +1,20 @@
+# YF8. A node that was stopped in a busy loop was misjudged
+
+Status: fixed
+
+**Found by** a tester of the last fix of K13.
+
+**How it showed.** A loop that would have ended in a panic or an exit "would have gone on". So would one that waited for a stalled thread.
+An endless loop passed if `SIGTERM` ended the node.
+
+**Cause.** While the boot ran on apart from the run, any failure was taken for an endless loop, and the boot got no input but its timer.
+A turn in which a signal ended the process counted as leaving the loop.
+
+**Fix.** Only the failure for an endless loop convicts. The boot also gets what its own machine owes it: the ends of its stalls and of its syncs.
+A signal that the node would die of is treated like a kill.
+
+**What is left.** A loop that only a command or a datagram would have ended still fails, as it does if the node lives and the input is 10 s late.
+That input depends on a run in which the node was not stopped, which does not exist. The verdict could be `inconclusive` instead, but so would that of every endless loop
+in a node that is restarted, such as the canary `livelock`.
+
+**Test.** `busy_loops::a_stopped_loop_may_wait_*`, and the signal in `busy_loops::a_node_that_is_stopped_in_its_only_loop…`.

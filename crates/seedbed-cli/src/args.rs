@@ -7,7 +7,7 @@ use std::time::Duration;
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Recipe, Setting, Suite, Trace, Which};
 use seedbed_report::say;
-use seedbed_runner::{Build, Error, Features, Options, Runner, Target};
+use seedbed_runner::{Build, Error, Features, Options, Regressions, Runner, Target};
 
 use crate::exit::BadInput;
 
@@ -103,10 +103,11 @@ impl BuildArgs {
 
     /// The build that was named, or else the one kept beside `file`, or else this project's.
     pub fn resolve_for(&self, file: &Path, trace: &Trace) -> anyhow::Result<Build> {
+        let resolve = || self.resolve_or(Regressions::target_of(file).unwrap_or_default());
         if self.is_given() {
-            return Ok(self.resolve()?);
+            return Ok(resolve()?);
         }
-        match Build::beside(file, trace)?.map_or_else(|| self.resolve(), Ok) {
+        match Build::beside(file, trace)?.map_or_else(resolve, Ok) {
             Err(Error::Input(_)) => Err(BadInput(format!(
                 "build {:.12}, which made {}, is not in `builds/` beside it; name it with --package or \
                  --build, or get it with `seedbed fetch --with-build`",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seedbed_format::{Recipe, Trace};
 use seedbed_report::say;
-use seedbed_runner::{Build, Error, Options, Package, Runner, Target};
+use seedbed_runner::{Build, Error, Options, Package, Regressions, Runner, Target};
 
 use crate::args::{BuildArgs, LimitArgs, origin, positive_duration};
 
@@ -61,7 +61,8 @@ impl Changed {
         }
         let kept = Build::beside(file, trace)?;
         let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
-        let target = origin.clone().map(Target::from).unwrap_or_default();
+        let target =
+            origin.clone().map(Target::from).or_else(|| Regressions::target_of(file)).unwrap_or_default();
         let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
         if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
             say("note: using the build that made the file; run this in its project to try changed code");

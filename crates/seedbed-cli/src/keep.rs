@@ -85,7 +85,10 @@ impl Args {
                 return Ok(Some(Status::Failed));
             }
             Ok(Presence::Absent(ruled_out)) => {
-                say(&format!("Confirmed on your word. The failure was {ruled_out}."))
+                say(&format!("Confirmed on your word. The failure was {ruled_out}."));
+                if let Some(acceptance) = trace.artifact_mut().and_then(|it| it.acceptance.as_mut()) {
+                    acceptance.hiders = Some(ruled_out.hiders);
+                }
             }
             Err(Error::Undecided(Staleness::OutsideSearch(_))) => say("Confirmed on your word."),
             Err(error) => return Err(error),

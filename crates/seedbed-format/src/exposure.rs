@@ -31,6 +31,18 @@ pub struct Exposure {
     /// How many monitors the scenario had added, if one of them may be the only sign of the check.
     #[serde(default)]
     pub monitors: u64,
+    /// How many gates it had added.
+    #[serde(default)]
+    pub gates: u64,
+    /// How many of the schedule's faults it had refused.
+    #[serde(default)]
+    pub refused: u64,
+    /// How long ago its own code had last acted, if the check is a wait.
+    #[serde(default)]
+    pub since_action: Option<Duration>,
+    /// How often a whole run without faults judges the check, if that has been measured and is always more than once.
+    #[serde(default)]
+    pub judgements: u64,
     /// How many nodes had booted.
     pub nodes: u32,
     /// How often the scenario's own code had acted in each way.
@@ -58,6 +70,12 @@ pub struct Pace {
     /// How many monitors it has added.
     #[serde(default)]
     pub monitors: u64,
+    /// How many gates it has added.
+    #[serde(default)]
+    pub gates: u64,
+    /// How many faults of a replayed schedule met their moment, but were neither allowed nor declared.
+    #[serde(default)]
+    pub refused: u64,
 }
 
 /// A part of a scenario: some pauses, which are calls of `run_for` and `run_until`, and then a wait.

@@ -1,6 +1,6 @@
 //! What a later build needs to confirm a fix: how often the failure's own build had it, or a user's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ pub struct Acceptance {
     pub exposure: Exposure,
     /// How many decisions found no event.
     pub unmatched: u32,
+    /// The failures that fresh runs had in its place. Until that is recorded, any is accepted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hiders: Option<BTreeSet<GroupId>>,
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use seedbed_format::{Artifact, Evidence, KnownFailures, Trace, Which};
 
-use crate::Error;
 use crate::replay::only_failures;
+use crate::{Error, Package, Target};
 
 const DIRECTORY: &str = "seedbed-regressions";
 const KNOWN: &str = "known.toml";
@@ -26,6 +26,19 @@ impl Regressions {
     /// Those of the test target whose crate is called `target`, in the package whose manifest is in `package_directory`.
     pub fn of(package_directory: &Path, target: &str) -> Self {
         Self { directory: package_directory.join(DIRECTORY).join(target) }
+    }
+
+    /// The test target that `file` is kept for, if it is kept in this workspace. It has no build beside it to ask.
+    pub fn target_of(file: &Path) -> Option<Target> {
+        let file = fs::canonicalize(file).ok()?;
+        let is_of_target = |it: &&Path| it.parent().is_some_and(|root| root.ends_with(DIRECTORY));
+        let directory = file.parent()?.ancestors().find(is_of_target)?;
+        let (package, test) = (Package::find_around(None, directory).ok()?, directory.file_name()?.to_str()?);
+        package.has_crate(test).then(|| Target {
+            package: Some(package.name),
+            test: Some(test.into()),
+            debug: false,
+        })
     }
 
     /// Whether a package has a directory for them.

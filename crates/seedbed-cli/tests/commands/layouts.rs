@@ -54,6 +54,17 @@ fn a_kept_failure_whose_target_has_lost_its_last_scenario_is_red() {
 }
 
 #[test]
+fn a_kept_failure_is_tried_on_the_target_that_it_is_kept_for() {
+    let project = project(&[
+        ("tests/scenarios.rs", "compile_error!(\"another target\");"),
+        ("tests/more-scenarios.rs", ""),
+    ]);
+    let trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let kept = Regressions::of(&project.path(""), "more_scenarios").keep(&trace).unwrap();
+    project.sh(&format!("seedbed keep --confirm {}", kept.display())).exits(100);
+}
+
+#[test]
 fn a_failure_knows_its_profile_and_goes_to_the_target_directory() {
     for layout in LAYOUTS {
         let project = project(&[("tests/scenarios.rs", "")]);

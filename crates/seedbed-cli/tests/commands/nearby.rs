@@ -69,6 +69,16 @@ fn a_kept_regression_stays_green_when_a_harmless_edit_gives_its_events_other_ids
     project.test_at("", "pollers::kept_regressions_of_polls_on_tokio").exits(0);
 }
 
+#[test]
+fn so_does_one_that_was_confirmed_without_a_measurement() {
+    let project = Project::new();
+    let kept = keep(&project, &format!("{} --effort 1ms", failures(&project, "polls_on_tokio")[0]));
+    set_in(&kept, "takes_late", "false");
+    let said = project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0);
+    set_in(said.last("kept")["path"].as_str().unwrap(), "boot_wait", "3");
+    project.test_at("", "pollers::kept_regressions_of_polls_on_tokio").exits(0);
+}
+
 /// Each commit holds the settings that stand in for its code.
 #[test]
 fn git_bisect_finds_the_guilty_commit_among_harmless_edits_other_bugs_and_broken_builds() {

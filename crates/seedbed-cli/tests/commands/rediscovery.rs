@@ -1,8 +1,11 @@
 //! Edits that only fresh runs, or only the scenario's exposure, tell from a fix.
 
+use std::fs;
 use std::net::SocketAddr;
 
+use seedbed::Action;
 use seedbed::prelude::*;
+use seedbed_format::Trace;
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
@@ -162,4 +165,86 @@ fn a_group_is_gone_only_if_fresh_runs_rule_it_out() {
     assert_eq!(said.last("group")["trial"], "passes");
     let said = project.sh("seedbed compare old new --effort 1ms --json").exits(106);
     assert_eq!(said.last("group")["status"], "still");
+}
+
+/// `how` says what the test relies on, and `edit` what has happened to it.
+#[seedbed::scenario(params(how = "", edit = "", bug = "copies", audit_ms = 550))]
+fn one_audit(sim: &mut Sim<Auditor>) -> Outcome {
+    const RIGHT: &str = "the audit is right";
+    let (how, edit): (String, String) = (sim.param("how")?, sim.param("edit")?);
+    let code = Code { audit_ms: sim.param("audit_ms")?, version: 1, id: Some(0), bug: sim.param("bug")? };
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code));
+    sim.command(ada, sim.view().address(bob));
+    match (how.as_str(), edit.as_str()) {
+        ("gate", "") => _ = sim.duplicate(packet!(Beat)),
+        ("restart", "") => {
+            let restart =
+                Action::Restart { node: bob, downtime: Some(millis(1)), wiped: false, moved: false };
+            sim.declare(sim.now() + secs(1), restart);
+        }
+        ("gate" | "restart" | "wait", _) => {}
+        _ => sim.allow(Faults::DUPLICATE),
+    }
+    match edit.as_str() {
+        "calm" => sim.run_for(millis(250)).map(|()| sim.calm())?,
+        "pause" => sim.run_for(secs(2))?,
+        _ => {}
+    }
+    match how.as_str() {
+        "restart" => sim.never(RIGHT, event!(())).over(secs(1)..secs(2)),
+        "wait" => _ = sim.wait(event!(())).within(secs(1))?,
+        "words" => {
+            let said = sim.wait(event!(())).at_most(secs(1))?.map(|_| "miscounted");
+            sim.check_eq(RIGHT, if edit == "other" { Some("overflowed") } else { said }, None)?;
+            assert_ne!(edit, "panic");
+        }
+        _ => {
+            for node in [ada, bob].into_iter().take(if edit == "window" { 1 } else { 2 }) {
+                sim.never(RIGHT, event!(()).on(node)).over(..secs(1));
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scenario_that_has_lost_a_fault_or_one_of_its_like_checks_is_not_good() {
+    let project = Project::new();
+    for (settings, edit, why) in [
+        ("how=gate", "none", "fewer gates"),
+        ("how=restart --set bug=ids", "none", "no longer declares"),
+        ("how=windows", "calm", "at its moment"),
+        ("how=windows", "window", "fewer checks"),
+        ("how=words", "other", "may hide its own"),
+    ] {
+        let file = failure(&project, &format!("one_audit --set {settings}"));
+        let bisect =
+            |set: &str| project.sh(&format!("seedbed replay {file} --bisect --build ./build --set {set}"));
+        bisect(&format!("edit={edit}")).exits(125).says(why);
+        bisect("bug=").exits(0);
+    }
+}
+
+#[test]
+fn a_pause_in_front_of_a_missed_wait_is_no_fix_even_in_a_file_without_legs() {
+    let project = Project::new();
+    let file = failure(&project, "one_audit --set how=wait --set bug=ids --set audit_ms=2500");
+    for has_legs in [true, false] {
+        let mut trace = Trace::read(&project.path(&file)).unwrap();
+        trace.artifact_mut().unwrap().exposure.as_mut().unwrap().legs.retain(|_| has_legs);
+        fs::write(project.path(&file), trace.encode()).unwrap();
+        adapt(&project, &file, "edit=pause").exits(106).says("after the scenario has acted");
+        adapt(&project, &file, if has_legs { "audit_ms=500" } else { "audit_ms=1000" }).exits(0);
+    }
+}
+
+#[test]
+fn a_confirmation_covers_no_failure_that_comes_in_front_later() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "one_audit --set how=words"));
+    set_in(&kept, "bug", "");
+    let kept =
+        project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0).last("kept");
+    let line = format!("seedbed replay {} --bisect --build ./build --set edit=panic", kept["path"]);
+    project.sh(&line).exits(125).says("may hide its own");
 }

@@ -116,6 +116,11 @@ struct Metadata {
 impl Package {
     /// The package called `name`; without one, the only package, or else the one around the current directory.
     pub fn find(name: Option<&str>) -> Result<Self, Error> {
+        Self::find_around(name, &env::current_dir().unwrap_or_default())
+    }
+
+    /// The same, with the absolute path `here` in place of the current directory.
+    pub(crate) fn find_around(name: Option<&str>, here: &Path) -> Result<Self, Error> {
         let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
         let Ok(Metadata { packages, workspace_root, directories }) = serde_json::from_slice(&output.stdout)
         else {
@@ -133,7 +138,6 @@ impl Package {
                 .ok_or_else(|| format!("the workspace has no package `{name}`; {}", suggest(name, names()))),
             (None, [only]) => Ok(only),
             (None, _) => {
-                let here = env::current_dir().unwrap_or_default();
                 let around = packages.iter().filter(|package| here.starts_with(package.directory()));
                 around.max_by_key(|package| package.directory()).ok_or_else(|| {
                     format!("choose a package with --package: {}", Vec::from_iter(names()).join(", "))

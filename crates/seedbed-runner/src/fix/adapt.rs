@@ -91,12 +91,17 @@ impl Runner {
             },
             (Finding::Absent(ruled_out), Adapted::Pass(..)) => Adapted::Pass(ending, ruled_out),
             (Finding::Unknown(why), Adapted::Pass(..)) => outside(ending, why),
-            (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(..))) if why.shows_bug() => {
+            (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(..)))
+                if why.shows_bug() || matches!(why, Staleness::Weakened(_)) =>
+            {
                 Adapted::Stale(ending, why)
             }
             (Finding::Absent(ruled_out), Adapted::Stale(_, Staleness::Unmatched(count, _))) => {
                 let is_measured = ruled_out.old.as_ref().is_some_and(|rate| rate.runs_due().is_some());
-                Adapted::Stale(ending, Staleness::Unmatched(count, is_measured.then_some(ruled_out)))
+                Adapted::Stale(
+                    ending,
+                    Staleness::Unmatched(count, (is_measured || is_accepted).then_some(ruled_out)),
+                )
             }
             (_, applied) => applied,
         })
@@ -108,8 +113,9 @@ impl Runner {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::of(&run, trace)?;
         let (tracker, ending) = self.track(&wanted, wanted.whole())?;
-        let exposure = tracker.at_end(&ending, self.defaults(&run)?);
-        let acceptance = Acceptance { exposure, unmatched: ending.unmatched };
+        let mut exposure = tracker.at_end(&ending, self.defaults(&run)?);
+        exposure.judgements = self.usual_judgements(&wanted)?;
+        let acceptance = Acceptance { exposure, unmatched: ending.unmatched, hiders: None };
         trace.artifact_mut().expect("only a failure has a changed run").acceptance = Some(acceptance);
         Ok(())
     }

@@ -1,20 +1,27 @@
 //! Whether a scenario still tests what it did when it failed. Runs that pass a shortened or gutted one show no fix.
 //!
-//! Under the stored schedule it must start as many nodes, act as often, allow the same faults, and judge its check at
-//! the moment of the failure. A fix may bring that moment forward in one way only: by meeting a wait sooner. A loop of
+//! Under the stored schedule it must start as many nodes, act as often, let the same faults happen, and judge its check
+//! as often, and at the moment of the failure. A fix may bring that moment forward in one way only: by meeting a wait sooner. A loop of
 //! pauses that ends sooner may be a poll or may have lost rounds, and no run shows which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seedbed_format::log::{Entry, Filter, What};
-use seedbed_format::{Attempt, Ending, Exposure, Failure, Leg, Pace, Run, VirtualTime};
+use seedbed_format::{
+    Attempt, Choices, Ending, Exposure, Horizon, Leg, Pace, Run, Schedule, Until, VirtualTime,
+};
 
-use super::Staleness;
 use super::excuse::UNCONDITIONAL;
 use super::wanted::Wanted;
+use super::{RuledOut, Staleness};
 use crate::runner::On;
 use crate::{Error, Runner};
+
+/// The simulator's checks of a scenario, which no monitor of its own stands behind.
+const OF_SIMULATOR: [&str; 4] = ["checks-complete", "gates-catch", "no-runaway", "scenario-completes"];
+/// Judgements are counted under this many seeds, since a scenario may draw their number.
+const COUNTED_SEEDS: u64 = 3;
 
 /// Follows a log on behalf of one check.
 #[derive(Default)]
@@ -24,6 +31,8 @@ pub(crate) struct Tracker {
     opened: Vec<VirtualTime>,
     /// When it held, which for a window is its close.
     pub(super) held: Vec<VirtualTime>,
+    /// How often it failed.
+    failures: u64,
     /// The times of the scenario's own actions, by their kind.
     actions: BTreeMap<&'static str, Vec<VirtualTime>>,
 }
@@ -38,9 +47,12 @@ impl Tracker {
         let action = match &entry.what {
             What::WindowOpen(name) if *name == self.check => return self.opened.push(entry.time),
             What::CheckHeld(name) if *name == self.check => return self.held.push(entry.time),
+            What::CheckFailed(name) if *name == self.check => return self.failures += 1,
             _ if entry.decided => return,
             What::Command(_) => "commands",
             What::Crash => "crashes",
+            What::Wipe => "wipes",
+            What::DiskFault(..) => "faults of a disk",
             What::Pause => "pauses",
             What::Partition { .. } => "partitions",
             What::Signal(_) => "signals",
@@ -52,20 +64,29 @@ impl Tracker {
     /// The exposure of a log that ends at its check's failure.
     pub fn at_failure(&self, ending: &Ending, defaults: BTreeMap<String, String>) -> Exposure {
         let mut exposure = self.at(ending.time, ending, defaults);
-        if ending.conclusion.failure().is_some_and(Failure::is_overdue) {
+        if let Some(failure) = ending.conclusion.failure().filter(|it| it.is_overdue()) {
             // A deadline that is met is judged no further.
             (exposure.is_overdue, exposure.opened_at) = (true, None);
-            let waits = ending.pace.iter().flat_map(|pace| &pace.legs);
-            exposure.is_of_wait = !exposure.is_counted && waits.last().is_some_and(|leg| !leg.is_met);
+            exposure.is_of_wait = !exposure.is_counted
+                && match &ending.pace {
+                    Some(pace) => pace.legs.last().is_some_and(|leg| !leg.is_met),
+                    None => !OF_SIMULATOR.contains(&failure.check.as_str()),
+                };
         }
         if exposure.is_of_wait {
-            exposure.monitors = 0;
+            (exposure.monitors, exposure.since_action) = (0, Some(self.since_action(ending.time)));
         }
         // A node that has panicked crashes without the scenario's help.
         if !ending.conclusion.earlier_failures().is_empty() {
             exposure.actions.remove("crashes");
         }
         exposure
+    }
+
+    /// The time up to `moment` since the scenario's latest action before it.
+    fn since_action(&self, moment: VirtualTime) -> Duration {
+        let earlier = self.actions.values().flatten().copied().filter(|&time| time < moment);
+        moment - earlier.max().unwrap_or_default()
     }
 
     /// The exposure of a log up to the last moment at which its check was judged.
@@ -89,7 +110,9 @@ impl Tracker {
         let count = |times: &[VirtualTime]| times.partition_point(|&time| time <= until) as u64;
         let faults = ending.coverage.faults.iter().filter(|(_, occurred)| **occurred);
         let is_counted = ending.coverage.exercised.contains_key(&self.check);
-        let may_be_monitor = !is_counted && !UNCONDITIONAL.contains(&self.check.as_str());
+        let is_built_in = UNCONDITIONAL.iter().chain(&OF_SIMULATOR).any(|&it| it == self.check);
+        // An earlier release reports no pace.
+        let monitors = if is_counted || is_built_in { 0 } else { pace.map_or(1, |pace| pace.monitors) };
         Exposure {
             until,
             legs: legs.unwrap_or_default(),
@@ -97,7 +120,11 @@ impl Tracker {
             is_opened_by_condition,
             holds: self.held.len() as u64,
             is_counted,
-            monitors: pace.filter(|_| may_be_monitor).map_or(0, |pace| pace.monitors),
+            monitors,
+            gates: pace.map_or(0, |pace| pace.gates),
+            refused: pace.map_or(0, |pace| pace.refused),
+            since_action: None,
+            judgements: 0,
             is_overdue: false,
             is_of_wait: false,
             nodes: ending.nodes,
@@ -116,7 +143,14 @@ impl Tracker {
     }
 
     /// How this log tests less than `old`, as a clause. `is_renamed` says that the log has another name for a wait.
-    fn shortfall(&self, ending: &Ending, old: &Exposure, is_renamed: bool) -> Option<String> {
+    /// `occurred` are the faults that fresh runs have had, if there were any runs.
+    fn shortfall(
+        &self,
+        ending: &Ending,
+        old: &Exposure,
+        is_renamed: bool,
+        occurred: Option<&BTreeSet<String>>,
+    ) -> Option<String> {
         let (check, pace) = (&self.check, ending.pace.as_ref());
         let place = old.legs.len().checked_sub(2).filter(|_| old.is_of_wait);
         let met = pace.zip(place).filter(|&(pace, place)| pace.legs.get(place).is_some_and(|leg| leg.is_met));
@@ -133,6 +167,20 @@ impl Tracker {
             && is > was
         {
             return Some(format!("`{check}` is met only after {is:?}, and its deadline was {was:?}"));
+        }
+        // A longer pause in front of a wait is a later deadline too.
+        let met_late = match met {
+            Some((pace, place)) => {
+                (length(&pace.legs, place) > length(&old.legs, place)).then(|| pace.legs[place].ended_at)
+            }
+            None => self.held.get(old.holds as usize).copied().filter(|&time| time > old.until),
+        };
+        if let Some((is, was)) = met_late.map(|time| self.since_action(time)).zip(old.since_action)
+            && is > was
+        {
+            return Some(format!(
+                "`{check}` is met only {is:?} after the scenario has acted, and it had {was:?}"
+            ));
         }
         let moments = [Some(old.until), pace.and_then(|pace| counterpart(&old.legs, pace))];
         let is_judged = |(start, end): (VirtualTime, VirtualTime)| match old.opened_at {
@@ -152,12 +200,23 @@ impl Tracker {
         }
         let count = |kind: &str| self.actions.get(kind).map_or(0, |times| times.len() as u64);
         let actions = old.actions.iter().map(|(kind, &was)| (kind.as_str(), was, count(kind)));
-        let mut counts = actions.chain([("nodes", old.nodes.into(), ending.nodes.into())]);
+        let gates = pace.map(|pace| ("gates", old.gates, pace.gates));
+        let mut counts = actions.chain([("nodes", old.nodes.into(), ending.nodes.into())]).chain(gates);
         if let Some((kind, was, is)) = counts.find(|(_, was, is)| is < was) {
             return Some(format!("its scenario now has fewer {kind}: {is}, where it had {was}"));
         }
-        let fault = old.faults.iter().find(|&fault| !ending.coverage.faults.contains_key(fault))?;
-        Some(format!("its scenario no longer allows the fault `{fault}`"))
+        if let Some(fault) = old.faults.iter().find(|&fault| !ending.coverage.faults.contains_key(fault)) {
+            return Some(format!("its scenario no longer allows the fault `{fault}`"));
+        }
+        if pace.is_some_and(|pace| pace.refused > old.refused) {
+            return Some(
+                "its scenario no longer declares one of its faults, or allows it at its moment".into(),
+            );
+        }
+        let occurred = occurred?;
+        let fault =
+            old.faults.iter().find(|&fault| !ending.coverage.faults[fault] && !occurred.contains(fault))?;
+        Some(format!("no run has the fault `{fault}` any more"))
     }
 }
 
@@ -193,10 +252,46 @@ impl Runner {
         wanted: &Wanted<'_>,
         attempt: Attempt,
     ) -> Result<(Tracker, Ending), Error> {
-        let mut tracker = Tracker::of(&wanted.stored.failure.check);
+        // Without legs, an unnamed wait can be found only by the words that the log has for it.
+        let lacks_legs =
+            wanted.artifact.exposure.as_ref().is_some_and(|it| it.is_of_wait && it.legs.is_empty());
+        let former = wanted.stored.former.as_ref().filter(|_| lacks_legs);
+        let mut tracker = Tracker::of(former.map_or(&wanted.stored.failure.check, |it| &it.check));
         let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..attempt });
         let ending = self.execute(On::First, &logged, &mut |entry| tracker.push(&entry))?;
         Ok((tracker, ending))
+    }
+
+    /// How often a run without faults judges the wanted check, under the seed that is this much higher.
+    fn judgements(&mut self, wanted: &Wanted<'_>, number: u64) -> Result<u64, Error> {
+        let run = Run { seed: wanted.run.seed.wrapping_add(number), ..wanted.run.clone() };
+        let calm = Attempt::new(run, Choices::Recorded(Schedule::default()));
+        let (tracker, _) =
+            self.track(wanted, Attempt { until: Until::End, horizon: Some(Horizon::default()), ..calm })?;
+        Ok(tracker.held.len() as u64 + tracker.failures)
+    }
+
+    /// The [`Exposure::judgements`] of this build. They show the loss of one of several checks that share a name.
+    pub(super) fn usual_judgements(&mut self, wanted: &Wanted<'_>) -> Result<u64, Error> {
+        let count = self.judgements(wanted, 0)?;
+        for number in 1..COUNTED_SEEDS {
+            if count < 2 || self.judgements(wanted, number)? != count {
+                return Ok(0);
+            }
+        }
+        Ok(count)
+    }
+
+    /// A clause that says so, if runs without faults judge the check less often than they did.
+    fn fewer_judgements(&mut self, wanted: &Wanted<'_>, old: &Exposure) -> Result<Option<String>, Error> {
+        let (check, was, mut most) = (&wanted.stored.failure.check, old.judgements, 0);
+        for number in 0..COUNTED_SEEDS {
+            if most < was {
+                most = most.max(self.judgements(wanted, number)?);
+            }
+        }
+        Ok((most < was)
+            .then(|| format!("its scenario now has fewer checks of `{check}`: {most}, where it had {was}")))
     }
 
     /// The values of the parameters that `run` does not set.
@@ -207,20 +302,25 @@ impl Runner {
     }
 
     /// Why the stored schedule, which no longer has its failure, does not test what it did or what was accepted.
-    /// `is_reached` says that other runs reach its check, so that one which it now skips has not been removed.
+    /// If `fresh` runs reach its check, then one that it now skips has not been removed.
     pub(super) fn doubt_about_exposure(
         &mut self,
         wanted: &Wanted<'_>,
-        is_reached: bool,
+        fresh: Option<&RuledOut>,
     ) -> Result<Option<Staleness>, Error> {
+        let fresh = fresh.filter(|it| it.runs > 0);
+        let (is_reached, occurred) = (fresh.is_some_and(|it| it.reaches_check), fresh.map(|it| &it.faults));
         let (tracker, ending) = self.track(wanted, wanted.whole())?;
         let ending = crate::runner::decided(ending)?;
         let accepted = wanted.artifact.acceptance.as_ref().map(|it| &it.exposure);
         let mut doubt = None;
         for old in wanted.artifact.exposure.iter().chain(accepted) {
             let old = &Exposure { is_counted: old.is_counted && !is_reached, ..old.clone() };
-            doubt = match tracker.shortfall(&ending, old, wanted.stored.former.is_some()) {
-                None => self.former_defaults(wanted, old)?.map(Staleness::Weakened),
+            doubt = match tracker.shortfall(&ending, old, wanted.stored.former.is_some(), occurred) {
+                None => self
+                    .former_defaults(wanted, old)?
+                    .or(self.fewer_judgements(wanted, old)?)
+                    .map(Staleness::Weakened),
                 Some(why) => Some(match ending.conclusion.failure() {
                     Some(other) if ending.time < old.until => {
                         Staleness::Hidden(other.signature().to_string())

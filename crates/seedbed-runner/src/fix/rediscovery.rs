@@ -9,7 +9,9 @@ use std::fmt;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use seedbed_format::{Attempt, Conclusion, Ending, Extent, Failure, Rate, Signature, Strategy, Trace, Which};
+use seedbed_format::{
+    Attempt, Conclusion, Ending, Extent, Failure, GroupId, Rate, Signature, Strategy, Trace, Which,
+};
 
 use super::Staleness;
 use super::nearby::cost;
@@ -39,6 +41,10 @@ pub struct RuledOut {
     pub other_failures: u32,
     /// Whether any of them reached the failure's check.
     pub(super) reaches_check: bool,
+    /// The kinds of fault that they had.
+    pub(super) faults: BTreeSet<String>,
+    /// Those of their other failures that may have taken its place.
+    pub hiders: BTreeSet<GroupId>,
     /// How often the old build had it.
     pub old: Option<Rate>,
 }
@@ -64,6 +70,7 @@ struct Fresh {
     found: Option<Attempt>,
     has_other_failure: bool,
     reaches_check: bool,
+    faults: BTreeSet<String>,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// Why it was not judged to its end.
@@ -111,7 +118,8 @@ impl Runner {
         }
         let exposure = tracker.at_failure(&ending, self.defaults(&run)?);
         let rate = self.rate(&wanted, effort)?;
-        artifact.exposure.get_or_insert(exposure);
+        let judgements = self.usual_judgements(&wanted)?;
+        artifact.exposure.get_or_insert(exposure).judgements = judgements;
         artifact.rate = Some(rate);
         Ok(())
     }
@@ -145,7 +153,7 @@ impl Runner {
     /// Looks for the wanted failure in as many fresh runs as its rate demands.
     pub(super) fn rediscover(&mut self, wanted: &Wanted<'_>) -> Result<Finding, Error> {
         let old = wanted.artifact.rate.as_ref();
-        let (due, is_accepted) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.is_some());
+        let (due, acceptance) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.as_ref());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
         let (mut hiders, mut events, mut tell) = (BTreeMap::<_, u32>::new(), 0, self.teller());
         let ended = self.execute_each(
@@ -160,6 +168,7 @@ impl Runner {
                 }
                 ruled_out.runs += 1;
                 ruled_out.reaches_check |= fresh.reaches_check;
+                ruled_out.faults.extend(fresh.faults);
                 ruled_out.other_failures += u32::from(fresh.has_other_failure);
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
                 events += fresh.events;
@@ -170,8 +179,14 @@ impl Runner {
                 if is_enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
         )?;
+        ruled_out.hiders = hiders.keys().map(Signature::group).collect();
+        if let Some(acceptance) = acceptance {
+            hiders.retain(|it, _| {
+                acceptance.hiders.as_ref().is_some_and(|accepted| !accepted.contains(&it.group()))
+            });
+        }
         let doubt = || match old.filter(|_| due.is_some()) {
-            _ if is_accepted => None,
+            None if acceptance.is_some() => None,
             None => Some(Staleness::Unmeasured(old.cloned())),
             Some(old) => hider(old, &hiders, ruled_out.runs).map(|it| Staleness::Hidden(it.to_string())),
         };
@@ -185,6 +200,8 @@ impl Runner {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
             fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
+            let occurred = ending.coverage.faults.iter().filter(|(_, occurred)| **occurred);
+            fresh.faults.extend(occurred.map(|(name, _)| name.clone()));
             if wanted.failure_in(ending).is_none() {
                 fresh.note_others(ending, &wanted.stored.failure.check);
                 return Ok(None);

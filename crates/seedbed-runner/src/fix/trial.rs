@@ -95,8 +95,16 @@ impl Runner {
                 return Ok(Finding::Unknown(Staleness::Hidden(panic.signature().to_string())));
             }
         }
-        let is_reached = matches!(&finding, Finding::Absent(ruled_out) if ruled_out.reaches_check);
-        Ok(self.doubt_about_exposure(wanted, is_reached)?.map_or(finding, Finding::Unknown))
+        let fresh = if let Finding::Absent(ruled_out) = &finding { Some(ruled_out) } else { None };
+        // A check fails only once, so another bug that fails it no later leaves nothing to see.
+        if fresh.is_some_and(|it| it.other_failures > 0) && wanted.artifact.acceptance.is_none() {
+            let ending = self.try_near(&wanted.itself())?;
+            if let Some(other) = wanted.failure_in(&ending).filter(|_| ending.time <= wanted.stored.log.time)
+            {
+                return Ok(Finding::Unknown(Staleness::Hidden(other.signature().to_string())));
+            }
+        }
+        Ok(self.doubt_about_exposure(wanted, fresh)?.map_or(finding, Finding::Unknown))
     }
 
     /// Takes a hang for no answer, and so a failure that its exhaustive test would not have.

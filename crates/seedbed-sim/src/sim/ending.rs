@@ -178,6 +178,7 @@ impl<L: Launch> Sim<L> {
         let (log_hash, checkpoints) = world.timeline.log.hash.finish();
         world.scheduler.record_unreached_moments();
         let unmatched = world.scheduler.unmatched() as u32;
+        self.pace.refused = world.scheduler.refused() as u64;
         world.drop_strategy();
         let applied = world.scheduler.take_applied();
         let decisions = if is_described || self.surveyor.is_some() {

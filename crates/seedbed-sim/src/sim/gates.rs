@@ -55,6 +55,7 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     pub(super) fn add_gate(&mut self, packets: Packets, treatment: Treatment) -> Gate {
+        self.pace.gates += 1;
         self.world.network.add_gate(packets, treatment, std::panic::Location::caller().into())
     }
 

@@ -85,6 +85,9 @@ impl Scheduler {
         let is_unsearched = self.is_past_searched_part() && !matches!(fate, Fate::Arrive(_));
         let limit = self.allowance.flight_limit(fate, latencies.end, spared).filter(|_| !is_unsearched);
         let Some(longest) = asked.or(limit) else {
+            if !is_unsearched {
+                self.refuse(network.flight(slot).id);
+            }
             return false;
         };
         let flight = network.flight(slot);

@@ -8,11 +8,11 @@ use crate::{Datagram, Interest, Loss, View};
 use seedbed_format::schedule::{Forgery, MachineChange};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};
 use seedbed_node::Message;
+use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// One event, for a scenario whose nodes emit `E`.
-#[derive(Debug)]
 pub struct Seen<'a, E> {
     /// When it happened.
     pub time: VirtualTime,
@@ -31,6 +31,22 @@ pub struct Seen<'a, E> {
     pub(crate) detail: &'a [u8],
     /// The node that a datagram was sent to, even if that has yet to be declared.
     pub(crate) receiver: Option<NodeId>,
+}
+
+/// Shows only the public fields, since the others hold more when a log is wanted.
+impl<E: fmt::Debug> fmt::Debug for Seen<'_, E> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { time, id, cause, node, boot, what, detail: _, receiver: _ } = self;
+        formatter
+            .debug_struct("Seen")
+            .field("time", time)
+            .field("id", id)
+            .field("cause", cause)
+            .field("node", node)
+            .field("boot", boot)
+            .field("what", what)
+            .finish_non_exhaustive()
+    }
 }
 
 /// The kinds of event.

@@ -1,10 +1,10 @@
 //! A monitor's alarms, and which events a monitor or a condition is shown.
 
 use crate::fixture::*;
-use seedbed_format::Conclusion;
+use seedbed_format::{Choices, Conclusion, Strategy};
 use seedbed_node::{VirtualTime, secs};
 use seedbed_sim::{Condition, Happening, Interest, Monitor, NodeId, Outcome, Review, Seen, Sim, View};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -132,4 +132,30 @@ fn a_window_is_shown_only_the_events_that_touch_it() {
         sim.run_for(secs(1))?;
         sim.check_eq("events shown", counts.map(|count| count.get()), expected.map(|(_, count)| count))
     });
+}
+
+thread_local! {
+    static TEXTS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
+struct Printer;
+
+impl Monitor<Event> for Printer {
+    fn observe(&mut self, seen: &Seen<'_, Event>, _: &mut Review<'_>) {
+        TEXTS.with_borrow_mut(|texts| texts.push(format!("{seen:?}")));
+    }
+}
+
+#[test]
+fn an_event_prints_the_same_whether_or_not_a_log_is_wanted() {
+    let script: Script = |sim| {
+        sim.monitor(Printer);
+        sim.start("ada", ());
+        sim.run_for(secs(1))
+    };
+    play(script);
+    let unlogged = TEXTS.take();
+    play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), script);
+    assert!(unlogged.iter().any(|text| text.contains("Published")), "{unlogged:?}");
+    assert_eq!(TEXTS.take(), unlogged);
 }

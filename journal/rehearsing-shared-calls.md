@@ -33,7 +33,16 @@ share `id_of`, took 2.34, 2.32 and 2.03 s, against 0.3.0's 2.46, 2.36 and 2.25 s
 
 The stage first answered every system call with an error. A constructor that reads the clock then panicked, and so did foldhash's seeding, and nothing at all was shared. It has a kernel of its own now.
 
+## Loops, locks and prepared tables
+
+| Problem | Chosen | Rejected, by argument |
+| --- | --- | --- |
+| A rehearsal loops for ever ([YF6](bugs/YF6-rehearsal-loops-for-ever.md)) | A timer of processor time, scaled by the node's own call. It decides only what is spared, which no log shows | Counting blocks or calls misses a plain loop. A fixed time would end sharing for the slowest functions |
+| A call writes to a prepared table ([YF4](bugs/YF4-writes-to-a-prepared-table.md)) | The table is read-only in the stage | A digest costs the table's size for each input, and misses a lock |
+| A stalled thread has the lock ([YF5](bugs/YF5-shared-function-meets-a-lock.md)) | The call waits, and none is spared beside a thread that is at work | Ending the stall early would hide races, and do so only when the call really ran |
+
 ## What is left
 
 A rehearsal does not reach code that only the node's own set-up switches on, such as a cache or a `tracing` subscriber. A node's call that keeps memory ends sharing too, which covers most of that. The closures of `cx.shared` are not rehearsed, since they
-borrow the node's state. In both cases a run that differs only without sharing is `inconclusive`.
+borrow the node's state. A [cache in an argument](bugs/YF4b-cache-in-an-argument.md) and a [lock in a static](bugs/YF5b-holder-that-sleeps.md) go unseen too. In all these cases a run that differs only without sharing is `inconclusive`.
+A rehearsal that allocates without end can reach the memory limit before its timer.

@@ -12,8 +12,14 @@ use crate::seal::{current, outside};
 /// Lets other threads run, until the kernel chooses this one again. The kernel must know what it waits for.
 #[inline]
 pub(crate) fn suspend() {
-    if outside::is_outside() || with_coroutines(|all| all.is_running()) != Some(true) {
+    if with_coroutines(|all| all.is_running()) != Some(true) {
         refuse_to_wait();
+    }
+    if outside::is_outside() {
+        if !crate::sharing::waiting::wait(suspend) {
+            refuse_to_wait();
+        }
+        return;
     }
     // This is a panic hook of the node's own, and the panic may never get as far as unwinding.
     if std::thread::panicking() {

@@ -11,6 +11,8 @@ use super::state::seal_state;
 seal_state! {
     /// A fault that abandons the code must clear it.
     pub(super) static IS_OUTSIDE: Cell<bool> = Cell::new(false);
+    /// How often code has gone [`back_inside`].
+    pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
 }
 
 /// Whether the calling code runs within [`outside`].
@@ -30,12 +32,23 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
 pub(crate) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
     // This is generic, so it can be compiled in a package that has a point at every block.
     uninterrupted(|| {
-        let (entropy, keys) = (ENTROPY.get(), map_keys::get());
+        let (entropy, keys, returns) = (ENTROPY.get(), map_keys::get(), RETURNS.get());
         let was_outside = IS_OUTSIDE.replace(true);
         let result = allocator_counters::unchanged_by(|| heap.during(code));
         IS_OUTSIDE.set(was_outside);
-        ENTROPY.set(entropy);
-        map_keys::set(keys);
+        if RETURNS.get() == returns {
+            ENTROPY.set(entropy);
+            map_keys::set(keys);
+        }
         result
     })
+}
+
+/// From within [`outside`], runs `code` as the node's again, on its `heap`. The node's other threads may then go on, so
+/// no call that this is within puts anything back at its end.
+pub(crate) fn back_inside(heap: Heap, code: impl FnOnce()) {
+    RETURNS.set(RETURNS.get() + 1);
+    IS_OUTSIDE.set(false);
+    heap.during(code);
+    IS_OUTSIDE.set(true);
 }

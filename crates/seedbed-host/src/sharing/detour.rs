@@ -3,7 +3,6 @@
 //! To call the function itself, its own bytes are put back for the length of the call. No instruction is ever decoded or
 //! moved, so it does not matter how the function was compiled.
 
-use std::cell::Cell;
 use std::io;
 
 use crate::seal::traps::patch::{self, JUMP_LENGTH};
@@ -11,9 +10,8 @@ use crate::seal::traps::patch::{self, JUMP_LENGTH};
 /// A function whose calls go to another.
 pub(super) struct Detour {
     function: usize,
-    /// The bytes that are not at the start of the function just now.
-    spare: Cell<[u8; JUMP_LENGTH]>,
-    is_lifted: Cell<bool>,
+    own_bytes: [u8; JUMP_LENGTH],
+    jump: [u8; JUMP_LENGTH],
 }
 
 impl Detour {
@@ -25,8 +23,9 @@ impl Detour {
     pub(super) unsafe fn place(function: usize, replacement: usize) -> io::Result<Self> {
         // SAFETY: the pages hold code, and stay executable.
         unsafe { patch::protect(function..function + JUMP_LENGTH, libc::PROT_READ | libc::PROT_WRITE) }?;
-        let detour =
-            Self { function, spare: patch::jump(function, replacement).into(), is_lifted: true.into() };
+        // SAFETY: the function has room for the jump.
+        let own_bytes = unsafe { (function as *const [u8; JUMP_LENGTH]).read() };
+        let detour = Self { function, own_bytes, jump: patch::jump(function, replacement) };
         detour.set_lifted(false);
         Ok(detour)
     }
@@ -37,13 +36,18 @@ impl Detour {
     }
 
     /// Makes the function whole, or puts the jump back. Returns whether it was whole before.
+    ///
+    /// A rehearsal can be abandoned halfway through this, so the code itself is the only state.
     pub(super) fn set_lifted(&self, is_lifted: bool) -> bool {
-        let was_lifted = self.is_lifted.replace(is_lifted);
-        if was_lifted != is_lifted {
-            let start = self.function as *mut [u8; JUMP_LENGTH];
-            // SAFETY: `place` made it writable, and an x86-64 processor notices its own writes to code.
-            unsafe { start.write_volatile(self.spare.replace(start.read_volatile())) };
+        let start = self.function as *mut [u8; JUMP_LENGTH];
+        let wanted = if is_lifted { self.own_bytes } else { self.jump };
+        // SAFETY: `place` made it writable, and an x86-64 processor notices its own writes to code.
+        unsafe {
+            let present = start.read_volatile();
+            if present != wanted {
+                start.write_volatile(wanted);
+            }
+            present != self.jump
         }
-        was_lifted
     }
 }

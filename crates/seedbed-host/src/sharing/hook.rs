@@ -34,7 +34,13 @@ pub(super) fn hooks() -> impl Iterator<Item = &'static Hook> {
 
 /// Puts back the hook of any real function that a fault has abandoned.
 pub(crate) fn recover() {
-    hooks().for_each(Hook::recover);
+    put_back();
+    super::waiting::recover();
+}
+
+/// Puts back every hook.
+pub(super) fn put_back() {
+    hooks().for_each(|hook| _ = hook.set_lifted(false));
 }
 
 /// How the function that a hook replaces is found.
@@ -153,9 +159,9 @@ impl Hook {
         CHECKS_ALL.get() || number == CHECK_BASE.pow(number.ilog(CHECK_BASE))
     }
 
-    /// Puts the jump back, if a fault has abandoned the real function.
-    pub(super) fn recover(&self) {
-        self.detour.borrow().iter().for_each(|detour| _ = detour.set_lifted(false));
+    /// Makes the real function whole, or puts the jump back. Returns whether it was whole before.
+    pub(super) fn set_lifted(&self, is_lifted: bool) -> bool {
+        self.detour.borrow().as_ref().is_some_and(|detour| detour.set_lifted(is_lifted))
     }
 
     /// Whether it is in place, and no call has reached it.

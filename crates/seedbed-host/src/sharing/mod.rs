@@ -6,6 +6,7 @@
 //! The fork server places every hook once, whether sharing is on or off. A hook and the real function both run outside
 //! the node, so the node's addresses, entropy, map orders and preemption points do not depend on which of them answered.
 
+mod budget;
 mod detour;
 mod hook;
 mod input;
@@ -14,6 +15,7 @@ mod rehearsal;
 mod shared;
 mod switch;
 mod table;
+pub(crate) mod waiting;
 
 use seedbed_format::protocol::SharedFunction;
 

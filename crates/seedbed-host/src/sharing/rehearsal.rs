@@ -5,10 +5,14 @@
 //! show that there is no such table, since the node may have filled it before. A fresh process has filled none.
 
 use std::cell::{OnceCell, RefCell};
+use std::ffi::c_int;
+use std::ops::Range;
+use std::time::Duration;
 
 use seedbed_kernel::Kernel;
 use seedbed_sim::Setup;
 
+use super::budget;
 use crate::entry::{self, points};
 use crate::seal::current;
 use crate::seal::libc::{libc_state, startup};
@@ -16,11 +20,18 @@ use crate::seal::memory::heap::Heap;
 use crate::seal::memory::statics::{self, Image};
 use crate::seal::memory::{malloc, map_keys, private};
 use crate::seal::outside::outside_on;
-use crate::seal::state::seal_state;
-use crate::seal::traps::containment::contain;
+use crate::seal::state::{seal_state, unsealed};
+use crate::seal::stop;
+use crate::seal::traps::containment::{FAULT_ADDRESS, contain};
 
 const HEAP_SIZE: usize = 4 << 30;
 const STACK_SIZE: usize = 8 << 20;
+const TABLES_SIZE: usize = 1 << 30;
+/// How long `prepare` may compute. The node's own says nothing, since it may have found its tables filled.
+const PREPARE_TIME_MAX: Duration = Duration::from_secs(2);
+/// A rehearsal may take this many times as long as the node's call, and the slack.
+const CALL_TIME_FACTOR: u32 = 10;
+const CALL_TIME_SLACK: Duration = Duration::from_millis(100);
 
 seal_state! {
     /// The heap and the top of the stack that all rehearsals use.
@@ -33,6 +44,8 @@ pub(super) enum Obstacle {
     KeepsMemory,
     FillsTable,
     ChangesStatic,
+    WritesTable,
+    Waits,
     NeedsNode,
 }
 
@@ -42,6 +55,10 @@ impl Obstacle {
             Self::KeepsMemory => "it keeps memory; if that is a lazy table, fill it in `prepare`",
             Self::FillsTable => "it fills a lazy table; do that in `prepare`",
             Self::ChangesStatic => "it changes a static or a thread-local again and again",
+            Self::WritesTable => {
+                "it writes to a table that has been prepared, if only to lock it or to count"
+            }
+            Self::Waits => "it has had to wait, as for another thread's lock",
             Self::NeedsNode => "it depends on a static that the node has set, or on a system call",
         }
     }
@@ -50,28 +67,48 @@ impl Obstacle {
 /// The statics, the thread-locals and the kernel with which one function is rehearsed, once there are any.
 pub(super) struct Stage(RefCell<Option<Box<Process>>>);
 
-type Process = (Image, RefCell<Kernel>);
+struct Process {
+    image: Image,
+    kernel: RefCell<Kernel>,
+    /// The heap of the constructors and of `prepare`, which a call may only read.
+    tables: Range<usize>,
+}
 
 impl Stage {
     pub(super) const fn new() -> Self {
         Self(RefCell::new(None))
     }
 
-    /// Makes a call, which says whether its result is the known one. After an obstacle the stage must not be used again.
-    pub(super) fn rehearse(&self, prepare: impl Fn(), call: impl Fn() -> bool) -> Result<(), Obstacle> {
+    /// Makes a call, which says whether its result is the known one, and which `took` a node this long.
+    /// After an obstacle the stage must not be used again.
+    pub(super) fn rehearse(
+        &self,
+        prepare: impl Fn(),
+        took: Duration,
+        call: impl Fn() -> bool,
+    ) -> Result<(), Obstacle> {
         let &(heap, stack_top) = MEMORY.get_or_init(|| {
+            budget::prepare();
             (Heap::SIMULATOR.split_off(HEAP_SIZE), private::reserve_stack_in(Heap::SIMULATOR, STACK_SIZE).end)
         });
         let mut process = self.0.borrow_mut();
         let is_new = process.is_none();
-        let (image, kernel) =
-            &mut **process.get_or_insert_with(|| (Image::default(), entry::kernel_of_no_node(0)).into());
+        let Process { image, kernel, tables } = &mut **process.get_or_insert_with(|| {
+            let tables = Heap::SIMULATOR.reserve_pages(TABLES_SIZE, 0);
+            Process { image: Image::default(), kernel: entry::kernel_of_no_node(0), tables }.into()
+        });
         let run = || {
             if is_new {
-                startup::run(&Setup::default());
-                map_keys::initialise();
-                prepare();
+                // SAFETY: the pages are untouched, and stay mapped.
+                unsafe { Heap::create(tables.clone(), None, 0..0) }.during(|| {
+                    startup::run(&Setup::default());
+                    map_keys::initialise();
+                    budget::start(PREPARE_TIME_MAX);
+                    prepare();
+                });
             }
+            protect(tables, libc::PROT_READ);
+            budget::start(CALL_TIME_SLACK + took * CALL_TIME_FACTOR);
             examine(heap, &call)
         };
         // SAFETY: hooks do nothing during a rehearsal, so none nests. What is abandoned lies in the stage's own memory. An
@@ -79,11 +116,24 @@ impl Stage {
         let result = entry::with_calls_to(kernel, || unsafe {
             private::as_no_node(image, || outside_on(heap, || contain(stack_top, run)))
         });
+        budget::stop();
+        protect(tables, libc::PROT_READ | libc::PROT_WRITE);
         result.unwrap_or_else(|| {
             current::IN_CONSTRUCTORS.set(false);
-            super::hook::recover();
-            Err(Obstacle::NeedsNode)
+            super::hook::put_back();
+            Err(if tables.contains(&FAULT_ADDRESS.get()) {
+                Obstacle::WritesTable
+            } else {
+                Obstacle::NeedsNode
+            })
         })
+    }
+}
+
+fn protect(pages: &Range<usize>, protection: c_int) {
+    // SAFETY: only the stage uses the pages, and a fault there ends its rehearsal.
+    if unsealed(|| unsafe { libc::mprotect(pages.start as _, pages.len(), protection) }) != 0 {
+        stop::die("the attempt has more mappings than this machine's `vm.max_map_count` allows");
     }
 }
 

@@ -2,23 +2,27 @@
 
 use std::cell::Cell;
 use std::thread::LocalKey;
+use std::time::Duration;
 
+use super::budget;
 use super::hook::{Hook, differ, may_point_into_a_node};
 use super::input::Input;
 use super::rehearsal::{Obstacle, Stage};
 use super::switch::IS_ON;
 use super::table::Table;
+use super::waiting::{Permit, is_another_thread_at_work};
 use crate::seal::current::IN_CONSTRUCTORS;
 use crate::seal::memory::heap::Heap;
-use crate::seal::memory::private::on_side_heap;
+use crate::seal::memory::private::{Side, on_side};
+use crate::seal::outside::RETURNS;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::containment::is_contained;
 
 /// The results of one function. A result stands in for a call only once that call has been rehearsed.
 #[doc(hidden)]
 pub struct Shared<R> {
-    /// Each comes with whether its call has been rehearsed.
-    results: Table<(R, bool)>,
+    /// Each comes with the time that its call took, until that call has been rehearsed.
+    results: Table<(R, Option<Duration>)>,
     stage: Stage,
     /// What each thread runs before its first call.
     prepare: fn(),
@@ -38,7 +42,8 @@ impl<R: Copy + PartialEq> Shared<R> {
     /// Prepares the running thread, whether sharing is on or off, unless its flag says that this has been done.
     pub fn prepare(&self, hook: &Hook, is_prepared: &'static LocalKey<Cell<bool>>) {
         if is_sealed() && !is_contained() && !is_prepared.replace(true) {
-            on_side_heap(|| hook.with_real(|_| (self.prepare)()));
+            let permit = Permit::of_caller();
+            on_side(Side::Prepared, || permit.lend(|| hook.with_real(|_| (self.prepare)())));
         }
     }
 
@@ -47,30 +52,35 @@ impl<R: Copy + PartialEq> Shared<R> {
         if !is_sealed() || is_contained() {
             return real();
         }
-        let is_known = Cell::new(false);
+        let (is_known, permit) = (Cell::new(false), Permit::of_caller());
         let look_up = || {
             hook.obstacle.get().is_none().then_some(())?;
-            let (result, is_rehearsed) = self.results.get(&inputs())?;
+            let (result, unrehearsed) = self.results.get(&inputs())?;
             is_known.set(true);
-            if !is_rehearsed {
+            (!is_another_thread_at_work()).then_some(())?;
+            if let Some(took) = unrehearsed {
                 // A rehearsal runs constructors itself.
                 (!IN_CONSTRUCTORS.get()).then_some(())?;
-                let rehearsed = self.stage.rehearse(self.prepare, || !differ(real(), result));
+                let rehearsed = self.stage.rehearse(self.prepare, took, || !differ(real(), result));
                 rehearsed.map_err(|obstacle| hook.obstacle.set(Some(obstacle))).ok()?;
-                self.results.insert(&inputs(), (result, true));
+                self.results.insert(&inputs(), (result, None));
             }
             Some(result)
         };
         let compute = || {
             // The scenario's calls run on the simulator's heap, where the hooks keep memory too.
             let live = || Heap::current().filter(|&heap| heap != Heap::SIMULATOR).map(Heap::live);
-            let (before, result) = (live(), real());
-            if IS_ON.get() && hook.obstacle.get().is_none() {
-                // A rehearsal does not get as far as a cache that only the node's own code switches on.
-                if live() != before {
+            let is_shared = || IS_ON.get() && hook.obstacle.get().is_none();
+            let (before, returns, start) = (live(), RETURNS.get(), is_shared().then(budget::used));
+            let result = permit.lend(&real);
+            if let Some(start) = start.filter(|_| is_shared()) {
+                if RETURNS.get() != returns {
+                    hook.obstacle.set(Some(Obstacle::Waits));
+                } else if live() != before {
+                    // A rehearsal does not get as far as a cache that only the node's own code switches on.
                     hook.obstacle.set(Some(Obstacle::KeepsMemory));
                 } else if !is_known.get() && !may_point_into_a_node(&result) {
-                    self.results.insert(&inputs(), (result, false));
+                    self.results.insert(&inputs(), (result, Some(budget::used() - start)));
                 }
             }
             result

@@ -170,6 +170,8 @@ impl Kernel {
             Some(Wait::Sleep) => matches!(call.number, nanosleep | clock_nanosleep | pause),
             wait => wait.is_some_and(Wait::is_interruptible),
         };
+        // No handler can run outside the node, so the signal waits for a later call.
+        let can_interrupt = can_interrupt && !call.host.is_outside();
         let Some(signal) = self.next_signal().filter(|_| can_interrupt) else { return Answer::Blocked };
         let thread = self.threads.running();
         let (deadline, remainder_at) = (thread.call_deadline, remainder_address(call));

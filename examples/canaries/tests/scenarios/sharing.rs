@@ -216,6 +216,9 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("keepers", &[]));
     events(&mut runner, &run("keepers", &[("prepared", "true")]));
     events(&mut runner, &run("early_readers", &[]));
+    for case in ["0", "locked", "cells", "addresses"] {
+        events(&mut runner, &run("table_users", &[("case", case)]));
+    }
     let mut warnings = uncalled.warnings();
     warnings.retain(|warning| warning.contains("no call reached"));
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
@@ -544,4 +547,147 @@ fn a_worker_fills_its_own_table_though_no_call_of_the_main_thread_had_to() {
         });
         assert_eq!((on.0.conclusion, on.1), (Conclusion::Passed, off.1), "{is_on_heap}");
     }
+}
+
+static MODULUS: AtomicU64 = AtomicU64::new(0);
+static LOCKED: Mutex<[usize; 3]> = Mutex::new([1, 2, 3]);
+#[expect(clippy::vec_box, reason = "each entry must have a block of its own")]
+static LAZY: LazyLock<Vec<Box<usize>>> = LazyLock::new(|| (0..8).map(|key| costly(key).into()).collect());
+static CELLS: LazyLock<Vec<OnceLock<usize>>> = LazyLock::new(|| vec![OnceLock::new(); 3]);
+
+fn costly(key: usize) -> usize {
+    black_box(HashSet::<usize>::from_iter(0..=key)).len()
+}
+
+/// Never returns unless the node has set the modulus.
+#[inline(never)]
+fn reduce(way: usize) -> usize {
+    while MODULUS.load(Ordering::Relaxed) == 0 {
+        match way {
+            0 => {}
+            1 => std::thread::yield_now(),
+            2 => std::hint::spin_loop(),
+            _ => _ = black_box(scratch(black_box(1))),
+        }
+    }
+    black_box(way)
+}
+
+#[inline(never)]
+fn scratch(key: usize) -> usize {
+    black_box(Vec::from_iter((0..key + 3).map(|size| vec![0u8; 1 + size]))).len()
+}
+
+#[inline(never)]
+fn read_locked(key: usize) -> usize {
+    LOCKED.lock().unwrap()[key]
+}
+
+#[inline(never)]
+fn read_lazy(key: usize) -> usize {
+    *LAZY[key]
+}
+
+fn cell(key: usize) -> usize {
+    *CELLS[key].get_or_init(|| costly(key))
+}
+
+#[inline(never)]
+fn read_cell(key: usize) -> usize {
+    black_box(cell(key))
+}
+
+seedbed::share!(reduce => fn(way: usize) -> usize);
+seedbed::share!(scratch => fn(key: usize) -> usize);
+seedbed::share!(read_locked => fn(key: usize) -> usize);
+seedbed::share!(read_lazy => fn(key: usize) -> usize, prepare = || _ = LazyLock::force(&LAZY));
+seedbed::share!(read_cell => fn(key: usize) -> usize, prepare = || _ = LazyLock::force(&CELLS));
+
+/// Uses a table both through a shared function and by itself, and then reports a map's order.
+struct TableUser;
+
+impl BlockingNode for TableUser {
+    type Config = String;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn main(case: String, link: Link<Blocking<Self>>) {
+        MODULUS.store(7, Ordering::Relaxed);
+        let each_key = |read: fn(usize) -> usize| {
+            (0..3).for_each(|key| link.emit(&vec![read(black_box(key)).to_string()]));
+        };
+        let at_once = |shared: fn(usize) -> usize, own: fn(usize) -> usize| {
+            let work = |read| {
+                for _ in 0..10 {
+                    each_key(read);
+                    std::thread::sleep(millis(1));
+                }
+            };
+            std::thread::scope(|scope| {
+                scope.spawn(|| work(shared));
+                work(own);
+            });
+        };
+        match case.as_str() {
+            "locked" => at_once(read_locked, |key| {
+                let table = LOCKED.lock().unwrap();
+                black_box(table.to_vec())[key]
+            }),
+            "lazy" => at_once(read_lazy, |key| *LAZY[key]),
+            "memo" => at_once(|key| shared_row(key as u8), |key| row(key as u8 + 5)),
+            "cells" => each_key(|key| read_cell(key) + cell(key)),
+            "addresses" => each_key(|key| scratch(key) + read_lazy(key) + (&raw const *LAZY[key]).addr()),
+            way => _ = black_box(reduce(black_box(way.parse().unwrap()))),
+        }
+        link.emit(&HashSet::<u8>::from_iter(0..12).iter().map(u8::to_string).collect());
+    }
+}
+
+#[seedbed::scenario(params(case = "", preempt = false))]
+fn table_users(sim: &mut Sim<Blocking<TableUser>>) -> Outcome {
+    if sim.param("preempt")? {
+        sim.allow(Faults::PREEMPT);
+    }
+    let case: String = sim.param("case")?;
+    sim.start_many(5, case);
+    sim.run_for(secs(1))
+}
+
+/// Demands that each seed passes with one log whether sharing is on or off, and returns the warnings about unshared functions.
+fn use_tables(case: &str, preempt: &str, seeds: u64) -> String {
+    let uncalled = seedbed_runner::Uncalled::default();
+    let mut runner = runner_with(|options| options.uncalled = uncalled.clone());
+    for seed in 0..seeds {
+        let [on, off] = ["true", "false"].map(|is_on| {
+            let run = run("table_users", &[("case", case), ("preempt", preempt), ("sharing", is_on)]);
+            events(&mut runner, &seedbed_format::Run { seed, ..run }).0
+        });
+        assert_eq!((on.conclusion, on.log_hash), (Conclusion::Passed, off.log_hash), "{case} {seed}");
+    }
+    String::from_iter(uncalled.warnings().into_iter().filter(|line| line.contains("not shared")))
+}
+
+#[test]
+fn a_function_that_loops_for_ever_without_its_node_is_named_and_not_shared() {
+    for way in ["0", "1", "2", "3"] {
+        let warning = use_tables(way, "false", 1);
+        assert!(warning.contains("`reduce`") && warning.contains("the node has set"), "{way}: {warning}");
+    }
+}
+
+#[test]
+fn a_shared_function_waits_for_a_stalled_thread_that_has_its_lock_or_is_filling_its_table() {
+    let [locked, lazy, _] = ["locked", "lazy", "memo"].map(|case| use_tables(case, "true", 40));
+    assert!(locked.contains("has had to wait") && lazy.is_empty(), "{locked}{lazy}");
+}
+
+#[test]
+fn a_function_that_writes_to_its_prepared_table_is_named_and_not_shared() {
+    let warning = use_tables("cells", "false", 1);
+    assert!(warning.contains("`read_cell`") && warning.contains("writes to a table"), "{warning}");
+}
+
+#[test]
+fn the_addresses_in_a_prepared_table_do_not_depend_on_which_calls_were_spared() {
+    assert_eq!(use_tables("addresses", "false", 1), "");
 }

@@ -9,6 +9,7 @@ use std::hint::black_box;
 use std::ops::Range;
 
 use super::thread_record::Record;
+use crate::seal::outside::RETURNS;
 use crate::seal::state::seal_state;
 
 /// A wrapper that changes more words than this does more than count.
@@ -75,7 +76,10 @@ pub(crate) fn unchanged_by<R>(code: impl FnOnce() -> R) -> R {
     result
 }
 
-struct Saved([u64; COUNTERS_MAX]);
+struct Saved {
+    values: [u64; COUNTERS_MAX],
+    returns: u64,
+}
 
 /// The running thread's counters.
 fn places(counters: &[usize]) -> impl Iterator<Item = *mut u64> {
@@ -90,15 +94,19 @@ impl Saved {
             // SAFETY: each place is a counter.
             *value = unsafe { place.read_volatile() };
         }
-        Self(values)
+        Self { values, returns: RETURNS.get() }
     }
 }
 
 impl Drop for Saved {
     #[cold]
     fn drop(&mut self) {
+        // Other threads have counted meanwhile.
+        if RETURNS.get() != self.returns {
+            return;
+        }
         let places = COUNTERS.get().into_iter().flat_map(|counters| places(counters));
         // SAFETY: each place is a counter, for which any value is valid.
-        places.zip(self.0).for_each(|(place, value)| unsafe { place.write_volatile(value) });
+        places.zip(self.values).for_each(|(place, value)| unsafe { place.write_volatile(value) });
     }
 }

@@ -179,7 +179,7 @@ impl Heap {
     }
 
     /// Gives up `size` bytes of whole pages for good. Only `charged` bytes of them count against the limit.
-    pub(super) fn reserve_pages(mut self, size: usize, charged: usize) -> Range<usize> {
+    pub(crate) fn reserve_pages(mut self, size: usize, charged: usize) -> Range<usize> {
         // SAFETY: see the module's invariants.
         let state = unsafe { self.0.as_mut() };
         if size > state.reserve.len() {

@@ -36,8 +36,8 @@ pub(crate) struct PrivateMemory {
 pub(super) struct Allocations {
     space: AddressSpace,
     heap: Heap,
-    /// For code of the node's that must not move the node's addresses. It is made when first needed.
-    side_heap: OnceCell<Heap>,
+    /// For code of the node's that must not move the node's addresses. Each [`Side`]'s is made when first needed.
+    side_heaps: [OnceCell<Heap>; 2],
     pub(super) mappings: RefCell<Mappings>,
 }
 
@@ -51,10 +51,10 @@ impl PrivateMemory {
         let [rest_of_heap, _, mappings] = space.parts();
         // SAFETY: the last boot left the first chunk and stripes zero, and the rest is mapped until `self` is dropped.
         let heap = unsafe { Heap::create(space.first_chunk(), Some(space.stripes()), rest_of_heap) };
-        let (side_heap, mappings) =
-            (OnceCell::new(), RefCell::new(Mappings::new(mappings, space.file_room())));
+        let (side_heaps, mappings) =
+            (Default::default(), RefCell::new(Mappings::new(mappings, space.file_room())));
         Self {
-            allocations: Allocations { space, heap, side_heap, mappings },
+            allocations: Allocations { space, heap, side_heaps, mappings },
             image: Image::default(),
             float_mode: FloatMode::DEFAULT,
         }
@@ -97,10 +97,9 @@ impl PrivateMemory {
 
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
-        let Allocations { space, heap, side_heap, mappings } = &mut self.allocations;
-        heap::refund(
-            heap.charged() + side_heap.get().map_or(0, |heap| heap.charged()) + mappings.get_mut().bytes(),
-        );
+        let Allocations { space, heap, side_heaps, mappings } = &mut self.allocations;
+        let on_side: usize = side_heaps.iter().filter_map(OnceCell::get).map(|heap| heap.charged()).sum();
+        heap::refund(heap.charged() + on_side + mappings.get_mut().bytes());
         // SAFETY: by the contract of `enter`, nothing outside refers to the memory.
         unsafe {
             heap.clear_stripes();
@@ -119,10 +118,27 @@ pub(super) fn with_running<R>(code: impl FnOnce(&Allocations) -> R) -> Option<R>
 /// Runs code as [`outside`](crate::seal::outside::outside) does, except that what it allocates goes with the crash of the
 /// running node, if there is one.
 pub(crate) fn on_side_heap<R>(code: impl FnOnce() -> R) -> R {
+    on_side(Side::Scratch, code)
+}
+
+/// One of a boot's side heaps.
+#[derive(Clone, Copy)]
+pub(crate) enum Side {
+    /// Its addresses depend on which shared calls really ran.
+    Scratch,
+    /// For what is allocated whether sharing is on or off, so that its addresses are the same too.
+    Prepared,
+}
+
+/// [`on_side_heap`], with either of them.
+pub(crate) fn on_side<R>(side: Side, code: impl FnOnce() -> R) -> R {
     let side_heap = with_running(|running| {
-        let [_, memory, _] = running.space.parts();
+        let [_, both, _] = running.space.parts();
+        let size = both.len() / 2 / PAGE * PAGE;
+        let start = both.start + side as usize * size;
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
-        *running.side_heap.get_or_init(|| unsafe { Heap::create(memory, None, 0..0) })
+        *running.side_heaps[side as usize]
+            .get_or_init(|| unsafe { Heap::create(start..start + size, None, 0..0) })
     });
     outside_on(side_heap.unwrap_or(Heap::SIMULATOR), code)
 }

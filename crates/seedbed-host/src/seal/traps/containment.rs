@@ -8,6 +8,8 @@ use crate::seal::state::seal_state;
 seal_state! {
     static CALLER: Continuation = Continuation::new();
     static IS_CONTAINED: Cell<bool> = Cell::new(false);
+    /// The address that the latest crash concerned.
+    pub(crate) static FAULT_ADDRESS: Cell<usize> = Cell::new(0);
 }
 
 /// Whether the calling code runs within [`contain`].
@@ -23,6 +25,7 @@ pub(crate) fn is_contained() -> bool {
 /// The stack must be unused, calls must not nest, and it must be sound to abandon `code` without dropping anything.
 pub(crate) unsafe fn contain<R>(top: usize, mut code: impl FnMut() -> R) -> Option<R> {
     let mut result = None;
+    FAULT_ADDRESS.set(0);
     IS_CONTAINED.set(true);
     // SAFETY: the caller's promise.
     unsafe { CALLER.call_on(top, &mut || result = Some(code())) };

@@ -77,7 +77,8 @@ pub(super) fn set(on: bool) -> Vec<Guard> {
         .collect()
 }
 
-fn handle(signal: c_int, handler: Handler, flags: c_int) {
+/// Installs a handler that blocks no signal.
+pub(crate) fn handle(signal: c_int, handler: Handler, flags: c_int) {
     // SAFETY: a zeroed action is valid, and the handler has the signature that `SA_SIGINFO` expects.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
@@ -183,6 +184,7 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
             ptr::write_volatile(&mut registers[REG_RSP as usize], stack + 8);
         }
     }
+    containment::FAULT_ADDRESS.set(address);
     let cause = match signal {
         libc::SIGILL => "ran an illegal instruction",
         libc::SIGTRAP => "ran a breakpoint instruction",

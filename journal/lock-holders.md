@@ -19,7 +19,7 @@ The canaries have 20 deadlocks and 11 correct nodes that idle with a wanted lock
 Threads run one at a time, so the holder is whoever changed the lock's word in its slice. The address is known only too late, but attempts repeat. The first process notes the locks, falls silent and runs on, so that one more execution serves all nodes.
 The server then forks another, which skips the replies that have been sent. The runner sees one attempt.
 
-`parking_lot` can hand a lock to a waiter without ever clearing its word, and does so now and then for fairness. Watching the word alone would blame the old holder, so the waiter's token is read too.
+`parking_lot` can hand a lock to a waiter without ever clearing its word, and does so now and then for fairness. Watching the word alone would blame the old holder, so each parked thread's futex and token are read around every slice, and its share moves with the lock ([YF1](bugs/YF1-idle-holder-not-seen.md)).
 
 ## Cost, and what is left
 

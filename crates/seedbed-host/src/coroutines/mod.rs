@@ -200,6 +200,12 @@ impl Coroutines {
         (stack, end)
     }
 
+    /// Each thread that has not ended, and the address of its record.
+    pub(crate) fn records(&self) -> impl Iterator<Item = (ThreadId, u64)> {
+        let live = (0..).map(ThreadId).zip(&self.live);
+        live.filter_map(|(id, slot)| Some((id, slot.as_ref()?.record.address() as u64)))
+    }
+
     /// The thread that has this `pthread_t`, unless it has ended.
     pub(crate) fn find(&mut self, handle: usize) -> Option<(ThreadId, &mut Coroutine)> {
         let mut live =

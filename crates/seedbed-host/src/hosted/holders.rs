@@ -1,18 +1,25 @@
 //! Who holds a lock.
 //!
 //! A lock does not name its holder. But threads run one at a time, so whoever took it is the thread in whose slice its word
-//! changed. Only [`hindsight`] tells which words to watch.
+//! changed, unless `parking_lot` has handed it on since. Only [`hindsight`] tells which words to watch.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use seedbed_kernel::{ThreadId, Wait};
+use seedbed_kernel::ThreadId;
 
-use crate::entry::with_kernel;
+use crate::coroutines::with_coroutines;
 use crate::seal::memory::heap::Heap;
 use crate::seal::state::seal_state;
 use crate::seal::traps::probe::probe;
 use crate::seal::{current, hindsight};
+
+/// What a writer, a reader and an upgradable reader add to the word of `parking_lot`'s lock for readers and writers.
+const WRITER: u64 = 8;
+const READERS: [u64; 2] = [16, 20];
+/// The token with which it wakes a thread that has been given the lock.
+const HANDOFF: u64 = 1;
 
 /// How a lock's word shows that it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +28,7 @@ pub(super) enum Kind {
     Mutex,
     Once,
     ParkingMutex,
+    ParkingOnce,
     RwLock,
     PthreadRwLock,
     /// That of `parking_lot` or `dashmap`.
@@ -31,6 +39,25 @@ pub(super) enum Kind {
 pub(super) struct Lock {
     pub kind: Kind,
     pub address: u64,
+    /// Only the kinds of `parking_lot` have one.
+    pub parking: Parking,
+}
+
+/// How far below each thread's record `parking_lot` keeps the thread's futex, and its note of what the thread waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Parking {
+    futex: u64,
+    note: u64,
+}
+
+/// That note. Its key is a lock's address, or one more for the second queue of a lock for readers and writers.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Note {
+    key: u64,
+    _next: u64,
+    woken_with: u64,
+    wanted: u64,
 }
 
 /// What lies at an address, which may not be mapped yet.
@@ -42,19 +69,44 @@ fn read<T: Copy + Default>(address: u64) -> T {
 }
 
 impl Lock {
-    /// The lock for which a thread is parked on this futex. `parking_lot` keeps its address four words before that. A lock
-    /// for readers and writers adds one for its second queue.
-    pub(super) fn parked_on(kind: Kind, futex: u64) -> Self {
-        let key: u64 = read((futex & !7) - 32);
-        Self { kind, address: if kind == Kind::ParkingMutex { key } else { key & !1 } }
+    /// The lock for which the thread with this record is parked on this futex. The note lies just before the futex, unless
+    /// the feature `deadlock_detection` puts more between them.
+    pub(super) fn parked_on(kind: Kind, record: u64, futex: u64) -> Self {
+        let lock_noted_at = |at| {
+            let Note { key, .. } = read(at);
+            let parking = Parking { futex: record.wrapping_sub(futex), note: record.wrapping_sub(at) };
+            Self { kind, address: if kind == Kind::ParkingRwLock { key & !1 } else { key }, parking }
+        };
+        let is_note = |&at: &u64| {
+            let Note { woken_with, wanted, .. } = read(at);
+            let waiter_bits = match kind {
+                Kind::ParkingMutex => 0b10,
+                Kind::ParkingOnce => 0b1000,
+                _ => 0b11,
+            };
+            woken_with <= HANDOFF
+                && ([0, WRITER].contains(&wanted) || READERS.contains(&wanted))
+                && read::<u8>(lock_noted_at(at).address) & waiter_bits != 0
+        };
+        let nearest = (futex & !7) - size_of::<Note>() as u64;
+        lock_noted_at((0..16).map(|words| nearest - 8 * words).find(is_note).unwrap_or(nearest))
     }
 
-    /// Whether the thread that was parked on this futex has been given the lock, whose word then never showed it free.
-    fn was_handed_to(self, futex: u64) -> bool {
-        const HANDOFF: u64 = 1;
+    /// Whether the thread with this record is in any of `parking_lot`'s queues, even if it has yet to fall asleep.
+    fn has_parked(self, record: u64) -> bool {
         matches!(self.kind, Kind::ParkingMutex | Kind::ParkingRwLock)
-            && Self::parked_on(self.kind, futex) == self
-            && (read::<u32>(futex), read::<u64>((futex & !7) - 16)) == (0, HANDOFF)
+            && read::<u32>(record.wrapping_sub(self.parking.futex)) != 0
+    }
+
+    /// The share that a thread which was parked has been handed, if any. The lock's word then never showed it free.
+    fn handed_to(self, record: u64) -> Option<u64> {
+        let Note { key, woken_with, wanted, .. } = read(record.wrapping_sub(self.parking.note));
+        (key == self.address && woken_with == HANDOFF && !self.has_parked(record)).then_some(wanted.max(1))
+    }
+
+    /// Whether a thread can add this share just by waiting for the lock.
+    pub(super) fn is_only_a_claim(self, share: u64) -> bool {
+        self.kind == Kind::PthreadRwLock || (self.kind, share) == (Kind::ParkingRwLock, WRITER)
     }
 
     /// Its word, without the bits that tell of waiters.
@@ -65,13 +117,14 @@ impl Lock {
             Kind::Mutex | Kind::RwLock => word() & 0x3fff_ffff,
             Kind::Once => word() & 0b11,
             Kind::ParkingMutex => u64::from(read::<u8>(self.address) & 1),
+            Kind::ParkingOnce => u64::from(read::<u8>(self.address) & 0b100),
             Kind::PthreadRwLock => word() & !0b101,
             Kind::ParkingRwLock => read::<u64>(self.address) & !0b11,
         }
     }
 
     fn has_one_holder(self) -> bool {
-        matches!(self.kind, Kind::Mutex | Kind::Once | Kind::ParkingMutex)
+        matches!(self.kind, Kind::Mutex | Kind::Once | Kind::ParkingMutex | Kind::ParkingOnce)
     }
 }
 
@@ -80,6 +133,8 @@ impl Lock {
 struct History {
     state: u64,
     shares: BTreeMap<ThreadId, u64>,
+    /// Whether its memory has been allocated in this slice, so that the rest tells of something else.
+    is_stale: bool,
 }
 
 impl History {
@@ -93,12 +148,8 @@ impl History {
     }
 }
 
-/// The watched locks of one boot, and the futex on which each of its threads last stopped.
-#[derive(Default)]
-struct Watched {
-    locks: BTreeMap<Lock, History>,
-    futexes: BTreeMap<ThreadId, u64>,
-}
+/// The watched locks of one boot.
+type Watched = BTreeMap<Lock, History>;
 
 seal_state! {
     static WATCHED: RefCell<BTreeMap<[u64; 2], Watched>> = RefCell::new(BTreeMap::new());
@@ -114,49 +165,66 @@ fn with_watched<R>(code: impl FnOnce(&mut Watched) -> R) -> Option<R> {
     Heap::SIMULATOR.during(|| {
         let all = &mut *WATCHED.borrow_mut();
         if all.is_empty() {
-            for [node, boot, kind, address] in hindsight::watched() {
-                let kind = [Mutex, Once, ParkingMutex, RwLock, PthreadRwLock, ParkingRwLock][kind as usize];
-                all.entry([node, boot]).or_default().locks.insert(Lock { kind, address }, History::default());
+            for [node, boot, kind, address, futex, note] in hindsight::watched() {
+                let kind = [Mutex, Once, ParkingMutex, ParkingOnce, RwLock, PthreadRwLock, ParkingRwLock]
+                    [kind as usize];
+                let lock = Lock { kind, address, parking: Parking { futex, note } };
+                all.entry([node, boot]).or_default().insert(lock, History::default());
             }
         }
         all.get_mut(&running_boot()).map(code)
     })
 }
 
+/// It is called within `malloc`, so it neither allocates nor frees.
+fn note_allocation(block: Range<usize>) {
+    if current::NODE.get().is_some()
+        && let Ok(mut all) = WATCHED.try_borrow_mut()
+    {
+        for (lock, history) in all.get_mut(&running_boot()).into_iter().flatten() {
+            history.is_stale |= block.contains(&(lock.address as usize));
+        }
+    }
+}
+
 /// Runs one slice of a thread, and notes what it does to the watched locks.
 #[cold]
 pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
-    with_watched(|Watched { locks, futexes }| {
-        let futex = futexes.remove(&thread);
-        for (&lock, history) in
-            locks.iter_mut().filter(|(lock, _)| futex.is_some_and(|it| lock.was_handed_to(it)))
-        {
-            // No change of a state cancels this.
-            history.add(lock, thread, 1);
-        }
+    hindsight::ON_ALLOCATION.set(Some(note_allocation));
+    let parked = with_watched(|locks| {
+        let records = with_coroutines(|all| Vec::from_iter(all.records())).unwrap_or_default();
+        let others = records.iter().copied().filter(|&(other, _)| other != thread);
+        let parked_on =
+            |lock: &Lock| Vec::from_iter(others.clone().filter(|&(_, record)| lock.has_parked(record)));
+        Vec::from_iter(locks.keys().map(parked_on))
     });
     slice();
-    with_watched(|Watched { locks, futexes }| {
-        for (&lock, history) in locks {
+    with_watched(|locks| {
+        for ((&lock, history), parked) in locks.iter_mut().zip(parked.unwrap_or_default()) {
+            if history.is_stale {
+                *history = History::default();
+            }
             let change = lock.state().wrapping_sub(std::mem::replace(&mut history.state, lock.state()));
             if change != 0 {
                 history.add(lock, thread, change);
             }
-        }
-        let wait = with_kernel(|kernel, _| kernel.threads().find(|each| each.id == thread)?.wait);
-        if let Some(Wait::Futex { address, .. }) = wait {
-            futexes.insert(thread, address);
+            for (heir, record) in parked {
+                if let Some(share) = lock.handed_to(record) {
+                    history.add(lock, thread, share.wrapping_neg());
+                    history.add(lock, heir, share);
+                }
+            }
         }
     });
 }
 
-/// The threads that hold a lock of the running node's. If it has not been watched, the attempt will be executed again.
-pub(super) fn of(lock: Lock) -> Option<Vec<ThreadId>> {
-    let holders =
-        with_watched(|watched| Some(watched.locks.get(&lock)?.shares.keys().copied().collect())).flatten();
+/// The threads that hold a lock of the running node's, and their shares. If it has not been watched, the attempt will be
+/// executed again.
+pub(super) fn of(lock: Lock) -> Option<BTreeMap<ThreadId, u64>> {
+    let holders = with_watched(|locks| Some(locks.get(&lock)?.shares.clone())).flatten();
     if holders.is_none() {
-        let [node, boot] = running_boot();
-        hindsight::note_missed([node, boot, lock.kind as u64, lock.address]);
+        let ([node, boot], Parking { futex, note }) = (running_boot(), lock.parking);
+        hindsight::note_missed([node, boot, lock.kind as u64, lock.address, futex, note]);
     }
     holders
 }

@@ -1,8 +1,8 @@
 //! Telling where a node's threads wait, and whether that is a deadlock.
 //!
 //! A lock and an empty channel look alike to the kernel, since both are futexes. The function that a thread waits in
-//! tells them apart. A deadlock is reported once nothing can wake any of the node's threads, if a wanted lock has no
-//! [holder](holders) that merely idles.
+//! tells them apart. A deadlock is reported once nothing can wake any of the node's threads, unless each wanted lock's
+//! [holders] merely idle, or wait for threads that do.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use seedbed_format::Failure;
 use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
-use super::holders::{self, Kind, Lock};
+use super::holders::{self, Kind, Lock, Parking};
 use crate::coroutines::Coroutines;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::executable;
@@ -32,6 +32,7 @@ const PARKING_RWLOCKS: [&str; 5] = [
 const PARKING_RWLOCK_FILES: [(&str, &str); 2] =
     [("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
 const PARKING_MUTEX_FILE: (&str, &str) = ("parking_lot-", "/raw_mutex.rs");
+const PARKING_ONCE: &str = "::call_once_slow";
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
 
@@ -45,8 +46,8 @@ seal_state! {
 enum Meaning {
     /// It wants this lock.
     Lock(Lock),
-    /// It waits for other threads to end.
-    End,
+    /// It waits for a thread to end, or for all those of a scope.
+    End(Option<ThreadId>),
     /// It waits for anything else, perhaps holding a lock.
     Idle,
     /// It holds no wanted lock, as when it has none of the node's code left to run.
@@ -62,19 +63,22 @@ impl Meaning {
 /// Whether threads that can never be woken are in a deadlock, rather than done with their work. In a pool whose workers
 /// share a receiver, for instance, one idles with the lock while the rest wait for it.
 ///
-/// Each wanted lock comes with what its holders are doing.
-fn is_deadlock(wanted: &BTreeMap<Lock, Vec<Meaning>>) -> bool {
-    // A lock is accounted for if a holder is idle, or waits for another lock that is.
+/// Each wanted lock comes with its holders.
+fn is_deadlock(threads: &BTreeMap<ThreadId, Meaning>, holders: &BTreeMap<Lock, Vec<ThreadId>>) -> bool {
+    // A thread is accounted for if it is idle, or if all those that it waits for are accounted for.
     let mut accounted = BTreeSet::new();
-    for (lock, holders) in wanted.iter().flat_map(|_| wanted) {
-        if holders
-            .iter()
-            .any(|it| *it == Meaning::Idle || it.lock().is_some_and(|it| accounted.contains(&it)))
+    for (thread, meaning) in threads.iter().flat_map(|_| threads) {
+        let awaited = match meaning {
+            Meaning::Lock(lock) => holders[lock].as_slice(),
+            Meaning::End(other) => other.as_slice(),
+            Meaning::Idle | Meaning::Finished => &[],
+        };
+        if *meaning == Meaning::Idle || !awaited.is_empty() && awaited.iter().all(|it| accounted.contains(it))
         {
-            accounted.insert(*lock);
+            accounted.insert(*thread);
         }
     }
-    accounted.len() < wanted.len()
+    threads.iter().any(|(thread, meaning)| meaning.lock().is_some() && !accounted.contains(thread))
 }
 
 /// Whether some threads wait for each other's ends in a circle.
@@ -98,6 +102,7 @@ impl<'a> Waiter<'a> {
     /// # Safety
     /// As for [`Coroutines::backtrace`].
     unsafe fn all(kernel: &'a Kernel, coroutines: &mut Coroutines) -> Vec<Self> {
+        let records = BTreeMap::from_iter(coroutines.records());
         let examine = |state: ThreadState<'a>| {
             // SAFETY: the caller's promise.
             let backtrace = unsafe { coroutines.backtrace(state.id) };
@@ -106,8 +111,10 @@ impl<'a> Waiter<'a> {
                 _ if is_main && coroutines.has_main_thread_ended => Meaning::Finished,
                 // This is how the runtime idles. Any other wait is that of a task which blocks the thread.
                 Some(Wait::Descriptors) if is_main && coroutines.has_run_returned => Meaning::Finished,
-                Some(Wait::End(_)) => Meaning::End,
-                Some(Wait::Futex { address, .. }) => Self::meaning_of_futex(address, &backtrace),
+                Some(Wait::End(other)) => Meaning::End(Some(other)),
+                Some(Wait::Futex { address, .. }) => {
+                    Self::meaning_of_futex(address, records[&state.id], &backtrace)
+                }
                 _ => Meaning::Idle,
             };
             Self { state, backtrace, meaning }
@@ -115,10 +122,11 @@ impl<'a> Waiter<'a> {
         kernel.threads().map(examine).collect()
     }
 
-    fn meaning_of_futex(address: u64, backtrace: &Backtrace) -> Meaning {
+    fn meaning_of_futex(address: u64, record: u64, backtrace: &Backtrace) -> Meaning {
         let functions = backtrace.functions_within(&LOCK_LIBRARIES);
         let is_in = |ends: &[&str]| functions.iter().any(|name| ends.iter().any(|end| name.ends_with(end)));
-        let lock = |kind, address| Meaning::Lock(Lock { kind, address });
+        let lock = |kind, address| Meaning::Lock(Lock { kind, address, parking: Parking::default() });
+        let parked = |kind| Meaning::Lock(Lock::parked_on(kind, record, address));
         // The locks for readers and writers have a second futex, or two, after their word.
         if is_in(&["::write_contended"]) {
             lock(Kind::RwLock, address - 4)
@@ -131,11 +139,13 @@ impl<'a> Waiter<'a> {
         } else if is_in(&["Once::call", "Once>::call"]) {
             lock(Kind::Once, address)
         } else if is_in(&["::lock_slow"]) || backtrace.is_in_any(&[PARKING_MUTEX_FILE]) {
-            Meaning::Lock(Lock::parked_on(Kind::ParkingMutex, address))
+            parked(Kind::ParkingMutex)
         } else if is_in(&PARKING_RWLOCKS) || backtrace.is_in_any(&PARKING_RWLOCK_FILES) {
-            Meaning::Lock(Lock::parked_on(Kind::ParkingRwLock, address))
+            parked(Kind::ParkingRwLock)
+        } else if is_in(&[PARKING_ONCE]) {
+            parked(Kind::ParkingOnce)
         } else if is_in(&[SCOPE]) {
-            Meaning::End
+            Meaning::End(None)
         } else {
             Meaning::Idle
         }
@@ -148,7 +158,7 @@ impl<'a> Waiter<'a> {
             (_, Meaning::Finished) => return "has returned".into(),
             (_, Meaning::Lock(_)) => "waits for a lock".into(),
             (Some(Wait::End(other)), _) => format!("waits for the end of {}", name_of(other)),
-            (_, Meaning::End) => "waits for the end of its scoped threads".into(),
+            (_, Meaning::End(_)) => "waits for the end of its scoped threads".into(),
             (Some(Wait::Futex { .. }), _) => "waits to be woken by another thread".into(),
             (Some(Wait::Descriptors), _) => "waits for input".into(),
             (Some(Wait::Sync), _) => "waits for the disk".into(),
@@ -207,22 +217,27 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
         thread.meaning != Meaning::Finished && matches!(thread.state.wait, Some(Wait::Futex { .. }))
     };
     WAS_BLIND.set(WAS_BLIND.get() || threads.iter().any(waits_on_futex) && executable::is_stripped());
-    let with_holders = |lock| {
-        let holders = holders::of(lock)?;
-        let holders = threads.iter().filter(|thread| holders.contains(&thread.state.id));
-        Some((lock, holders.map(|thread| thread.meaning.clone()).collect()))
+    let meanings =
+        BTreeMap::from_iter(threads.iter().map(|thread| (thread.state.id, thread.meaning.clone())));
+    let with_holders = |lock: Lock| {
+        let holds = |&(thread, share): &(ThreadId, u64)| {
+            meanings.get(&thread).is_some_and(|it| !(it.lock() == Some(lock) && lock.is_only_a_claim(share)))
+        };
+        Some((lock, holders::of(lock)?.into_iter().filter(holds).map(|(thread, _)| thread).collect()))
     };
     // It does not matter who holds what unless some thread idles. Every lock is asked about, so that all get watched at once.
     let is_in_deadlock = || {
         let wanted =
             Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()).map(with_holders));
-        Option::from_iter(wanted).is_some_and(|wanted| is_deadlock(&wanted))
+        Option::from_iter(wanted).is_some_and(|wanted| is_deadlock(&meanings, &wanted))
     };
     let first = match wants_lock {
         Some(thread) if threads.iter().all(|thread| thread.meaning != Meaning::Idle) || is_in_deadlock() => {
             thread
         }
-        _ if has_circle_of_joins(&threads) => threads.iter().find(|thread| thread.meaning == Meaning::End)?,
+        _ if has_circle_of_joins(&threads) => {
+            threads.iter().find(|thread| matches!(thread.meaning, Meaning::End(_)))?
+        }
         _ => return None,
     };
     Some(Failure {
@@ -237,17 +252,25 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
 }
 
 #[test]
-fn waiting_for_locks_is_a_deadlock_unless_each_leads_to_an_idle_holder() {
+fn waiting_for_locks_is_a_deadlock_unless_each_leads_only_to_idle_holders() {
     use Meaning::{End, Finished, Idle};
-    let lock = |address| Lock { kind: Kind::Mutex, address };
-    let wants = |address| Meaning::Lock(lock(address));
-    let judge = |wanted: &[(u64, &[Meaning])]| {
-        is_deadlock(&wanted.iter().map(|(address, holders)| (lock(*address), holders.to_vec())).collect())
+    let lock = |address| Lock { kind: Kind::Mutex, address, parking: Parking::default() };
+    let (wants, joins) = (|address| Meaning::Lock(lock(address)), |thread| End(Some(ThreadId(thread))));
+    // Threads and locks are numbered from zero.
+    let judge = |threads: &[Meaning], holders: &[&[u32]]| {
+        let holders = holders.iter().map(|threads| threads.iter().copied().map(ThreadId).collect());
+        is_deadlock(
+            &(0..).map(ThreadId).zip(threads.to_vec()).collect(),
+            &(0..).map(lock).zip(holders).collect(),
+        )
     };
-    assert!(judge(&[(8, &[wants(8)])]));
-    assert!(judge(&[(8, &[End, Finished])]));
-    assert!(judge(&[(8, &[])]));
-    assert!(judge(&[(8, &[wants(16)]), (16, &[wants(8)]), (24, &[Idle])]));
-    assert!(!judge(&[(8, &[wants(16)]), (16, &[wants(24)]), (24, &[Idle])]));
-    assert!(!judge(&[(8, &[Idle]), (16, &[Idle])]));
+    assert!(judge(&[wants(0), Idle], &[&[0]]));
+    assert!(judge(&[wants(0), Idle], &[&[0, 1]]));
+    assert!(judge(&[wants(0), End(None), Finished, Idle], &[&[1, 2]]));
+    assert!(judge(&[wants(0), Idle], &[&[]]));
+    assert!(judge(&[wants(0), joins(0), Idle], &[&[1]]));
+    assert!(judge(&[wants(1), wants(0), wants(2), Idle], &[&[0], &[1], &[3]]));
+    assert!(!judge(&[wants(0), wants(1), wants(2), Idle], &[&[1], &[2], &[3]]));
+    assert!(!judge(&[wants(0), wants(1), Idle], &[&[2], &[2]]));
+    assert!(!judge(&[wants(0), joins(2), Idle], &[&[1]]));
 }

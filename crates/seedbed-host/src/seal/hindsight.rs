@@ -8,6 +8,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -16,13 +17,13 @@ use super::stop;
 use super::symbols::memo;
 
 /// It means something only to the watcher.
-pub(crate) type Subject = [u64; 4];
+pub(crate) type Subject = [u64; 6];
 
 struct Record {
     /// How many replies the runner had been sent when the latest process fell silent.
     replies: AtomicUsize,
     count: AtomicUsize,
-    subjects: [[AtomicU64; 4]; 1 << 16],
+    subjects: [[AtomicU64; 6]; 1 << 16],
 }
 
 seal_state! {
@@ -30,6 +31,8 @@ seal_state! {
     /// How many subjects this process watches, and how many replies earlier ones have sent.
     static INHERITED: Cell<(usize, usize)> = Cell::new((0, 0));
     static REPLIES: Cell<usize> = Cell::new(0);
+    /// The watcher is told of each new block, since its bytes may have belonged to something else.
+    pub(crate) static ON_ALLOCATION: Cell<Option<fn(Range<usize>)>> = Cell::new(None);
 }
 
 fn record() -> &'static Record {

@@ -15,10 +15,10 @@ use seedbed_format::{NodeId, VirtualTime};
 use super::allocators::export_weakly;
 use super::heap::{Block, Heap};
 use crate::entry::points;
-use crate::seal::current;
 use crate::seal::libc::interpose::{self, interpose};
 use crate::seal::state::seal_state;
 use crate::seal::symbols::executable;
+use crate::seal::{current, hindsight};
 
 export_weakly! {
     SEEDBED_MALLOC_NAMES:
@@ -50,7 +50,11 @@ fn grant(size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     points::pass(Point::Allocation);
     REQUESTS.set(REQUESTS.get() + u64::from(Heap::current() != Some(Heap::SIMULATOR)));
     if size <= REQUEST_MAX || current::NODE.get().is_none() {
-        return allocate();
+        let block = allocate();
+        if let Some(tell) = hindsight::ON_ALLOCATION.get() {
+            tell(block.addr()..block.addr() + size);
+        }
+        return block;
     }
     REFUSED_AT.set(Some((current::NODE.get(), current::NOW.get())));
     // SAFETY: the location is this thread's.

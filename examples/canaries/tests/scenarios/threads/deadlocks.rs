@@ -12,7 +12,15 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 20] = [
+const DEADLOCKS: [(&str, Main, &str); 24] = [
+    ("handed-rwlock", handed_rwlock_taken_twice, "thread main waits for a lock"),
+    ("in-used-memory", taken_twice_in_used_memory, "thread main waits for a lock"),
+    ("beside-a-reader", upgraded_beside_a_reader, "thread main waits for a lock"),
+    (
+        "parking-once",
+        |_| twice_beside_a_sharer(parking_lot::Once::new(), |it| it.call_once(|| it.call_once(|| ()))),
+        "for a lock",
+    ),
     (
         "shared-mutex",
         |_| twice_beside_a_sharer(Mutex::new(()), |it| drop((it.lock(), it.lock()))),
@@ -59,7 +67,11 @@ const DEADLOCKS: [(&str, Main, &str); 20] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 11] = [
+const IDLERS: [(&str, Main); 15] = [
+    ("worked-pool", worked_parking_pool),
+    ("mixed-guards", mixed_guards),
+    ("gate-in-used-memory", gate_in_used_memory),
+    ("idler-joined", idler_joined_under_lock),
     ("handed-over", |link| handed_over(link, false)),
     ("boxed-guards", two_boxed_guards),
     ("c-gate", c_gate),
@@ -327,6 +339,92 @@ fn late_reader(link: ProgramLink) -> String {
     format!("{:?}", LOCK.write())
 }
 
+fn park_for_good() {
+    loop {
+        thread::park();
+    }
+}
+
+/// A writer hands the lock to this thread, and idles without it.
+fn handed_rwlock_taken_twice(_: ProgramLink) -> String {
+    static LOCK: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
+    thread::spawn(|| {
+        let held = LOCK.write();
+        thread::sleep(seedbed::millis(2));
+        parking_lot::RwLockWriteGuard::unlock_fair(held);
+        park_for_good();
+    });
+    thread::sleep(seedbed::millis(1));
+    format!("{:?}", (LOCK.write(), LOCK.read()))
+}
+
+/// The lock lies where an idle thread has had some numbers.
+fn taken_twice_in_used_memory(_: ProgramLink) -> String {
+    thread::spawn(|| (drop(black_box(Arc::new([7u32; 3]))), park_for_good()));
+    thread::sleep(seedbed::millis(1));
+    let lock = black_box(Arc::new(RwLock::new(0u8)));
+    format!("{:?}", (lock.read(), lock.write()))
+}
+
+fn upgraded_beside_a_reader(_: ProgramLink) -> String {
+    static LOCK: RwLock<()> = RwLock::new(());
+    thread::spawn(|| drop((LOCK.read(), park_for_good())));
+    thread::sleep(seedbed::millis(1));
+    format!("{:?}", (LOCK.read(), LOCK.write()))
+}
+
+/// The lock lies where a thread that has ended left a number that looks like a held one.
+fn gate_in_used_memory(link: ProgramLink) -> String {
+    let (sender, numbers) = mpsc::sync_channel(1);
+    thread::spawn(move || sender.send(Arc::new(5u64))).join().unwrap().unwrap();
+    drop(black_box(numbers.recv()));
+    let gate = black_box(Arc::new(parking_lot::Mutex::new(())));
+    let (_closed, wanted) = (gate.lock(), gate.clone());
+    thread::spawn(move || drop(wanted.lock()));
+    idle_for_good(link)
+}
+
+/// Two threads want to join an idle one, whose handle is under a lock.
+fn idler_joined_under_lock(link: ProgramLink) -> String {
+    let handle = Arc::new(Mutex::new(Some(thread::spawn(move || idle_for_good(link)))));
+    let join = move || format!("{:?}", handle.lock().unwrap().take().map(thread::JoinHandle::join));
+    thread::spawn(join.clone());
+    join()
+}
+
+/// The workers hand the lock to each other for a while, before one idles with it.
+fn worked_parking_pool(link: ProgramLink) -> String {
+    let (jobs, queue) = mpsc::channel();
+    for queue in repeat_n(Arc::new(parking_lot::Mutex::new(queue)), 4) {
+        let next = move || queue.lock().recv().ok();
+        thread::spawn(move || std::iter::from_fn(next).for_each(thread::sleep));
+    }
+    for job in 0..9 {
+        jobs.send(seedbed::millis(job % 3)).unwrap();
+        thread::sleep(seedbed::millis(1));
+    }
+    idle_for_good(link)
+}
+
+/// Threads take a lock in every way, and then each wants to idle with it.
+fn mixed_guards(link: ProgramLink) -> String {
+    use parking_lot::{RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard};
+    static LOCK: RwLock<()> = RwLock::new(());
+    let hold = |way, wait: fn()| match way % 4 {
+        0 => drop((LOCK.read(), wait())),
+        1 => drop((LOCK.write(), wait())),
+        2 => drop((RwLockUpgradableReadGuard::upgrade(LOCK.upgradable_read()), wait())),
+        _ => drop((RwLockWriteGuard::downgrade(LOCK.write()), wait())),
+    };
+    for first in 0..4 {
+        thread::spawn(move || {
+            (first..first + 6).for_each(|way| hold(way, || thread::sleep(seedbed::millis(1))));
+            hold(first, park_for_good);
+        });
+    }
+    idle_for_good(link)
+}
+
 /// Emits more events than one reply holds, before and after its lock must be watched.
 struct Talker;
 
@@ -416,6 +514,17 @@ fn threads_that_wait_for_each_other_fail_where_they_wait() {
 fn threads_that_idle_for_good_do_not_fail() {
     for (name, _) in IDLERS {
         assert_eq!(attempt(&mut runner(), &program(name, 1)).conclusion, Conclusion::Passed, "{name}");
+    }
+}
+
+#[test]
+fn a_lock_that_changes_hands_in_any_order_is_traced_to_its_idle_holder() {
+    let mut runner = runner();
+    for (name, seed) in
+        ["worked-pool", "mixed-guards"].into_iter().flat_map(|name| (0..40).map(move |seed| (name, seed)))
+    {
+        let run = seedbed_format::Run { seed, ..run("threads", &[("program", name), ("preempt", "true")]) };
+        assert_eq!(attempt(&mut runner, &run).conclusion, Conclusion::Passed, "{name} {seed}");
     }
 }
 

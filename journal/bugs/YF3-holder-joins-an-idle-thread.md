@@ -10,4 +10,4 @@ Status: open
 
 **What is left** is a holder that waits at the end of `thread::scope`. The kernel does not know which threads belong to the scope, so the one that wants the lock may be among them.
 
-**Test.** `job=scope` in `tests/open-bugs/hosting`.
+**Test.** `idles` in `tests/open-bugs/hosting`.

@@ -6,7 +6,10 @@ use std::time::Instant;
 use std::{hint, thread};
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Link, Signal, Tokio, TokioNode};
+use seedbed::{Blocking, BlockingNode, Link, Signal, Tokio, TokioNode, micros};
+use seedbed_format::log::{Filter, What};
+use seedbed_format::schedule::{Decision, Point, Stall};
+use seedbed_format::{Attempt, Choices, Conclusion, Schedule};
 
 use crate::fixture::{run, runner};
 
@@ -95,13 +98,15 @@ impl TokioNode for Waiter {
     async fn run(deed: String, link: Link<Self>) {
         let ending = deed.clone();
         let worker = thread::spawn(move || match deed.as_str() {
-            "work" => (0..5).for_each(|_| _ = hint::black_box(Instant::now())),
+            "work" => (0..100).for_each(|_| _ = hint::black_box(Instant::now())),
             _ => {
                 thread::sleep(secs(2));
                 std::fs::File::create("/tmp/state").unwrap().sync_all().unwrap();
                 link.blocking_sync();
             }
         });
+        // The thread is the next to run.
+        thread::sleep(micros(1));
         while !worker.is_finished() {
             tokio::task::yield_now().await;
         }
@@ -123,12 +128,29 @@ fn a_stopped_loop_may_wait_for_the_disk_and_end_in_any_way(sim: &mut Sim<Tokio<W
     sim.run_for(secs(3))
 }
 
-#[seedbed::test(seeds = 200, faults = [preempt])]
-fn a_stopped_loop_may_wait_for_a_stalled_thread(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
+#[seedbed::scenario(faults = [preempt])]
+fn killed_while_waiting(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
     let ada = sim.start("ada", "work".into());
-    sim.run_for(millis(200))?;
+    sim.run_for(millis(300))?;
     sim.kill(ada);
     sim.run_for(millis(1))
+}
+
+#[test]
+fn a_stopped_loop_may_wait_for_a_stalled_thread() {
+    let (mut runner, run) = (runner(), run("killed_while_waiting", &[]));
+    let mut log_with = |decisions: Vec<Decision>| {
+        let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
+        let attempt = Attempt { log: Some(Filter::default()), ..Attempt::new(run.clone(), choices) };
+        let mut log = Vec::new();
+        assert_eq!(runner.attempt(&attempt, |entry| log.push(entry)).unwrap().conclusion, Conclusion::Passed);
+        log
+    };
+    let boot = log_with(Vec::new()).into_iter().find(|entry| matches!(entry.what, What::Boot(_))).unwrap();
+    let stall = Stall { point: Point::ClockRead, nth: 50, duration: secs(1) };
+    let log = log_with(vec![Decision::Stall { node: boot.node.unwrap(), event: boot.id, stall }]);
+    assert!(log.iter().any(|entry| matches!(entry.what, What::Stall { .. })));
+    assert!(!log.iter().any(|entry| matches!(entry.what, What::EndOfStall(_))));
 }
 
 /// Spins until a thread has slept for this many milliseconds. Then takes turns with it at a spin lock.

@@ -112,7 +112,7 @@ impl<L: Launch> Sim<L> {
         if let Some(&node) = self.world.turns.busy_loops.never_left().intersection(&suspects).next() {
             self.world.fail(Failure {
                 check: Failure::NO_ESCAPE.into(),
-                cause: "a node kept its runtime busy without ever waiting".into(),
+                cause: crate::local_nodes::ENDLESS_LOOP.into(),
                 circumstances: Vec::new(),
                 subject: None,
                 message:

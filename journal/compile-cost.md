@@ -36,6 +36,18 @@ build beside them. A rebuild after one line has not been compared.
 **The goal of half the time was missed:** a command's build takes 57%, and `cargo test` 70%. What is left is spread out. The simulator, the host and
 the discovery kit take about 100 s, and runs spend their time there. Other people's crates take about 85.
 
+Later the two commits ran in turn on an idle machine of 32 AMD EPYC cores, three times each. The times add user and system.
+
+| | 3d005244 | 5beb0c02 |
+| --- | --- | --- |
+| First `seedbed build`, processor time | 529, 455 and 448 s | 265, 258 and 307 s |
+| Its wall time | 67, 56 and 56 s | 59, 59 and 64 s |
+| After a change of one line | 4.0, 3.9 and 3.5 s | 3.8, 3.9 and 3.8 s |
+| `suites/smoke.toml` on two cores, with a ready build | 33, 28 and 27 s | 38, 35 and 45 s |
+
+So the processor time is 58%, and the wait on 32 cores is no shorter. One codegen unit for each crate probably makes the chain of seedbed's crates the longest path. The smoke suite
+is slower because it now audits each table's first run without sharing. The host was contended during the third run of 5beb0c02.
+
 ## MessagePack
 
 `rmp_serde` offers every kind of value to every visitor. So each struct was compiled to be read from a map, a list and a string of bytes, and each

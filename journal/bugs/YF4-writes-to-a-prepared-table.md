@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** A rehearsal compared only statics. And `prepare` used the heap of the real calls, whose free blocks depend on which calls were spared.
 
 **Fix.** What constructors and `prepare` allocate is read-only during a rehearsal, and a write ends sharing, with a warning. In a node, `prepare` has a heap of its own.
-A cache in an argument is [still open](YF4b-cache-in-an-argument.md).
+A cache in an argument is [still open](YF11-cache-in-an-argument.md).
 
 **Tests.** `sharing::a_function_that_writes_to_its_prepared_table…` and `sharing::the_addresses_in_a_prepared_table…`, in the canaries.

@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** Another thread was stalled with the lock. A real call was not allowed to wait, and a spared one did not have to.
 
 **Fix.** A real call, or `prepare`, goes back into the node to wait. No call is spared while another of the node's threads is stalled or ready to run, nor after one has waited.
-[YF5b](YF5b-holder-that-sleeps.md) is what that leaves.
+[YF12](YF12-holder-that-sleeps.md) is what that leaves.
 
 **Test.** `sharing::a_shared_function_waits_for_a_stalled_thread…`, in the canaries.

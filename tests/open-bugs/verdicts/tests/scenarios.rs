@@ -38,3 +38,47 @@ fn one_bug_two_checks(sim: &mut Sim<Adder>) -> Outcome {
     let name = if sim.seed() < 100 { "the usual check" } else { "a rare check" };
     sim.never(name, event!(sum if *sum != 5)).during(secs(1))
 }
+
+/// Panics if it hears a greeting in any boot but its first.
+struct Forgetful {
+    has_restarted: bool,
+}
+
+impl Node for Forgetful {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot((): &(), cx: &mut Context<()>) -> Self {
+        let has_restarted = cx.read("booted").is_some();
+        cx.write("booted", &[]);
+        cx.sync(0);
+        Self { has_restarted }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, peer: SocketAddr) {
+        cx.send(peer, b"hello", Label::NONE);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        assert!(!self.has_restarted, "the session is gone");
+    }
+}
+
+/// Each `edit` keeps the bug out of reach, and mends nothing.
+#[seedbed::scenario(params(edit = "none"))]
+fn greets_after_a_restart(sim: &mut Sim<Forgetful>) -> Outcome {
+    let edit: String = sim.param("edit")?;
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.run_for(secs(1))?;
+    match edit.as_str() {
+        "crash" => sim.crash(bob),
+        _ => sim.restart(bob),
+    }
+    sim.run_for(secs(1))?;
+    if edit != "silence" {
+        sim.command(ada, sim.view().address(bob));
+    }
+    sim.run_for(secs(1))?;
+    sim.check("ada is up", sim.view().is_up(ada))
+}

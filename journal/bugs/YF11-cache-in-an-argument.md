@@ -1,4 +1,4 @@
-# YF4b. A shared function that fills a cache in its argument changes the log
+# YF11. A shared function that fills a cache in its argument changes the log
 
 Status: open
 
@@ -10,4 +10,4 @@ Status: open
 
 **A way to fix it.** Refuse argument types with interior mutability, which needs the unstable trait `Freeze`, applied behind pointers too. Not tried.
 
-**Case.** `tests/open-bugs/expect YF4b`.
+**Case.** `tests/open-bugs/expect YF11`.

@@ -1,4 +1,4 @@
-# YF5b. A spared call does not wait for a thread that sleeps with its lock
+# YF12. A spared call does not wait for a thread that sleeps with its lock
 
 Status: open
 
@@ -10,4 +10,4 @@ Status: open
 
 **A way to fix it.** Make the stage's statics read-only, as its prepared tables are, once their free caches are filled. They share pages with seedbed's own variables, so those must move first. Not tried.
 
-**Case.** `tests/open-bugs/expect YF5b`.
+**Case.** `tests/open-bugs/expect YF12`.

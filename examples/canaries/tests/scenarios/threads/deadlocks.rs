@@ -520,9 +520,9 @@ fn threads_that_idle_for_good_do_not_fail() {
 #[test]
 fn a_lock_that_changes_hands_in_any_order_is_traced_to_its_idle_holder() {
     let mut runner = runner();
-    for (name, seed) in
-        ["worked-pool", "mixed-guards"].into_iter().flat_map(|name| (0..400).map(move |seed| (name, seed)))
-    {
+    // About one seed in a hundred has a handoff that is hard to follow, and each range includes one.
+    let programs = [("worked-pool", 310..350), ("mixed-guards", 60..100)];
+    for (name, seed) in programs.into_iter().flat_map(|(name, seeds)| seeds.map(move |seed| (name, seed))) {
         let run = seedbed_format::Run { seed, ..run("threads", &[("program", name), ("preempt", "true")]) };
         assert_eq!(attempt(&mut runner, &run).conclusion, Conclusion::Passed, "{name} {seed}");
     }

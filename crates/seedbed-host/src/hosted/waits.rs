@@ -35,6 +35,8 @@ const PARKING_MUTEX_FILE: (&str, &str) = ("parking_lot-", "/raw_mutex.rs");
 const PARKING_ONCE: &str = "::call_once_slow";
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
+/// Its file, which tells it where it has been inlined.
+const SCOPE_FILE: &str = "/std/src/thread/scoped.rs";
 
 seal_state! {
     /// Whether a node has been stuck in a build whose functions have no names, so that it may have been in a deadlock.
@@ -144,7 +146,7 @@ impl<'a> Waiter<'a> {
             parked(Kind::ParkingRwLock)
         } else if is_in(&[PARKING_ONCE]) {
             parked(Kind::ParkingOnce)
-        } else if is_in(&[SCOPE]) {
+        } else if is_in(&[SCOPE]) || backtrace.ends_in(SCOPE_FILE) {
             Meaning::End(None)
         } else {
             Meaning::Idle

@@ -192,6 +192,18 @@ impl Backtrace {
         self.addresses().filter(|&at| executable::contains(at)).any(|at| is_in(at - bias))
     }
 
+    /// Whether a frame that is further in than all but [plumbing](is_plumbing), even an inlined one, is in this file.
+    pub(crate) fn ends_in(&self, file: &str) -> bool {
+        let bias = Executable::locate().bias();
+        let decide = |address: usize| {
+            let info = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?;
+            let mut lines = frames_at(&info.lines, address).map(|(at, _)| at);
+            lines.find(|at| at.file.ends_with(file) || !is_plumbing(at)).map(|at| is_plumbing(&at))
+        };
+        let own = self.addresses().filter(|&at| executable::contains(at));
+        own.map(|at| at - bias).find_map(|at| remembered(("ends in", file, at), || decide(at))) == Some(true)
+    }
+
     /// Leaves out the frames of a panic hook, if one is running.
     pub(crate) fn before_panic_hook(mut self) -> Self {
         let hook_caller = || {

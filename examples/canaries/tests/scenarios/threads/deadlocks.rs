@@ -12,7 +12,7 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 24] = [
+const DEADLOCKS: [(&str, Main, &str); 25] = [
     ("handed-rwlock", handed_rwlock_taken_twice, "thread main waits for a lock"),
     ("in-used-memory", taken_twice_in_used_memory, "thread main waits for a lock"),
     ("beside-a-reader", upgraded_beside_a_reader, "thread main waits for a lock"),
@@ -63,6 +63,7 @@ const DEADLOCKS: [(&str, Main, &str); 24] = [
     ("crossed-parking", crossed_parking_locks, "thread main waits for a lock"),
     ("twice", locked_twice, "thread main waits for a lock"),
     ("join", joined_under_lock, "thread main waits for the end of worker"),
+    ("scope", scoped_under_lock, "thread main waits for the end of its scoped threads"),
     ("circle", circle_of_joins, "thread main has returned"),
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
@@ -281,6 +282,14 @@ fn twice_beside_a_sharer<L: Send + Sync + 'static>(lock: L, take_twice: fn(&L)) 
     let lock = Arc::new(lock);
     idle_with(lock.clone());
     take_twice(&lock);
+    unreachable!("it is in a deadlock")
+}
+
+/// The optimiser inlines `scope` here, so no symbol shows it.
+fn scoped_under_lock(_: ProgramLink) -> String {
+    let lock = Mutex::new(());
+    let _held = lock.lock();
+    thread::scope(|scope| _ = scope.spawn(|| drop(lock.lock())));
     unreachable!("it is in a deadlock")
 }
 

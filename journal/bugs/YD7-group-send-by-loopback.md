@@ -1,8 +1,10 @@
 # YD7. An IPv6 multicast that is sent by `lo` makes a run inconclusive
 
-Status: open
+Status: fixed
 
-It is what [YD3](YD3-ipv6-multicast-for-nobody.md)'s fix left. The interface that the sender chose is not looked at, so the datagram counts as missed by a neighbour
-that has joined on `eth0`. On Linux it reaches no other machine. Carrying IPv6 multicast will replace this code, so no fix was tried.
+It is what [YD3](YD3-ipv6-multicast-for-nobody.md)'s fix left. The interface that the sender chose was not looked at, so the datagram counted as missed by a neighbour
+that has joined on `eth0`. On Linux it reaches no other machine.
 
-**Test.** Expected to fail: the scenario `greets_by_loopback` in `tests/open-bugs/hosting`.
+**Fix.** The scope of the name and `IPV6_MULTICAST_IF` choose the interface.
+
+**Test.** The word `multicast-v6-by-lo` in `examples/canaries/tests/scenarios/unheard.rs`.

@@ -104,6 +104,9 @@ impl Names {
     fn write_what(&self, out: &mut String, entry: &Entry) -> fmt::Result {
         let start = out.len();
         match &entry.what {
+            What::Send(Datagram { label, to: Some(_), destination, .. }, _) if is_group(destination.ip()) => {
+                write!(out, "{label} sent to all at {destination}")
+            }
             What::Send(Datagram { label, .. }, _) => write!(out, "{label} sent"),
             What::Deliver(Datagram { label, .. }) => write!(out, "{label} delivered"),
             What::Drop(Datagram { label, destination, .. }, loss) => match loss {
@@ -112,6 +115,7 @@ impl Names {
                 Loss::Down => write!(out, "{label} lost: the receiver is down"),
                 Loss::Damaged => write!(out, "{label} replaced by its damaged copy"),
                 Loss::TooLarge => write!(out, "{label} lost: it exceeds the path's MTU"),
+                Loss::Nat if is_group(destination.ip()) => write!(out, "{label} lost: it crosses no NAT"),
                 Loss::Nat => write!(out, "{label} lost: the receiver's NAT keeps it out"),
                 Loss::Unreachable => write!(out, "{label} lost: nothing listens at {destination}"),
             },
@@ -254,6 +258,15 @@ fn written(write: impl FnOnce(&mut String) -> fmt::Result) -> String {
 /// Whether an entry ends a datagram's flight.
 pub(crate) fn is_arrival(entry: &Entry) -> bool {
     matches!(entry.what, What::Deliver(_) | What::Drop(..))
+}
+
+/// Whether the destination of a datagram that has a receiver names a multicast group or a broadcast.
+fn is_group(ip: std::net::IpAddr) -> bool {
+    match ip.to_canonical() {
+        // A place gives no node an address that ends so.
+        std::net::IpAddr::V4(ip) if ip.octets()[3] == u8::MAX => true,
+        ip => ip.is_multicast(),
+    }
 }
 
 /// The other node that an entry involves: a datagram's far end, or the one that a timer waited for.

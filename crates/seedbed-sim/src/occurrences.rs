@@ -9,6 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+/// A datagram, and its receiver when it left. Those for a group share an address.
+type UnderWay = (EventId, Option<NodeId>);
+
 #[derive(Default)]
 pub(crate) struct Occurrences {
     /// The faults that have been allowed at any time.
@@ -21,7 +24,7 @@ pub(crate) struct Occurrences {
     /// base latencies, which delays nothing.
     pub delayed: u64,
     /// The datagrams on their way along each link, oldest first. They are kept only until one overtakes another.
-    under_way: FxHashMap<(NodeId, SocketAddr), VecDeque<EventId>>,
+    under_way: FxHashMap<(NodeId, SocketAddr), VecDeque<UnderWay>>,
     /// The datagrams that a decision holds. They are kept only until one counts as delayed.
     held: FxHashSet<EventId>,
 }
@@ -100,11 +103,12 @@ impl Occurrences {
     fn overtakes(&mut self, record: &LogRecord, datagram: &Datagram) -> bool {
         let link = self.under_way.entry((datagram.from, datagram.destination)).or_default();
         match record.kind {
-            RecordKind::Send(_) => link.push_back(record.id),
+            RecordKind::Send(_) => link.push_back((record.id, datagram.to)),
             RecordKind::Deliver(_) | RecordKind::Drop(..) => {
-                let Some(place) = link.iter().position(|&sent| sent == record.id) else { return false };
+                let Some(place) = link.iter().position(|sent| sent.0 == record.id) else { return false };
                 link.remove(place);
-                return place > 0 && matches!(record.kind, RecordKind::Deliver(_));
+                let is_early = link.range(..place).any(|older| older.1.is_none() || older.1 == datagram.to);
+                return is_early && matches!(record.kind, RecordKind::Deliver(_));
             }
             _ => {}
         }

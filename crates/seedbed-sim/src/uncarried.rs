@@ -20,7 +20,7 @@ pub enum Uncarried {
         /// Whether a socket listened there at that very moment.
         has_listener: bool,
     },
-    /// A datagram for a multicast group, a broadcast address or an IPv6 address.
+    /// A datagram for an IPv6 address, or for one of IPv4 that no node has.
     Datagram(SocketAddr),
     /// A datagram for a group of IPv6, of which not even the sender's own sockets get a copy.
     Ipv6Multicast {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
-use seedbed_sim::{ClosedPort, SplitMix64, Uncarried};
+use seedbed_sim::{ClosedPort, Place, SplitMix64, Uncarried};
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
@@ -25,31 +25,45 @@ const RETURNED_MAX: (usize, usize) = (520, 1184);
 impl Kernel {
     /// Sends a datagram on its way.
     pub(super) fn transmit(&mut self, sender: ObjectId, datagram: Datagram) {
-        let (socket, Datagram { from, to, .. }) = (self.inet(sender), &datagram);
+        let (socket, &Datagram { from, to, .. }) = (self.inet(sender), &datagram);
+        let (is_v6, wants_errors) = (socket.is_v6, socket.peer.is_some() || socket.keeps_errors(to.ip));
         if self.network.is_local(to.ip) {
-            match self.socket_for(*from, *to, false) {
-                Some(receiver) => self.deliver(receiver, datagram),
-                None => self.refuse_locally(datagram),
-            }
-        } else if self.network.is_group(to.ip) {
-            let is_multicast = to.ip.is_multicast();
-            let is_member = !is_multicast || self.has_joined(to.ip, datagram.device);
-            let leaves = datagram.device == Device::Ethernet;
-            let loops = multicast::loops(&socket.options);
-            if is_member && (loops || !is_multicast || !leaves) {
-                self.deliver_to_all(&datagram);
-            }
-            // Linux looks at the time to live only of a multicast that the machine itself is a member for.
-            if leaves && (datagram.hops > 0 || !is_multicast || !is_member) {
-                self.traffic.push_back(Traffic::Uncarried(Uncarried::Datagram(to.unmapped())));
-            }
-        } else {
-            let (is_v6, wants_errors) = (socket.is_v6, socket.peer.is_some() || socket.keeps_errors(to.ip));
-            let (source, destination) = (from.to_socket_address(is_v6), to.to_socket_address(is_v6));
-            datagram.split(|Datagram { payload, .. }| {
-                self.traffic.push_back(Traffic::Sent { source, destination, payload, wants_errors });
-            });
+            return self.transmit_locally(datagram);
         }
+        if self.network.is_group(to.ip) && !self.loop_back(sender, &datagram) {
+            return;
+        }
+        let (source, destination) = (from.to_socket_address(is_v6), to.to_socket_address(is_v6));
+        datagram.split(|Datagram { payload, .. }| {
+            self.traffic.push_back(Traffic::Sent { source, destination, payload, wants_errors });
+        });
+    }
+
+    fn transmit_locally(&mut self, datagram: Datagram) {
+        let (receiver, to) = (self.socket_for(datagram.from, datagram.to, false), datagram.to);
+        // It was meant for a node at `Place::Loopback`, unless a socket here has asked for that very address.
+        if to.ip != self.network.own()
+            && Place::likely_owner(to.ip.unmapped()).is_some()
+            && receiver.is_none_or(|id| self.inet(id).local.ip != to.ip)
+        {
+            self.traffic.push_back(Traffic::Uncarried(Uncarried::Datagram(to.unmapped())));
+        }
+        match receiver {
+            Some(receiver) => self.deliver(receiver, datagram),
+            None => self.refuse_locally(datagram),
+        }
+    }
+
+    /// Gives the machine's own sockets their copies of a broadcast or a multicast, and says whether it also leaves.
+    fn loop_back(&mut self, sender: ObjectId, datagram: &Datagram) -> bool {
+        let Datagram { to, device, hops, .. } = *datagram;
+        let (is_multicast, leaves) = (to.ip.is_multicast(), device == Device::Ethernet);
+        let is_member = !is_multicast || self.has_joined(to.ip, device);
+        if is_member && (multicast::loops(&self.inet(sender).options) || !is_multicast || !leaves) {
+            self.deliver_to_all(datagram);
+        }
+        // Linux looks at the time to live only of a multicast that the machine itself is a member for.
+        leaves && (hops > 0 || !is_multicast || !is_member)
     }
 
     /// Takes the datagrams that the node has sent or read, oldest first. The host must do so after each call.
@@ -69,10 +83,20 @@ impl Kernel {
 
     /// Takes a datagram from the network, and says whether a socket is there for it.
     pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> bool {
+        if Ip::from(to.ip()) != self.network.own() {
+            return self.arrive_for_group(&Datagram::new(from.into(), to.into(), payload.into()));
+        }
         let Some(receiver) = self.socket_for(from.into(), to.into(), to.is_ipv6()) else { return false };
         self.ports.latest_receiver = Some(receiver);
         self.deliver(receiver, Datagram::new(from.into(), to.into(), payload.into()));
         true
+    }
+
+    #[cold]
+    fn arrive_for_group(&mut self, datagram: &Datagram) -> bool {
+        let group = datagram.to.ip;
+        (self.network.is_broadcast(group) || self.has_joined(group, Device::Ethernet))
+            && self.deliver_to_all(datagram)
     }
 
     /// Takes the news that a datagram, which started with `payload`, found nothing to receive it on another node.
@@ -103,15 +127,15 @@ impl Kernel {
         candidates.max_by(|one, other| fit(one.0, one.1).cmp(&fit(other.0, other.1))).map(|(id, _)| id)
     }
 
-    /// Gives a copy of a broadcast or a multicast to every socket that could receive it.
-    fn deliver_to_all(&mut self, datagram: &Datagram) {
+    /// Gives a copy of a broadcast or a multicast to every socket that could receive it, and says whether there is one.
+    fn deliver_to_all(&mut self, datagram: &Datagram) -> bool {
         let Datagram { from, to, device, .. } = *datagram;
         let sockets = self.sockets_on(Protocol::Udp, to.port);
         let receivers =
             sockets.filter(|(_, socket)| socket.takes_for_group(to.ip, device) && socket.hears(from));
-        for receiver in receivers.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.deliver(receiver, datagram.clone());
-        }
+        let receivers = Vec::from_iter(receivers.map(|(id, _)| id));
+        receivers.iter().for_each(|&receiver| self.deliver(receiver, datagram.clone()));
+        !receivers.is_empty()
     }
 
     /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.

@@ -1,8 +1,7 @@
 //! UDP: connecting and sending. [`delivery`](super::delivery) takes a datagram from there.
 //!
 //! A datagram for the node's own address, or for a loopback address, is delivered during the call that sends it. Any
-//! other leaves the kernel as [`Traffic`](super::Traffic). The network carries no broadcast or multicast, so those reach
-//! only the node's own sockets, and are reported as [`Uncarried`](seedbed_sim::Uncarried).
+//! other leaves the kernel as [`Traffic`](super::Traffic). A broadcast or a multicast may do both.
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
 use seedbed_sim::SendError;
@@ -128,7 +127,13 @@ pub(super) fn send(
         return Err(refuse("sent on an IPv6 socket to a name without a family, which is not simulated", ""));
     }
     let to = recipient(socket, envelope, length, &kernel.network)?;
-    let settings = Settings::new(socket, to.ip, &envelope.control)?;
+    let mut settings = Settings::new(socket, to.ip, &envelope.control)?;
+    if let Some(&[1, 0, 0, 0]) = envelope.name.as_ref().and_then(|name| name.bytes().get(24..28))
+        && to.ip.to_v6().segments()[0] & 0xff0f == 0xff02
+    {
+        // The name's scope sends a group of one link by `lo`.
+        settings.interface = Device::Loopback.index();
+    }
     let route = find_route(kernel, id, to, &settings)?;
     let (to, mtu) = (Endpoint { ip: route.destination, ..to }, kernel.network.mtu(&route));
     kernel.inet(id).check_broadcast(to.ip, &kernel.network)?;

@@ -19,7 +19,9 @@ impl Kernel {
     pub fn would_receive(&self, uncarried: Uncarried) -> bool {
         match uncarried {
             Uncarried::Dial { to, .. } | Uncarried::LocalDial { to, .. } => self.listens_at((&to).into()),
-            Uncarried::Datagram(to) | Uncarried::Ipv6Multicast { to, .. } => self.is_in_group((&to).into()),
+            Uncarried::Datagram(to) | Uncarried::Ipv6Multicast { to, .. } => {
+                self.is_in_group((&to).into(), Device::Ethernet)
+            }
         }
     }
 
@@ -27,12 +29,10 @@ impl Kernel {
         self.sockets_on(Protocol::Tcp, port).any(|(_, socket)| socket.options.listening && socket.covers(ip))
     }
 
-    /// Whether a socket would take a broadcast or a multicast that came by `eth0`.
-    fn is_in_group(&self, Endpoint { ip, port }: Endpoint) -> bool {
-        (self.network.is_broadcast(ip) || ip.is_multicast() && self.has_joined(ip, Device::Ethernet))
-            && self
-                .sockets_on(Protocol::Udp, port)
-                .any(|(_, socket)| socket.takes_for_group(ip, Device::Ethernet))
+    /// Whether a socket would take a multicast that came by this interface.
+    fn is_in_group(&self, Endpoint { ip, port }: Endpoint, device: Device) -> bool {
+        self.has_joined(ip, device)
+            && self.sockets_on(Protocol::Udp, port).any(|(_, socket)| socket.takes_for_group(ip, device))
     }
 
     /// Finds a socket's route, and reports traffic that has none only because IPv6 does not leave the machine.
@@ -45,19 +45,23 @@ impl Kernel {
     ) -> Result<Route, Errno> {
         let route = self.network.route(bound, to.ip, device);
         if !to.ip.is_v4() && !bound.is_v4() && matches!(route, Err(Errno::ENETUNREACH)) {
-            self.traffic.push_back(Traffic::Uncarried(self.over_ipv6(id, to)));
+            self.traffic.push_back(Traffic::Uncarried(self.over_ipv6(id, to, device)));
         }
         route
     }
 
     /// What a socket would have sent to an address of IPv6.
-    fn over_ipv6(&self, id: ObjectId, to: Endpoint) -> Uncarried {
+    fn over_ipv6(&self, id: ObjectId, to: Endpoint, device: Option<Device>) -> Uncarried {
         let socket = self.inet(id);
         if socket.protocol == Protocol::Tcp {
             Uncarried::Dial { to: to.unmapped(), from_port: 0 }
         } else if to.ip.is_multicast() {
-            let leaves = to.ip.to_v6().segments()[0] & 0xf > INTERFACE_LOCAL;
-            let has_own_receiver = (multicast::loops(&socket.options) || !leaves) && self.is_in_group(to);
+            let usual =
+                || Device::with_index(socket.options.changed(libc::SOL_IPV6, libc::IPV6_MULTICAST_IF)?);
+            let device = device.or_else(usual).unwrap_or(Device::Ethernet);
+            let leaves = device == Device::Ethernet && to.ip.to_v6().segments()[0] & 0xf > INTERFACE_LOCAL;
+            let has_own_receiver =
+                (multicast::loops(&socket.options) || !leaves) && self.is_in_group(to, device);
             Uncarried::Ipv6Multicast { to: to.unmapped(), has_own_receiver, leaves }
         } else {
             Uncarried::Datagram(to.unmapped())

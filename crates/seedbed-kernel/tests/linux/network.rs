@@ -134,7 +134,7 @@ fn sockets_that_share_a_port_divide_the_senders() {
 }
 
 #[test]
-fn broadcasts_and_multicasts_reach_the_nodes_own_sockets_alone() {
+fn broadcasts_and_multicasts_reach_the_nodes_own_sockets_and_leave() {
     let mut node = Machine::model(0);
     let (sender, listener) = (node.udp(AF_INET), node.bound("0.0.0.0:5353"));
     let (everyone, group) = (address("255.255.255.255:5353"), address("224.0.0.251:5353"));
@@ -148,15 +148,15 @@ fn broadcasts_and_multicasts_reach_the_nodes_own_sockets_alone() {
         [(); 3].map(|()| node.read(listener, 8)),
         [Ok(b"all".into()), Ok(b"group".into()), Err(Errno::EAGAIN)]
     );
-    assert_eq!(uncarried(&mut node), [everyone, group, group].map(Uncarried::Datagram));
+    assert_eq!(Vec::from_iter(sent(&mut node).into_iter().map(|(_, length)| length)), [3, 5, 5]);
 }
 
 #[test]
-fn a_group_would_reach_a_socket_on_its_port_once_the_machine_has_joined() {
+fn a_group_reaches_a_socket_on_its_port_once_the_machine_has_joined() {
     let mut node = Machine::model(0);
     let would_receive = |node: &mut Machine| {
         ["10.255.255.255:5353", "224.0.0.251:5353", "[ff02::fb]:5353", "224.0.0.251:5354"]
-            .map(|to| node.kernel().would_receive(Uncarried::Datagram(address(to))))
+            .map(|to| arrive(node, to, b""))
     };
     node.bound("10.0.0.1:5354");
     assert_eq!(would_receive(&mut node), [false; 4]);

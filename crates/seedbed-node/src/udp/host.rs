@@ -47,6 +47,7 @@ impl Host {
             ));
         }
         let mut socket = UdpSocket::bind(options.listen)?;
+        socket.set_broadcast(true)?;
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), Token(1))?;

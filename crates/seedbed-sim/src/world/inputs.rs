@@ -32,9 +32,7 @@ impl World {
             Ok(to) => return self.deliver(slot, to),
             Err(loss) => loss,
         };
-        if !self.routes.has_been_given(self.network.flight(slot).datagram.destination) {
-            self.note_unowned(self.network.flight(slot).datagram);
-        }
+        self.note_if_unowned(self.network.flight(slot).datagram);
         self.network.lose(slot, loss, false, &mut self.timeline);
     }
 
@@ -47,6 +45,9 @@ impl World {
         let handled =
             Handled { id: self.network.flight(slot).id, node: to, input: InputKind::Datagram(slot) };
         if self.run_node(handled) {
+            if self.network.unheard.has_groups() {
+                self.network.unheard.note_heard(self.network.flight(slot).datagram.destination);
+            }
             self.timeline.record_datagram(
                 self.network.flight(slot),
                 None,

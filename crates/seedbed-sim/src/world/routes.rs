@@ -278,6 +278,13 @@ impl Routes {
         place.home().is_some() && ipv4(address).is_some_and(is_in_subnet)
     }
 
+    /// Whether this is a multicast group, or a broadcast address of a declared node's link.
+    pub fn is_group(&self, address: SocketAddr, node: NodeId) -> bool {
+        let (Site { address: own, prefix, .. }, ip) = (self.sites[node.index()], address.ip().to_canonical());
+        let broadcast = Ipv4Addr::from_bits(own.ip().to_bits() | u32::MAX >> prefix);
+        ip.is_multicast() || ip == Ipv4Addr::BROADCAST || ip == broadcast
+    }
+
     /// Whether a multicast or a broadcast of one declared node would reach the other.
     pub fn share_a_link(&self, one: NodeId, other: NodeId) -> bool {
         let link = |node: NodeId| {

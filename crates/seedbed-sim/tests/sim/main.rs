@@ -6,6 +6,7 @@ mod confinement;
 mod fixture;
 mod gates;
 mod going_on;
+mod groups;
 mod growth;
 mod hazards;
 mod kept_promises;

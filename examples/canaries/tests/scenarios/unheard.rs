@@ -59,6 +59,11 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
         "dial-itself" => _ = TcpStream::connect(("127.0.0.1", PORT))?,
         "multicast" => _ = v4(0)?.send_to(b"x", (GROUP, PORT))?,
         "multicast-v6" => _ = v6(0)?.send_to(b"x", (GROUP_V6, PORT))?,
+        "multicast-v6-by-lo" => {
+            _ = v6(0)?.send_to(b"x", std::net::SocketAddrV6::new(GROUP_V6, PORT, 0, 1))?
+        }
+        "bind-loopback" => kept.push(Box::new(UdpSocket::bind(("127.1.0.1", PORT))?)),
+        "send-to-loopback" => _ = v4(0)?.send_to(b"x", ("127.1.0.1", PORT))?,
         "connect-v6" => v6(0)?.connect((GROUP_V6, PORT))?,
         "multicast-v6-to-others" => {
             let socket = v6(0)?;
@@ -141,9 +146,6 @@ fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
         ("ada:dial bob:listen", "TCP", "tcp dials"),
         ("crash-bob ada:dial wait restart-bob bob:listen", "TCP", "tcp dials"),
         ("ada:listen-locally+dial-itself+close", "TCP", "tcp dials"),
-        ("bob:join ada:multicast", "multicast", "multicast sends"),
-        ("ada:multicast bob:join", "multicast", "multicast sends"),
-        ("bob:bind ada:broadcast", "broadcast", "broadcast sends"),
         ("bob:join-v6 ada:multicast-v6", "IPv6", "ipv6 sends"),
         ("bob:join-v6 ada:connect-v6", "IPv6", "ipv6 sends"),
         ("bob:join-v6 ada:multicast-v6-to-others", "IPv6", "ipv6 sends"),
@@ -169,6 +171,12 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
         ("bob:listen restart-bob ada:dial", &[("tcp dials", 1)]),
         ("ada:dial wait bob:listen", &[("tcp dials", 1)]),
         ("ada:dial-itself+listen", &[("tcp dials", 1)]),
+        ("bob:join ada:multicast", &[]),
+        ("ada:multicast bob:join", &[]),
+        ("bob:bind ada:broadcast", &[]),
+        ("bob:join-v6 ada:multicast-v6-by-lo", &[("ipv6 sends", 1)]),
+        ("ada:send-to-loopback+bind+send-to-loopback", &[("sends to unowned addresses", 2)]),
+        ("ada:bind-loopback+send-to-loopback", &[]),
         ("bob:bind ada:join+multicast", &[("multicast sends", 1)]),
         ("ada:bind+broadcast", &[("broadcast sends", 1)]),
         ("bob:join ada:multicast-v6+send-v6+send-v6", &[("ipv6 sends", 3)]),
@@ -188,14 +196,14 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
 }
 
 #[test]
-fn only_nodes_that_it_could_get_to_miss_traffic() {
+fn only_nodes_that_it_could_get_to_hear_or_miss_traffic() {
     let mut runner = runner();
     for script in ["bob:join ada:multicast", "bob:bind ada:broadcast", "bob:listen ada:dial"] {
         let outcomes = [("homes", "11"), ("homes", "12"), ("default_place", "internet")].map(|setting| {
-            runner.run(&run("talk", &[("script", script), setting])).unwrap().verdict.outcome.to_string()
+            let verdict = runner.run(&run("talk", &[("script", script), setting])).unwrap().verdict;
+            verdict.outcome == RunOutcome::Inconclusive || verdict.coverage.unheard.is_empty()
         });
-        let on_the_internet = if script.ends_with("dial") { "inconclusive" } else { "pass" };
-        assert_eq!(outcomes, ["inconclusive", "pass", on_the_internet], "{script}");
+        assert_eq!(outcomes, [true, false, script.ends_with("dial")], "{script}");
     }
 }
 

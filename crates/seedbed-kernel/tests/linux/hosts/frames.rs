@@ -46,7 +46,7 @@ pub fn decode(frames: Vec<Vec<u8>>) -> Packet {
         }
         other => panic!("a host sent a packet of protocol {other}"),
     };
-    Packet { kind, from, to, payload: payload.into(), frames }
+    Packet { frames, ..Packet::new(kind, from, to, payload.into()) }
 }
 
 /// The frame as it reaches its receiver. The simulated network clears the type of service, and fixes the time to live.

@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 pub use namespaces::isolated;
 use seedbed_format::NodeId;
 use seedbed_kernel::{Setup, Sysno};
-pub use wire::{EPHEMERAL_MIN, Wire, carry, show};
+pub use wire::{Wire, carry, show};
 
 use crate::machine::{Machine, usual_setup};
 

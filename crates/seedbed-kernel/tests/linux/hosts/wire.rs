@@ -40,11 +40,17 @@ pub struct Packet {
     pub payload: Vec<u8>,
     /// Its fragments, if Linux sent it.
     pub frames: Vec<Vec<u8>>,
+    /// The host that this copy of a multicast or a broadcast is for.
+    pub neighbour: Option<usize>,
 }
 
 impl Packet {
+    pub fn new(kind: Kind, from: SocketAddrV4, to: SocketAddrV4, payload: Vec<u8>) -> Self {
+        Self { kind, from, to, payload, frames: Vec::new(), neighbour: None }
+    }
+
     fn receiver(&self) -> Option<usize> {
-        HOSTS.iter().position(|host| host.ip == *self.to.ip())
+        self.neighbour.or_else(|| HOSTS.iter().position(|host| host.ip == *self.to.ip()))
     }
 
     fn stays_in_flight(&self) -> bool {
@@ -103,19 +109,19 @@ impl Wire {
     }
 
     fn note_uncarried(&mut self, traffic: Uncarried) {
-        let (kind, to) = match traffic {
-            Uncarried::Datagram(to) => (Kind::Datagram, to),
-            Uncarried::Dial { to, .. } => (Kind::Dial, to),
-            _ => return,
-        };
-        let note = format!("{kind:?} to {} is not carried", show(to));
-        // The model reports the segments of one send together. The hosts have no way to send IPv6.
+        let Uncarried::Dial { to, .. } = traffic else { return };
+        let note = format!("Dial to {} is not carried", show(to));
+        // The hosts have no way to send IPv6.
         if to.is_ipv4() && !self.news.contains(&note) {
             self.news.push(note);
         }
     }
 
-    fn send(&mut self, packet: Packet) {
+    fn send(&mut self, sender: usize, mut packet: Packet) {
+        let (ip, link) = (*packet.to.ip(), HOSTS[sender].broadcast);
+        if ip.is_multicast() || ip.is_broadcast() || ip == link {
+            packet.neighbour = (0..HOSTS.len()).find(|&host| host != sender && HOSTS[host].broadcast == link);
+        }
         self.news.push(packet.describe());
         self.in_flight.extend(Some(packet).filter(Packet::stays_in_flight));
     }
@@ -148,11 +154,9 @@ impl Side {
     pub fn settle(&mut self) {
         while let Some(frames) = self.wire.take_real() {
             let packet = frames::decode(frames);
-            let (ip, to) = (*packet.to.ip(), packet.to.into());
-            let is_group = ip.is_multicast() || ip.is_broadcast() || ip == HOSTS[self.host].broadcast;
+            let to = packet.to.into();
             match packet.kind {
-                Kind::Datagram if is_group => self.wire.note_uncarried(Uncarried::Datagram(to)),
-                Kind::Datagram | Kind::PortClosed => self.wire.send(packet),
+                Kind::Datagram | Kind::PortClosed => self.wire.send(self.host, packet),
                 Kind::Dial => {
                     self.wire.note_uncarried(Uncarried::Dial { to, from_port: packet.from.port() });
                     self.wire.give_real(&packet);
@@ -165,7 +169,7 @@ impl Side {
             match traffic {
                 Traffic::Sent { source, destination, payload, .. } => {
                     let [from, to] = [source, destination].map(unmapped);
-                    self.wire.send(Packet { kind: Kind::Datagram, from, to, payload, frames: Vec::new() });
+                    self.wire.send(self.host, Packet::new(Kind::Datagram, from, to, payload));
                 }
                 Traffic::Uncarried(traffic) => {
                     self.wire.note_uncarried(traffic);
@@ -206,22 +210,16 @@ impl Side {
     fn deliver(&mut self, packet: Packet) {
         self.visit(packet.receiver().unwrap());
         self.wire.give_real(&packet);
-        let Packet { kind, from, to, mut payload, .. } = packet;
+        let Packet { kind, from, to, mut payload, neighbour, .. } = packet;
         self.wire.latest_sender = Some(from);
         let Machine::Model(kernel, _) = &mut self.machine else { return };
         let input = match kind {
             Kind::Datagram => Input::Datagram { from: from.into(), to: to.into(), payload: &payload },
             _ => Input::PortClosed(ClosedPort { source_port: to.port(), destination: from }, &payload),
         };
-        if !kernel.begin(VirtualTime::ZERO, &input) {
+        if !kernel.begin(VirtualTime::ZERO, &input) && neighbour.is_none() {
             payload.truncate(RETURNED_MAX);
-            self.wire.send(Packet {
-                kind: Kind::PortClosed,
-                from: to,
-                to: from,
-                payload,
-                frames: Vec::new(),
-            });
+            self.wire.send(self.host, Packet::new(Kind::PortClosed, to, from, payload));
         }
     }
 }

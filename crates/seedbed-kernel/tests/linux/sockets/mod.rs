@@ -126,6 +126,7 @@ const GROUPS: Subject = (
         (10, join),
         (4, get_option),
         (24, send),
+        (12, carry),
         (20, receive),
         (2, look),
     ],

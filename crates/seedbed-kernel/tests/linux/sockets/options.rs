@@ -8,7 +8,7 @@ use seedbed_kernel::Sysno;
 use super::Choices;
 use super::names::GROUPS;
 use crate::differential::Side;
-use crate::hosts::{EPHEMERAL_MIN, HOSTS, NOBODY};
+use crate::hosts::{HOSTS, NOBODY};
 use crate::machine::call;
 
 /// The options that matter to a subject.
@@ -127,15 +127,6 @@ fn is_remembered(side: &mut Side, socket: usize, option: (i32, i32)) -> bool {
         }
         // It checks this when it finds the route to a socket's peer, which it keeps for a while.
         (SOL_SOCKET, SO_BROADCAST) => side.machine.name(Sysno::getpeername, socket).is_ok(),
-        // It is not meant to change once the socket has an address, but Linux looks only at the port.
-        (SOL_IPV6, IPV6_V6ONLY) => {
-            let name = side.machine.name(Sysno::getsockname, socket);
-            name.is_ok_and(|name| {
-                name.is_some_and(|name| {
-                    !name.ip().is_unspecified() && !(1..EPHEMERAL_MIN).contains(&name.port())
-                })
-            })
-        }
         _ => false,
     }
 }

@@ -234,6 +234,27 @@ impl Impairments {
         Some(sent + nat.timeout)
     }
 
+    #[inline]
+    fn check_size(&self, datagram: &Datagram, to: NodeId, spared: Faults) -> Result<(), Loss> {
+        let mut mtus =
+            [datagram.from, to].into_iter().filter_map(|node| self.machines.get(&node)?.mtu(spared));
+        if mtus.any(|mtu| datagram.length + HEADERS > mtu) { Err(Loss::TooLarge) } else { Ok(()) }
+    }
+
+    /// Decides whether a datagram that no router passes on gets through to its sender's neighbour `to`.
+    pub fn admit_on_link(
+        &self,
+        datagram: &Datagram,
+        to: NodeId,
+        spared: Faults,
+        routes: &Routes,
+    ) -> Result<(), Loss> {
+        self.check_size(datagram, to, spared)?;
+        let has_nat = |node| self.machines.get(&node).is_some_and(|machine| machine.nat(spared).is_some());
+        let is_apart = (has_nat(datagram.from) || has_nat(to)) && !routes.are_inside(datagram.from, to);
+        if is_apart { Err(Loss::Nat) } else { Ok(()) }
+    }
+
     /// Decides whether a datagram gets through to `to`. If it does so through a NAT, this gives the local port that it reaches.
     #[inline]
     pub fn admit(
@@ -244,18 +265,12 @@ impl Impairments {
         routes: &Routes,
         now: VirtualTime,
     ) -> Result<Option<u16>, Loss> {
-        let Datagram { from, source, destination, length, .. } = *datagram;
+        let Datagram { from, source, destination, .. } = *datagram;
         let is_public = routes.is_of_a_nat(destination);
         if from == to && !is_public {
             return Ok(None);
         }
-        if [from, to]
-            .iter()
-            .filter_map(|node| self.machines.get(node)?.mtu(spared))
-            .any(|mtu| length + HEADERS > mtu)
-        {
-            return Err(Loss::TooLarge);
-        }
+        self.check_size(datagram, to, spared)?;
         // What is sent to the NAT's own address can only get in through it.
         let spared = if is_public { Faults::empty() } else { spared };
         match self.machines.get(&to).and_then(|machine| machine.nat(spared)) {

@@ -82,10 +82,11 @@ impl Network {
     }
 
     /// If the sender wants errors, the news travels back with a base latency, unless a partition lies in its way now. No
-    /// other fault touches it. It counts against the limit even if nobody wants it.
+    /// other fault touches it. It counts against the limit even if nobody wants it. Nothing answers for a group.
     fn answer(&mut self, slot: u32, receiver: NodeId, timeline: &mut Timeline) {
         let Flight { id, datagram: Datagram { from, destination, .. }, errors_to, .. } = self.flights[slot];
-        if self.closed_ports.may_answer((receiver, from), timeline.now())
+        if !self.unheard.is_group(destination)
+            && self.closed_ports.may_answer((receiver, from), timeline.now())
             && let Some(source_port) = errors_to
             && !self.cuts.block(receiver, from)
             && let IpAddr::V4(ip) = destination.ip().to_canonical()

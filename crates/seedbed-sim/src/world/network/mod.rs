@@ -222,7 +222,9 @@ impl Network {
     ) -> Result<NodeId, Loss> {
         let flight = &mut self.flights[slot];
         let destination = flight.datagram.destination;
-        let owner = routes.owner(destination).ok_or(Loss::Unreachable)?;
+        let Some(owner) = routes.owner(destination) else {
+            return self.arrive_for_group(slot, routes, impairments, now);
+        };
         flight.arrive(owner, now);
         if self.is_cut_off(slot, owner) {
             return Err(Loss::Partitioned);
@@ -234,6 +236,25 @@ impl Network {
         let flight = &mut self.flights[slot];
         flight.local_port = impairments.admit(&flight.datagram, owner, spared, routes, now)?;
         Ok(owner)
+    }
+
+    /// The same for an address that no node owns. Only a multicast or a broadcast then has a receiver.
+    #[cold]
+    fn arrive_for_group(
+        &mut self,
+        slot: u32,
+        routes: &Routes,
+        impairments: &Impairments,
+        now: VirtualTime,
+    ) -> Result<NodeId, Loss> {
+        let datagram = self.flights[slot].datagram;
+        let to =
+            datagram.to.filter(|&to| routes.is_group(datagram.destination, to)).ok_or(Loss::Unreachable)?;
+        self.flights[slot].arrive(to, now);
+        if self.is_cut_off(slot, to) {
+            return Err(Loss::Partitioned);
+        }
+        impairments.admit_on_link(&datagram, to, self.spared(slot), routes).map(|()| to)
     }
 
     /// Ends the flight of a datagram that its receiver has handled.

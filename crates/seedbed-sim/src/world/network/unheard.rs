@@ -1,10 +1,10 @@
 //! The count of traffic that went nowhere, and the uncarried traffic that a node could still be ready for.
 
-use crate::Uncarried;
+use crate::{Uncarried, address};
 use seedbed_format::{NodeId, Unheard, VirtualTime};
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The ways in which traffic goes nowhere.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,8 +23,7 @@ impl Kind {
             Uncarried::Dial { .. } | Uncarried::LocalDial { .. } => Self::Tcp,
             Uncarried::Ipv6Multicast { .. } => Self::Ipv6,
             Uncarried::Datagram(to) if to.is_ipv6() => Self::Ipv6,
-            Uncarried::Datagram(to) if to.ip().is_multicast() => Self::Multicast,
-            Uncarried::Datagram(_) => Self::Broadcast,
+            Uncarried::Datagram(_) => Self::UnownedAddress,
         }
     }
 
@@ -40,14 +39,17 @@ impl Kind {
         }
     }
 
+    /// Its count before the first, which serves as the example.
+    fn none_yet(self, from: NodeId, to: impl Display) -> Unheard {
+        Unheard { kind: self.name().into(), count: 0, from, to: format!("{to:.255}"), missed_by: None }
+    }
+
     /// What a sentence calls it.
     fn noun(self) -> &'static str {
         match self {
             Self::Tcp => "TCP",
-            Self::Multicast => "multicast",
-            Self::Broadcast => "broadcast",
             Self::Ipv6 => "IPv6",
-            Self::UnownedAddress | Self::UnknownName => self.name(),
+            _ => self.name(),
         }
     }
 }
@@ -62,20 +64,37 @@ pub(in crate::world) struct UnderWay {
 #[derive(Default)]
 pub(crate) struct Tally {
     kinds: BTreeMap<Kind, Unheard>,
+    /// For each group that has been sent to, its first sender and the number of sends, until a node hears one.
+    groups: BTreeMap<SocketAddr, Option<(NodeId, u64)>>,
     /// Each with the latest time at which it could arrive.
     under_way: BTreeMap<UnderWay, VirtualTime>,
 }
 
 impl Tally {
     pub(in crate::world) fn count(&mut self, kind: Kind, from: NodeId, to: impl Display) {
-        let first = || Unheard {
-            kind: kind.name().into(),
-            count: 0,
-            from,
-            to: format!("{to:.255}"),
-            missed_by: None,
-        };
-        self.kinds.entry(kind).or_insert_with(first).count += 1;
+        self.kinds.entry(kind).or_insert_with(|| kind.none_yet(from, to)).count += 1;
+    }
+
+    /// Counts a multicast or a broadcast, unless a node hears one for that address and port at any time.
+    pub(in crate::world) fn count_for_group(&mut self, from: NodeId, to: SocketAddr) {
+        if let Some((_, count)) = self.groups.entry(address::unmapped(to)).or_insert(Some((from, 0))) {
+            *count += 1;
+        }
+    }
+
+    #[inline]
+    pub(in crate::world) fn has_groups(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Whether a multicast or a broadcast has been sent to this address.
+    pub(in crate::world) fn is_group(&self, to: SocketAddr) -> bool {
+        self.groups.contains_key(&address::unmapped(to))
+    }
+
+    /// Notes that a node has taken a datagram for this address, which may be a group's.
+    pub(in crate::world) fn note_heard(&mut self, to: SocketAddr) {
+        self.groups.entry(address::unmapped(to)).and_modify(|sends| *sends = None);
     }
 
     /// Whether some node is known to have missed traffic of this kind.
@@ -112,7 +131,12 @@ impl Tally {
     }
 
     pub fn all(&self) -> Vec<Unheard> {
-        self.kinds.values().cloned().collect()
+        let mut kinds = self.kinds.clone();
+        for (to, (from, count)) in self.groups.iter().filter_map(|(to, sends)| Some((to, (*sends)?))) {
+            let kind = if to.ip().is_multicast() { Kind::Multicast } else { Kind::Broadcast };
+            kinds.entry(kind).or_insert_with(|| kind.none_yet(from, to)).count += count;
+        }
+        kinds.into_values().collect()
     }
 
     /// Why the attempt cannot pass, if a node has missed something. It names no node, so runs can share it.

@@ -1,6 +1,7 @@
 //! How a datagram leaves its sender and gets its fate. From here until [`World::arrive`] it is named by its `slot` in the
 //! network's table of flights.
 
+mod groups;
 mod uncarried;
 
 use super::World;
@@ -22,6 +23,9 @@ impl World {
         let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
         let mut datagram =
             Datagram { from: node, to, source, destination, label, length, sent: timeline.now() };
+        if to.is_none() && routes.is_group(destination, node) {
+            return self.send_to_group(id, event, cause, datagram, send.payload);
+        }
         let receiver = routes.receiver(&datagram);
         let mapping_ends = if impairments.are_any() {
             let spared = network.spared_for(&datagram, receiver);

@@ -32,9 +32,8 @@ impl World {
                 Some((dialler, to, node)) => self.network.unheard.note_missed(dialler, dial(to), node),
                 None => self.follow_dial(from, to),
             },
-            // No node has an IPv6 address.
-            Uncarried::Datagram(to) if to.is_ipv6() && !to.ip().is_multicast() => {}
-            Uncarried::Datagram(to) | Uncarried::Ipv6Multicast { to, .. } => {
+            Uncarried::Datagram(_) => {}
+            Uncarried::Ipv6Multicast { to, .. } => {
                 let under_way = UnderWay { from, traffic: Uncarried::Datagram(to) };
                 self.network.unheard.keep_under_way(under_way, self.now() + self.network.latency_max());
                 (0..self.nodes.len() as u32).for_each(|node| self.offer(under_way, NodeId(node)));
@@ -71,15 +70,10 @@ impl World {
         self.offer(under_way, owner);
     }
 
-    /// Counts a datagram whose destination no node has had.
-    #[cold]
-    pub(in crate::world) fn note_unowned(&mut self, Datagram { from, destination, .. }: Datagram) {
-        let destination = address::unmapped(destination);
-        // A node that has no kernel sends these like any other.
-        if destination.is_ipv6() || destination.ip().is_multicast() {
-            self.note_uncarried(from, Uncarried::Datagram(destination));
-        } else {
-            self.network.unheard.count(Kind::UnownedAddress, from, destination);
+    /// Counts a datagram that has reached nobody, if no node has had its destination.
+    pub(in crate::world) fn note_if_unowned(&mut self, Datagram { from, destination, .. }: Datagram) {
+        if !self.routes.has_been_given(destination) && !self.routes.is_group(destination, from) {
+            self.note_uncarried(from, Uncarried::Datagram(address::unmapped(destination)));
         }
     }
 

@@ -1,0 +1,37 @@
+//! Multicast and broadcast. A send becomes one flight for each of the sender's neighbours, with an id and a fate of its own.
+//!
+//! As on a link whose switch does not follow memberships, every neighbour gets one, and its machine decides on arrival
+//! whether anything there listens. So the world knows nothing of groups, and a send depends on no other node's state.
+
+use crate::Datagram;
+use crate::bytes::Span;
+use crate::dice::{Branch, follow};
+use crate::world::World;
+use seedbed_format::{EventId, NodeId};
+
+impl World {
+    /// Sends a datagram, whose id is `send`, to every neighbour of its sender. The other parameters are those of [`World::send`].
+    #[cold]
+    pub(super) fn send_to_group(
+        &mut self,
+        send: EventId,
+        event: EventId,
+        cause: EventId,
+        datagram: Datagram,
+        payload: Span,
+    ) {
+        let Datagram { from, destination, length, .. } = datagram;
+        self.network.unheard.count_for_group(from, destination);
+        for to in (0..self.nodes.len() as u32).map(NodeId) {
+            if to != from && self.nodes[to.index()].present && self.routes.share_a_link(from, to) {
+                let Self { timeline, network, turns, .. } = self;
+                let (id, datagram) =
+                    (follow(send, Branch::Send, to.0.into()), Datagram { to: Some(to), ..datagram });
+                let slot =
+                    network.start_flight(id, cause, datagram, Some(to), turns.bytes().get(payload), timeline);
+                self.decide_fate(slot, event);
+            }
+        }
+        self.count_datagram(from, length as usize);
+    }
+}

@@ -1,0 +1,80 @@
+"""A default `seedbed run` on one core, with the processor time at which each verdict was printed."""
+
+from __future__ import annotations
+
+import json
+import os
+import queue
+import signal
+import subprocess
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+Line = dict[str, Any]
+
+
+def core_seconds(root: int) -> float:
+    """The processor time of a process and all its descendants, living or reaped."""
+    children = defaultdict(list)
+    ticks: dict[int, int] = defaultdict(int)
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+            children[int(fields[1])].append(pid)
+            ticks[pid] = sum(map(int, fields[11:15]))
+
+    def total(pid: int) -> int:
+        return ticks[pid] + sum(map(total, children[pid]))
+
+    return total(root) / os.sysconf("SC_CLK_TCK")
+
+
+class Night:
+    """Runs the stock scenario from `first_seed` on, until it is closed."""
+
+    def __init__(self, seedbed: Path, build: Path, known: Path, first_seed: int, out: Path) -> None:
+        self.groups: dict[str, Line] = {}
+        """The report's groups by id, once it is closed."""
+        self._verdicts: queue.Queue[tuple[float, Line]] = queue.Queue()
+        self._stderr = out.with_suffix(".stderr.txt")
+        command: list[str | Path] = [seedbed, "run", "network", "--build", build, "--known", known]
+        command += ["--seeds", f"{first_seed}..{first_seed + 100_000}", "--jobs", "1", "--json", "--out", out]
+        with open(self._stderr, "wb") as stderr:
+            self._process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr)
+        self._reader = threading.Thread(target=self._read, args=[out.with_suffix(".jsonl")])
+        self._reader.start()
+
+    def _read(self, log: Path) -> None:
+        assert self._process.stdout
+        with open(log, "w") as file:
+            for line in map(json.loads, self._process.stdout):
+                if line["type"] == "verdict":
+                    line["core_seconds"] = core_seconds(self._process.pid)
+                    self._verdicts.put((line["core_seconds"], line))
+                elif line["type"] == "group":
+                    self.groups[line["id"]] = line
+                print(json.dumps(line), file=file, flush=True)
+
+    def verdicts(self, budget: float) -> Iterator[tuple[float, Line]]:
+        """Each verdict that is printed within `budget` core-seconds, with its time."""
+        while True:
+            try:
+                seconds, verdict = self._verdicts.get(timeout=1)
+            except queue.Empty:
+                if self._process.poll() is not None:
+                    raise RuntimeError(f"`seedbed run` ended early; see {self._stderr}") from None
+                if core_seconds(self._process.pid) > budget:
+                    return
+            else:
+                if seconds > budget:
+                    return
+                yield seconds, verdict
+
+    def close(self) -> None:
+        self._process.send_signal(signal.SIGTERM)
+        self._reader.join()
+        self._process.wait()

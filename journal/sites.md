@@ -19,7 +19,7 @@ The second and third would have deleted about 400 lines, but each gives a wrong 
 
 A worker has no source, and a verdict may depend only on the build. `cargo test` passes through no command of seedbed's. That leaves the scenario's attribute. Once in a crate
 it digests each line of its package and of those that it depends on by path, at five bytes a line. Cargo compiles the target again whenever one of those changes.
-Downloaded code never changes, so there the line's number serves. It also serves for any file that the table lacks, although a new line can then take an old id ([YB5](bugs/YB5-sites-without-tables.md)).
+Downloaded code never changes, so there the line's number serves. In any other file that the table lacks the site is unknown, and no list excuses it ([YB5](bugs/YB5-sites-without-tables.md)).
 
 The function's name is taken from the latest line that begins like one. If that is wrong, lines are numbered over a wider stretch, and still never share a digest.
 

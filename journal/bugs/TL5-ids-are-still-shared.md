@@ -20,6 +20,6 @@ subtractions share their calls, so the two panics have the same stack and the sa
 Stopping the merge was tried. `-C llvm-args=-enable-tail-merge=false` does keep the calls apart. But cargo's stable profiles cannot hold that flag, so seedbed could give it only to its own builds, and every such panic would then have another id under `cargo test`, where the two would
 still share one. It was not kept.
 
-Calls that are not merged have the site of the user's line. One that only the optimised profile merges can have two ids.
+Calls that are not merged have the site of the user's line. A merged call has no line, so its site is [unknown](YB5-sites-without-tables.md): the two still share a group, but no list excuses it.
 
 **Test.** The two tests of `panics::ids` in the canaries have these pairs, and `known::sites` has more.

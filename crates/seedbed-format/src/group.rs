@@ -49,6 +49,11 @@ impl Signature {
         self.circumstances.first().filter(|first| first.starts_with(Failure::AT_SITE))
     }
 
+    /// Whether its site is [unknown](Failure::AT_UNKNOWN_SITE), so that other bugs may have its id.
+    pub fn is_vague(&self) -> bool {
+        self.site().is_some_and(|site| site.starts_with(Failure::AT_UNKNOWN_SITE))
+    }
+
     /// The signature that release 0.3.0 gave the same failure. It may outlive an edit of the failure's own line.
     #[must_use]
     pub fn without_site(&self) -> Self {
@@ -129,8 +134,11 @@ impl FailureSummary {
         self.is_follower.then(|| Signature { circumstances, ..signature }.group())
     }
 
-    /// Every id that covers it in a list of known failures, starting with its own.
+    /// Every id that covers it in a list of known failures, starting with its own. None covers a [vague](Signature::is_vague) one.
     pub fn covering_groups(&self) -> Vec<GroupId> {
+        if self.signature().is_vague() {
+            return Vec::new();
+        }
         let mut groups = self.groups_of(self.signature());
         groups.extend(self.wide_group());
         groups.extend(self.outdated_groups());
@@ -228,6 +236,8 @@ impl Failure {
     /// How the first circumstance of a panic or of an unnamed wait begins. The rest names its line and column, in a way
     /// that depends on no profile and outlives edits of other lines.
     pub const AT_SITE: &str = "at site ";
+    /// How it begins if the build cannot tell the failure's place from others. No list of known failures excuses those.
+    pub const AT_UNKNOWN_SITE: &str = "at site unknown";
 
     /// The words of its message, without numbers, ids or the names of these nodes. Two failures of a scenario's own check
     /// that differ in these may be two bugs, although they have one signature.

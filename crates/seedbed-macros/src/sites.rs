@@ -26,6 +26,8 @@ pub(crate) fn register() -> TokenStream {
     }
     let mut packages = BTreeMap::new();
     add_package(Path::new(&package), true, &mut packages);
+    let remappings = &remappings(env::args_os().filter_map(|it| it.into_string().ok()));
+    let root = &root;
     let files = packages.iter().flat_map(|(folder, name)| {
         files_in(folder, &[]).into_iter().filter_map(move |path| {
             let inner = path.strip_prefix(folder).ok()?;
@@ -33,6 +35,8 @@ pub(crate) fn register() -> TokenStream {
             let lines = Literal::byte_string(&lines(&title, &fs::read_to_string(&path).ok()?));
             // Cargo spells a path as it was given, but the compiler's own folder has no links in it.
             let spellings = BTreeSet::from([folder.canonicalize().ok()?.join(inner), path]);
+            let spellings =
+                BTreeSet::from_iter(spellings.iter().flat_map(|path| remapped(path, root, remappings)));
             let spellings = spellings.iter().filter_map(|it| it.to_str());
             Some(quote!(#((#spellings, #lines)),*))
         })
@@ -46,6 +50,25 @@ pub(crate) fn register() -> TokenStream {
                 ::seedbed::harness::Sources { root: #root, is_test: ::core::cfg!(test), files: &[#(#files),*] };
         };
     }
+}
+
+/// The prefixes that the compiler's arguments replace in paths, each with its replacement.
+fn remappings(mut arguments: impl Iterator<Item = String>) -> Vec<(PathBuf, PathBuf)> {
+    let mut found = Vec::new();
+    while let Some(argument) = arguments.next() {
+        let Some(rest) = argument.strip_prefix("--remap-path-prefix") else { continue };
+        let pair = rest.strip_prefix('=').map(String::from).or_else(|| arguments.next()).unwrap_or_default();
+        found.extend(pair.rsplit_once('=').map(|(from, to)| (from.into(), to.into())));
+    }
+    found
+}
+
+/// A path, and what the remappings may make of it.
+fn remapped(path: &Path, root: &Path, remappings: &[(PathBuf, PathBuf)]) -> Vec<PathBuf> {
+    let others = remappings
+        .iter()
+        .filter_map(|(from, to)| Some(root.join(to).join(path.strip_prefix(root.join(from)).ok()?)));
+    others.chain([path.into()]).collect()
 }
 
 /// Adds a package's folder and name, and those of its dependencies.
@@ -227,6 +250,16 @@ mod tests {
         add_package(&at("tested"), true, &mut found);
         assert_eq!(found[&at("link")], "node");
         assert_eq!(files_in(&at("link"), &[]), [at("link/src/lib.rs")].into());
+    }
+
+    #[test]
+    fn a_file_is_also_found_by_its_remapped_paths() {
+        let arguments = "rustc --remap-path-prefix /home=/build --remap-path-prefix=src=code --remap-path-prefix=/other=/x";
+        let remappings = remappings(arguments.split(' ').map(String::from));
+        assert_eq!(
+            remapped(Path::new("/home/node/src/lib.rs"), Path::new("/home/node"), &remappings),
+            ["/build/node/src/lib.rs", "/home/node/code/lib.rs", "/home/node/src/lib.rs"].map(PathBuf::from)
+        );
     }
 
     #[test]

@@ -163,7 +163,8 @@ impl SweepRecord {
     /// Whether its list of known failures covers a group of another sweep, in every scenario that has the group.
     pub(crate) fn lists(&self, group: &GroupRecord) -> bool {
         let ids = || [&group.id].into_iter().chain(&group.covering_ids);
-        group.runs.keys().all(|scenario| ids().any(|&id| self.known.find(scenario, id).is_some()))
+        !group.signature.is_vague()
+            && group.runs.keys().all(|scenario| ids().any(|&id| self.known.find(scenario, id).is_some()))
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&GroupRecord> {

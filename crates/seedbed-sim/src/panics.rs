@@ -77,6 +77,11 @@ pub trait Code {
     fn own_line(&self, location: Location) -> Location {
         location
     }
+
+    /// The line outside the standard library, tokio and seedbed that the panic came from, if that is certain.
+    fn origin(&self, location: &Location) -> Option<Location> {
+        Some(location.clone())
+    }
 }
 
 /// Code of which nothing is known.

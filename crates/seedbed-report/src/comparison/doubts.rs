@@ -37,6 +37,8 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
         let twin = old.groups.iter().find(|other| is_twin(group, other));
         gaps.extend(twin.map(|twin| format!("has {}, which is like {} at another site", group.id, twin.id)));
     }
+    let vague = new.groups.iter().filter(|group| group.signature.is_vague());
+    gaps.extend(vague.map(|group| format!("has {}, whose site is unknown", group.id)));
     let of_new = gaps.into_iter().map(|gap| format!("The new sweep {gap}, so it may have a new bug."));
     // Only a group needs the old sweep, to show that it is old and has not grown.
     let of_old = bad_status(old).filter(|_| !new.groups.is_empty());

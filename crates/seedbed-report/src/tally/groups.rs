@@ -151,6 +151,11 @@ impl FailureGroup {
     /// The ids by which it can be listed as known, as a phrase.
     pub fn ids(&self) -> String {
         let mut text = self.id.to_string();
+        if self.signature.is_vague() {
+            return text
+                + "; it cannot be listed as known, since this build cannot tell its place from others: see \"Unknown \
+                   sites\" in docs/groups.md";
+        }
         if let Some(wide) = self.wide_id {
             text += &format!(", or {wide} for this check and cause whenever they follow another failure");
         }

@@ -26,17 +26,29 @@ impl Sources {
         for part in Path::new(self.root).join(&at.file).components() {
             if part == Component::ParentDir { _ = path.pop() } else { path.push(part) }
         }
-        let (_, lines) = self.files.iter().find(|(file, _)| Path::new(file) == path)?;
+        // Remapping can give two files one path.
+        let mut files = self.files.iter().filter(|(file, _)| Path::new(file) == path).map(|(_, lines)| lines);
+        let lines = files.next().filter(|&lines| files.all(|other| other == lines))?;
         let &[indentation, digest @ ..] = lines.as_chunks::<5>().0.get(at.line.checked_sub(1)? as usize)?;
         Some(format!("{:08x}:{}", u32::from_be_bytes(digest), at.column.saturating_sub(indentation.into())))
     }
 }
 
-/// Adds the site of a failure's location to its circumstances. Downloaded code never changes, so its line's number serves.
-pub(crate) fn add_to(failure: &mut Failure) {
-    let Some(at) = &failure.location else { return };
-    let mut tables = SOURCES.iter().filter(|it| it.is_test).chain(SOURCES.iter().filter(|it| !it.is_test));
-    let site = tables.find_map(|table| table.site(at));
-    let site = site.unwrap_or_else(|| format!("{}:{}:{}", super::short_path(&at.file).1, at.line, at.column));
-    failure.circumstances.insert(0, format!("{}{site}", Failure::AT_SITE));
+/// Adds a failure's site to its circumstances, given the line that it surely came from.
+///
+/// Downloaded code never changes, so its line's number serves. In any other file that the tables lack, a new line could
+/// take that number, so the site is [unknown](Failure::AT_UNKNOWN_SITE).
+pub fn add_to(failure: &mut Failure, origin: Option<&Location>) {
+    let numbered = |at: &Location| format!("{}:{}:{}", super::short_path(&at.file).1, at.line, at.column);
+    let site = origin.and_then(|at| {
+        let mut tables =
+            SOURCES.iter().filter(|it| it.is_test).chain(SOURCES.iter().filter(|it| !it.is_test));
+        tables.find_map(|table| table.site(at)).or_else(|| at.dependency().map(|_| numbered(at)))
+    });
+    let circumstance = match (site, origin.or(failure.location.as_ref())) {
+        (Some(site), _) => format!("{}{site}", Failure::AT_SITE),
+        (None, Some(near)) => format!("{}, near {}", Failure::AT_UNKNOWN_SITE, numbered(near)),
+        (None, None) => Failure::AT_UNKNOWN_SITE.into(),
+    };
+    failure.circumstances.insert(0, circumstance);
 }

@@ -152,7 +152,8 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let subject = subject.map(|position| position as u64);
         let mut failure = Failure { subject, ..failure(&check, MISSED, message, location) };
         if !is_named {
-            crate::panics::sites::add_to(&mut failure);
+            let origin = failure.location.clone();
+            crate::panics::sites::add_to(&mut failure, origin.as_ref());
         }
         sim.world.fail_as(failure, former);
         Err(Stopped(()))

@@ -129,12 +129,11 @@ impl World {
 
     /// Records the failure that stopped a node's code. If the run goes on after a panic, the node crashes and is
     /// restarted. An escape always ends the run, since it may have left the C library half way through a call.
-    pub(super) fn fail_in_turn(&mut self, Handled { id, node, .. }: Handled, mut failure: Failure) {
+    pub(super) fn fail_in_turn(&mut self, Handled { id, node, .. }: Handled, failure: Failure) {
         let former = crate::panics::former(&failure);
         if failure.check != Failure::NO_PANIC {
             return self.fail_for_good(failure, former);
         }
-        crate::panics::sites::add_to(&mut failure);
         self.fail_and_go_on_as(failure, former);
         if self.conclusion.is_none() {
             let crash = follow(id, Branch::End, 1);

@@ -6,6 +6,7 @@ mod node;
 mod quorum;
 mod replicas;
 mod scenario;
+mod sites;
 
 use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Run, Strategy, Trace, Which};
 use seedbed_runner::{Adapted, Build, Options, Runner};

@@ -59,6 +59,7 @@ fn alike_failures(sim: &mut Sim<Decoder>) -> Outcome {
             6 => await_other(sim)?,
             7 => panic!("the scenario gives up"),
             8 => panic!("the scenario gives up"),
+            9 => _ = black_box(black_box(secs(1)) - secs(2)),
             _ => sim.command(ada, bug),
         }
         sim.run_for(secs(2))?;
@@ -101,4 +102,12 @@ fn an_id_of_release_0_3_0_still_counts_and_its_successor_is_named() {
     run_knowing(&project, &old.to_string(), "3")
         .exits(0)
         .says(&format!("list {} instead", group_of(&project, 3)));
+}
+
+/// An optimised build of this package has no line tables.
+#[cfg(not(debug_assertions))]
+#[test]
+fn an_id_that_cannot_tell_calls_apart_excuses_nothing() {
+    let project = Project::new();
+    run_knowing(&project, &group_of(&project, 9), "9").exits(100).says("cannot be listed as known");
 }

@@ -44,6 +44,15 @@ impl Code for Panicked {
             || remembered(("own line", Vec::from_iter(self.0.addresses())), || self.0.source()?.line());
         source::is_plumbing(&location).then(|| outside(|| unsealed(find))).flatten().unwrap_or(location)
     }
+
+    fn origin(&self, location: &Location) -> Option<Location> {
+        if !source::is_plumbing(location) {
+            return Some(location.clone());
+        }
+        let find =
+            || remembered(("origin", Vec::from_iter(self.0.addresses())), || self.0.call_into(location));
+        outside(|| unsealed(find))
+    }
 }
 
 /// Whether the executable has this text before a byte that `may_follow`.

@@ -224,6 +224,37 @@ impl Backtrace {
         self.blame().source
     }
 
+    /// The call that led into the [plumbing](is_plumbing) at `inner`, unless another call could have left the same stack.
+    /// That is so if a frame on the way has no line, as after the optimiser merged two calls, or if a tail call may have
+    /// taken one away.
+    pub(crate) fn call_into(&self, inner: &Location) -> Option<Location> {
+        let (bias, info) = (Executable::locate().bias(), DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?);
+        let name = inner.file.rsplit('/').next();
+        let mut callee = None;
+        for address in self.addresses().filter(|&at| executable::contains(at)) {
+            let mut frames = info.lines.find_frames((address - bias) as u64).skip_all_loads().ok()?;
+            let frames = Vec::from_iter(std::iter::from_fn(|| frames.next().ok()?));
+            if callee.is_some_and(|callee| frames.is_empty() || !calls_directly(address, callee)) {
+                return None;
+            }
+            for frame in frames {
+                let at = frame.location.and_then(|at| {
+                    let (line, column) = (at.line.unwrap_or(0), at.column.unwrap_or(0).max(1));
+                    Some(Location { file: at.file?.into(), line, column })
+                });
+                match at {
+                    Some(at) if is_plumbing(&at) => {
+                        let is_reached = callee.is_some() || at.file.rsplit('/').next() == name;
+                        callee = is_reached.then_some(address);
+                    }
+                    at if callee.is_some() => return at.filter(|at| at.line > 0),
+                    _ => {}
+                }
+            }
+        }
+        None
+    }
+
     /// The name of the function in which the stack is at this line. A closure has none.
     pub(crate) fn function_at(&self, line: &Location) -> Option<String> {
         outside(|| self.functions().find(|(at, _)| is_on_line(at, line))?.1)
@@ -278,6 +309,26 @@ impl Backtrace {
             }
         }
         Some(Blame { source: function.or(in_dependency), dependencies })
+    }
+}
+
+/// Whether the call that ends at `caller` names the function that holds `callee`, or that function's slot in the GOT.
+fn calls_directly(caller: usize, callee: usize) -> bool {
+    unsafe extern "C" {
+        fn _Unwind_FindEnclosingFunction(return_address: usize) -> usize;
+    }
+    // SAFETY: both are in the executable's code, which is readable and has its headers before it.
+    let (function, [first, second, offset @ ..]) =
+        unsafe { (_Unwind_FindEnclosingFunction(callee + 1), *((caller - 5) as *const [u8; 6])) };
+    let target = (caller + 1).wrapping_add_signed(i32::from_le_bytes(offset) as isize);
+    let holds_function = |bytes: &[u8]| {
+        let slot = bytes.get(target.wrapping_sub(bytes.as_ptr().addr())..);
+        slot.is_some_and(|slot| slot.starts_with(&function.to_le_bytes()))
+    };
+    match (first, second) {
+        (_, 0xe8) => target == function,
+        (0xff, 0x15) => Executable::locate().constants().any(holds_function),
+        _ => false,
     }
 }
 

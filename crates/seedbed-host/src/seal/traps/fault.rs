@@ -142,6 +142,8 @@ pub(crate) fn abandon() -> ! {
 impl Fault {
     #[cold]
     fn explain(self) -> Failure {
+        // The line that it came from, as far as that is known, if its id has a site.
+        let origin;
         let (check, cause, message, location) = match self {
             Self::Found(failure) => return failure,
             Self::Panic { message, location, backtrace } => {
@@ -149,6 +151,7 @@ impl Fault {
                     location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
                 let code = Panicked(backtrace);
                 let cause = panics::of_node(&message, location.as_ref(), &code);
+                origin = Some(location.as_ref().and_then(|at| panics::Code::origin(&code, at)));
                 (Failure::NO_PANIC, cause, message, location.map(|at| panics::Code::own_line(&code, at)))
             }
             Self::Escape { action, detail, backtrace } => {
@@ -170,6 +173,9 @@ impl Fault {
                     _ if CRASHES.contains(&action) => backtrace.function_at(location.as_ref()?),
                     _ => None,
                 });
+                // Only its function tells one crash from another.
+                let is_crash = action == OVERFLOW || CRASHES.contains(&action);
+                origin = (is_crash && function.is_none()).then_some(None);
                 let cause = panics::with_detail(
                     format!("a node {action}"),
                     function.map(|name| format!("in `{name}`")),
@@ -177,7 +183,7 @@ impl Fault {
                 (Failure::NO_ESCAPE, cause, message, location)
             }
         };
-        Failure {
+        let mut failure = Failure {
             check: check.into(),
             cause,
             circumstances: Vec::new(),
@@ -185,6 +191,10 @@ impl Fault {
             message,
             nodes: Vec::new(),
             location,
+        };
+        if let Some(origin) = origin {
+            panics::sites::add_to(&mut failure, origin.as_ref());
         }
+        failure
     }
 }

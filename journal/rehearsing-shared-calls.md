@@ -44,5 +44,5 @@ The stage first answered every system call with an error. A constructor that rea
 ## What is left
 
 A rehearsal does not reach code that only the node's own set-up switches on, such as a cache or a `tracing` subscriber. A node's call that keeps memory ends sharing too, which covers most of that. The closures of `cx.shared` are not rehearsed, since they
-borrow the node's state. A [cache in an argument](bugs/YF11-cache-in-an-argument.md) and a [lock in a static](bugs/YF12-holder-that-sleeps.md) go unseen too. In all these cases a run that differs only without sharing is `inconclusive`.
+borrow the node's state. In these cases a run that differs only without sharing is `inconclusive`.
 A rehearsal that allocates without end can reach the memory limit before its timer.

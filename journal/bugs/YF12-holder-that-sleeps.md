@@ -1,6 +1,6 @@
 # YF12. A spared call does not wait for a thread that sleeps with its lock
 
-Status: open
+Status: fixed
 
 **Found by** reading the fix of [YF5](YF5-shared-function-meets-a-lock.md).
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A rehearsal compares statics before and after the call, and a lock is then as it was. Sparing nothing beside a blocked thread would end sharing for every node that has a pool.
 
-**A way to fix it.** Make the stage's statics read-only, as its prepared tables are, once their free caches are filled. They share pages with seedbed's own variables, so those must move first. Not tried.
+**Fix.** seedbed's own variables have pages to themselves, and the other statics are read-only during a rehearsal. Each write is noted and then carried out. A call is spared only if
+every byte that a rehearsal wrote and put back has that value in the caller. Ending sharing at the first write would have ended it for any function that prints.
 
-**Case.** `tests/open-bugs/expect YF12`.
+**Test.** `sharing::a_shared_function_waits_for_a_thread_that_sleeps…`, in the canaries.

@@ -1,6 +1,6 @@
 # YF3. A holder that waits for an idle thread to end fails `no-deadlock`
 
-Status: open
+Status: fixed
 
 **Found by** a tester of [the observing of holders](../lock-holders.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Waits were not followed through joins. They are now, and `idler-joined` in the canaries' `threads::deadlocks` passes.
 
-**What is left** is a holder that waits at the end of `thread::scope`. The kernel does not know which threads belong to the scope, so the one that wants the lock may be among them.
+That left a holder that waits at the end of `thread::scope`, whose threads were unknown.
 
-**Test.** `idles` in `tests/open-bugs/hosting`.
+**Fix.** When a thread starts, its closure shows which scope it keeps open. If the holder has several open, the attempt is executed again to see which was allocated last.
+
+**Test.** `idler-in-scope`, `outer-scope` and `inner-scope` in the same file.

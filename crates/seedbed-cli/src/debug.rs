@@ -74,7 +74,8 @@ impl Args {
         let terms = Terms {
             limits: Limits { cpu: Duration::MAX, stuck: Duration::MAX, memory: options.memory_limit },
             log_filter: options.log_filter.or(Some("off".into())),
-            unshared: false,
+            // Every call then reaches its breakpoints, and gdb meets none of the single steps that a rehearsal takes.
+            unshared: true,
         };
         // gdb inherits the nameless file and one end of the pipe.
         let (mut request, (replies, reply_end)) = (tempfile::tempfile()?, io::pipe()?);

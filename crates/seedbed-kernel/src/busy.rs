@@ -7,8 +7,11 @@
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
+use seedbed_sim::Offer;
+use syscalls::Sysno;
 
-use crate::calls::{Outcome, Refusal, Stop, refuse};
+use crate::calls::{Call, Outcome, Refusal, Stop, refuse};
+use crate::descriptors::{Object, ObjectId};
 use crate::threads::Wait;
 use crate::{Host, Kernel, Role, ThreadId};
 
@@ -22,6 +25,8 @@ const CALLS_MAX: u32 = 5_000_000;
 const PAUSE_WHILE_SPINNING: Duration = Duration::from_millis(1);
 /// A loop that has lasted this long is taken to be endless.
 const LOOP_MAX: Duration = Duration::from_secs(10);
+/// How much longer it may last in a boot that has left the run, to take the [`Offer`] of input.
+const OFFER_TIME: Duration = Duration::from_secs(1);
 /// If this many of the calls between two pauses are polls, the node is a runtime whose tasks do little but yield.
 const POLLS_OF_A_RUNTIME: u32 = 15;
 /// Such a node is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
@@ -44,6 +49,24 @@ pub(crate) struct Busy {
     /// How long any thread has been in a pause since the node was last idle, and when the last pause ends.
     lasted: Duration,
     until: VirtualTime,
+    /// Whether the running thread has come out of a pause.
+    is_looping: bool,
+    /// The loops whose threads are stalled, or wait for a stall to end. The node's other threads may go idle meanwhile.
+    stalled: Vec<StalledLoop>,
+    has_left_run: bool,
+    pub offer: Offer,
+}
+
+/// A thread, and the counts with which its loop goes on.
+struct StalledLoop {
+    thread: ThreadId,
+    calls: u32,
+    polls: u32,
+    lasted: Duration,
+}
+
+fn are_too_many(calls: u32, polls: u32) -> bool {
+    calls >= CALLS_MAX || polls >= POLLS_MAX
 }
 
 impl Busy {
@@ -54,13 +77,48 @@ impl Busy {
         }
     }
 
-    fn has_made_too_many_calls(&self) -> bool {
-        self.calls >= CALLS_MAX || self.polls >= POLLS_MAX
+    /// Notes that a thread is given the processor.
+    #[inline]
+    pub fn begin_slice(&mut self, thread: ThreadId) {
+        self.is_looping = !(self.paused.is_empty() && self.stalled.is_empty()) && self.resume_loop(thread);
+    }
+
+    #[cold]
+    fn resume_loop(&mut self, thread: ThreadId) -> bool {
+        let stalled = self.stalled.extract_if(.., |it| it.thread == thread).next();
+        if let Some(StalledLoop { calls, polls, lasted, .. }) = stalled {
+            self.polls_at_pause += polls.saturating_sub(self.polls);
+            (self.calls, self.polls) = (self.calls.max(calls), self.polls.max(polls));
+            self.lasted = self.lasted.max(lasted);
+        }
+        self.paused.extract_if(.., |paused| *paused == thread).count() > 0 || stalled.is_some()
+    }
+
+    /// Notes that the running thread stops for a stall, which does not end any loop that it is in.
+    pub fn stall(&mut self, thread: ThreadId) {
+        let Self { calls, polls, lasted, .. } = *self;
+        self.stalled.extend(self.is_looping.then_some(StalledLoop { thread, calls, polls, lasted }));
+    }
+
+    /// Notes that the node looks for a command or a datagram.
+    #[inline]
+    pub fn look_for_input(&mut self) {
+        if self.offer == Offer::Made {
+            self.offer = Offer::Taken;
+        }
     }
 
     /// Whether the node ends its turn in a loop that may be endless.
     pub fn is_spinning(&self) -> bool {
-        !self.paused.is_empty() && self.has_made_too_many_calls()
+        !self.paused.is_empty() && are_too_many(self.calls, self.polls)
+            || self.stalled.iter().any(|it| are_too_many(it.calls, it.polls))
+    }
+}
+
+impl Object {
+    /// Whether the scenario or another node can make it readable.
+    pub(crate) fn hears_from_others(&self) -> bool {
+        matches!(self, Self::Inet(_) | Self::Link)
     }
 }
 
@@ -98,10 +156,41 @@ impl Kernel {
         }
     }
 
-    /// Ends the wait that [`wait_in_spin`](Self::wait_in_spin) began.
-    pub fn end_spin(&mut self) {
-        let running = self.running_thread();
-        self.busy.paused.retain(|&paused| paused != running);
+    /// Says that the boot has ended for the run, and goes on only to show whether its loop would end.
+    pub fn leave_run(&mut self) {
+        self.busy.has_left_run = true;
+    }
+
+    /// What has become of the input that such a boot is offered before it is refused.
+    pub fn offer(&self) -> Offer {
+        self.busy.offer
+    }
+
+    /// Whether the object is to seem readable, though it is not.
+    #[inline]
+    pub(crate) fn is_offered(&self, id: ObjectId) -> bool {
+        self.busy.offer != Offer::NotMade && self.descriptors[id].object.hears_from_others()
+    }
+
+    fn offer_input(&mut self) {
+        self.busy.offer = Offer::Made;
+        self.busy.lasted -= OFFER_TIME;
+        let offered = self.descriptors.objects().filter(|(_, object)| object.hears_from_others());
+        for id in Vec::from_iter(offered.map(|(id, _)| id)) {
+            self.notify(id, libc::EPOLLIN);
+        }
+    }
+
+    /// Notes whether a call takes the input that is offered, if any is.
+    #[inline]
+    pub(crate) fn note_answer_to_offer(&mut self, call: &Call<'_>) {
+        use Sysno::*;
+        if self.busy.offer == Offer::Made
+            && matches!(call.number, read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4 | ioctl)
+            && self.descriptors.id(call.arguments[0]).is_ok_and(|id| self.is_offered(id))
+        {
+            self.busy.look_for_input();
+        }
     }
 
     /// Counts a call that is about to be handled, and may have the thread wait first.
@@ -116,6 +205,9 @@ impl Kernel {
     #[cold]
     fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
         let (thread, role) = (self.running_thread(), self.setup.role);
+        if self.busy.lasted >= LOOP_MAX && self.busy.has_left_run && self.busy.offer == Offer::NotMade {
+            self.offer_input();
+        }
         let busy = &mut self.busy;
         busy.paused.retain(|&paused| paused != thread);
         // The scenario has no turns to go idle between, and its clocks show the time of the run.
@@ -133,7 +225,7 @@ impl Kernel {
             return Ok(());
         }
         let pause = match busy.polls - std::mem::replace(&mut busy.polls_at_pause, busy.polls) {
-            _ if busy.has_made_too_many_calls() => PAUSE_WHILE_SPINNING,
+            _ if are_too_many(busy.calls, busy.polls) => PAUSE_WHILE_SPINNING,
             polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE),
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.calls - FREE_CALLS) / CALLS_PER_PAUSE)),
         };

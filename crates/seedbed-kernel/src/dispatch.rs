@@ -53,6 +53,7 @@ impl Kernel {
     ) -> Answer {
         let handler = handler(number).unwrap_or(process::unknown);
         let call = &mut Call { number, arguments, memory, host };
+        self.note_answer_to_offer(call);
         self.descriptors.kept = self.threads.kept_object();
         let outcome = self.interrupt_after_pause(call).unwrap_or_else(|| {
             self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call))

@@ -36,16 +36,18 @@ pub(crate) fn milliseconds(timeout: i32) -> Option<Duration> {
 impl Kernel {
     /// The events that an object is ready for now.
     pub(crate) fn readiness(&self, id: ObjectId) -> i32 {
-        with_synonyms(match &self.descriptors[id].object {
-            Object::Inet(socket) => socket.readiness(),
-            Object::Netlink(socket) => EPOLLOUT | when(socket.is_readable(), EPOLLIN),
-            Object::Channel(_) => channels::readiness(self, id),
-            Object::Counter(counter) => counter.readiness(),
-            Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),
-            Object::Epoll(_) => when(self.has_events(id), EPOLLIN),
-            Object::Link => EPOLLOUT | when(!self.link.commands.is_empty(), EPOLLIN),
-            _ => EPOLLIN | EPOLLOUT,
-        })
+        let offered = with_synonyms(when(self.is_offered(id), EPOLLIN));
+        offered
+            | with_synonyms(match &self.descriptors[id].object {
+                Object::Inet(socket) => socket.readiness(),
+                Object::Netlink(socket) => EPOLLOUT | when(socket.is_readable(), EPOLLIN),
+                Object::Channel(_) => channels::readiness(self, id),
+                Object::Counter(counter) => counter.readiness(),
+                Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),
+                Object::Epoll(_) => when(self.has_events(id), EPOLLIN),
+                Object::Link => EPOLLOUT | when(!self.link.commands.is_empty(), EPOLLIN),
+                _ => EPOLLIN | EPOLLOUT,
+            })
     }
 
     /// Suspends the running thread until some descriptor changes, and then has it repeat its call. Once `timeout` has

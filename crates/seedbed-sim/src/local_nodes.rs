@@ -6,7 +6,7 @@ use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::turn::{Effects, Nodes, Turn};
-use crate::{Activation, Conditions, Host, HostedBoot, Input, Program, Setup, Uncarried};
+use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup, Uncarried};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
 use std::time::Duration;
@@ -114,11 +114,11 @@ impl Nodes for LocalNodes {
         std::mem::swap(out, &mut self.effects);
     }
 
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool> {
         let LocalNode { hosted: Some(hosted), disk, spinning: Some(turn), .. } =
             &mut self.nodes[node.index()]
         else {
-            return false;
+            return Some(false);
         };
         hosted.leave_run();
         let (mut turn, disk) = (**turn, disk.clone());
@@ -138,7 +138,11 @@ impl Nodes for LocalNodes {
         };
         self.nodes[node.index()].disk = disk;
         drop(host.take_printed(node));
-        has_left
+        match self.nodes[node.index()].hosted.as_ref().map_or(Offer::NotMade, |hosted| hosted.offer()) {
+            Offer::NotMade => Some(has_left),
+            Offer::Made if !has_left => Some(false),
+            Offer::Made | Offer::Taken => None,
+        }
     }
 
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {

@@ -150,8 +150,9 @@ pub(crate) trait Nodes {
     fn collect(&mut self, out: &mut Effects);
 
     /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it from outside any more.
+    /// It is `None` if the node stays in the loop, but a command or a datagram might have ended that.
     /// Whatever it does meanwhile is no part of the run, and its boot must get no further turn.
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool>;
 
     /// Whether this signal would end the node's present boot at once.
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool;
@@ -221,7 +222,7 @@ mod tests {
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
         }
 
-        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool> {
             self.0.leaves_its_loop(node, host)
         }
 

@@ -58,6 +58,8 @@ pub(crate) struct Coroutine {
     /// What must run when it ends, last first.
     pub(crate) destructors: Vec<Routine<()>>,
     pub(crate) is_detached: bool,
+    /// The addresses of the standard library's scopes that cannot end before it does.
+    pub(crate) scopes: Vec<u64>,
 }
 
 /// The threads of one boot.
@@ -180,6 +182,7 @@ impl Coroutines {
             routine,
             destructors: Vec::new(),
             is_detached: false,
+            scopes: Vec::new(),
         })
     }
 
@@ -200,10 +203,14 @@ impl Coroutines {
         (stack, end)
     }
 
-    /// Each thread that has not ended, and the address of its record.
+    /// Each thread that has not ended.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ThreadId, &Coroutine)> {
+        (0..).map(ThreadId).zip(&self.live).filter_map(|(id, slot)| Some((id, slot.as_ref()?)))
+    }
+
+    /// Each of those, and the address of its record.
     pub(crate) fn records(&self) -> impl Iterator<Item = (ThreadId, u64)> {
-        let live = (0..).map(ThreadId).zip(&self.live);
-        live.filter_map(|(id, slot)| Some((id, slot.as_ref()?.record.address() as u64)))
+        self.iter().map(|(id, coroutine)| (id, coroutine.record.address() as u64))
     }
 
     /// The thread that has this `pthread_t`, unless it has ended.

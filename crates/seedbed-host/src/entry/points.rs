@@ -75,7 +75,6 @@ pub(crate) fn wait_in_spin() -> bool {
         Ok(false) => false,
         Ok(true) => {
             suspend();
-            with_kernel(|kernel, _| kernel.end_spin());
             true
         }
         Err(refusal) => refuse(refusal.action, || "it spins, and no other thread lets it go on".into()),

@@ -4,15 +4,16 @@
 //! changed, unless `parking_lot` has handed it on since. Only [`hindsight`] tells which words to watch.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use seedbed_kernel::ThreadId;
 
 use crate::coroutines::with_coroutines;
 use crate::seal::memory::heap::Heap;
+use crate::seal::memory::malloc;
 use crate::seal::state::seal_state;
-use crate::seal::traps::probe::probe;
+use crate::seal::traps::probe::read;
 use crate::seal::{current, hindsight};
 
 /// What a writer, a reader and an upgradable reader add to the word of `parking_lot`'s lock for readers and writers.
@@ -33,6 +34,8 @@ pub(super) enum Kind {
     PthreadRwLock,
     /// That of `parking_lot` or `dashmap`.
     ParkingRwLock,
+    /// It is one of the [scopes](super::scopes), which is watched only to learn when it was opened.
+    Scope,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,14 +61,6 @@ struct Note {
     _next: u64,
     woken_with: u64,
     wanted: u64,
-}
-
-/// What lies at an address, which may not be mapped yet.
-fn read<T: Copy + Default>(address: u64) -> T {
-    let mut value = T::default();
-    // SAFETY: it only reads plain numbers.
-    unsafe { probe(|| value = (address as *const T).read_unaligned()) };
-    value
 }
 
 impl Lock {
@@ -120,6 +115,7 @@ impl Lock {
             Kind::ParkingOnce => u64::from(read::<u8>(self.address) & 0b100),
             Kind::PthreadRwLock => word() & !0b101,
             Kind::ParkingRwLock => read::<u64>(self.address) & !0b11,
+            Kind::Scope => 0,
         }
     }
 
@@ -135,6 +131,10 @@ struct History {
     shares: BTreeMap<ThreadId, u64>,
     /// Whether its memory has been allocated in this slice, so that the rest tells of something else.
     is_stale: bool,
+    /// The number of the request that last allocated it.
+    allocation: u64,
+    /// The threads that have run since it was last free.
+    have_run: BTreeSet<ThreadId>,
 }
 
 impl History {
@@ -166,8 +166,9 @@ fn with_watched<R>(code: impl FnOnce(&mut Watched) -> R) -> Option<R> {
         let all = &mut *WATCHED.borrow_mut();
         if all.is_empty() {
             for [node, boot, kind, address, futex, note] in hindsight::watched() {
-                let kind = [Mutex, Once, ParkingMutex, ParkingOnce, RwLock, PthreadRwLock, ParkingRwLock]
-                    [kind as usize];
+                let kind =
+                    [Mutex, Once, ParkingMutex, ParkingOnce, RwLock, PthreadRwLock, ParkingRwLock, Scope]
+                        [kind as usize];
                 let lock = Lock { kind, address, parking: Parking { futex, note } };
                 all.entry([node, boot]).or_default().insert(lock, History::default());
             }
@@ -182,7 +183,9 @@ fn note_allocation(block: Range<usize>) {
         && let Ok(mut all) = WATCHED.try_borrow_mut()
     {
         for (lock, history) in all.get_mut(&running_boot()).into_iter().flatten() {
-            history.is_stale |= block.contains(&(lock.address as usize));
+            if block.contains(&(lock.address as usize)) {
+                (history.is_stale, history.allocation) = (true, malloc::REQUESTS.get());
+            }
         }
     }
 }
@@ -202,12 +205,14 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
     with_watched(|locks| {
         for ((&lock, history), parked) in locks.iter_mut().zip(parked.unwrap_or_default()) {
             if history.is_stale {
-                *history = History::default();
+                *history = History { allocation: history.allocation, ..History::default() };
             }
             let change = lock.state().wrapping_sub(std::mem::replace(&mut history.state, lock.state()));
             if change != 0 {
                 history.add(lock, thread, change);
             }
+            history.have_run.insert(thread);
+            history.have_run.retain(|_| history.state != 0);
             for (heir, record) in parked {
                 if let Some(share) = lock.handed_to(record) {
                     history.add(lock, thread, share.wrapping_neg());
@@ -218,13 +223,29 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
     });
 }
 
-/// The threads that hold a lock of the running node's, and their shares. If it has not been watched, the attempt will be
-/// executed again.
+/// The threads that hold a lock of the running node's, and their shares.
 pub(super) fn of(lock: Lock) -> Option<BTreeMap<ThreadId, u64>> {
-    let holders = with_watched(|locks| Some(locks.get(&lock)?.shares.clone())).flatten();
-    if holders.is_none() {
+    recall(lock, |history| history.shares.clone())
+}
+
+/// The threads that could have been sent a guard of that lock.
+pub(super) fn possible_heirs(lock: Lock) -> Option<BTreeSet<ThreadId>> {
+    recall(lock, |history| history.have_run.clone())
+}
+
+/// A number that is higher for a scope that was opened later.
+pub(super) fn opening_of(scope: u64) -> Option<u64> {
+    recall(Lock { kind: Kind::Scope, address: scope, parking: Parking::default() }, |history| {
+        history.allocation
+    })
+}
+
+/// If the lock has not been watched, the attempt will be executed again.
+fn recall<R>(lock: Lock, read: impl FnOnce(&History) -> R) -> Option<R> {
+    let known = with_watched(|locks| locks.get(&lock).map(read)).flatten();
+    if known.is_none() {
         let ([node, boot], Parking { futex, note }) = (running_boot(), lock.parking);
         hindsight::note_missed([node, boot, lock.kind as u64, lock.address, futex, note]);
     }
-    holders
+    known
 }

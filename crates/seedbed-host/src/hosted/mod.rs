@@ -10,6 +10,7 @@ mod link;
 pub(crate) mod locals;
 pub(crate) mod pthread;
 mod scheduler;
+mod scopes;
 mod tokio_node;
 pub(crate) mod waits;
 

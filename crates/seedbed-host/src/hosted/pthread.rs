@@ -139,6 +139,7 @@ interpose! {
             all.latest_of_main = is_main.then_some(id).or(all.latest_of_main);
             let thread = all.add(id, (routine, argument), stack_size);
             thread.is_detached = is_detached;
+ thread.scopes = super::scopes::kept_by(argument as u64);
             *handle = thread.record.address();
         });
         points::pass(Point::Return);

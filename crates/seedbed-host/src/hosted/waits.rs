@@ -4,13 +4,14 @@
 //! tells them apart. A deadlock is reported once nothing can wake any of the node's threads, unless each wanted lock's
 //! [holders] merely idle, or wait for threads that do.
 
-use std::cell::Cell;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::Failure;
 use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
 use super::holders::{self, Kind, Lock, Parking};
+use super::scopes;
 use crate::coroutines::Coroutines;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::executable;
@@ -39,17 +40,20 @@ const SCOPE: &str = "std::thread::scoped::scope";
 const SCOPE_FILE: &str = "/std/src/thread/scoped.rs";
 
 seal_state! {
-    /// Whether a node has been stuck in a build whose functions have no names, so that it may have been in a deadlock.
-    pub(crate) static WAS_BLIND: Cell<bool> = Cell::new(false);
+    /// Why a node that has been stuck may have been in a deadlock, if that could not be told.
+    pub(crate) static DOUBT: OnceCell<String> = OnceCell::new();
 }
+
+/// Whether the build has `parking_lot`'s feature `send_guard`. Without it, a guard stays with the thread that took it.
+const PARKING_GUARDS_MOVE: bool = impls::impls!(parking_lot::MutexGuard<'static, ()>: Send);
 
 /// What a thread's wait means.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Meaning {
     /// It wants this lock.
     Lock(Lock),
-    /// It waits for a thread to end, or for all those of a scope.
-    End(Option<ThreadId>),
+    /// It waits for these threads to end. Those of a scope are not listed until it matters.
+    End(Vec<ThreadId>),
     /// It waits for anything else, perhaps holding a lock.
     Idle,
     /// It holds no wanted lock, as when it has none of the node's code left to run.
@@ -113,7 +117,7 @@ impl<'a> Waiter<'a> {
                 _ if is_main && coroutines.has_main_thread_ended => Meaning::Finished,
                 // This is how the runtime idles. Any other wait is that of a task which blocks the thread.
                 Some(Wait::Descriptors) if is_main && coroutines.has_run_returned => Meaning::Finished,
-                Some(Wait::End(other)) => Meaning::End(Some(other)),
+                Some(Wait::End(other)) => Meaning::End(vec![other]),
                 Some(Wait::Futex { address, .. }) => {
                     Self::meaning_of_futex(address, records[&state.id], &backtrace)
                 }
@@ -147,10 +151,38 @@ impl<'a> Waiter<'a> {
         } else if is_in(&[PARKING_ONCE]) {
             parked(Kind::ParkingOnce)
         } else if is_in(&[SCOPE]) || backtrace.ends_in(SCOPE_FILE) {
-            Meaning::End(None)
+            Meaning::End(Vec::new())
         } else {
             Meaning::Idle
         }
+    }
+
+    /// Its meaning, with the threads of the innermost scope that it has open if it waits for those.
+    fn whole_meaning(&self, coroutines: &Coroutines) -> Option<Meaning> {
+        let (Meaning::End(_), Some(Wait::Futex { address, .. })) = (&self.meaning, self.state.wait) else {
+            return Some(self.meaning.clone());
+        };
+        let kept = coroutines.iter().flat_map(|(_, thread)| thread.scopes.iter().copied());
+        let mut open = BTreeSet::from_iter(kept.filter(|&scope| scopes::wakes(scope, address)));
+        if open.len() > 1 {
+            let openings =
+                Vec::from_iter(open.iter().map(|&scope| Some((holders::opening_of(scope)?, scope))));
+            open = [Option::<BTreeMap<_, _>>::from_iter(openings)?.pop_last()?.1].into();
+        }
+        let members =
+            coroutines.iter().filter(|(_, thread)| thread.scopes.iter().any(|it| open.contains(it)));
+        Some(Meaning::End(members.map(|(id, _)| id).collect()))
+    }
+
+    /// Whether the guards of the lock that it wants can be sent to another thread.
+    fn wants_movable_guard(&self) -> bool {
+        let is_dashmap = || {
+            let functions = self.backtrace.functions_within(&LOCK_LIBRARIES);
+            functions.iter().any(|name| executable::crate_of(name) == "dashmap")
+                || self.backtrace.is_in_any(&PARKING_RWLOCK_FILES[1..])
+        };
+        matches!(self.meaning.lock(), Some(Lock { kind: Kind::ParkingMutex | Kind::ParkingRwLock, .. }))
+            && (PARKING_GUARDS_MOVE || is_dashmap())
     }
 
     /// What it does and where, in words that follow its name.
@@ -206,6 +238,36 @@ pub(crate) unsafe fn describe(kernel: &Kernel, coroutines: &mut Coroutines) -> V
     unsealed(|| lines(&unsafe { Waiter::all(kernel, coroutines) }))
 }
 
+/// It is `None` if that cannot be told, or not until the attempt has been executed again.
+fn is_deadlock_beside_idlers(threads: &[Waiter<'_>], coroutines: &Coroutines) -> Option<bool> {
+    let meaning_of = |id| threads.iter().find(|thread| thread.state.id == id).map(|thread| &thread.meaning);
+    let with_holders = |lock: Lock| {
+        let holds = |&(thread, share): &(ThreadId, u64)| {
+            meaning_of(thread).is_some_and(|it| !(it.lock() == Some(lock) && lock.is_only_a_claim(share)))
+        };
+        Some((lock, holders::of(lock)?.into_iter().filter(holds).map(|(thread, _)| thread).collect()))
+    };
+    // Every lock and scope is asked about, so that all get watched at once.
+    let holders = Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()).map(with_holders));
+    let meanings =
+        Vec::from_iter(threads.iter().map(|it| Some((it.state.id, it.whole_meaning(coroutines)?))));
+    let (mut holders, meanings) = (Option::from_iter(holders)?, Option::from_iter(meanings)?);
+    if !is_deadlock(&meanings, &holders) {
+        return Some(false);
+    }
+    for lock in threads.iter().filter(|it| it.wants_movable_guard()).filter_map(|it| it.meaning.lock()) {
+        let heir =
+            holders::possible_heirs(lock)?.into_iter().find(|&it| meaning_of(it) == Some(&Meaning::Idle));
+        holders.extend(heir.map(|heir| (lock, vec![heir])));
+    }
+    if is_deadlock(&meanings, &holders) {
+        return Some(true);
+    }
+    let why = "a node is in a deadlock, unless it has sent a lock's guard to a thread that idles";
+    _ = DOUBT.set(format!("{why}: {}", lines(threads).join("; ")));
+    None
+}
+
 /// The failure of a node that is [stuck](Kernel::is_stuck), if it is in a deadlock.
 ///
 /// # Safety
@@ -218,21 +280,12 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
     let waits_on_futex = |thread: &Waiter<'_>| {
         thread.meaning != Meaning::Finished && matches!(thread.state.wait, Some(Wait::Futex { .. }))
     };
-    WAS_BLIND.set(WAS_BLIND.get() || threads.iter().any(waits_on_futex) && executable::is_stripped());
-    let meanings =
-        BTreeMap::from_iter(threads.iter().map(|thread| (thread.state.id, thread.meaning.clone())));
-    let with_holders = |lock: Lock| {
-        let holds = |&(thread, share): &(ThreadId, u64)| {
-            meanings.get(&thread).is_some_and(|it| !(it.lock() == Some(lock) && lock.is_only_a_claim(share)))
-        };
-        Some((lock, holders::of(lock)?.into_iter().filter(holds).map(|(thread, _)| thread).collect()))
-    };
-    // It does not matter who holds what unless some thread idles. Every lock is asked about, so that all get watched at once.
-    let is_in_deadlock = || {
-        let wanted =
-            Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()).map(with_holders));
-        Option::from_iter(wanted).is_some_and(|wanted| is_deadlock(&meanings, &wanted))
-    };
+    if threads.iter().any(waits_on_futex) && executable::is_stripped() {
+        let why = "nothing could wake a node's threads, and a stripped build cannot tell whether that is a deadlock";
+        _ = DOUBT.set(why.into());
+    }
+    // It does not matter who holds what unless some thread idles.
+    let is_in_deadlock = || is_deadlock_beside_idlers(&threads, coroutines) == Some(true);
     let first = match wants_lock {
         Some(thread) if threads.iter().all(|thread| thread.meaning != Meaning::Idle) || is_in_deadlock() => {
             thread
@@ -257,7 +310,7 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
 fn waiting_for_locks_is_a_deadlock_unless_each_leads_only_to_idle_holders() {
     use Meaning::{End, Finished, Idle};
     let lock = |address| Lock { kind: Kind::Mutex, address, parking: Parking::default() };
-    let (wants, joins) = (|address| Meaning::Lock(lock(address)), |thread| End(Some(ThreadId(thread))));
+    let (wants, joins) = (|address| Meaning::Lock(lock(address)), |thread| End(vec![ThreadId(thread)]));
     // Threads and locks are numbered from zero.
     let judge = |threads: &[Meaning], holders: &[&[u32]]| {
         let holders = holders.iter().map(|threads| threads.iter().copied().map(ThreadId).collect());
@@ -268,7 +321,7 @@ fn waiting_for_locks_is_a_deadlock_unless_each_leads_only_to_idle_holders() {
     };
     assert!(judge(&[wants(0), Idle], &[&[0]]));
     assert!(judge(&[wants(0), Idle], &[&[0, 1]]));
-    assert!(judge(&[wants(0), End(None), Finished, Idle], &[&[1, 2]]));
+    assert!(judge(&[wants(0), End(Vec::new()), Finished, Idle], &[&[1, 2]]));
     assert!(judge(&[wants(0), Idle], &[&[]]));
     assert!(judge(&[wants(0), joins(0), Idle], &[&[1]]));
     assert!(judge(&[wants(1), wants(0), wants(2), Idle], &[&[0], &[1], &[3]]));

@@ -10,7 +10,7 @@ use std::mem::ManuallyDrop;
 use seedbed_format::{Failure, NodeId, Signal, VirtualTime};
 use seedbed_kernel::{Kernel, Role, Setup};
 use seedbed_sim::prefetch::{Depth, prefetch};
-use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program, Uncarried};
+use seedbed_sim::{Activation, HostedBoot, Input, Offer, Port, Process, Program, Uncarried};
 
 use super::boundary::Boundary;
 use super::current;
@@ -111,7 +111,12 @@ impl HostedBoot for SealedBoot {
     fn leave_run(&mut self) {
         if let (Some(kernel), false) = (&mut self.kernel, std::mem::replace(&mut self.has_left_run, true)) {
             LAST_READINGS.borrow_mut().insert(self.node, kernel.get_mut().now());
+            kernel.get_mut().leave_run();
         }
+    }
+
+    fn offer(&self) -> Offer {
+        self.kernel().map_or(Offer::NotMade, |kernel| kernel.offer())
     }
 
     fn prefetch(&self, depth: Depth) {

@@ -41,6 +41,20 @@ pub(super) fn section() -> Range<usize> {
     (&raw const __start_seedbed_state).addr()..(&raw const __stop_seedbed_state).addr()
 }
 
+/// The pages of that section, on which no other variable lies.
+pub(super) fn pages() -> Range<usize> {
+    /// It has no size, but aligns the section that it is in.
+    #[repr(align(4096))]
+    struct PageBreak;
+    #[unsafe(link_section = "seedbed_state")]
+    static mut BEFORE: PageBreak = PageBreak;
+    #[unsafe(link_section = ".bss")]
+    static mut AFTER: PageBreak = PageBreak;
+    std::hint::black_box([&raw const BEFORE, &raw const AFTER]);
+    let (Range { start, end }, page) = (section(), align_of::<PageBreak>());
+    start / page * page..end.next_multiple_of(page)
+}
+
 seal_state! {
     /// While set, the seal answers C library calls. The kernel reads this same byte to decide
     /// whether to trap a system call.

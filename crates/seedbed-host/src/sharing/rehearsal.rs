@@ -5,7 +5,7 @@
 //! show that there is no such table, since the node may have filled it before. A fresh process has filled none.
 
 use std::cell::{OnceCell, RefCell};
-use std::ffi::c_int;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,29 +13,32 @@ use seedbed_kernel::Kernel;
 use seedbed_sim::Setup;
 
 use super::budget;
+use crate::coroutines::with_coroutines;
 use crate::entry::{self, points};
 use crate::seal::current;
 use crate::seal::libc::{libc_state, startup};
 use crate::seal::memory::heap::Heap;
+use crate::seal::memory::stack::Continuation;
 use crate::seal::memory::statics::{self, Image};
-use crate::seal::memory::{malloc, map_keys, private};
+use crate::seal::memory::{layout, malloc, map_keys, private};
 use crate::seal::outside::outside_on;
-use crate::seal::state::{seal_state, unsealed};
-use crate::seal::stop;
+use crate::seal::state::seal_state;
 use crate::seal::traps::containment::{FAULT_ADDRESS, contain};
+use crate::seal::traps::writes::{self, WRITES_MAX};
 
 const HEAP_SIZE: usize = 4 << 30;
 const STACK_SIZE: usize = 8 << 20;
 const TABLES_SIZE: usize = 1 << 30;
 /// How long `prepare` may compute. The node's own says nothing, since it may have found its tables filled.
+/// A call that no node has made yet gets as long.
 const PREPARE_TIME_MAX: Duration = Duration::from_secs(2);
 /// A rehearsal may take this many times as long as the node's call, and the slack.
 const CALL_TIME_FACTOR: u32 = 10;
 const CALL_TIME_SLACK: Duration = Duration::from_millis(100);
 
 seal_state! {
-    /// The heap and the top of the stack that all rehearsals use.
-    static MEMORY: OnceCell<(Heap, usize)> = OnceCell::new();
+    /// The heap and the tops of the two stacks that all rehearsals use.
+    static MEMORY: OnceCell<(Heap, [usize; 2])> = OnceCell::new();
 }
 
 /// Why no call of a function is spared.
@@ -45,6 +48,7 @@ pub(super) enum Obstacle {
     FillsTable,
     ChangesStatic,
     WritesTable,
+    WritesArgument,
     Waits,
     NeedsNode,
 }
@@ -58,6 +62,7 @@ impl Obstacle {
             Self::WritesTable => {
                 "it writes to a table that has been prepared, if only to lock it or to count"
             }
+            Self::WritesArgument => "it writes to an argument, if only to lock it or to fill a cache",
             Self::Waits => "it has had to wait, as for another thread's lock",
             Self::NeedsNode => "it depends on a static that the node has set, or on a system call",
         }
@@ -67,11 +72,15 @@ impl Obstacle {
 /// The statics, the thread-locals and the kernel with which one function is rehearsed, once there are any.
 pub(super) struct Stage(RefCell<Option<Box<Process>>>);
 
+type Locks = RefCell<BTreeMap<usize, u8>>;
+
 struct Process {
     image: Image,
     kernel: RefCell<Kernel>,
     /// The heap of the constructors and of `prepare`, which a call may only read.
     tables: Range<usize>,
+    /// The bytes of statics that calls write to and leave as they were, with those values.
+    locks: Locks,
 }
 
 impl Stage {
@@ -79,23 +88,41 @@ impl Stage {
         Self(RefCell::new(None))
     }
 
-    /// Makes a call, which says whether its result is the known one, and which `took` a node this long.
-    /// After an obstacle the stage must not be used again.
+    /// Whether every static that a rehearsal has locked is, for the caller, as the rehearsal found it.
+    pub(super) fn are_locks_free(&self) -> bool {
+        self.0
+            .borrow()
+            .iter()
+            .all(|process| process.locks.borrow().iter().all(|(&at, &free)| byte_at(at) == free))
+    }
+
+    /// Makes a call, which says whether its result is the known one, and which `took` a node this long. If it `may_write` to
+    /// its arguments, the node's memory is read-only meanwhile. After an obstacle the stage must not be used again.
     pub(super) fn rehearse(
         &self,
         prepare: impl Fn(),
-        took: Duration,
+        took: Option<Duration>,
+        may_write: bool,
         call: impl Fn() -> bool,
     ) -> Result<(), Obstacle> {
-        let &(heap, stack_top) = MEMORY.get_or_init(|| {
+        let &(heap, [outer_top, stack_top]) = MEMORY.get_or_init(|| {
             budget::prepare();
-            (Heap::SIMULATOR.split_off(HEAP_SIZE), private::reserve_stack_in(Heap::SIMULATOR, STACK_SIZE).end)
+            (
+                Heap::SIMULATOR.split_off(HEAP_SIZE),
+                [(); 2].map(|()| private::reserve_stack_in(Heap::SIMULATOR, STACK_SIZE).end),
+            )
         });
         let mut process = self.0.borrow_mut();
         let is_new = process.is_none();
-        let Process { image, kernel, tables } = &mut **process.get_or_insert_with(|| {
+        let Process { image, kernel, tables, locks } = &mut **process.get_or_insert_with(|| {
             let tables = Heap::SIMULATOR.reserve_pages(TABLES_SIZE, 0);
-            Process { image: Image::default(), kernel: entry::kernel_of_no_node(0), tables }.into()
+            Process {
+                image: Image::default(),
+                kernel: entry::kernel_of_no_node(0),
+                tables,
+                locks: Locks::default(),
+            }
+            .into()
         });
         let run = || {
             if is_new {
@@ -107,22 +134,42 @@ impl Stage {
                     prepare();
                 });
             }
-            protect(tables, libc::PROT_READ);
-            budget::start(CALL_TIME_SLACK + took * CALL_TIME_FACTOR);
-            examine(heap, &call)
+            // SAFETY: a fault there ends the rehearsal.
+            unsafe { layout::protect(tables, libc::PROT_READ) };
+            budget::start(took.map_or(PREPARE_TIME_MAX, |took| CALL_TIME_SLACK + took * CALL_TIME_FACTOR));
+            examine(heap, locks, &call)
+        };
+        let nodes = if may_write { pages_of_node() } else { Vec::new() };
+        // The caller's stack may be among those pages, so this has another.
+        let guarded = || {
+            let mut result = None;
+            // SAFETY: the stacks are unused, and a fault ends the rehearsal.
+            unsafe {
+                Continuation::new().call_on(outer_top, &mut || {
+                    nodes.iter().for_each(|pages| layout::protect(pages, libc::PROT_READ));
+                    let outcome = std::hint::black_box(contain(stack_top, run));
+                    for pages in nodes.iter().chain([&*tables]) {
+                        layout::protect(pages, libc::PROT_READ | libc::PROT_WRITE);
+                    }
+                    result = outcome;
+                });
+            }
+            writes::finish();
+            result
         };
         // SAFETY: hooks do nothing during a rehearsal, so none nests. What is abandoned lies in the stage's own memory. An
         // argument that refers to a static finds that static's first value, and the call then fails or has another result.
         let result = entry::with_calls_to(kernel, || unsafe {
-            private::as_no_node(image, || outside_on(heap, || contain(stack_top, run)))
+            private::as_no_node(image, || outside_on(heap, guarded))
         });
         budget::stop();
-        protect(tables, libc::PROT_READ | libc::PROT_WRITE);
         result.unwrap_or_else(|| {
             current::IN_CONSTRUCTORS.set(false);
             super::hook::put_back();
             Err(if tables.contains(&FAULT_ADDRESS.get()) {
                 Obstacle::WritesTable
+            } else if nodes.iter().any(|pages| pages.contains(&FAULT_ADDRESS.get())) {
+                Obstacle::WritesArgument
             } else {
                 Obstacle::NeedsNode
             })
@@ -130,16 +177,20 @@ impl Stage {
     }
 }
 
-fn protect(pages: &Range<usize>, protection: c_int) {
-    // SAFETY: only the stage uses the pages, and a fault there ends its rehearsal.
-    if unsealed(|| unsafe { libc::mprotect(pages.start as _, pages.len(), protection) }) != 0 {
-        stop::die("the attempt has more mappings than this machine's `vm.max_map_count` allows");
-    }
+/// The running node's heap and stacks.
+fn pages_of_node() -> Vec<Range<usize>> {
+    let stacks = with_coroutines(|all| Vec::from_iter(all.iter().map(|(_, thread)| thread.stack.clone())));
+    private::pages_of_running().chain(stacks.into_iter().flatten()).collect()
+}
+
+fn byte_at(address: usize) -> u8 {
+    // SAFETY: it is in one of the executable's statics.
+    unsafe { (address as *const u8).read_volatile() }
 }
 
 /// Accepts a call that changes no static. It also accepts one that sets statics once and at no cost, as a cache of the
 /// processor's features does. The cost is whatever that call uses up beyond what the next one does.
-fn examine(heap: Heap, call: impl Fn() -> bool) -> Result<(), Obstacle> {
+fn examine(heap: Heap, locks: &Locks, call: impl Fn() -> bool) -> Result<(), Obstacle> {
     let changed_words = || {
         libc_state::clear_errno();
         statics::changed_words()
@@ -147,23 +198,29 @@ fn examine(heap: Heap, call: impl Fn() -> bool) -> Result<(), Obstacle> {
     let measure = || {
         let (live, requests, blocks) = (heap.live(), malloc::REQUESTS.get(), points::BLOCKS_OUTSIDE.get());
         let calls = entry::CONTAINED_CALLS.get();
+        writes::watch();
         let (is_alike, keys, entropy) = outside_on(heap, || (call(), map_keys::get(), current::random()));
+        let written = writes::finish();
         match (is_alike && entry::CONTAINED_CALLS.get() == calls, heap.live() == live) {
             (_, false) => Err(Obstacle::KeepsMemory),
             (false, _) => Err(Obstacle::NeedsNode),
             _ => {
-                Ok((malloc::REQUESTS.get() - requests, points::BLOCKS_OUTSIDE.get() - blocks, keys, entropy))
+                let blocks = points::BLOCKS_OUTSIDE.get() - blocks;
+                Ok(((malloc::REQUESTS.get() - requests, blocks, keys, entropy), written))
             }
         }
     };
-    let (before, cost, after) = (changed_words(), measure()?, changed_words());
-    if *before == *after {
-        Ok(())
-    } else if measure()? != cost {
-        Err(Obstacle::FillsTable)
-    } else if *changed_words() != *after {
-        Err(Obstacle::ChangesStatic)
-    } else {
-        Ok(())
+    let (before, (cost, mut written), after) = (changed_words(), measure()?, changed_words());
+    if *before != *after {
+        let next_cost;
+        (next_cost, written) = measure()?;
+        if next_cost != cost {
+            return Err(Obstacle::FillsTable);
+        }
     }
+    if *changed_words() != *after || written.len() == WRITES_MAX {
+        return Err(Obstacle::ChangesStatic);
+    }
+    Heap::SIMULATOR.during(|| locks.borrow_mut().extend(written.iter().map(|&at| (at, byte_at(at)))));
+    Ok(())
 }

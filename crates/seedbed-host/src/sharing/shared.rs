@@ -1,12 +1,14 @@
 //! What [`share!`](crate::share) does with a call of the user's function.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::thread::LocalKey;
 use std::time::Duration;
 
 use super::budget;
 use super::hook::{Hook, differ, may_point_into_a_node};
 use super::input::Input;
+use super::outlines::Outlines;
 use super::rehearsal::{Obstacle, Stage};
 use super::switch::IS_ON;
 use super::table::Table;
@@ -24,6 +26,7 @@ pub struct Shared<R> {
     /// Each comes with the time that its call took, until that call has been rehearsed.
     results: Table<(R, Option<Duration>)>,
     stage: Stage,
+    outlines: RefCell<Outlines>,
     /// What each thread runs before its first call.
     prepare: fn(),
 }
@@ -35,8 +38,13 @@ impl<R: Copy + PartialEq> Shared<R> {
     /// # Safety
     /// It must be a static in the seal's section.
     pub const unsafe fn new(prepare: fn()) -> Self {
-        // SAFETY: the caller's promise.
-        Self { results: unsafe { Table::new() }, stage: Stage::new(), prepare }
+        Self {
+            // SAFETY: the caller's promise.
+            results: unsafe { Table::new() },
+            stage: Stage::new(),
+            outlines: RefCell::new(Outlines::new()),
+            prepare,
+        }
     }
 
     /// Prepares the running thread, whether sharing is on or off, unless its flag says that this has been done.
@@ -47,25 +55,37 @@ impl<R: Copy + PartialEq> Shared<R> {
         }
     }
 
-    /// Answers a call that has these `inputs`.
-    pub fn call<I: Input>(&self, hook: &Hook, inputs: impl Fn() -> I, real: impl Fn() -> R) -> R {
+    /// Answers a call that has these `inputs`, and whose arguments lie in these bytes.
+    pub fn call<I: Input>(
+        &self,
+        hook: &Hook,
+        arguments: &[Range<u64>],
+        inputs: impl Fn() -> I,
+        real: impl Fn() -> R,
+    ) -> R {
         if !is_sealed() || is_contained() {
             return real();
         }
         let (is_known, permit) = (Cell::new(false), Permit::of_caller());
         let look_up = || {
             hook.obstacle.get().is_none().then_some(())?;
+            let rehearse = |took, call: &dyn Fn() -> bool| {
+                // A rehearsal runs constructors itself.
+                (!IN_CONSTRUCTORS.get()).then_some(())?;
+                let rehearsed = self.stage.rehearse(self.prepare, took, !I::IS_PLAIN, call);
+                rehearsed.map_err(|obstacle| hook.obstacle.set(Some(obstacle))).ok()
+            };
+            if !I::IS_PLAIN && (IN_CONSTRUCTORS.get() || self.outlines.borrow_mut().add(arguments)) {
+                rehearse(None, &|| (real(), true).1)?;
+            }
             let (result, unrehearsed) = self.results.get(&inputs())?;
             is_known.set(true);
             (!is_another_thread_at_work()).then_some(())?;
-            if let Some(took) = unrehearsed {
-                // A rehearsal runs constructors itself.
-                (!IN_CONSTRUCTORS.get()).then_some(())?;
-                let rehearsed = self.stage.rehearse(self.prepare, took, || !differ(real(), result));
-                rehearsed.map_err(|obstacle| hook.obstacle.set(Some(obstacle))).ok()?;
+            if unrehearsed.is_some() {
+                rehearse(unrehearsed, &|| !differ(real(), result))?;
                 self.results.insert(&inputs(), (result, None));
             }
-            Some(result)
+            self.stage.are_locks_free().then_some(result)
         };
         let compute = || {
             // The scenario's calls run on the simulator's heap, where the hooks keep memory too.

@@ -209,11 +209,12 @@ impl Kernel {
         if host.port().is_some_and(|port| port.conditions().has_backlog) {
             return None;
         }
-        let Self { threads, now, .. } = self;
+        let Self { threads, now, busy, .. } = self;
         let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);
         let other = threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding);
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
+        busy.begin_slice(threads.running);
         Some(threads.running)
     }
 

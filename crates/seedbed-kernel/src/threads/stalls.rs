@@ -14,6 +14,7 @@ impl Threads {
 impl Kernel {
     /// Suspends the running thread until an input ends its stall, and returns it.
     pub fn stall_running_thread(&mut self) -> ThreadId {
+        self.busy.stall(self.threads.running);
         self.threads.block(Wait::Stall, None);
         self.threads.running
     }
@@ -26,6 +27,7 @@ impl Kernel {
             return false;
         }
         if threads.all.iter().any(|(_, thread)| thread.wait == Some(Wait::Stall)) {
+            self.busy.stall(threads.running);
             threads.block(Wait::EndOfAnyStall, None);
         } else {
             threads.yield_running(self.now);

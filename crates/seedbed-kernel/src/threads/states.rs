@@ -21,7 +21,7 @@ pub struct ThreadState<'a> {
 
 /// Whether something other than the node's own threads can make the object ready.
 fn hears_from_outside(object: &Object) -> bool {
-    matches!(object, Object::Inet(_) | Object::Link | Object::Timer(_))
+    object.hears_from_others() || matches!(object, Object::Timer(_))
 }
 
 impl Kernel {

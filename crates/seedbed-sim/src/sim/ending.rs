@@ -109,7 +109,7 @@ impl<L: Launch> Sim<L> {
                 self.world.let_loop_run_out(node);
             }
         }
-        if let Some(&node) = self.world.turns.busy_loops.never_left().intersection(&suspects).next() {
+        if let Some(node) = self.world.turns.busy_loops.convict(&suspects) {
             self.world.fail(Failure {
                 check: Failure::NO_ESCAPE.into(),
                 cause: crate::local_nodes::ENDLESS_LOOP.into(),
@@ -123,6 +123,13 @@ impl<L: Launch> Sim<L> {
             });
         }
         self.proceed()
+    }
+
+    fn undecided_loop(&self) -> Option<String> {
+        let name = self.view().name(self.world.turns.busy_loops.undecided?);
+        Some(format!(
+            "{name} was stopped in a busy loop, which only a command or a datagram could have ended; make the loop sleep, or wait for its input"
+        ))
     }
 
     fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {
@@ -159,7 +166,7 @@ impl<L: Launch> Sim<L> {
         coverage.unheard = unheard.iter().map(|each| (each.kind.clone(), each.count)).collect();
         // Failures stand, but the run has not shown what its nodes would do with traffic that they missed.
         if let (None | Some(Conclusion::Failed(_)), Some(doubt)) =
-            (&self.world.conclusion, self.world.network.unheard.doubt())
+            (&self.world.conclusion, self.world.network.unheard.doubt().or_else(|| self.undecided_loop()))
         {
             self.world.conclusion = Some(Conclusion::Unfinished(doubt));
         }

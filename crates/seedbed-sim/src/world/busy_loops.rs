@@ -1,6 +1,6 @@
 //! Nodes in a busy loop that has lasted so long that it may be endless.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::NodeId;
 
@@ -15,6 +15,10 @@ pub(crate) struct BusyLoops {
     /// Those that have ever been in one, and those that have ever left one by themselves.
     entered: BTreeSet<NodeId>,
     left: BTreeSet<NodeId>,
+    /// For each node that has been stopped in one, whether an input might have ended it every time.
+    was_listening: BTreeMap<NodeId, bool>,
+    /// A node of which the run therefore cannot tell whether its loop was endless.
+    pub undecided: Option<NodeId>,
 }
 
 impl BusyLoops {
@@ -35,10 +39,22 @@ impl BusyLoops {
 
     /// Finds out whether a node that will not run again would have left its loop, if it is in one and has never left one.
     pub(super) fn run_out(&mut self, node: NodeId, processes: &mut dyn Nodes, host: &mut dyn Host) {
-        if self.spinning.remove(&node) && !self.left.contains(&node) && processes.leaves_its_loop(node, host)
-        {
-            self.left.insert(node);
+        if self.spinning.remove(&node) && !self.left.contains(&node) {
+            match processes.leaves_its_loop(node, host) {
+                Some(true) => _ = self.left.insert(node),
+                answer => *self.was_listening.entry(node).or_insert(true) &= answer.is_none(),
+            }
         }
+    }
+
+    /// The first of the `suspects` whose loop was endless. Notes any of which that is unknown.
+    pub fn convict(&mut self, suspects: &BTreeSet<NodeId>) -> Option<NodeId> {
+        let (undecided, endless): (Vec<_>, Vec<_>) = self
+            .never_left()
+            .intersection(suspects)
+            .partition(|node| self.was_listening.get(node) == Some(&true));
+        self.undecided = undecided.first().copied();
+        endless.first().copied()
     }
 }
 

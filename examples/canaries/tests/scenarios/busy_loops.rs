@@ -7,7 +7,7 @@ use std::{hint, thread};
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link, Signal, Tokio, TokioNode, micros};
-use seedbed_format::log::{Filter, What};
+use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::schedule::{Decision, Point, Stall};
 use seedbed_format::{Attempt, Choices, Conclusion, Schedule};
 
@@ -270,4 +270,72 @@ fn a_spin_takes_as_long_as_it_would_on_linux(sim: &mut Sim<Blocking<Poller>>) ->
         sim.wait(event!(()).on(node)).within(millis(limit))?;
     }
     Ok(())
+}
+
+/// Yields until another task has had the input that its configuration names.
+struct Listener;
+
+impl TokioNode for Listener {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    async fn run(input: String, link: Link<Self>) {
+        let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
+        let listener = tokio::spawn(async move {
+            match input.as_str() {
+                "command" => link.command().await,
+                "datagram" => drop(socket.recv(&mut []).await),
+                "readiness" => drop(socket.readable().await),
+                "thread" => drop(tokio::task::spawn_blocking(move || link.blocking_command()).await),
+                _ => std::future::pending().await,
+            }
+        });
+        while !listener.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        std::future::pending().await
+    }
+}
+
+#[seedbed::scenario(params(input = ""), faults = [preempt])]
+fn killed_while_listening(sim: &mut Sim<Tokio<Listener>>) -> Outcome {
+    let input = sim.param("input")?;
+    let ada = sim.start("ada", input);
+    sim.run_for(millis(300))?;
+    sim.kill(ada);
+    sim.run_for(millis(1))
+}
+
+fn listen(input: &str, decisions: Vec<Decision>) -> (Conclusion, Vec<Entry>) {
+    let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
+    let attempt = Attempt::new(run("killed_while_listening", &[("input", input)]), choices);
+    let mut log = Vec::new();
+    let ending =
+        runner().attempt(&Attempt { log: Some(Filter::default()), ..attempt }, |entry| log.push(entry));
+    (ending.unwrap().conclusion, log)
+}
+
+#[test]
+fn a_stopped_loop_that_an_input_might_have_ended_neither_fails_nor_passes() {
+    for input in ["command", "datagram", "readiness", "thread"] {
+        let attempt = Attempt::new(
+            run("killed_while_listening", &[("input", input)]),
+            Choices::Recorded(Schedule::default()),
+        );
+        let why = runner().attempt(&attempt, drop).expect_err(input).to_string();
+        assert!(why.contains("ada was stopped in a busy loop"), "{input}: {why}");
+    }
+}
+
+#[test]
+fn a_stall_does_not_end_an_endless_loop() {
+    let (conclusion, log) = listen("nothing", Vec::new());
+    assert_eq!(conclusion.failure().unwrap().check, "no-escape");
+    let turn = log.iter().rfind(|entry| matches!(entry.what, What::Timer { .. })).unwrap();
+    let stall = Stall { point: Point::Call, nth: 5, duration: secs(1) };
+    let (conclusion, log) =
+        listen("nothing", vec![Decision::Stall { node: turn.node.unwrap(), event: turn.id, stall }]);
+    assert!(log.iter().any(|entry| matches!(entry.what, What::Stall { .. })));
+    assert_eq!(conclusion.failure().expect("it still fails").check, "no-escape");
 }

@@ -216,7 +216,7 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("keepers", &[]));
     events(&mut runner, &run("keepers", &[("prepared", "true")]));
     events(&mut runner, &run("early_readers", &[]));
-    for case in ["0", "locked", "cells", "addresses"] {
+    for case in ["0", "locked", "cells", "addresses", "argument"] {
         events(&mut runner, &run("table_users", &[("case", case)]));
     }
     let mut warnings = uncalled.warnings();
@@ -597,6 +597,41 @@ fn read_cell(key: usize) -> usize {
     black_box(cell(key))
 }
 
+#[derive(Default)]
+struct Record {
+    key: usize,
+    inline: OnceLock<usize>,
+    boxed: Box<OnceLock<usize>>,
+}
+
+impl Record {
+    /// It has no cache for key 2.
+    fn digest(&self) -> usize {
+        let cache = [&self.inline, &self.boxed].get(self.key).copied();
+        cache.map_or_else(|| costly(self.key), |cache| *cache.get_or_init(|| costly(self.key)))
+    }
+}
+
+#[inline(never)]
+fn verify(record: &Record) -> usize {
+    eprintln!("verifying");
+    black_box(record.digest())
+}
+
+/// The first `filled` of its twelve records have been digested before they are verified.
+fn verify_records(key: usize, filled: usize) {
+    for number in 0..12 {
+        let record = black_box(Record { key, ..Record::default() });
+        black_box((
+            (number < filled).then(|| record.digest()),
+            verify(&record),
+            verify(&record),
+            record.digest(),
+        ));
+    }
+}
+
+seedbed::share!(verify => fn(record: &Record) -> usize, inputs = record.key);
 seedbed::share!(reduce => fn(way: usize) -> usize);
 seedbed::share!(scratch => fn(key: usize) -> usize);
 seedbed::share!(read_locked => fn(key: usize) -> usize);
@@ -633,6 +668,16 @@ impl BlockingNode for TableUser {
                 let table = LOCKED.lock().unwrap();
                 black_box(table.to_vec())[key]
             }),
+            "sleeper" => {
+                each_key(read_locked);
+                std::thread::spawn(|| LOCKED.lock().map(|_held| std::thread::sleep(millis(10))).unwrap());
+                std::thread::sleep(millis(1));
+                each_key(read_locked);
+            }
+            "argument" => verify_records(0, 0),
+            "filled-argument" => verify_records(0, 10),
+            "filled-box" => verify_records(1, 10),
+            "no-cache" => verify_records(2, 0),
             "lazy" => at_once(read_lazy, |key| *LAZY[key]),
             "memo" => at_once(|key| shared_row(key as u8), |key| row(key as u8 + 5)),
             "cells" => each_key(|key| read_cell(key) + cell(key)),
@@ -690,4 +735,28 @@ fn a_function_that_writes_to_its_prepared_table_is_named_and_not_shared() {
 #[test]
 fn the_addresses_in_a_prepared_table_do_not_depend_on_which_calls_were_spared() {
     assert_eq!(use_tables("addresses", "false", 1), "");
+}
+
+#[test]
+fn a_shared_function_waits_for_a_thread_that_sleeps_with_its_lock() {
+    assert!(use_tables("sleeper", "false", 1).contains("has had to wait"));
+}
+
+#[test]
+fn a_function_that_fills_a_cache_in_its_argument_is_named_and_not_shared() {
+    for case in ["argument", "filled-argument", "filled-box"] {
+        let warning = use_tables(case, "false", 1);
+        assert!(
+            warning.contains("`verify`") && warning.contains("writes to an argument"),
+            "{case}: {warning}"
+        );
+    }
+}
+
+/// One of the 120 calls has a new input, and three check the hook.
+#[test]
+fn a_function_that_only_reads_such_an_argument_is_shared() {
+    let mut runner = runner();
+    let trace = runner.run(&run("table_users", &[("case", "no-cache")])).unwrap().trace;
+    assert_eq!(runner.replay(&trace, Which::Original).unwrap().output.matches("verifying").count(), 4);
 }

@@ -15,6 +15,7 @@ use super::allocator_counters;
 use super::layout::{self, Stripes};
 use crate::seal::state::seal_state;
 use crate::seal::stop;
+use crate::seal::traps::probe;
 
 const HEADER: usize = size_of::<usize>();
 const ALIGNMENT: usize = 16;
@@ -122,6 +123,12 @@ impl Heap {
     pub(crate) fn live(self) -> usize {
         // SAFETY: see the module's invariants.
         unsafe { self.0.as_ref() }.live
+    }
+
+    /// Where its next block would begin, if that fitted in no stripe.
+    pub(super) fn reserve_start(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.reserve.start
     }
 
     /// Prefetches the count that [`live`](Self::live) reads.
@@ -286,6 +293,15 @@ impl Block {
         unsafe { *(self.start as *mut usize) = state.free[self.class] };
         state.free[self.class] = self.start;
     }
+}
+
+/// The bytes of the block that begins at `address`, which may be any number. The block may have been freed.
+pub(crate) fn block_at(address: u64) -> Option<Range<u64>> {
+    let is_ours =
+        |address: u64| layout::ALL.contains(&(address as usize)) && address.is_multiple_of(ALIGNMENT as u64);
+    let header: u64 = is_ours(address).then(|| probe::read(address - HEADER as u64))?;
+    let (heap, class) = (header & ((1 << ADDRESS_BITS) - 1), (header >> ADDRESS_BITS) as usize);
+    (is_ours(heap) && class < CLASSES).then(|| address..address + (size_of_class(class) - HEADER) as u64)
 }
 
 /// Sets the attempt's memory limit.

@@ -11,8 +11,9 @@ use std::ops::Range;
 use seedbed_format::NodeId;
 
 use crate::seal::state::unsealed;
+use crate::seal::stop;
 
-pub(super) const PAGE: usize = 4096;
+pub(crate) const PAGE: usize = 4096;
 const HUGE_PAGE: usize = 2 << 20;
 /// The size of every stack.
 const STACK: usize = 7 << 20;
@@ -227,6 +228,24 @@ fn map(range: Range<usize>) -> io::Result<()> {
     if at.addr() == range.start { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// The pages that `range` touches.
+pub(crate) fn pages_of(range: Range<usize>) -> Range<usize> {
+    range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE)
+}
+
+/// Changes what may be done with mapped pages.
+///
+/// # Safety
+/// Whatever faults there meanwhile must be abandoned, or let through.
+pub(crate) unsafe fn protect(pages: &Range<usize>, protection: c_int) {
+    // SAFETY: the caller's promise.
+    let call =
+        || unsafe { syscalls::syscall!(syscalls::Sysno::mprotect, pages.start, pages.len(), protection) };
+    if unsealed(call).is_err() {
+        stop::die("the attempt has more mappings than this machine's `vm.max_map_count` allows");
+    }
+}
+
 /// Asks for or against huge pages. A kernel that declines is only slower.
 fn advise(range: Range<usize>, advice: c_int) {
     // SAFETY: neither advice changes any contents.
@@ -244,7 +263,7 @@ pub(super) unsafe fn discard(range: Range<usize>) {
 }
 
 /// What is left of `range` on each side of `hole`.
-pub(super) fn without(
+pub(crate) fn without(
     range: Range<usize>,
     hole: &Range<usize>,
 ) -> impl Iterator<Item = Range<usize>> + use<> {

@@ -10,7 +10,7 @@ use std::ptr::NonNull;
 use seedbed_format::NodeId;
 
 use super::heap::{self, Heap};
-use super::layout::{AddressSpace, PAGE, Region};
+use super::layout::{self, AddressSpace, PAGE, Region};
 use super::mappings::Mappings;
 use super::statics::{self, Image};
 use super::thread_record::Record;
@@ -159,6 +159,18 @@ pub(crate) unsafe fn as_no_node<R>(image: &mut Image, code: impl FnOnce() -> R) 
     float_mode.install();
     RUNNING.set(running);
     result
+}
+
+/// Mapped pages that include the running node's heap and the stack on which its turns start. Others' heaps are among them.
+pub(crate) fn pages_of_running() -> impl Iterator<Item = Range<usize>> {
+    let both = with_running(|running| {
+        let [rest_of_heap, ..] = running.space.parts();
+        [
+            Region::NODES.stack().start..Region::NODES.heap().end,
+            rest_of_heap.start..running.heap.reserve_start(),
+        ]
+    });
+    both.into_iter().flatten().map(layout::pages_of)
 }
 
 /// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].

@@ -14,6 +14,7 @@ pub(crate) mod processor;
 pub(crate) mod profile;
 pub(crate) mod spins;
 pub(super) mod vdso;
+pub(crate) mod writes;
 
 use std::ffi::{c_int, c_ulong, c_void};
 use std::{mem, ptr};
@@ -45,6 +46,7 @@ pub(super) fn prepare() -> Vec<Guard> {
     // SAFETY: the memory is leaked.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
     probe::prepare();
+    writes::prepare();
     // These two may suspend their thread, so they stay on its stack.
     handle(libc::SIGSYS, on_system_call, 0);
     handle(libc::SIGILL, on_illegal_instruction, 0);
@@ -162,6 +164,12 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     }
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
+    let flags = &mut registers[libc::REG_EFL as usize];
+    if signal == libc::SIGSEGV && writes::take_fault(address, flags)
+        || signal == libc::SIGTRAP && writes::take_step(flags)
+    {
+        return;
+    }
     if signal == libc::SIGSEGV && mapped_files::let_store(address) {
         if probe::IS_PROBING.get() {
             mapped_files::CALL_STORES.update(|count| count + 1);

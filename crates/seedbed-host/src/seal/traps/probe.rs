@@ -35,6 +35,14 @@ pub(crate) unsafe fn probe(mut code: impl FnMut()) -> bool {
     IS_PROBING.replace(false)
 }
 
+/// The plain numbers that lie at an address, or their default if it is not mapped.
+pub(crate) fn read<T: Copy + Default>(address: u64) -> T {
+    let mut value = T::default();
+    // SAFETY: it only reads plain numbers.
+    unsafe { probe(|| value = (address as *const T).read_unaligned()) };
+    value
+}
+
 /// Abandons the probe that is under way, if one is.
 pub(crate) fn give_up() {
     if IS_PROBING.replace(false) {

@@ -12,7 +12,10 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 25] = [
+const DEADLOCKS: [(&str, Main, &str); 28] = [
+    ("scope-beside-an-idler", |link| (idle(), scoped_under_lock(link)).1, "its scoped threads"),
+    ("inner-scope", |link| nested_scopes(link, true), "its scoped threads"),
+    ("map-twice", |link| map_entry_taken_twice(link, false), "thread main waits for a lock"),
     ("handed-rwlock", handed_rwlock_taken_twice, "thread main waits for a lock"),
     ("in-used-memory", taken_twice_in_used_memory, "thread main waits for a lock"),
     ("beside-a-reader", upgraded_beside_a_reader, "thread main waits for a lock"),
@@ -68,7 +71,9 @@ const DEADLOCKS: [(&str, Main, &str); 25] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 15] = [
+const IDLERS: [(&str, Main); 17] = [
+    ("idler-in-scope", idler_scoped_under_lock),
+    ("outer-scope", |link| nested_scopes(link, false)),
     ("worked-pool", worked_parking_pool),
     ("mixed-guards", mixed_guards),
     ("gate-in-used-memory", gate_in_used_memory),
@@ -87,7 +92,8 @@ const IDLERS: [(&str, Main); 15] = [
 ];
 
 pub fn programs() -> impl Iterator<Item = (&'static str, Main)> {
-    let failing: [(_, Main); 2] = [
+    let failing: [(_, Main); 3] = [
+        ("sent-guard", |link| map_entry_taken_twice(link, true)),
         ("panic", |_| thread::spawn(|| panic!("as planned")).join().unwrap()),
         ("overflow", |_| thread::spawn(|| recurse().to_string()).join().unwrap()),
     ];
@@ -399,6 +405,49 @@ fn idler_joined_under_lock(link: ProgramLink) -> String {
     let join = move || format!("{:?}", handle.lock().unwrap().take().map(thread::JoinHandle::join));
     thread::spawn(join.clone());
     join()
+}
+
+/// The thread that wants the lock is not of the scope.
+fn idler_scoped_under_lock(link: ProgramLink) -> String {
+    static GATE: Mutex<()> = Mutex::new(());
+    let _closed = GATE.lock();
+    thread::scope(|scope| {
+        thread::spawn(|| drop(GATE.lock()));
+        scope.spawn(move || _ = scope.spawn(move || idle_for_good(link)));
+    });
+    unreachable!("a thread never ends")
+}
+
+/// Holds a lock until the end of the inner of two scopes. A thread of one wants the lock, and one of the other idles.
+fn nested_scopes(link: ProgramLink, inner_wants_it: bool) -> String {
+    let lock = Mutex::new(());
+    let work = |wants_it| if wants_it { format!("{:?}", lock.lock()) } else { idle_for_good(link) };
+    thread::scope(|outer| {
+        let _held = lock.lock();
+        thread::scope(|inner| {
+            inner.spawn(|| work(inner_wants_it));
+            outer.spawn(|| work(!inner_wants_it));
+        });
+    });
+    unreachable!("a thread never ends")
+}
+
+/// The first guard goes to an idle thread, or stays here.
+fn map_entry_taken_twice(link: ProgramLink, is_sent: bool) -> String {
+    let map = &*Box::leak(Box::new(dashmap::DashMap::<u8, u8>::from_iter([(1, 1)])));
+    let (sender, guards) = mpsc::channel();
+    thread::spawn(move || drop((guards.recv(), idle_for_good(link))));
+    thread::sleep(seedbed::millis(1));
+    let mut guard = map.get_mut(&1);
+    guard.take_if(|_| is_sent).into_iter().for_each(|guard| sender.send(guard).unwrap());
+    format!("{:?}", map.insert(1, 2))
+}
+
+#[test]
+fn a_guard_that_may_have_been_sent_to_an_idle_thread_leaves_the_run_undecided() {
+    let judged = runner().run(&program("sent-guard", 1)).unwrap();
+    assert_eq!(judged.verdict.outcome, seedbed_format::RunOutcome::Inconclusive);
+    assert!(judged.unfinished[0].contains("thread main waits for a lock"), "{:?}", judged.unfinished);
 }
 
 /// The workers hand the lock to each other for a while, before one idles with it.

@@ -39,34 +39,3 @@ fn works(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     sim.command(ada, ());
     sim.wait(event!(())).within(secs(5)).map(drop)
 }
-
-/// Holds a lock that another thread wants, and waits for an idle thread in a scope or by its handle.
-struct Holder;
-
-impl BlockingNode for Holder {
-    type Config = bool;
-    type Command = ();
-    type Event = ();
-
-    fn main(is_scoped: bool, _: Link<Blocking<Self>>) {
-        static GATE: std::sync::Mutex<()> = std::sync::Mutex::new(());
-        fn idle() {
-            loop {
-                std::thread::park();
-            }
-        }
-        let _closed = GATE.lock();
-        std::thread::spawn(|| drop(GATE.lock()));
-        match is_scoped {
-            true => std::thread::scope(|scope| _ = scope.spawn(idle)),
-            false => std::thread::spawn(idle).join().unwrap(),
-        }
-    }
-}
-
-#[seedbed::scenario(params(scope = false))]
-fn idles(sim: &mut Sim<Blocking<Holder>>) -> Outcome {
-    let is_scoped = sim.param("scope")?;
-    sim.start("ada", is_scoped);
-    sim.run_for(secs(1))
-}

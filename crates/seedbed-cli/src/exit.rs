@@ -62,7 +62,7 @@ fn is_bad_fleet_input(cause: &(dyn std::error::Error + 'static)) -> bool {
     let refused = matches!(
         cause.downcast_ref(),
         Some(
-            ClientError::Rejected(Rejection::Refused(_) | Rejection::BadBuild(_))
+            ClientError::Rejected(Rejection::Refused(_) | Rejection::BadBuild(_) | Rejection::Memory(_))
                 | ClientError::Pack(_)
                 | ClientError::Refused(_)
         )

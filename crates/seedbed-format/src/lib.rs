@@ -64,7 +64,7 @@ pub use setting::{Seeds, Setting, SettingError};
 pub use signal::{Exit, Signal};
 pub use stored::StoredSchedule;
 pub use suggest::{suggest, suggest_scenario};
-pub use suite::{KnownFailure, KnownFailures, Suite, SuiteError};
+pub use suite::{KnownFailure, KnownFailures, Suite, SuiteError, Table, Tables};
 pub use trace::{Evidence, LogSummary, RaisedLimits, Trace};
 pub use unheard::Unheard;
 pub use until::Until;

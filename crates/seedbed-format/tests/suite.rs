@@ -180,3 +180,11 @@ fn a_mistake_in_a_matrix_is_named() {
         assert!(error.contains(complaint), "{error}");
     }
 }
+
+#[test]
+fn a_tables_limits_must_be_a_time_and_a_number_of_mebibytes() {
+    for line in ["wall_limit = '0s'", "wall_limit = 'soon'", "memory_limit = '8GB'", "memory_limit = 0"] {
+        let key = line.split(' ').next().unwrap();
+        assert!(mistake("strategy = \"pct\"", line).contains(&format!("bad `{key}`")), "{line}");
+    }
+}

@@ -27,13 +27,14 @@ impl Tally {
             count => format!(", {} known", grouped(count)),
         };
         format!(
-            "{}: {} passed, {} failed{cut_short}{known}, {} diverged{in_audits}, {} inconclusive, {} pending",
+            "{}: {} passed, {} failed{cut_short}{known}, {} diverged{in_audits}, {} inconclusive, {} pending{}",
             counted(self.planned, "run"),
             grouped(totals.pass),
             grouped(totals.fail - self.known_runs()),
             grouped(self.diverged()),
             grouped(totals.inconclusive),
             grouped(self.pending()),
+            self.left_out_clause(),
         )
     }
 

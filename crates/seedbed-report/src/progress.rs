@@ -52,7 +52,7 @@ impl Progress {
 
     pub fn update(&mut self, tally: &Tally) {
         let totals = tally.totals;
-        self.bar.set_length(tally.planned);
+        self.bar.set_length(totals.done() + tally.pending());
         self.bar.set_position(totals.done());
         // Audits are worth a mention only once they are all that is left to wait for.
         let audits = if tally.pending() == 0 { tally.audits.pending } else { 0 };

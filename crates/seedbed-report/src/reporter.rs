@@ -126,6 +126,16 @@ impl Reporter {
         self.tally.stop_early();
     }
 
+    /// See [`Tally::not_started`].
+    pub fn not_started(&mut self, runs: u64) {
+        self.tally.not_started(runs);
+    }
+
+    /// See [`Tally::stopped_by`].
+    pub fn stopped_by(&mut self, limit: &'static str) {
+        self.tally.stopped_by(limit);
+    }
+
     /// See [`Tally::audits`].
     pub fn audits(&mut self, audits: Audits) {
         self.tally.audits(audits);

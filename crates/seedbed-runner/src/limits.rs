@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use seedbed_format::protocol::Limits;
+use seedbed_format::protocol::{Limits, Usage};
 use seedbed_format::{Attempt, RaisedLimits, Trace, Until};
 
 use crate::{Error, Runner};
@@ -22,6 +22,11 @@ fn memory_for(attempt: &Attempt, limit: u64) -> u64 {
 }
 
 impl Runner {
+    /// What the attempts have used since the last call, or since the latest run began.
+    pub fn take_usage(&mut self) -> Usage {
+        std::mem::take(&mut self.usage)
+    }
+
     /// The limits on an attempt.
     pub(crate) fn limits(&self, attempt: &Attempt) -> Limits {
         let scenario = &attempt.run.scenario;

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
+use seedbed_fleet::protocol::sweeps::TooLittleMemory;
+use seedbed_format::protocol::Limits;
 use seedbed_format::{Plan, RaisedLimits, RunOutcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Subject, Tally, say};
 use seedbed_runner::Build;
@@ -95,10 +97,13 @@ impl<'a> Following<'a> {
         let folder = self.files.as_ref().and_then(|files| files.folder.for_reports());
         let output = Output { sweep: Some(self.id.to_string()), json: self.json, folder };
         self.reporter.get_or_insert_with(|| {
-            let limits = RaisedLimits::new(spec.wall_limit, spec.memory_limit);
+            let limits = highest_limits(spec);
             let subject =
                 Subject { limits, ..subject(spec.submission_time(), spec.build, &spec.provenance, plan) };
-            Reporter::start(Tally::new(plan.len()).with_known(*spec.known.clone()), output).about(subject)
+            let tally = Tally::new(plan.len()).with_known(*spec.known.clone());
+            let tally =
+                if spec.time_limit.is_some() { tally.with_tables(spec.tables.clone()) } else { tally };
+            Reporter::start(tally, output).about(subject)
         });
     }
 
@@ -114,7 +119,7 @@ impl<'a> Following<'a> {
             files.folder.remove_other_builds(sweep.spec.build)?;
         }
         let mut follower = Follower::new(self.id, until);
-        let mut had_workers_at = Some(Instant::now());
+        let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
         while let Some(update) = follower.next(client).await? {
             let artifacts = match &mut self.files {
                 Some(files) => files.save_artifacts(client, &update).await?,
@@ -129,6 +134,13 @@ impl<'a> Following<'a> {
                     0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
                     _ => "waiting: every worker keeps failing and is benched; their logs say why",
                 });
+            }
+            match TooLittleMemory::check(&sweep.spec, update.load.memory_max) {
+                Ok(()) => had_memory_at = Some(Instant::now()),
+                Err(why) if had_memory_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() => {
+                    reporter.say(&format!("warning: {why}"))
+                }
+                Err(_) => {}
             }
         }
         Ok(())
@@ -151,6 +163,14 @@ impl<'a> Following<'a> {
     }
 }
 
+/// Limits within which any of the sweep's runs had to stay.
+fn highest_limits(spec: &SweepSpec) -> RaisedLimits {
+    let usual = spec.wall_limit.unwrap_or(Limits::default().cpu);
+    let longest =
+        spec.tables.0.iter().filter_map(|table| table.wall_limit).filter(|&time| time > usual).max();
+    RaisedLimits::new(longest.or(spec.wall_limit), spec.memory_limit.max(spec.tables.memory_max()))
+}
+
 fn report_update(
     reporter: &mut Reporter,
     plan: &Plan,
@@ -158,6 +178,7 @@ fn report_update(
     artifacts: &HashMap<u64, PathBuf>,
 ) -> anyhow::Result<()> {
     let totals = update.sweep.totals;
+    reporter.not_started(totals.not_started);
     reporter.audits(Audits {
         done: totals.audit_matches + totals.audit_mismatches,
         pending: totals.audits_pending,
@@ -169,6 +190,7 @@ fn report_update(
     }
     for saved in &update.verdicts {
         let mut verdict = saved.verdict.unpack()?;
+        verdict.cpu += saved.unfinished_cpu;
         // An inconclusive verdict counts its attempts itself.
         if verdict.outcome != RunOutcome::Inconclusive {
             verdict.attempts += saved.unfinished_attempts;
@@ -189,7 +211,14 @@ fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }:
     reporter.unlisted_mismatches(sweep.totals.audit_mismatches.saturating_sub(mismatches.len() as u64));
     match sweep.state {
         SweepState::Cancelled => reporter.say("The sweep was cancelled."),
-        SweepState::Stopped => reporter.say("The sweep stopped at its limit on failures."),
+        SweepState::Stopped => reporter.stopped_by("failures"),
+        SweepState::Full => {
+            reporter.stopped_by("storage");
+            reporter.say(&format!(
+                "The sweep's verdicts and their files have reached its limit of {} MiB. Fix the failures, or raise --storage-limit.",
+                sweep.spec.storage_limit.unwrap_or_default() >> 20
+            ))
+        }
         SweepState::Paused => {
             reporter.say("The sweep has been paused since it was restored. `seedbed resume` goes on with it.")
         }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::fs;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -13,23 +13,31 @@ use seedbed_fleet::client::{Client, ReadUntil, first_runs};
 use seedbed_fleet::config::ClientConfig;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{ClusterSize, LocalCluster};
+use seedbed_fleet::protocol::sweeps::TooLittleMemory;
 use seedbed_fleet::wire::Endpoint;
+use seedbed_fleet::worker::Capacity;
 use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
 
 use super::follow::{Files, Following};
 use super::process::stop_signal;
-use crate::args::{BuildArgs, LimitArgs};
+use crate::args::{BuildArgs, LimitArgs, positive_duration};
+use crate::exit::BadInput;
 use crate::out::OutFolder;
 
 /// The most time spent on checking parameters' values before submitting.
 const CHECK_TIME: Duration = Duration::from_secs(1);
 
+/// By default a sweep may store this much, which holds some 90,000 failures, and the next for each run, which holds a pass.
+const STORAGE_BYTES: u64 = 8 << 30;
+const STORAGE_BYTES_PER_RUN: u64 = 2 << 10;
+
 const EXAMPLES: &str = "\
 Examples:
   seedbed sweep suites/smoke.toml
   seedbed sweep suites/nightly.toml --cluster client.toml --out night
+  seedbed sweep suites/nightly.toml --cluster client.toml --for 6h
   seedbed sweep suites/nightly.toml --cluster client.toml --detach --audit 100";
 
 /// Run a suite on a cluster, with one durable verdict for each run
@@ -63,6 +71,15 @@ pub struct Args {
     /// End the sweep once this many runs have failed or diverged. Known failures count too
     #[arg(long, value_name = "N")]
     stop_after: Option<NonZeroU64>,
+    // It is off because a suite's runs are what its author asked for. Set it when a night must end by morning. See
+    // `journal/a-night-as-a-length-of-time.md`.
+    /// Stop starting runs after this long, such as 6h. The suite's tables advance in proportion, and runs that have
+    /// started are finished
+    #[arg(long = "for", value_name = "TIME", value_parser = positive_duration)]
+    time_limit: Option<Duration>,
+    /// End the sweep once its verdicts and their files take this much [default: 8192, and 2 KiB for each run]
+    #[arg(long, value_name = "MiB")]
+    storage_limit: Option<NonZeroU32>,
     #[command(flatten)]
     limits: LimitArgs,
     #[command(flatten)]
@@ -90,7 +107,7 @@ impl Args {
         let build = self.build.resolve_for_suite(&suite)?;
         if build.environment().is_some() {
             let why = "the build loads a shared library that cargo compiled, which workers do not get; link it statically";
-            return Err(crate::exit::BadInput(why.into()).into());
+            return Err(BadInput(why.into()).into());
         }
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(&suite, &build)?;
@@ -125,6 +142,9 @@ impl Args {
 
     fn spec(&self, suite: &Suite, build: &Build) -> SweepSpec {
         let Options { wall_limit, memory_limit, .. } = self.limits.options();
+        let mut tables = suite.tables().clone();
+        tables.0.retain(|table| self.time_limit.is_some() || !table.is_plain());
+        let usual_storage = STORAGE_BYTES + STORAGE_BYTES_PER_RUN * suite.plan().len();
         SweepSpec {
             name: self.suite.file_name().unwrap_or_default().to_string_lossy().into_owned(),
             build: build.digest(),
@@ -133,9 +153,12 @@ impl Args {
             wall_limit,
             memory_limit,
             submitted_at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
-            always_audited: first_runs(suite.tables().iter().cloned()),
+            always_audited: first_runs(suite.tables().0.iter().map(|table| table.runs.clone())),
             known: suite.known.clone().into(),
             provenance: build.provenance().clone().into(),
+            tables,
+            time_limit: self.time_limit,
+            storage_limit: Some(self.storage_limit.map_or(usual_storage, |mib| u64::from(mib.get()) << 20)),
             ..SweepSpec::default()
         }
     }
@@ -160,7 +183,7 @@ impl Args {
             LimitArgs { wall_limit: Some(CHECK_TIME), ..self.limits.clone() }.options(),
         )?;
         let started = Instant::now();
-        let number = |run| 1 + suite.tables().partition_point(|table| table.end <= run);
+        let number = |run| 1 + suite.tables().of(run).expect("every run is in a table").0;
         let tables = || suite.plan().series().map(|(runs, series)| (number(runs.start), series));
         let with_values = tables().filter(|(_, series)| !series.settings.is_empty());
         let firsts = with_values.map(|(table, series)| (table, series.run(series.seeds.first())));
@@ -191,8 +214,14 @@ impl Args {
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
         let seedbed = std::env::current_exe()?;
-        let mut cluster =
-            LocalCluster::start_temporary(&seedbed, folder.path(), &ClusterSize::default()).await?;
+        let (mut size, memory) = (ClusterSize::default(), Capacity::of_this_machine()?.memory);
+        TooLittleMemory::check(&self.spec(suite, build), Some(memory))
+            .map_err(|why| BadInput(why.to_string()))?;
+        // The workers divide the machine's memory between them.
+        if suite.tables().memory_max() > memory / u64::from(size.workers) {
+            size.workers = 1;
+        }
+        let mut cluster = LocalCluster::start_temporary(&seedbed, folder.path(), &size).await?;
         let endpoint = cluster.endpoint().clone();
         tokio::select! {
             ended = self.sweep_on(&endpoint, id, suite, build, following) => ended,

@@ -27,6 +27,7 @@ impl ListArgs {
                 SweepState::Cancelled => "cancelled",
                 SweepState::Stopped => "stopped",
                 SweepState::Paused => "paused",
+                SweepState::Full => "full",
             };
             let submitted = spec.submission_time();
             let submitted = humantime::format_rfc3339_seconds(submitted).to_string();
@@ -49,7 +50,8 @@ impl ListArgs {
                     "pending": totals.pending(), "unfinished_attempts": totals.unfinished_attempts,
                     "audits_pending": totals.audits_pending, "audit_matches": totals.audit_matches,
                     "audit_mismatches": totals.audit_mismatches, "audits_abandoned": totals.audits_abandoned,
-                    "trace_bytes": totals.trace_bytes,
+                    "trace_bytes": totals.trace_bytes, "stored_bytes": totals.stored_bytes(),
+                    "storage_limit": spec.storage_limit, "not_started": totals.not_started,
                 }))?;
             }
         }

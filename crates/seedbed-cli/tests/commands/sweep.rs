@@ -1,5 +1,7 @@
 //! `seedbed sweep`, and the commands that follow, fetch and end a sweep.
 
+mod limits;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -19,6 +21,7 @@ struct Fleet {
     launcher: Child,
     project: Project,
     workers: Vec<Value>,
+    coordinators: Vec<Value>,
 }
 
 impl Fleet {
@@ -30,7 +33,8 @@ impl Fleet {
         let lines = BufReader::new(launcher.stdout.take().unwrap()).lines();
         let lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
         let processes = lines.take_while(|line| line["type"] != "ready");
-        Self { launcher, project, workers: processes.filter(|line| line["role"] == "worker").collect() }
+        let (workers, coordinators) = processes.partition(|line| line["role"] == "worker");
+        Self { launcher, project, workers, coordinators }
     }
 
     fn give_each_worker_its_own_core(&self) {

@@ -20,7 +20,7 @@ use crate::ledger::{
     CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal, SweepId, SweepSpec,
 };
 use crate::protocol::sweeps::{
-    ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
+    ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response, TooLittleMemory,
 };
 use crate::wire::{Connection, KeyId, encoded_size};
 
@@ -160,6 +160,11 @@ impl Session<'_> {
         plan: Plan,
     ) -> ReplyResult {
         let (file, build) = (spec.build_file, spec.build);
+        let in_tables = spec.tables.count_within(plan.len());
+        if in_tables.is_none_or(|runs| spec.time_limit.is_some() && runs < plan.len()) {
+            return Err(Rejection::Failed("the sweep's tables are not those of its plan".into()).into());
+        }
+        let fits = TooLittleMemory::check(&spec, self.term.load().memory_max);
         let command = Command::Submit { sweep, spec, plan };
         // What can be answered without the build is, since an upload for nothing would take space for an hour.
         let is_new = move |view: &LedgerView| match view.sweep(sweep) {
@@ -169,6 +174,7 @@ impl Session<'_> {
         if !self.term.ledger.read(self.seen, is_new).await?.0 {
             return self.change_sweep(sweep, command).await;
         }
+        fits.map_err(Rejection::from)?;
         self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
         self.write(vec![Command::SealFile { file, bytes: build_file_bytes }]).await?;
         let manifest = self.term.packs.verify(file).await.map_err(|error| match error.downcast() {

@@ -2,7 +2,7 @@
 //!
 //! Retries and audits come first, since each already trails one attempt. Runs of unknown cost come next,
 //! because any of them may be the longest and starting one is the only way to find out. The rest go
-//! longest first.
+//! longest first. A table may ask to go before all those, and a sweep with a time limit follows its `rotation` instead.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -17,7 +17,8 @@ use super::costs::{Class, Cost, Costs};
 use super::line::{Team, Turn};
 use super::location::{WorkerKey, WorkerLocation};
 use super::placement::AUDIT_WAIT_MAX;
-use crate::ledger::{Pending, Sweep, SweepId};
+use super::rotation::Rotation;
+use crate::ledger::{Pending, Sweep, SweepId, SweepSpec};
 use crate::protocol::work::Job;
 
 /// Sorting a million runs at once would hold up a failover, so the rest are sorted a few at a time: for one sweep at
@@ -98,6 +99,9 @@ impl JobProgress {
 pub struct Backlog {
     pub(super) sweep: SweepId,
     plan: Arc<Plan>,
+    spec: SweepSpec,
+    /// It takes the place of the queues, if the sweep has a time limit.
+    pub(super) rotation: Option<Rotation>,
     is_audited: Box<dyn Fn(u64) -> bool + Send>,
     /// By run: whether it has no verdict, and no entry in `progress`.
     untouched: Vec<bool>,
@@ -129,8 +133,6 @@ pub struct Backlog {
     /// For how long in all a machine has been expected back, or a worker benched. Audits time their waits by this clock,
     /// so that running, or queueing for a sound machine, uses up none of their patience.
     pub(super) time_short_of_workers: Duration,
-    /// How long an attempt may take, unless its scenario says otherwise.
-    pub(super) wall_limit: Duration,
     /// Whether the sweep's build has started on some worker, or may have on one that can no longer say.
     pub(super) has_started: bool,
     /// Until then, the workers on which it did not.
@@ -139,8 +141,19 @@ pub struct Backlog {
 
 impl Backlog {
     /// The `pending` runs of a sweep. Its audits are added one by one, with their authors.
-    pub fn new(
+    pub fn of(sweep: Sweep, plan: Arc<Plan>, pending: &Pending, now: Instant) -> Backlog {
+        let Sweep { id, spec, totals, admitted, .. } = sweep.clone();
+        let mut backlog = Backlog::new(id, spec, plan, pending, move |run| sweep.audits(run));
+        let Backlog { spec, untouched, .. } = &backlog;
+        backlog.rotation =
+            spec.time_limit.map(|limit| Rotation::new(spec.tables.clone(), limit, admitted, untouched, now));
+        backlog.has_started = totals.saved() > totals.inconclusive;
+        backlog
+    }
+
+    pub(super) fn new(
         sweep: SweepId,
+        spec: SweepSpec,
         plan: Arc<Plan>,
         pending: &Pending,
         is_audited: impl Fn(u64) -> bool + Send + 'static,
@@ -149,11 +162,12 @@ impl Backlog {
         pending.runs.iter().for_each(|runs| untouched[runs.start as usize..runs.end as usize].fill(true));
         let mut backlog = Backlog {
             sweep,
+            unsorted_from: if spec.time_limit.is_some() { plan.len() as usize } else { 0 },
             plan,
+            rotation: None,
             is_audited: Box::new(is_audited),
             untouched,
             untouched_count: pending.runs.iter().map(|runs| runs.end - runs.start).sum(),
-            unsorted_from: 0,
             queues: Vec::new(),
             urgent: VecDeque::new(),
             progress: HashMap::new(),
@@ -162,12 +176,12 @@ impl Backlog {
             leases: 0,
             running: 0,
             idle_since: None,
-            team: None,
+            team: spec.submitter,
+            spec,
             turn: 0,
             untouched_time: Duration::MAX,
             waiting_since: None,
             time_short_of_workers: Duration::ZERO,
-            wall_limit: Limits::default().cpu,
             has_started: false,
             not_started_on: HashSet::new(),
         };
@@ -175,12 +189,9 @@ impl Backlog {
         backlog
     }
 
-    /// Takes in what the ledger says of the sweep.
-    pub fn of(mut self, sweep: &Sweep) -> Backlog {
-        self.wall_limit = sweep.spec.wall_limit.unwrap_or(self.wall_limit);
-        self.team = sweep.spec.submitter;
-        self.has_started = sweep.totals.saved() > sweep.totals.inconclusive;
-        self
+    /// How long an attempt at `run` may take, unless its scenario says otherwise.
+    pub(super) fn wall_limit(&self, run: u64) -> Duration {
+        self.spec.limits_of(run).0.unwrap_or(Limits::default().cpu)
     }
 
     /// Whether every untouched run is in a queue.
@@ -206,7 +217,7 @@ impl Backlog {
             let planned = self.plan.run(run as u64).expect("the plan has every pending run");
             let bytes: usize = planned.parameters.iter().map(|(name, value)| name.len() + value.len()).sum();
             count = count.saturating_sub(1 + (bytes >> 10));
-            let class = Class::of(&planned);
+            let class = Class::of(&planned).within(&self.spec, run as u64);
             let place = *places.entry(class).or_insert_with(|| {
                 self.queues.push(ClassQueue { class, cost: Cost::UNKNOWN, runs: VecDeque::new(), taken: 0 });
                 self.queues.len() - 1
@@ -218,23 +229,28 @@ impl Backlog {
     pub(super) fn class(&self, run: u64) -> Option<Class> {
         match self.progress.get(&Job::run(self.sweep, run)) {
             Some(progress) => Some(progress.class),
-            None => self.plan.run(run).map(|run| Class::of(&run)),
+            None => self.plan.run(run).map(|planned| Class::of(&planned).within(&self.spec, run)),
         }
+    }
+
+    /// About how many untouched runs may yet be leased.
+    fn runs_to_come(&self) -> u64 {
+        if self.rotation.as_ref().is_none_or(Rotation::has_more) { self.untouched_count } else { 0 }
     }
 
     /// Jobs that lack a result, leased or not.
     pub(super) fn open_jobs(&self) -> u64 {
-        self.untouched_count + self.progress.len() as u64
+        self.runs_to_come() + self.progress.len() as u64
     }
 
     /// Whether some job is neither settled nor parked.
     pub(super) fn has_work(&self) -> bool {
-        self.untouched_count > 0 || self.progress.keys().any(|job| !self.parked.contains(job))
+        self.runs_to_come() > 0 || self.progress.keys().any(|job| !self.parked.contains(job))
     }
 
     /// About how many jobs wait for a lease.
     pub(super) fn waiting_jobs(&self) -> usize {
-        self.untouched_count as usize + self.urgent.len()
+        self.runs_to_come() as usize + self.urgent.len()
     }
 
     pub(super) fn progress(&self, job: Job) -> Option<&JobProgress> {
@@ -253,6 +269,7 @@ impl Backlog {
     pub(super) fn touch(&mut self, job: Job) -> Option<&mut JobProgress> {
         if !job.is_audit() && self.untouched.get_mut(job.run as usize).is_some_and(std::mem::take) {
             self.untouched_count -= 1;
+            self.rotation.iter_mut().for_each(|rotation| rotation.note_start(job.run, &self.untouched));
             self.begin(job);
         }
         self.progress.get_mut(&job)
@@ -292,14 +309,16 @@ impl Backlog {
         }
     }
 
-    /// How many jobs are waiting, if the sweep has had no slot for longer than `time_limit`. Later calls return 0.
-    pub(super) fn take_overdue(&mut self, time_limit: Duration, now: Instant) -> u64 {
-        self.waiting_since.take_if(|since| now - *since > time_limit).map_or(0, |_| self.open_jobs())
+    /// Stops waiting for a first slot, and returns how many jobs could take one now.
+    pub(super) fn end_wait(&mut self) -> u64 {
+        self.waiting_since = None;
+        self.rotation.as_ref().map_or(self.open_jobs(), Rotation::available)
     }
 
     /// Marks a job as having its result.
     pub(super) fn settle(&mut self, job: Job) -> Option<JobProgress> {
         self.touch(job)?;
+        self.rotation.iter_mut().for_each(Rotation::note_end);
         self.progress.remove(&job)
     }
 
@@ -312,9 +331,14 @@ impl Backlog {
 
     /// Refreshes the estimates and the order, and returns the expected time of the untouched runs of known cost.
     pub(super) fn reorder(&mut self, costs: &Costs) -> Duration {
+        if self.rotation.is_some() {
+            return self.time_rotation(costs);
+        }
         self.queues.retain(|queue| !queue.runs.is_empty());
         self.queues.iter_mut().for_each(|queue| queue.cost = costs.estimate(queue.class));
-        self.queues.sort_by_key(|queue| (queue.cost.time.unwrap_or(Duration::MAX), queue.class.size));
+        self.queues.sort_by_key(|queue| {
+            (queue.class.is_first, queue.cost.time.unwrap_or(Duration::MAX), queue.class.size)
+        });
         // The runs that are not sorted yet are taken to be like the others.
         let sorted: usize = self.queues.iter().map(|queue| queue.runs.len()).sum();
         let scale = (self.untouched_count as f64 / sorted.max(1) as f64).max(1.0);
@@ -329,6 +353,24 @@ impl Backlog {
         total(Duration::ZERO)
     }
 
+    /// Like [`reorder`](Self::reorder), for a sweep whose order is fixed. It goes by a few evenly spaced runs.
+    fn time_rotation(&mut self, costs: &Costs) -> Duration {
+        const SAMPLES: u64 = 8;
+        let classes = (0..SAMPLES).filter_map(|index| self.class(self.plan.len() * index / SAMPLES));
+        let times = Vec::from_iter(classes.map(|class| costs.estimate(class).time));
+        let scale = self.runs_to_come() as f64 / SAMPLES as f64;
+        let total =
+            |if_unknown| times.iter().map(|time| time.unwrap_or(if_unknown)).sum::<Duration>().mul_f64(scale);
+        self.untouched_time = total(Duration::from_secs(1));
+        total(Duration::ZERO)
+    }
+
+    /// The rotation's next run, if its cost `fits` the worker in question. No other may pass it.
+    fn next_in_rotation(&self, costs: &Costs, fits: impl Fn(Cost) -> bool) -> Option<Job> {
+        let run = self.rotation.as_ref()?.next_run()?;
+        fits(costs.estimate(self.class(run)?)).then_some(Job::run(self.sweep, run))
+    }
+
     /// Takes the next job that `suits` the worker in question.
     pub(super) fn take_next(
         &mut self,
@@ -337,7 +379,8 @@ impl Backlog {
     ) -> Option<Job> {
         let urgent = self.take_urgent(|progress| suits(progress, costs.estimate(progress.class)));
         urgent.or_else(|| {
-            let job = self.take_untouched(|cost| suits(&JobProgress::default(), cost));
+            let fits = |cost| suits(&JobProgress::default(), cost);
+            let job = self.next_in_rotation(costs, fits).or_else(|| self.take_untouched(fits));
             if !self.is_sorted() && self.queues.iter().all(|queue| queue.runs.is_empty()) {
                 self.sort_some();
                 self.reorder(costs);
@@ -354,6 +397,7 @@ impl Backlog {
             self.queues.iter().filter(|queue| self.untouched_count > 0 && !queue.runs.is_empty());
         urgent.any(|progress| suits(progress, costs.estimate(progress.class)))
             || queues.any(|queue| suits(&JobProgress::default(), queue.cost))
+            || self.next_in_rotation(costs, |cost| suits(&JobProgress::default(), cost)).is_some()
     }
 
     fn awaiting_a_lease(&self, job: Job) -> Option<&JobProgress> {
@@ -383,7 +427,9 @@ impl Backlog {
                 first
             } else {
                 // Unknown families take turns, so that a small one of long runs is not left until last.
-                let unknown = candidates.take_while(|queue| queue.cost.time.is_none());
+                let is_first = first.class.is_first;
+                let unknown = candidates
+                    .take_while(|queue| queue.cost.time.is_none() && queue.class.is_first == is_first);
                 least_explored(std::iter::once(first).chain(unknown).collect())
             };
             let run = queue.runs.pop_front().expect("empty queues were filtered out");

@@ -4,12 +4,16 @@
 //! number; a class is the part of a family whose numbers (`nodes`, `duration`) multiply to about the same
 //! size. A class that has been seen costs its recent mean. One that has not borrows from the nearest class
 //! in its family, in proportion to size, and a family never seen has no estimate.
+//!
+//! Memory errs on the high side. Where nothing is known, and in a table that sets its own limit, it is the limit.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use seedbed_format::{Run, Verdict};
+
+use crate::ledger::SweepSpec;
 
 /// Neighbouring classes differ in size by a factor of 2^(1/4), or 19%.
 const CLASSES_PER_DOUBLING: f64 = 4.0;
@@ -25,6 +29,12 @@ const TIME_MAX: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct Class {
     pub(super) family: u64,
     pub(super) size: i16,
+    /// The bytes that an attempt may hold, if the sweep says.
+    memory_limit: Option<u64>,
+    /// Whether that is its table's own limit, which is set aside whole.
+    is_set_aside: bool,
+    /// Whether its table asks to go first.
+    pub(super) is_first: bool,
 }
 
 impl Class {
@@ -39,7 +49,27 @@ impl Class {
                 None => value.hash(&mut family),
             }
         }
-        Class { family: family.finish(), size: (size.log2() * CLASSES_PER_DOUBLING) as i16 }
+        Class {
+            family: family.finish(),
+            size: (size.log2() * CLASSES_PER_DOUBLING) as i16,
+            ..Class::default()
+        }
+    }
+
+    /// Adds what a sweep says of the run with this number.
+    pub(super) fn within(self, spec: &SweepSpec, run: u64) -> Class {
+        let table = spec.tables.of(run).map(|(_, table)| table);
+        Class {
+            memory_limit: Some(spec.limits_of(run).1).filter(|&limit| limit > 0),
+            is_set_aside: table.is_some_and(|table| table.memory_limit.is_some()),
+            is_first: table.is_some_and(|table| table.first),
+            ..self
+        }
+    }
+
+    /// What its runs share in every sweep.
+    fn key(self) -> (u64, i16) {
+        (self.family, self.size)
     }
 }
 
@@ -57,10 +87,12 @@ pub(super) struct Cost {
     pub(super) time: Option<Duration>,
     /// Bytes.
     pub(super) memory: u64,
+    /// Whether a worker with less memory than that must not try it.
+    pub(super) is_set_aside: bool,
 }
 
 impl Cost {
-    pub(super) const UNKNOWN: Cost = Cost { time: None, memory: 256 << 20 };
+    pub(super) const UNKNOWN: Cost = Cost { time: None, memory: 256 << 20, is_set_aside: false };
 }
 
 #[derive(Default)]
@@ -72,29 +104,48 @@ struct ClassHistory {
 
 /// Everything learnt so far, from all sweeps.
 #[derive(Default)]
-pub(super) struct Costs(BTreeMap<Class, ClassHistory>);
+pub(super) struct Costs {
+    finished: BTreeMap<(u64, i16), ClassHistory>,
+    /// The most memory that a class's unfinished attempts have held, since one last finished.
+    unfinished: BTreeMap<(u64, i16), u64>,
+}
 
 impl Costs {
     pub(super) fn learn(&mut self, class: Class, verdict: &Verdict) {
-        let history = self.0.entry(class).or_default();
+        let history = self.finished.entry(class.key()).or_default();
         let seconds = verdict.cpu.as_secs_f64() + verdict.shrink_cpu.as_secs_f64() + OVERHEAD.as_secs_f64();
         history.runs = RUNS_REMEMBERED.min(history.runs + 1);
         history.mean_seconds += (seconds - history.mean_seconds) / f64::from(history.runs);
         // Memory must cover the worst case, so it is a peak that slowly fades.
-        history.memory = verdict.memory.max(history.memory - history.memory / u64::from(RUNS_REMEMBERED));
+        let peak = verdict.memory.max(self.unfinished.remove(&class.key()).unwrap_or(0));
+        history.memory = peak.max(history.memory - history.memory / u64::from(RUNS_REMEMBERED));
+    }
+
+    pub(super) fn learn_from_unfinished(&mut self, class: Class, memory: u64) {
+        let peak = self.unfinished.entry(class.key()).or_default();
+        *peak = memory.max(*peak);
     }
 
     pub(super) fn estimate(&self, class: Class) -> Cost {
-        let neighbours = [self.0.range(..=class).next_back(), self.0.range(class..).next()];
-        let relatives = neighbours.into_iter().flatten().filter(|(other, _)| other.family == class.family);
-        let Some((nearest, history)) = relatives.min_by_key(|(other, _)| other.size.abs_diff(class.size))
-        else {
-            return Cost::UNKNOWN;
+        let (time, learnt) = self.by_relatives(class).unzip();
+        let memory = match (class.memory_limit, learnt) {
+            (Some(limit), _) if class.is_set_aside => limit,
+            (_, Some(learnt)) => learnt.max(self.unfinished.get(&class.key()).copied().unwrap_or(0)),
+            (limit, None) => limit.unwrap_or(Cost::UNKNOWN.memory),
         };
-        let scale = ((f64::from(class.size) - f64::from(nearest.size)) / CLASSES_PER_DOUBLING).exp2();
+        Cost { time, memory, is_set_aside: class.is_set_aside }
+    }
+
+    /// The time and the memory that the nearest class of the family suggests.
+    fn by_relatives(&self, class: Class) -> Option<(Duration, u64)> {
+        let neighbours =
+            [self.finished.range(..=class.key()).next_back(), self.finished.range(class.key()..).next()];
+        let relatives = neighbours.into_iter().flatten().filter(|((family, _), _)| *family == class.family);
+        let (&(_, size), history) = relatives.min_by_key(|((_, size), _)| size.abs_diff(class.size))?;
+        let scale = ((f64::from(class.size) - f64::from(size)) / CLASSES_PER_DOUBLING).exp2();
         let seconds = (history.mean_seconds * scale).clamp(OVERHEAD.as_secs_f64(), TIME_MAX.as_secs_f64());
-        // A guess at memory errs on the high side, but not so far as to leave slots idle for a guess.
-        let memory = (history.memory as f64 * scale.clamp(1.0, 4.0)) as u64;
-        Cost { time: Some(Duration::from_secs_f64(seconds)), memory }
+        let guess_max = class.memory_limit.unwrap_or(history.memory.saturating_mul(4));
+        let memory = ((history.memory as f64 * scale) as u64).min(guess_max).max(history.memory);
+        Some((Duration::from_secs_f64(seconds), memory))
     }
 }

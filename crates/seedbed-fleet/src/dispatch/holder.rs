@@ -246,6 +246,11 @@ impl LeaseHolder {
             && work < horizon * self.slots as u32
     }
 
+    /// Whether it may ever try an attempt of this cost. A mere estimate may be wrong.
+    pub(super) fn may_try(&self, cost: Cost) -> bool {
+        !cost.is_set_aside || cost.memory <= self.memory
+    }
+
     /// Whether an attempt of this cost fits in memory beside the largest of those that it might run with.
     pub(super) fn has_room_for(&self, cost: Cost) -> bool {
         let neighbours = self.running.iter().chain(self.queued.iter().rev().take(self.slots));

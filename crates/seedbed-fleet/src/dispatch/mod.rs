@@ -25,11 +25,13 @@ mod line;
 mod location;
 mod patrol;
 mod placement;
+mod rotation;
 mod sharing;
 mod stragglers;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -45,7 +47,7 @@ pub use location::{WorkerKey, WorkerLocation};
 use patrol::Patrol;
 use placement::{AUDIT_WAIT_MAX, Placement};
 
-use crate::ledger::SweepId;
+use crate::ledger::{Admitted, SweepId};
 use crate::protocol::work::{Job, Join};
 
 /// How often [`Dispatcher::tick`] should be called.
@@ -53,6 +55,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 
 /// How long an audit waits for machines to reconnect to a new leader, rather than go to its author's.
 const RECONNECT_TIME: Duration = Duration::from_secs(5);
+
+/// At each tick, a sweep with a time limit may start a run for so many of the slots that other sweeps fill.
+const SLOTS_PER_ADMISSION: usize = 32;
 
 /// A build that has started nowhere is blamed once it has failed on this many workers, or on all.
 const WORKERS_TO_BLAME_A_BUILD: usize = 16;
@@ -98,6 +103,9 @@ pub struct FleetLoad {
     /// that may have been idle for that long.
     #[serde(default)]
     pub seconds_behind: u64,
+    /// The bytes that the largest worker has for its runs, if there is a worker.
+    #[serde(default)]
+    pub memory_max: Option<u64>,
 }
 
 /// One leader's view of the work and the workers.
@@ -119,7 +127,11 @@ pub struct Dispatcher {
     held_until: Option<Instant>,
     /// Until then a machine that is missing may only be reconnecting, so no audit goes to its author's.
     expects_machines_until: Option<Instant>,
+    /// When a worker last left or began to drain, or else when this leader took over.
+    departed_at: Option<Instant>,
     ticked_at: Option<Instant>,
+    /// When runs were last stopped to make way, and for how many sweeps.
+    made_way: Option<(Instant, usize)>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
     /// How many slots the fleet had at the last tick.
@@ -130,7 +142,7 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// Leases nothing before `time`, so that workers can first say what they hold.
     pub fn hold_until(&mut self, time: Instant) {
-        self.held_until = Some(time);
+        (self.held_until, self.departed_at) = (Some(time), Some(time));
         self.expects_machines_until = Some(time + RECONNECT_TIME);
         // A new leader cannot know where the builds of open sweeps have started.
         self.backlogs.values_mut().for_each(|backlog| backlog.has_started = true);
@@ -139,6 +151,38 @@ impl Dispatcher {
     /// Learns what a run cost under an earlier leader.
     pub fn learn_cost(&mut self, run: &Run, verdict: &Verdict) {
         self.costs.learn(Class::of(run), verdict);
+    }
+
+    /// Learns how much memory an attempt held that did not finish.
+    pub fn learn_memory(&mut self, job: Job, bytes: u64) {
+        if let Some(class) = self.backlogs.get(&job.sweep).and_then(|backlog| backlog.class(job.run)) {
+            self.costs.learn_from_unfinished(class, bytes);
+        }
+    }
+
+    /// What the ledger must be given for the sweeps that have time limits. Call it after each tick, and answer each with
+    /// [`admitted`](Self::admitted).
+    pub fn take_admissions(&mut self, now: Instant) -> Vec<(SweepId, Admitted)> {
+        let free = LazyCell::new(|| {
+            self.holders
+                .values()
+                .map(|holder| holder.slots.saturating_sub(holder.running.len()))
+                .sum::<usize>()
+        });
+        let admissions = self.backlogs.values_mut().filter_map(|backlog| {
+            let rotation = backlog.rotation.as_mut()?;
+            // Other sweeps' runs free some slots too.
+            let freed = self.slots.saturating_sub(backlog.leases).div_ceil(SLOTS_PER_ADMISSION);
+            Some((backlog.sweep, rotation.take_admission(freed.max(*free) as u64, now)?))
+        });
+        admissions.collect()
+    }
+
+    /// The ledger has this for a sweep with a time limit.
+    pub fn admitted(&mut self, sweep: SweepId, stored: Admitted) {
+        if let Some(rotation) = self.backlogs.get_mut(&sweep).and_then(|backlog| backlog.rotation.as_mut()) {
+            rotation.admitted(stored);
+        }
     }
 
     /// Starts dispatching a sweep, in place of any earlier backlog of it.
@@ -208,12 +252,21 @@ impl Dispatcher {
 
     /// Has audits wait for a machine whose last worker is going, since none can match on its author's machine any more.
     fn expect_back(&mut self, going: WorkerLocation, now: Instant) {
+        self.departed_at = Some(now);
         let is_there = |holder: &LeaseHolder| holder.location.shares_machine_with(going);
         if !self.holders.values().all(is_there)
             && self.holders.values().all(|holder| holder.is_draining || !is_there(holder))
         {
             self.expects_machines_until = Some(now + AUDIT_WAIT_MAX);
         }
+    }
+
+    /// A sweep turns out to have had a machine that is missing, as a new leader learns only from the ledger. Audits wait for
+    /// it as for one that was seen to go. Returns whether any of that time is left.
+    pub fn expect_missing_machine(&mut self, now: Instant) -> bool {
+        let until = self.departed_at.map(|time| time + AUDIT_WAIT_MAX);
+        self.expects_machines_until = self.expects_machines_until.max(until);
+        Some(now) < until
     }
 
     /// Leases nothing more to a worker, and requeues its jobs except those that it has `kept`.
@@ -413,6 +466,10 @@ impl Dispatcher {
     /// Revises estimates and gives every worker what it needs. Call it every [`TICK`], and after `open`.
     pub fn tick(&mut self, now: Instant) {
         self.time_shortages(now);
+        self.backlogs
+            .values_mut()
+            .flat_map(|backlog| &mut backlog.rotation)
+            .for_each(|it| it.check_time(now));
         if Some(now) < self.held_until || self.backlogs.is_empty() {
             return;
         }
@@ -475,6 +532,7 @@ impl Dispatcher {
             jobs: self.backlogs.values().map(Backlog::open_jobs).sum(),
             second_copies: self.second_copies,
             seconds_behind: 0,
+            memory_max: self.holders.values().map(|holder| holder.memory).max(),
         }
     }
 

@@ -46,11 +46,13 @@ impl Placement<'_> {
                 false => other.serves(self.sweep, self.now),
             };
             is_available
+                && other.may_try(cost)
                 && !progress.holders.contains(&other.location.worker)
                 && other.fitness(progress, cost) > fitness
         };
         let is_worth_waiting = || !progress.lost_on.iter().any(|&lost| progress.keeps_being_lost_on(lost));
         self.holder.welcomes(self.sweep, self.now)
+            && self.holder.may_try(cost)
             && !(waits_for_another_machine && self.expects_machines && is_worth_waiting())
             && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }

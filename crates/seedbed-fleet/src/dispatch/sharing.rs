@@ -172,15 +172,29 @@ impl Dispatcher {
 
     /// Stops runs for each new sweep that has had no slot, once, and up to its share. No job is stopped twice, so each
     /// finishes in the end. The sweeps that a leader inherits are not new, and it cannot tell how far their runs have come.
+    ///
+    /// The slots of one newcomer may soon serve a whole burst. So way is made for one, and after each further wait for twice
+    /// as many.
     pub(super) fn make_way(&mut self, now: Instant) {
         let share = (self.slots / self.backlogs.len()).max(1);
         let new = self.backlogs.values_mut().filter(|backlog| backlog.waiting_since >= self.held_until);
-        let overdue = new.map(|backlog| backlog.take_overdue(WAIT_FOR_A_SLOT, now));
-        let wanted: usize = overdue.map(|jobs| share.min(jobs as usize)).sum();
-        if wanted == 0 {
-            return;
-        }
-        for (worker, job) in self.least_advanced(now).into_iter().take(wanted) {
+        let has_waited = |since: Instant| now - since > WAIT_FOR_A_SLOT;
+        let mut overdue = Vec::from_iter(new.filter(|backlog| backlog.waiting_since.is_some_and(has_waited)));
+        overdue.sort_unstable_by_key(|backlog| backlog.turn);
+        let Some(oldest) = overdue.first().and_then(|backlog| backlog.waiting_since) else { return };
+        let sweeps = match self.made_way {
+            Some((time, _)) if !has_waited(time) => return,
+            Some((time, sweeps)) if oldest <= time => (sweeps * 2).min(overdue.len()),
+            _ => 1,
+        };
+        self.made_way = Some((now, sweeps));
+        let wanted =
+            overdue.into_iter().take(sweeps).map(|backlog| share.min(backlog.end_wait() as usize)).sum();
+        // One newcomer's only slot is not taken for the next.
+        let is_in_the_way =
+            |held: &HeldLease| held.since <= oldest || self.backlogs[&held.job.sweep].running > share;
+        let stopped = self.least_advanced(is_in_the_way, now).into_iter().take(wanted);
+        for (worker, job) in stopped {
             let progress = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job));
             progress.expect("a leased job has progress").has_made_way = true;
             self.cancel(worker, job, now);
@@ -190,10 +204,16 @@ impl Dispatcher {
 
     /// The running leases that are not known to be halfway, have found nothing and have not made way before: youngest
     /// first, then shortest.
-    fn least_advanced(&self, now: Instant) -> Vec<(WorkerKey, Job)> {
+    fn least_advanced(
+        &self,
+        is_in_the_way: impl Fn(&HeldLease) -> bool,
+        now: Instant,
+    ) -> Vec<(WorkerKey, Job)> {
         let mut leases = Vec::new();
         for (&worker, holder) in &self.holders {
-            for &HeldLease { job, class, since, .. } in &holder.running {
+            for &HeldLease { job, class, since, .. } in
+                holder.running.iter().filter(|held| is_in_the_way(held))
+            {
                 let progress = self.backlogs[&job.sweep].progress(job).expect("a leased job has progress");
                 let time = self.costs.estimate(class).time.unwrap_or(Duration::MAX);
                 let has_found_nothing = progress.alarmed.is_empty() && progress.assignee.is_none();

@@ -156,7 +156,7 @@ impl Dispatcher {
         let would_hide_a_hang = progress.author.is_some_and(|author| {
             author.shares_machine_with(placement.holder.location)
                 && !author.shares_machine_with(self.holders[&from].location)
-                && now - held.since < backlog.wall_limit.saturating_mul(2)
+                && now - held.since < backlog.wall_limit(held.job.run).saturating_mul(2)
         });
         !progress.holders.contains(&to) && !would_hide_a_hang && placement.suits(progress, held.cost)
     }

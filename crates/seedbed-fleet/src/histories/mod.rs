@@ -36,7 +36,7 @@ use world::{Summary, World};
 const HISTORIES: u64 = 20_000;
 
 /// Each must happen in at least one history of a thousand, or the histories would prove little about it.
-const SITUATIONS: [&str; 17] = [
+const SITUATIONS: [&str; 21] = [
     "a sweep outlived its leader",
     "a worker joined with unconfirmed reports",
     "a coordinator rejoined on an empty disk",
@@ -54,6 +54,10 @@ const SITUATIONS: [&str; 17] = [
     "an alarm outlived its worker",
     "an attempt beat its cancellation",
     "an attempt vanished with its leader",
+    "an audit waited in vain for another machine",
+    "time was up after some of a sweep's runs",
+    "time was up for a sweep that had lost an attempt",
+    "a sweep reached its limit on storage",
 ];
 
 #[test]

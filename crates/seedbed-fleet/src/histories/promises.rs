@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seedbed_format::RunOutcome;
+use seedbed_runner::TRIES;
 
 use super::workload::{Nature, PlannedSweep};
 use super::world::World;
@@ -20,6 +21,9 @@ use crate::protocol::work::{Job, JobResult};
 const STALL_MAX: Duration = Duration::from_secs(100);
 /// By then the sweeps must have ended, however busy the fleet is.
 const HISTORY_MAX: Duration = Duration::from_secs(1800);
+
+/// An audit waits at least this long for another machine that has gone.
+const AUDIT_WAIT_MIN: Duration = Duration::from_secs(60);
 
 /// What a report says.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,6 +54,10 @@ pub(super) struct Promises {
     seen: BTreeMap<SweepId, Vec<SavedVerdict>>,
     /// The jobs of the alarms that workers were told to forget.
     failures: BTreeSet<Job>,
+    /// The jobs that some worker has begun.
+    pub started: BTreeSet<Job>,
+    /// The audits that have been abandoned, each with whether a match on its run's own machine was all that it could get.
+    abandoned: BTreeMap<Job, bool>,
     changed_at: Duration,
 }
 
@@ -63,7 +71,7 @@ impl Promises {
 impl World {
     /// Nothing that was saved is lost, doubled or changed.
     pub fn check_commit(&mut self, coordinator: usize, entry: Entry) {
-        let Promises { committed, state, seen, changed_at, .. } = &mut self.promises;
+        let Promises { committed, state, seen, changed_at, abandoned, .. } = &mut self.promises;
         if let Some(earlier) = committed.get(entry.index()) {
             return assert!(
                 *earlier == entry,
@@ -83,6 +91,19 @@ impl World {
             let Ok(verdicts) = state.view().verdicts(*id, 0, usize::MAX) else { continue };
             let runs = BTreeSet::from_iter(verdicts.iter().map(|saved| saved.run));
             assert_eq!(runs.len(), verdicts.len(), "a run of sweep {id} has two verdicts");
+            if state.view().sweep(*id).unwrap().totals.audits_abandoned > 0 {
+                for saved in &verdicts {
+                    let audit = state.view().audit(*id, saved.run).unwrap();
+                    if audit.is_some_and(|audit| matches!(audit.finding, AuditFinding::Abandoned { .. })) {
+                        let others =
+                            || self.hosts.iter().filter(|host| !saved.worker.starts_with(&host.machine));
+                        let are_gone = others().count() > 0 && others().all(|host| host.process.is_none());
+                        abandoned
+                            .entry(Job::audit(*id, saved.run))
+                            .or_insert(are_gone && self.time >= AUDIT_WAIT_MIN);
+                    }
+                }
+            }
             let seen = seen.entry(*id).or_default();
             assert!(verdicts.starts_with(seen), "a verdict of sweep {id} has changed");
             *seen = verdicts;
@@ -160,8 +181,20 @@ impl World {
         let (id, ledger, mut situations) = (planned.id, self.promises.ledger(), Vec::new());
         let sweep = ledger.sweep(id).ok();
         let is_finished = sweep.as_ref().is_some_and(|sweep| sweep.state == SweepState::Finished);
-        assert!(is_finished || !planned.must_finish(), "sweep {id} was cut short");
+        let stored_bytes = sweep.as_ref().map_or(0, |sweep| sweep.totals.stored_bytes());
+        assert!(is_finished || !planned.must_finish(stored_bytes), "sweep {id} was cut short");
         let Some(sweep) = sweep else { return situations };
+        let totals = sweep.totals;
+        assert!(!is_finished || totals.saved() + totals.not_started == totals.planned);
+        if totals.not_started > 0 && totals.saved() > 0 {
+            situations.push("time was up after some of a sweep's runs");
+            situations.extend(
+                (totals.unfinished_attempts > 0)
+                    .then_some("time was up for a sweep that had lost an attempt"),
+            );
+        }
+        situations
+            .extend((sweep.state == SweepState::Full).then_some("a sweep reached its limit on storage"));
         let listed = ledger.unfinished(id, 0..u64::MAX, usize::MAX).unwrap();
         if listed.iter().any(|attempt| attempt.reason.contains("a new leader")) {
             situations.push("an attempt vanished with its leader");
@@ -169,7 +202,9 @@ impl World {
         for (run, &nature) in (0..).zip(&planned.runs) {
             let name = format!("run {run} of sweep {id}, which {nature:?},");
             let Some(saved) = ledger.verdict(id, run).unwrap() else {
-                assert!(!is_finished, "{name} has no verdict");
+                let was_left_out =
+                    sweep.is_out_of_time() && !self.promises.started.contains(&Job::run(id, run));
+                assert!(!is_finished || was_left_out, "{name} has no verdict");
                 continue;
             };
             ledger.trace(id, run).unwrap();
@@ -214,9 +249,11 @@ impl World {
                     situations.push("an audit found a mismatch");
                 }
                 AuditFinding::Abandoned { .. } => {
-                    let has_another = self.hosts.iter().any(|host| !saved.worker.starts_with(&host.machine));
-                    let fell_back = !is_elsewhere && has_another;
-                    assert!(nature == Nature::Erratic || fell_back, "{name} lost its audit");
+                    let fell_back = !is_elsewhere && self.promises.abandoned[&Job::audit(id, run)];
+                    let deaths = listed.iter().filter(|it| it.run == run && it.by_audit && it.uses_try);
+                    let has_died = nature == Nature::Erratic && deaths.count() >= TRIES as usize;
+                    assert!(has_died || fell_back, "{name} lost its audit");
+                    situations.extend(fell_back.then_some("an audit waited in vain for another machine"));
                     situations.push("an audit was abandoned");
                 }
             }

@@ -273,6 +273,7 @@ impl World {
         let process = self.worker_at(index);
         assert!(!process.is_draining, "a draining worker starts a job");
         process.attempts.insert(id, Attempt { slot, job: lease.job });
+        self.promises.started.insert(lease.job);
         let (time, alarm, result) = self.execute(index, &lease);
         if let Some(alarm) = alarm {
             self.tell_worker(index, time / 2, WorkerEvent::Alarm(id, alarm));

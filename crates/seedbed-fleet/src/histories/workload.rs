@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seedbed_format::encoding::tagged;
-use seedbed_format::{Checkpoint, Digest, Divergence, Evidence, LogSummary, Plan, Series, Trace};
+use seedbed_format::{
+    Checkpoint, Digest, Divergence, Evidence, LogSummary, Plan, Series, Table, Tables, Trace,
+};
 use seedbed_runner::{Dispute, FailureAlarm};
 use serde::Serialize;
 
@@ -108,11 +110,27 @@ impl PlannedSweep {
                 _ => None,
             },
         }
+        .with_limits()
     }
 
-    /// Whether it must get every verdict and every audit.
-    pub fn must_finish(&self) -> bool {
-        self.withdrawal.is_none() && self.spec.stop_after_failures.is_none()
+    /// Gives some sweeps a limit on time, and a few one on storage.
+    fn with_limits(mut self) -> PlannedSweep {
+        let (mut random, planned) =
+            (Rng::with_seed(self.submit_at.as_nanos() as u64), self.runs.len() as u64);
+        if planned > 1 && random.u32(..3) == 0 {
+            let middle = random.u64(1..planned);
+            self.spec.tables = Tables(vec![Table::new(0..middle), Table::new(middle..planned)]);
+            self.spec.time_limit = Some(Duration::from_millis(random.u64(1..4000)));
+        }
+        self.spec.storage_limit = (random.u32(..20) == 0).then(|| random.u64(1..3000));
+        self
+    }
+
+    /// Whether it must get every verdict and every audit, if it has stored this much.
+    pub fn must_finish(&self, stored_bytes: u64) -> bool {
+        self.withdrawal.is_none()
+            && self.spec.storage_limit.is_none_or(|limit| stored_bytes < limit)
+            && self.spec.stop_after_failures.is_none()
     }
 
     fn submission(&self) -> Vec<Command> {

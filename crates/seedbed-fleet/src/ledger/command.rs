@@ -9,7 +9,8 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::record::{
-    Audit, EarlyResult, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec, UnfinishedAttempt,
+    Admitted, Audit, EarlyResult, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec,
+    UnfinishedAttempt,
 };
 
 /// The size of every chunk of a file but its last.
@@ -127,6 +128,9 @@ pub enum Command {
     Running(RunningJobs),
     /// Carries out a command by the rules of this earlier data format, in which it was stored.
     OfFormat(u32, Box<Command>),
+    /// Lets more runs of a sweep with a time limit start, and counts its time. The first that uses up the time says how
+    /// many did start, which may be fewer than were admitted.
+    Admit(SweepId, Admitted),
 }
 
 impl Command {

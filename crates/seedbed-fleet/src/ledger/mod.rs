@@ -65,8 +65,8 @@ pub use lifecycle::is_opening_store;
 pub use machine::{LedgerView, QueryError};
 pub(crate) use record::is_repeatable;
 pub use record::{
-    Audit, AuditFinding, EarlyResult, PackedVerdict, Pending, Position, RaisedAlarm, Retention, RunningJobs,
-    SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
+    Admitted, Audit, AuditFinding, EarlyResult, PackedVerdict, Pending, Position, RaisedAlarm, Retention,
+    RunningJobs, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
 };
 pub use replica::LedgerError;
 pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use seedbed_format::{Digest, KnownFailures, Provenance, RunOutcome, Verdict};
+use seedbed_format::{Digest, KnownFailures, Provenance, RunOutcome, Tables, Verdict};
 use seedbed_runner::{FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -63,9 +63,25 @@ pub struct SweepSpec {
     /// The key that submitted it. The leader sets this, whatever the client says. Data format 3 did not store it.
     #[serde(default)]
     pub submitter: Option<KeyId>,
+    /// The suite's tables. Without a time limit, the [plain](seedbed_format::Table::is_plain) ones may be left out.
+    #[serde(default)]
+    pub tables: Tables,
+    /// No run starts once the sweep has been open under leaders for this long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_limit: Option<Duration>,
+    /// Ends the sweep once its [verdicts and their files](SweepTotals::stored_bytes) take this many bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_limit: Option<u64>,
 }
 
 impl SweepSpec {
+    /// The limits on the time and the memory of an attempt at `run`: its table's, or else the sweep's.
+    pub fn limits_of(&self, run: u64) -> (Option<Duration>, u64) {
+        let (time, memory) =
+            self.tables.of(run).map_or((None, None), |(_, it)| (it.wall_limit, it.memory_limit));
+        (time.or(self.wall_limit), memory.unwrap_or(self.memory_limit))
+    }
+
     /// When it was submitted. A client may send any number, so this stops at the last second that a date can show.
     pub fn submission_time(&self) -> SystemTime {
         const END_OF_YEAR_9999: u64 = 253_402_300_799;
@@ -95,9 +111,32 @@ pub struct Sweep {
     /// How many of its passes have a mismatch.
     #[serde(default)]
     pub(super) passes_contradicted: u64,
+    /// How far it has come, if it has a time limit.
+    #[serde(default)]
+    pub admitted: Admitted,
+}
+
+/// Which runs of a sweep with a time limit may have started. A leader leases a run only once the ledger has this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    /// How many, from the start of the [rotation](Tables::turn_of).
+    pub runs: u64,
+    /// How much of the time has been used. Once it all has, `runs` is final, and each of them needs a verdict.
+    pub elapsed: Duration,
 }
 
 impl Sweep {
+    /// Whether it has a time limit, and that has passed.
+    pub fn is_out_of_time(&self) -> bool {
+        self.spec.time_limit.is_some_and(|limit| self.admitted.elapsed >= limit)
+    }
+
+    /// Whether `run` may be started.
+    pub fn admits(&self, run: u64) -> bool {
+        self.spec.time_limit.is_none()
+            || self.spec.tables.turn_of(run).is_some_and(|turn| turn < self.admitted.runs)
+    }
+
     /// Whether `run` is attempted a second time, if it passes or fails.
     pub fn audits(&self, run: u64) -> bool {
         // The golden ratio spreads the chosen runs evenly over any stretch of the plan.
@@ -130,6 +169,8 @@ pub enum SweepState {
     Stopped,
     /// It was open when its cluster was backed up, and waits in the restored one until an operator resumes it.
     Paused,
+    /// Cut short by its limit on storage.
+    Full,
 }
 
 /// A sweep's running counts.
@@ -157,6 +198,12 @@ pub struct SweepTotals {
     pub audits_abandoned: u64,
     /// The size of the saved traces and artifacts.
     pub trace_bytes: u64,
+    /// The size of the verdicts, if it has a limit on storage. No sweep had one before data format 4.
+    #[serde(default)]
+    pub verdict_bytes: u64,
+    /// Runs for which its time limit left no time. They are counted when that passes.
+    #[serde(default)]
+    pub not_started: u64,
 }
 
 impl SweepTotals {
@@ -165,9 +212,14 @@ impl SweepTotals {
         self.pass + self.fail + self.diverged + self.inconclusive
     }
 
-    /// Runs that have none.
+    /// What the verdicts and their files take.
+    pub fn stored_bytes(&self) -> u64 {
+        self.verdict_bytes + self.trace_bytes
+    }
+
+    /// Runs that still need a verdict.
     pub fn pending(&self) -> u64 {
-        self.planned - self.saved()
+        self.planned - self.saved() - self.not_started
     }
 }
 
@@ -216,6 +268,9 @@ pub struct SavedVerdict {
     pub worker: String,
     /// How many attempts at the run were listed as unfinished before this one.
     pub unfinished_attempts: u32,
+    /// The processor time of those.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub unfinished_cpu: Duration,
 }
 
 /// An attempt that gave no verdict, and is listed as inconclusive.
@@ -234,6 +289,9 @@ pub struct UnfinishedAttempt {
     /// Whether it was an attempt at the run's audit, which has tries of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_audit: bool,
+    /// The processor time that it took, if its worker lived to say.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub cpu: Duration,
 }
 
 /// The jobs that a worker has started, for a later leader to list if that worker never comes back.

@@ -117,6 +117,29 @@ pub enum Rejection {
     /// The cluster needs its operator.
     #[error("{0}")]
     Failed(String),
+    /// A table's runs would fit on none of the connected workers.
+    #[error(transparent)]
+    Memory(#[from] TooLittleMemory),
+}
+
+/// A table sets a limit on memory that no worker could set aside.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "a table has `memory_limit = {}`, and the largest worker has {} MiB for its runs; lower the limit, or start a worker with a higher --memory-mib",
+    needed >> 20,
+    largest >> 20
+)]
+pub struct TooLittleMemory {
+    needed: u64,
+    largest: u64,
+}
+
+impl TooLittleMemory {
+    /// Fails unless each of a sweep's runs fits in the bytes that the `largest` worker has, if there is one.
+    pub fn check(spec: &SweepSpec, largest: Option<u64>) -> Result<(), Self> {
+        let needed = spec.tables.memory_max();
+        largest.filter(|&largest| largest < needed).map_or(Ok(()), |largest| Err(Self { needed, largest }))
+    }
 }
 
 /// All that a coordinator says to a caller of the status service.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seedbed_format::protocol::Usage;
 use seedbed_format::{Digest, Run, RunOutcome, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
@@ -231,6 +232,9 @@ pub enum JobResult {
         reason: String,
         /// True if the run itself hung or died; false if the worker was at fault.
         uses_try: bool,
+        /// What it took until then.
+        #[serde(default)]
+        usage: Usage,
     },
     /// The build ended before it greeted the worker. Either may be at fault, and only the leader can tell which.
     NotStarted {
@@ -257,7 +261,21 @@ impl JobResult {
 
     /// An attempt that did not finish, with a new id.
     pub fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {
-        JobResult::Unfinished { id: fastrand::u64(..), reason: reason.to_string(), uses_try }
+        JobResult::Unfinished {
+            id: fastrand::u64(..),
+            reason: reason.to_string(),
+            uses_try,
+            usage: Usage::default(),
+        }
+    }
+
+    /// Says what an unfinished attempt took.
+    #[must_use]
+    pub fn having_used(mut self, used: Usage) -> JobResult {
+        if let JobResult::Unfinished { usage, .. } = &mut self {
+            *usage = used;
+        }
+        self
     }
 }
 

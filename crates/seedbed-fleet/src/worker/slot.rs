@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use seedbed_format::Trace;
-use seedbed_format::protocol::ProtocolError;
+use seedbed_format::protocol::{ProtocolError, Usage};
 use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, LaterFailure, Options, Runner};
 
 use super::local_builds::ReadyBuild;
@@ -135,30 +135,33 @@ fn execute(
     wrapper: &[OsString],
     alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
 ) -> JobResult {
+    let mut usage = Usage::default();
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
             Some(started) => started,
             None => Started::new(task, wrapper)?,
         };
         let result = match &task.lease.audited {
-            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, task.lease.unshared, alarm)?,
-            Some(AuditStage::Dispute(dispute)) => JobResult::Disputed(
-                started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute))?.into(),
-            ),
-            None => run(&mut started.runner, &task.lease, alarm)?,
+            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, task.lease.unshared, alarm),
+            Some(AuditStage::Dispute(dispute)) => {
+                let dispute = started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute));
+                dispute.map(|dispute| JobResult::Disputed(dispute.into()))
+            }
+            None => run(&mut started.runner, &task.lease, alarm),
         };
-        *kept = Some(started);
-        Ok(result)
+        usage = started.runner.take_usage();
+        result.inspect(|_| *kept = Some(started))
     };
     // A build's answers are a submitter's input, and must not be able to take a slot out of service.
-    match catch_unwind(AssertUnwindSafe(attempt)) {
+    let result = match catch_unwind(AssertUnwindSafe(attempt)) {
         Ok(Ok(result)) => result,
         Ok(Err(Error::Unfinished(reason))) => JobResult::unfinished(reason, true),
         Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => JobResult::unfinished(error, true),
         Ok(Err(Error::Protocol(path, error))) => not_started(&path, error),
         Ok(Err(error)) => JobResult::unfinished(error, false),
         Err(_) => JobResult::unfinished("the runner panicked; the worker's log has the message", true),
-    }
+    };
+    result.having_used(usage)
 }
 
 /// Blames this machine for a build that did not start, if it is certainly at fault.

@@ -89,7 +89,8 @@ mod tests {
     #[test]
     fn a_table_is_a_table_however_many_series_it_has() {
         let text = table("3", "matrix = { n = [1, 2] }") + &table("[5, 9, 20]", "") + &table("2", "");
-        assert_eq!(Suite::parse("suite.toml", &text).unwrap().tables(), [0..6, 6..9, 9..11]);
+        let tables = Suite::parse("suite.toml", &text).unwrap().tables().0.clone();
+        assert_eq!(Vec::from_iter(tables.into_iter().map(|table| table.runs)), [0..6, 6..9, 9..11]);
     }
 
     #[test]

@@ -18,24 +18,32 @@
 
 mod known;
 mod matrix;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 pub use self::known::{KnownFailure, KnownFailures};
+pub use self::tables::{Table, Tables};
 use crate::protocol::ScenarioListing;
 use crate::{Plan, Seeds, Series, Setting, Strategy, suggest};
 
 /// The keys at the top of a suite.
 const KEYS: &[&str] =
     &["package", "test", "features", "all-features", "no-default-features", "runs", "known"];
+
+/// The keys of a `[[runs]]` table.
+const TABLE_KEYS: &[&str] =
+    &["scenario", "seeds", "strategy", "set", "matrix", "wall_limit", "memory_limit", "first"];
 
 /// A suite that cannot be used. Its text shows the line at fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,8 +67,7 @@ pub struct Suite {
     pub known: KnownFailures,
     plan: Plan,
     source: Source,
-    /// Each table's runs.
-    tables: Vec<Range<u64>>,
+    tables: Tables,
     /// Where each table's names are written.
     names: Vec<Names>,
     known_scenarios: Vec<Spanned<String>>,
@@ -103,17 +110,21 @@ impl Suite {
             source.error(runs.span(), "`runs` must be a list of tables", "write [[runs]], with two brackets")
         })?;
         let (mut series, mut names, mut firsts, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let mut read = Tables::default();
         for table in tables {
             source.count_copies(table, &mut bytes)?;
             firsts.push(series.len());
-            let (of_table, names_in_table) = source.series(table, series.len())?;
+            let (of_table, names_in_table, cells) = source.series(table, series.len())?;
+            read.0.push(Table { cells, ..source.table_options(table)? });
             series.extend(of_table);
             names.push(names_in_table);
         }
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
         let starts: Vec<_> = plan.series().map(|(runs, _)| runs.start).chain([plan.len()]).collect();
         firsts.push(starts.len() - 1);
-        let tables = firsts.windows(2).map(|pair| starts[pair[0]]..starts[pair[1]]).collect();
+        for (table, pair) in read.0.iter_mut().zip(firsts.windows(2)) {
+            table.runs = starts[pair[0]]..starts[pair[1]];
+        }
         let known = source.known_failures(&root)?;
         let known_scenarios = source.known_scenarios(&root)?;
         Ok(Self {
@@ -124,7 +135,7 @@ impl Suite {
             no_default_features,
             known,
             plan,
-            tables,
+            tables: read,
             names,
             known_scenarios,
             source,
@@ -136,8 +147,8 @@ impl Suite {
         &self.plan
     }
 
-    /// The runs of each `[[runs]]` table. In the plan, each cell of a matrix and each listed seed is a series.
-    pub fn tables(&self) -> &[Range<u64>] {
+    /// Its `[[runs]]` tables. In the plan, each cell of a matrix and each listed seed is a series.
+    pub fn tables(&self) -> &Tables {
         &self.tables
     }
 
@@ -314,11 +325,33 @@ impl Source {
         items.iter().map(seeds_of_item).collect()
     }
 
+    /// What a `[[runs]]` table says besides which runs it has.
+    fn table_options(&self, value: &Value<'_>) -> Result<Table, SuiteError> {
+        let time = |value: &Value<'_>| {
+            let time =
+                crate::parse_duration(&self.text_of(value)?).ok().filter(|time| *time > Duration::ZERO);
+            time.ok_or_else(|| {
+                self.error(value.span(), "bad `wall_limit`", "write a length of time, like \"10m\"")
+            })
+        };
+        let bytes = |value: &Value<'_>| match self.text_of(value)?.trim().parse::<NonZeroU32>() {
+            Ok(mebibytes) => Ok(u64::from(mebibytes.get()) << 20),
+            Err(_) => Err(self.error(value.span(), "bad `memory_limit`", "write a number of MiB, like 8192")),
+        };
+        let at = |key| value.get_ref().get(key);
+        Ok(Table {
+            wall_limit: at("wall_limit").map(time).transpose()?,
+            memory_limit: at("memory_limit").map(bytes).transpose()?,
+            first: at("first").map_or(Ok(false), |value| self.flag(value))?,
+            ..Table::new(0..0)
+        })
+    }
+
     /// The series of one `[[runs]]` table: one for each cell of its `matrix` and item of its `seeds`. The tables
-    /// before it have `earlier` series.
-    fn series(&self, value: &Value<'_>, earlier: usize) -> Result<(Vec<Series>, Names), SuiteError> {
+    /// before it have `earlier` series. The number of cells comes last.
+    fn series(&self, value: &Value<'_>, earlier: usize) -> Result<(Vec<Series>, Names, u64), SuiteError> {
         let table = self.table(value, "[[runs]]")?;
-        self.only_keys(table, &["scenario", "seeds", "strategy", "set", "matrix"])?;
+        self.only_keys(table, TABLE_KEYS)?;
         let scenario = self.required(value, "scenario", "network")?;
         let seeds = self.required(value, "seeds", "0..2000")?;
         let scenario = Spanned::new(scenario.span(), self.name_of(scenario)?);
@@ -349,6 +382,6 @@ impl Source {
             None => vec![series],
         };
         let all = cells.iter().flat_map(|cell| seeds.iter().map(|&seeds| Series { seeds, ..cell.clone() }));
-        Ok((all.collect(), names))
+        Ok((all.collect(), names, cells.len() as u64))
     }
 }

@@ -108,7 +108,27 @@ fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
             "",
         )
     });
-    tally.mismatches.iter().map(mismatch).chain(unlisted).chain(pending).collect()
+    let tables = tally.tables_not_run().into_iter().map(|number| {
+        red(
+            &format!("table {number}"),
+            Status::Inconclusive,
+            "the time was up before any of its runs started",
+            "",
+        )
+    });
+    let stopped = tally
+        .left_out
+        .stopped_by
+        .map(|limit| red(&format!("limit on {limit}"), Status::Inconclusive, "it stopped the sweep", ""));
+    tally
+        .mismatches
+        .iter()
+        .map(mismatch)
+        .chain(unlisted)
+        .chain(pending)
+        .chain(tables)
+        .chain(stopped)
+        .collect()
 }
 
 fn red(name: &str, status: Status, message: &str, description: &str) -> TestCase {

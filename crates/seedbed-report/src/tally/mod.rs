@@ -8,6 +8,7 @@ mod coverage;
 mod ends;
 mod groups;
 mod known;
+mod left_out;
 mod saved;
 
 pub(crate) use coverage::Reached;
@@ -122,6 +123,7 @@ pub struct Tally {
     pub(crate) groups: FailureGroups,
     pub(crate) known: known::Known,
     pub(crate) ends: ends::Ends,
+    pub(crate) left_out: left_out::LeftOut,
     pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
     pub(crate) audits: Audits,
     pub(crate) mismatch_count: u64,
@@ -190,6 +192,7 @@ impl Tally {
         self.datagrams += verdict.datagrams;
         self.cpu += verdict.cpu;
         self.shrink_cpu += verdict.shrink_cpu;
+        self.left_out.add(number);
         self.known.add(saved);
         self.groups.add(saved, &self.known.list);
         self.ends.add(saved, &self.known.list);
@@ -276,7 +279,7 @@ impl Tally {
 
     /// Runs that have no verdict yet.
     pub fn pending(&self) -> u64 {
-        self.planned - self.totals.done()
+        self.planned - self.totals.done() - self.left_out.not_started
     }
 
     /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
@@ -320,6 +323,8 @@ impl Tally {
             Status::Failed
         } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
             || self.cut_short_runs() > 0
+            || self.left_out.stopped_by.is_some()
+            || !self.tables_not_run().is_empty()
             || !self.ends_hidden_by_known().is_empty()
         {
             Status::Inconclusive

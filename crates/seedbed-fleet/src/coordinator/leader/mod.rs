@@ -152,7 +152,7 @@ impl Leader {
                 if context.now >= self.refresh_at {
                     self.refresh(context)?;
                 }
-                self.dispatcher.tick(context.now);
+                self.tick(context.now);
             }
         }
         Ok(())
@@ -161,7 +161,7 @@ impl Leader {
     /// What must be done as a result of the events so far, in order.
     pub fn take_effects(&mut self, context: Context) -> Result<Vec<LeaderEffect>, StoreError> {
         if std::mem::take(&mut self.has_opened) {
-            self.dispatcher.tick(context.now);
+            self.tick(context.now);
         }
         // Confirmations go first, because a worker ignores a lease on a job whose result it still holds.
         for (session, jobs) in std::mem::take(&mut self.confirmations) {

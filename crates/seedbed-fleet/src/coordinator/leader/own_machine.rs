@@ -83,12 +83,15 @@ impl Leader {
         let has_another_now = self.sessions.locations().any(is_elsewhere);
         let machines = self.machines.entry(sweep).or_default();
         found(machines.recall(context.ledger, job))?;
-        if has_another_now && machines.requeued.insert(run) {
-            // That machine may have joined, or got well, since this attempt began.
+        let has_had_another = has_another_now || machines.seen.iter().copied().any(is_elsewhere);
+        let may_get_another =
+            has_had_another && self.dispatcher.expect_missing_machine(context.now) || has_another_now;
+        if may_get_another && machines.requeued.insert(run) {
+            // That machine may have joined, or got well, since this attempt began, or may yet come back.
             self.confirm(report);
             found(self.pursue_audit(job, context))?;
-        } else if has_another_now || machines.seen.iter().copied().any(is_elsewhere) {
-            let listed = Unfinished { id: self.random.u64(..), reason: REASON.into(), uses_try: false };
+        } else if has_had_another {
+            let listed = Unfinished::blameless(self.random.u64(..), REASON.into());
             self.commit(listed.into_command(job, &report.worker), Write::LostAttempt);
             self.save_finding(report, AuditFinding::Abandoned { reason: REASON.into() });
         } else {

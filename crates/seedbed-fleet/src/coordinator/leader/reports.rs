@@ -131,12 +131,13 @@ impl Leader {
                 self.dispatcher.finished_early_audit(worker, job, now);
                 self.save_early_result(report, &verdict);
             }
-            (_, JobResult::Unfinished { id, reason, uses_try }) => {
-                self.list(report, Unfinished { id, reason, uses_try }, now)
+            (_, JobResult::Unfinished { id, reason, uses_try, usage }) => {
+                self.dispatcher.learn_memory(job, usage.peak_memory);
+                self.list(report, Unfinished { id, reason, uses_try, cpu: usage.cpu }, now)
             }
             (_, JobResult::NotStarted { id, reason }) => {
                 let uses_try = self.dispatcher.did_not_start(worker, job.sweep);
-                self.list(report, Unfinished { id, reason, uses_try }, now);
+                self.list(report, Unfinished { uses_try, ..Unfinished::blameless(id, reason) }, now);
             }
             // Validation lets no other finding than a match through.
             (_, JobResult::Audited(_)) => {

@@ -1,5 +1,7 @@
 //! Writes a run's verdict to the ledger. An attempt that gave none is *listed* there instead, with its reason.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use metrics::counter;
 use seedbed_format::{RunOutcome, Trace, Verdict};
@@ -27,6 +29,7 @@ pub(super) struct Saving {
     /// The id with which the attempt is listed, if the ledger refuses its pass.
     attempt: u64,
     outcome: RunOutcome,
+    cpu: Duration,
     commands: Vec<Command>,
     /// The command that is under way.
     step: usize,
@@ -38,13 +41,19 @@ pub(super) struct Unfinished {
     pub id: u64,
     pub reason: String,
     pub uses_try: bool,
+    pub cpu: Duration,
 }
 
 impl Unfinished {
+    /// One for which its run is not to blame, and whose cost is unknown.
+    pub fn blameless(id: u64, reason: String) -> Unfinished {
+        Unfinished { id, reason, uses_try: false, cpu: Duration::ZERO }
+    }
+
     /// The command that lists it.
     pub fn into_command(self, job: Job, worker: &WorkerName) -> Command {
         counter!("seedbed_unfinished_attempts_total").increment(1);
-        let Unfinished { id, reason, uses_try } = self;
+        let Unfinished { id, reason, uses_try, cpu } = self;
         let attempt = UnfinishedAttempt {
             run: job.run,
             id,
@@ -52,6 +61,7 @@ impl Unfinished {
             reason,
             uses_try,
             by_audit: job.is_audit(),
+            cpu,
         };
         Command::Unfinished { sweep: job.sweep, attempt }
     }
@@ -66,8 +76,9 @@ impl Leader {
         };
         let Job { sweep, run, .. } = report.job;
         let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
+        let cpu = verdict.cpu.saturating_add(verdict.shrink_cpu);
         commands.push(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
-        self.take_step(Saving { report, attempt, outcome, commands, step: 0, uploads: 1 });
+        self.take_step(Saving { report, attempt, outcome, cpu, commands, step: 0, uploads: 1 });
     }
 
     fn take_step(&mut self, saving: Saving) {
@@ -98,7 +109,7 @@ impl Leader {
 
     fn verdict_saved(
         &mut self,
-        Saving { report, attempt, outcome, .. }: Saving,
+        Saving { report, attempt, outcome, cpu, .. }: Saving,
         answer: CommandResult,
         context: Context,
     ) -> Result<(), StoreError> {
@@ -107,7 +118,7 @@ impl Leader {
             let objection =
                 found(tries(context.ledger, report.job))?.and_then(|tries| tries.admit(outcome).err());
             let reason = objection.unwrap_or(refusal.to_string());
-            let attempt = Unfinished { id: attempt, reason, uses_try: true };
+            let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu };
             self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report));
             return Ok(());
         }

@@ -95,7 +95,7 @@ impl Leader {
         self.note_machine_left(worker.location);
         for job in self.dispatcher.leave(worker.location.worker, now) {
             let reason = format!("worker {} was lost: {why}", worker.name);
-            let lost = Unfinished { id: self.random.u64(..), reason, uses_try: false };
+            let lost = Unfinished::blameless(self.random.u64(..), reason);
             self.commit(lost.into_command(job, &worker), Write::LostAttempt);
         }
     }
@@ -137,7 +137,8 @@ impl Leader {
     fn lease(&self, Grant { job, memory, at_once }: Grant, ledger: &LedgerView) -> Result<Lease, QueryError> {
         let submission = &self.sweeps[&job.sweep];
         let run = submission.plan.run(job.run).expect("only planned runs are leased");
-        let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = submission.sweep.spec;
+        let SweepSpec { build, build_file, .. } = submission.sweep.spec;
+        let (wall_limit, memory_limit) = submission.sweep.spec.limits_of(job.run);
         let audited = if job.is_audit() { self.audit_stage(job, ledger)? } else { None };
         // Every table has its first run checked without sharing, however long. That costs as much as several runs.
         let unshared = job.is_audit()

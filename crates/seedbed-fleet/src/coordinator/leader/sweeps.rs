@@ -6,13 +6,14 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seedbed_format::{Plan, Run, RunOutcome, Verdict};
 
+use super::writes::Write;
 use super::{Context, Leader, found};
 use crate::dispatch::Backlog;
-use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
+use crate::ledger::{Command, LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
 use crate::protocol::work::Job;
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
@@ -71,13 +72,28 @@ impl Leader {
         Ok(())
     }
 
+    /// Gives the dispatcher its tick, and asks the ledger to admit the runs that it will soon need.
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.dispatcher.tick(now);
+        for (id, wanted) in self.dispatcher.take_admissions(now) {
+            self.commit(Command::Admit(id, wanted), Write::Admission(id));
+        }
+    }
+
+    pub(super) fn admission_saved(&mut self, id: SweepId, context: Context) -> Result<(), StoreError> {
+        match found(context.ledger.sweep(id))?.filter(|sweep| sweep.state == SweepState::Open) {
+            Some(sweep) => self.dispatcher.admitted(id, sweep.admitted),
+            None => self.refresh_sweep(id, context)?,
+        }
+        Ok(())
+    }
+
     fn open(&mut self, id: SweepId, context: Context) -> Result<(), QueryError> {
         let Context { ledger, now } = context;
         let (submission, pending) = (Submission::read(ledger, id)?, ledger.pending(id)?);
         let (sweep, plan) = (submission.sweep.clone(), submission.plan.clone());
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
-        let backlog = Backlog::new(id, plan, &pending, move |run| sweep.audits(run));
-        self.dispatcher.open(backlog.of(&submission.sweep), now);
+        self.dispatcher.open(Backlog::of(sweep, plan, &pending, now), now);
         self.sweeps.insert(id, submission);
         for run in pending.audits {
             self.pursue_audit(Job::audit(id, run), context)?;

@@ -1,6 +1,7 @@
 //! Checks that a worker's report is a true result of its job, before anything is saved.
 
 use fastrand::Rng;
+use seedbed_format::protocol::Usage;
 use seedbed_format::{Digest, Run, RunOutcome, Trace, Verdict};
 
 use super::sweeps::Submission;
@@ -83,7 +84,13 @@ impl InspectedReport {
             }
             _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
         };
-        JobResult::Unfinished { id: random.u64(..), reason, uses_try }
+        let usage = match result {
+            JobResult::Verdict { verdict, .. } => {
+                Usage { cpu: verdict.cpu.saturating_add(verdict.shrink_cpu), peak_memory: verdict.memory }
+            }
+            _ => Usage::default(),
+        };
+        JobResult::Unfinished { id: random.u64(..), reason, uses_try, usage }
     }
 }
 

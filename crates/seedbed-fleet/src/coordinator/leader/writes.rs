@@ -39,6 +39,8 @@ pub(super) enum Write {
     Finding(OpenReport),
     /// It saves a mismatch as far as it has been located.
     Dispute(OpenReport, Box<Dispute>),
+    /// It admits runs of this sweep.
+    Admission(SweepId),
 }
 
 impl Leader {
@@ -52,6 +54,7 @@ impl Leader {
     pub(super) fn is_writing_to(&self, sweep: SweepId) -> bool {
         self.writes.values().any(|write| match write {
             Write::Alarm(..) | Write::Running(_) | Write::Probe(..) | Write::LostAttempt => false,
+            Write::Admission(id) => *id == sweep,
             Write::EarlyMatch(job) => job.sweep == sweep,
             Write::Unfinished(report)
             | Write::RefusedPass(report)
@@ -76,6 +79,7 @@ impl Leader {
                 Err(_) => self.confirmations.entry(session).or_default().push(report.job()),
             },
             Write::LostAttempt => {}
+            Write::Admission(sweep) => self.admission_saved(sweep, context)?,
             Write::Unfinished(report) => self.attempt_listed(report, answer, context)?,
             Write::RefusedPass(report) => self.refused_pass_listed(report, answer, context)?,
             Write::Save(saving) => self.continue_saving(saving, answer, context)?,

@@ -189,3 +189,19 @@ fn every_sweep_gets_its_next_verdict_within_a_round_however_many_others_come() {
         }
     }
 }
+
+#[test]
+fn a_burst_of_quick_sweeps_stops_one_attempt_and_a_burst_of_slow_ones_is_soon_served() {
+    for (scenario, stopped) in [("tiny", 1), ("storm", 20)] {
+        let mut fleet = fleet_without_spare_memory(30);
+        let night = fleet.submit(plan(&series("long", 30)));
+        fleet.run_for(secs(10.0));
+        let burst = [(); 20].map(|()| fleet.submit(plan(&series(scenario, 1))));
+        fleet.run_for(secs(12.0));
+
+        assert!(burst.iter().all(|&sweep| fleet.starts.iter().any(|start| start.job.sweep == sweep)));
+        let progress =
+            (0..30).flat_map(|run| fleet.dispatcher.backlogs[&night].progress(Job::run(night, run)));
+        assert_eq!(progress.filter(|it| it.has_made_way).count(), stopped, "{scenario}");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod fairness;
 mod model;
+mod tables;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -352,6 +353,13 @@ fn slow_audited_storm() -> (Model, SweepId, WorkerKey) {
     (fleet, sweep, author)
 }
 
+/// Checks that the last worker does the storm at once, and its audit when the wait for another machine ends.
+fn assert_ends_after_one_wait(mut fleet: Model, sweep: SweepId) {
+    fleet.run_for(time_of(&fleet.run_of(Job::run(sweep, 0))) + secs(1.0));
+    assert_eq!(fleet.runs_left(sweep), 0);
+    assert!(fleet.finish(sweep) < secs(65.0));
+}
+
 #[test]
 fn the_last_worker_finishes_a_sweep_though_it_reconnected_during_its_early_audit() {
     let (mut fleet, sweep, author) = slow_audited_storm();
@@ -361,7 +369,7 @@ fn the_last_worker_finishes_a_sweep_though_it_reconnected_during_its_early_audit
     fleet.run_for(secs(30.0));
     fleet.lose(author);
 
-    assert!(fleet.finish(sweep) < AUDIT_WAIT_MAX + secs(45.0));
+    assert_ends_after_one_wait(fleet, sweep);
 }
 
 #[test]
@@ -375,7 +383,7 @@ fn an_early_result_stops_the_other_copies_of_its_audit() {
     assert_eq!(fleet.dispatcher.load(fleet.now()).slots_busy, 2, "only the run's two copies go on");
     slow.into_iter().chain([author]).for_each(|worker| fleet.lose(worker));
 
-    assert!(fleet.finish(sweep) < AUDIT_WAIT_MAX + secs(45.0));
+    assert_ends_after_one_wait(fleet, sweep);
 }
 
 #[test]
@@ -429,6 +437,7 @@ fn no_parameter_ends_or_holds_up_the_dispatcher() {
 
     let long = Backlog::new(
         SweepId(9),
+        Default::default(),
         with(100_000, &"x".repeat(500_000)).into(),
         &Pending { runs: vec![0..50_000, 50_000..100_000], ..Pending::default() },
         |_| false,

@@ -10,7 +10,7 @@ use seedbed_runner::TRIES;
 
 use crate::dispatch::line::Team;
 use crate::dispatch::{Backlog, Dispatcher, Grant, TICK, WorkerKey, WorkerLocation};
-use crate::ledger::{Pending, SweepId};
+use crate::ledger::{Pending, SweepId, SweepSpec};
 use crate::protocol::work::{Job, Join};
 
 /// Each way, between the leader and a worker.
@@ -120,6 +120,8 @@ pub struct Model {
     teams: BTreeMap<SweepId, Team>,
     /// What the ledger would say is pending.
     needed: BTreeSet<Job>,
+    /// That of the sweeps that are opened from now on.
+    pub spec: SweepSpec,
     pub is_audited: fn(u64) -> bool,
     /// Audits that were leased before their runs had verdicts, and who has finished each.
     early: BTreeMap<Job, Option<String>>,
@@ -146,6 +148,7 @@ impl Model {
             plans: BTreeMap::new(),
             teams: BTreeMap::new(),
             needed: BTreeSet::new(),
+            spec: SweepSpec::default(),
             is_audited: |_| false,
             early: BTreeMap::new(),
             starts: Vec::new(),
@@ -230,7 +233,8 @@ impl Model {
             self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.is_audit());
         let pending =
             Pending { runs: runs.iter().map(|job| job.run..job.run + 1).collect(), ..Pending::default() };
-        let mut backlog = Backlog::new(sweep, self.plans[&sweep].clone(), &pending, self.is_audited);
+        let mut backlog =
+            Backlog::new(sweep, self.spec.clone(), self.plans[&sweep].clone(), &pending, self.is_audited);
         backlog.team = self.teams[&sweep];
         self.dispatcher.open(backlog, self.now());
         for job in audits {

@@ -1,13 +1,15 @@
 //! The commands that create a sweep, fill it with results and end it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan, RunOutcome};
 
 use super::schema::{self, TraceRow};
 use super::{QueryError, StateMachine, require_open};
 use crate::ledger::{
-    CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec,
-    SweepState, SweepTotals, is_repeatable,
+    Admitted, CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
+    SweepSpec, SweepState, SweepTotals, is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -23,7 +25,9 @@ impl StateMachine<'_> {
                 let existing = existing?.spec;
                 let same = existing.build == spec.build
                     && self.view().plan(id)? == *plan
-                    && (self.format < 3 || existing.known == spec.known);
+                    && (self.format < 3 || existing.known == spec.known)
+                    && existing.tables == spec.tables
+                    && existing.time_limit == spec.time_limit;
                 return if same { Ok(CommandEffect::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
             }
         }
@@ -35,7 +39,17 @@ impl StateMachine<'_> {
         self.changes.put(schema::plan(id), plan);
         let totals = SweepTotals { planned: plan.len(), ..SweepTotals::default() };
         let (state, ended_at) = (SweepState::Open, None);
-        let sweep = Sweep { id, number, spec, state, totals, ended_at, ending: 0, passes_contradicted: 0 };
+        let sweep = Sweep {
+            id,
+            number,
+            spec,
+            state,
+            totals,
+            ended_at,
+            ending: 0,
+            passes_contradicted: 0,
+            admitted: Admitted::default(),
+        };
         self.index(&sweep);
         self.update(sweep);
         Ok(CommandEffect::New)
@@ -58,6 +72,10 @@ impl StateMachine<'_> {
             return self.compare_repeat(id, cursor, verdict.outcome, verdict.log_hash, worker);
         }
         require_open(&sweep)?;
+        // Only a lost history can have started it, and its verdict would be counted in place of an admitted run's.
+        if !sweep.admits(run) {
+            return Err(Refusal::NoSuchRun(run).into());
+        }
         let alarms = [row.alarm.take(), row.other_alarm.take()];
         let later_alarms = std::mem::take(&mut row.later_alarms);
         if verdict.outcome == RunOutcome::Pass && alarms.iter().flatten().any(|raised| !raised.by_audit) {
@@ -74,13 +92,16 @@ impl StateMachine<'_> {
         let totals = &mut sweep.totals;
         totals.audits_pending += u64::from(row.audit_pending);
         totals.trace_bytes += trace_bytes;
+        totals.verdict_bytes += sweep.spec.storage_limit.map_or(0, |_| verdict.encoded.len() as u64);
         match verdict.outcome {
             RunOutcome::Pass => totals.pass += 1,
             RunOutcome::Fail => totals.fail += 1,
             RunOutcome::Diverged => totals.diverged += 1,
             RunOutcome::Inconclusive => totals.inconclusive += 1,
         }
-        let saved = SavedVerdict { run, verdict, worker, unfinished_attempts: row.unfinished };
+        let unfinished_cpu = if row.unfinished > 0 { self.unfinished_cpu(id, run)? } else { Duration::ZERO };
+        let saved =
+            SavedVerdict { run, verdict, worker, unfinished_attempts: row.unfinished, unfinished_cpu };
         self.changes.put(schema::verdicts(id).at(cursor), &saved);
         self.changes.put(schema::traces(id).at(cursor), &trace);
         self.changes.put(schema::runs(id).at(run), &row);
@@ -91,6 +112,35 @@ impl StateMachine<'_> {
         for early in row.early_results {
             self.compare_repeat(id, cursor, early.outcome, early.log_hash, early.worker)?;
         }
+        Ok(CommandEffect::New)
+    }
+
+    fn unfinished_cpu(&self, id: SweepId, run: u64) -> Result<Duration, QueryError> {
+        let attempts = self.view().unfinished(id, run..run + 1, usize::MAX)?;
+        Ok(attempts
+            .iter()
+            .filter(|it| !it.by_audit)
+            .fold(Duration::ZERO, |sum, it| sum.saturating_add(it.cpu)))
+    }
+
+    pub(super) fn admit(&mut self, id: SweepId, new: Admitted) -> Result<CommandEffect, QueryError> {
+        let mut sweep = self.view().sweep(id)?;
+        if sweep.spec.time_limit.is_none() || sweep.is_out_of_time() {
+            return Ok(CommandEffect::Repeat);
+        }
+        require_open(&sweep)?;
+        let SweepTotals { planned, .. } = sweep.totals;
+        let before = sweep.admitted;
+        sweep.admitted =
+            Admitted { runs: new.runs.clamp(before.runs, planned), elapsed: new.elapsed.max(before.elapsed) };
+        if sweep.is_out_of_time() {
+            sweep.admitted.runs = new.runs.clamp(sweep.totals.saved(), planned);
+            sweep.totals.not_started = planned - sweep.admitted.runs;
+        }
+        if sweep.admitted == before {
+            return Ok(CommandEffect::Repeat);
+        }
+        self.update(sweep);
         Ok(CommandEffect::New)
     }
 
@@ -131,7 +181,9 @@ impl StateMachine<'_> {
         match sweep.state {
             SweepState::Paused => self.update(Sweep { state: SweepState::Open, ..sweep }),
             SweepState::Open | SweepState::Finished => return Ok(CommandEffect::Repeat),
-            SweepState::Cancelled | SweepState::Stopped => return Err(Refusal::Ended(id).into()),
+            SweepState::Cancelled | SweepState::Stopped | SweepState::Full => {
+                return Err(Refusal::Ended(id).into());
+            }
         }
         Ok(CommandEffect::New)
     }
@@ -145,6 +197,8 @@ impl StateMachine<'_> {
             sweep.state = SweepState::Finished;
         } else if limit_reached {
             sweep.state = SweepState::Stopped;
+        } else if sweep.spec.storage_limit.is_some_and(|limit| sweep.totals.stored_bytes() >= limit) {
+            sweep.state = SweepState::Full;
         }
         sweep.ended_at = (sweep.state != SweepState::Open).then_some(self.globals.clock);
         if sweep.ended_at.is_some() && self.format >= 3 {

@@ -87,6 +87,7 @@ fn collect_garbage(elapsed: Duration) -> Command {
 
 fn unfinished(run: u64, id: u64, uses_try: bool) -> Command {
     let attempt = UnfinishedAttempt {
+        cpu: Duration::from_secs(100),
         run,
         id,
         worker: "w".into(),
@@ -692,4 +693,44 @@ fn the_index_finds_what_reading_every_sweep_would_across_an_upgrade() {
             );
         }
     }
+}
+
+#[test]
+fn the_runs_that_were_admitted_when_the_time_was_up_are_all_that_a_sweep_needs() {
+    use seedbed_format::{Table, Tables};
+
+    let spec = SweepSpec {
+        tables: Tables(vec![Table::new(0..5), Table::new(5..10)]),
+        time_limit: Some(HOUR),
+        ..spec()
+    };
+    let admit = |runs, elapsed| Command::Admit(SWEEP, crate::ledger::Admitted { runs, elapsed });
+    let mut ledger = Memory::with_sweep(spec, 10);
+    assert_eq!(ledger.apply(pass(0)), Err(Refusal::NoSuchRun(0)));
+    assert_eq!(
+        ledger.apply_all([admit(6, HOUR / 2), admit(2, HOUR / 3), pass(5)]),
+        [Ok(New), Ok(Repeat), Ok(New)]
+    );
+
+    assert_eq!(
+        ledger.apply_all([admit(3, HOUR), admit(9, HOUR / 2), admit(1, HOUR)]),
+        [Ok(New), Ok(Repeat), Ok(Repeat)]
+    );
+    assert_eq!((ledger.sweep().totals.pending(), ledger.sweep().totals.not_started), (2, 7));
+    assert_eq!(ledger.apply(pass(6)), Err(Refusal::NoSuchRun(6)));
+    ledger.apply_all([pass(0), pass(1)]);
+    assert_eq!(ledger.sweep().state, SweepState::Finished);
+}
+
+#[test]
+fn a_verdict_has_the_cost_of_each_unfinished_attempt_once() {
+    let mut ledger = Memory::with_sweep(spec(), 2);
+    ledger.apply_all([
+        unfinished(0, 1, true),
+        unfinished(0, 1, true),
+        unfinished(0, 2, false),
+        unfinished(1, 3, true),
+        pass(0),
+    ]);
+    assert_eq!(ledger.view().verdict(SWEEP, 0).unwrap().unwrap().unfinished_cpu, Duration::from_secs(200));
 }

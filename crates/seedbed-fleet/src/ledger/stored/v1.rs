@@ -37,8 +37,8 @@ frozen!(schema::FileRow { bytes: u64, holders: u64 });
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
 frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
-frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit);
-frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });
+frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit, cpu);
+frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 } with unfinished_cpu);
 frozen!(ledger::PackedVerdict { outcome: RunOutcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
 frozen!(ledger::Sweep {
     id: SweepId,
@@ -47,7 +47,7 @@ frozen!(ledger::Sweep {
     state: SweepState,
     totals: SweepTotals,
     ended_at: Option<Duration>,
-} with ending, passes_contradicted);
+} with ending, passes_contradicted, admitted);
 frozen!(ledger::SweepSpec {
     name: String,
     build: Digest,
@@ -57,7 +57,7 @@ frozen!(ledger::SweepSpec {
     wall_limit: Duration,
     memory_limit: u64,
     submitted_at: u64,
-} with always_audited, known, provenance, submitter);
+} with always_audited, known, provenance, submitter, tables, time_limit, storage_limit);
 frozen!(ledger::SweepTotals {
     planned: u64,
     pass: u64,
@@ -70,7 +70,7 @@ frozen!(ledger::SweepTotals {
     audit_mismatches: u64,
     audits_abandoned: u64,
     trace_bytes: u64,
-});
+} with verdict_bytes, not_started);
 
 record!(Plan, Plan);
 

@@ -139,6 +139,8 @@ fn history(id: SweepId) -> Vec<Command> {
 fn assert_holds_history(view: &LedgerView, id: SweepId) -> Result<(), QueryError> {
     let sweep = view.sweep(id)?;
     let totals = SweepTotals {
+        not_started: 0,
+        verdict_bytes: 0,
         planned: RUNS,
         pass: 6,
         fail: 4,
@@ -233,6 +235,7 @@ fn unfinished() -> Vec<UnfinishedAttempt> {
         reason: "hung".into(),
         uses_try: run < 3,
         by_audit: false,
+        cpu: Duration::ZERO,
     };
     (0..7).map(attempt).collect()
 }

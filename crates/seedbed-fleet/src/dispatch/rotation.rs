@@ -1,0 +1,135 @@
+//! Handing out the runs of a sweep that has a time limit.
+//!
+//! They start strictly in the order of the [rotation](seedbed_format::Tables), so one number says which have started. The
+//! ledger is given a little more than that number in advance, and nothing beyond it is leased. When the time is up, the
+//! leader stores the number that it has really leased. A new leader cannot know that, so it counts all that were admitted as
+//! started. Either way, every run that a worker may have begun still needs its verdict.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::{Duration, Instant};
+
+use seedbed_format::Tables;
+
+use crate::ledger::Admitted;
+
+/// A failover gives a sweep back no more of its time than this, besides the gap itself.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Rotation {
+    tables: Tables,
+    /// Each table's next run, as its share, the table's index and its rank.
+    next: BinaryHeap<Reverse<(u128, usize, u64)>>,
+    /// The first run that is untouched, and its turn.
+    head: Option<(u64, u64)>,
+    time_limit: Duration,
+    /// When this leader took the sweep over, and how much of the time had been used then.
+    began: (Instant, Duration),
+    /// What the ledger has.
+    stored: Admitted,
+    is_writing: bool,
+    /// How many runs this leader or an earlier one may have leased.
+    started: u64,
+    is_out_of_time: bool,
+    /// About how many runs have ended in the last second.
+    recent: u64,
+}
+
+impl Rotation {
+    pub(super) fn new(
+        tables: Tables,
+        time_limit: Duration,
+        stored: Admitted,
+        untouched: &[bool],
+        now: Instant,
+    ) -> Rotation {
+        let next = (0..tables.0.len()).map(|index| Reverse((0, index, 0))).collect();
+        let mut rotation = Rotation {
+            tables,
+            next,
+            head: None,
+            time_limit,
+            began: (now, stored.elapsed),
+            stored,
+            is_writing: false,
+            started: stored.runs,
+            is_out_of_time: stored.elapsed >= time_limit,
+            recent: 0,
+        };
+        rotation.advance(untouched);
+        rotation
+    }
+
+    /// The one run that may be leased next, if any.
+    pub(super) fn next_run(&self) -> Option<u64> {
+        self.head.filter(|_| self.available() > 0).map(|(run, _)| run)
+    }
+
+    /// At most how many runs could be leased now.
+    pub(super) fn available(&self) -> u64 {
+        let end = if self.is_out_of_time { self.started } else { self.stored.runs };
+        self.head.map_or(0, |(_, turn)| end.saturating_sub(turn))
+    }
+
+    /// Whether it has runs to give, now or later.
+    pub(super) fn has_more(&self) -> bool {
+        if self.is_out_of_time { self.available() > 0 } else { self.head.is_some() }
+    }
+
+    /// Notes that `run` has just stopped being `untouched`.
+    pub(super) fn note_start(&mut self, run: u64, untouched: &[bool]) {
+        let turn = self.tables.turn_of(run).filter(|&turn| turn < self.stored.runs);
+        self.started = self.started.max(turn.map_or(0, |turn| turn + 1));
+        self.advance(untouched);
+    }
+
+    pub(super) fn note_end(&mut self) {
+        self.recent += 1;
+    }
+
+    /// Stops giving new runs if the time is up.
+    pub(super) fn check_time(&mut self, now: Instant) {
+        self.is_out_of_time |= self.elapsed(now) >= self.time_limit;
+    }
+
+    /// What the ledger should be given, if anything. Call it at each tick, with how many runs could start without
+    /// waiting for one of this sweep's to end.
+    pub(super) fn take_admission(&mut self, room: u64, now: Instant) -> Option<Admitted> {
+        self.check_time(now);
+        let ahead = if self.is_out_of_time { 0 } else { room + self.recent };
+        self.recent -= self.recent.div_ceil(10);
+        let planned = self.tables.0.last().map_or(0, |table| table.runs.end);
+        let wanted = Admitted { runs: planned.min(self.started + ahead), elapsed: self.elapsed(now) };
+        let is_news = self.is_out_of_time
+            || wanted.runs > self.stored.runs
+            || wanted.elapsed >= self.stored.elapsed + CLOCK_INTERVAL;
+        let is_due = is_news && !self.is_writing && self.stored.elapsed < self.time_limit;
+        self.is_writing |= is_due;
+        is_due.then_some(wanted)
+    }
+
+    /// Takes in what the ledger has after that write.
+    pub(super) fn admitted(&mut self, stored: Admitted) {
+        (self.stored, self.is_writing) = (stored, false);
+    }
+
+    fn elapsed(&self, now: Instant) -> Duration {
+        self.began.1 + (now - self.began.0)
+    }
+
+    /// Moves the head to the first untouched run.
+    fn advance(&mut self, untouched: &[bool]) {
+        self.head = None;
+        while let Some(&Reverse((_, index, rank))) = self.next.peek() {
+            let table = &self.tables.0[index];
+            let mut runs = (rank..).map_while(|rank| Some((rank, table.run_at(rank)?)));
+            let found = runs.find(|&(_, run)| untouched[run as usize]);
+            if let Some((_, run)) = found.filter(|&(found, _)| found == rank) {
+                self.head = Some(run).zip(self.tables.turn_of(run));
+                return;
+            }
+            self.next.pop();
+            self.next.extend(found.map(|(rank, _)| Reverse((table.share_before(rank), index, rank))));
+        }
+    }
+}

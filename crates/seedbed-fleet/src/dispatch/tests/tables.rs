@@ -1,0 +1,61 @@
+//! What a suite's tables say about memory and order.
+
+use seedbed_format::{Suite, Tables};
+
+use super::model::{GIB, Kind, Model, PLAIN, plan, secs};
+use super::{networks, series};
+use crate::ledger::SweepId;
+
+fn submit(fleet: &mut Model, tables: &[String]) -> SweepId {
+    let suite = Suite::parse("suite", &tables.concat()).unwrap();
+    fleet.spec.tables = suite.tables().clone();
+    let sweep = fleet.submit(suite.plan().clone());
+    fleet.spec.tables = Tables::default();
+    sweep
+}
+
+fn large_storms(count: u32) -> String {
+    series("storm", count) + "memory_limit = 1024\n"
+}
+
+#[test]
+fn runs_of_unknown_size_do_not_overfill_a_worker() {
+    for (table, memory_limit) in [(large_storms(8), GIB / 4), (series("storm", 8), GIB)] {
+        let mut fleet = Model::with_workers(0);
+        fleet.spec.memory_limit = memory_limit;
+        fleet.add("only", Kind { slots: 8, memory: 3 * GIB, ..PLAIN });
+        let sweep = submit(&mut fleet, &[table]);
+        fleet.finish(sweep);
+        assert_eq!(fleet.starts.iter().map(|start| start.memory_in_use).max(), Some(3 * GIB));
+    }
+}
+
+#[test]
+fn a_table_waits_for_a_worker_that_holds_it_and_keeps_nothing_else_waiting() {
+    let mut fleet = Model::with_workers(0);
+    fleet.add("small", Kind { memory: GIB / 2, ..PLAIN });
+    let large = submit(&mut fleet, &[large_storms(1)]);
+    let other = fleet.submit(plan(&networks(20, "30")));
+    assert!(fleet.finish(other) < secs(10.0));
+
+    // A run that a machine keeps losing would otherwise be left to any other.
+    for _ in 0..4 {
+        let worker = fleet.add("large", PLAIN);
+        fleet.run_for(secs(1.0));
+        fleet.lose(worker);
+    }
+    fleet.add("large", PLAIN);
+    fleet.finish(large);
+    assert!(fleet.starts.iter().all(|start| start.job.sweep == other || start.machine == "large"));
+}
+
+#[test]
+fn a_table_can_go_before_longer_runs_whether_or_not_costs_are_known() {
+    let mut fleet = Model::with_workers(1);
+    for _ in 0..2 {
+        fleet.starts.clear();
+        let sweep = submit(&mut fleet, &[series("storm", 3), networks(10, "5..30") + "first = true\n"]);
+        fleet.finish(sweep);
+        assert!(fleet.starts[..10].iter().all(|start| start.job.run >= 3));
+    }
+}

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Audits waited 5 s for a lost machine and not at all for a drained one, although the manual says 65 s. That was harmless while a match on the run's own machine counted.
 
-**Fix.** They wait 65 s from when a machine's last worker drains or leaves. A new leader still waits only 5 s for machines that it has never heard from.
+**Fix.** They wait 65 s from when a machine's last worker drains or leaves. For a new leader, see [ZF1](ZF1-new-leader-abandoned-audits.md).
 
 **Test.** `an_audit_waits_for_the_only_other_machine_while_that_is_restarted`.

@@ -223,22 +223,6 @@ fn an_early_audit_does_not_count_on_the_machine_that_gave_the_verdict() {
 }
 
 #[test]
-fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_verdict() {
-    story(async {
-        let cluster = Cluster::start(1);
-        let (_, [(author, _), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
-        auditor.send_report(&audit, failed(&audit));
-        drop(author);
-        let run = auditor.lease().await;
-        // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
-        auditor.raise_alarm(&run);
-        auditor.report(&run, failed(&run)).await;
-
-        assert!(matches!(auditor.lease().await.audited, Some(AuditStage::Trace(_))));
-    });
-}
-
-#[test]
 fn an_early_audit_that_fails_alike_does_not_show_that_it_looked_behind_the_failure() {
     story(async {
         let cluster = Cluster::start(1);
@@ -304,41 +288,6 @@ fn an_early_audit_is_confirmed_before_its_run_ends_and_outlives_its_worker_and_i
 
             let totals = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await.sweep.totals;
             assert_eq!((totals.audit_matches, totals.audit_mismatches), findings);
-        });
-    }
-}
-
-#[test]
-fn an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_up_for_it() {
-    story(async {
-        let cluster = Cluster::start(1);
-        let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
-        author.report(&run, passed(&run, "log")).await;
-        auditor.report(&audit, unfinished(1, true)).await;
-        drop(auditor);
-
-        let update = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await;
-        assert_eq!((update.sweep.totals.audit_matches, update.sweep.totals.audits_abandoned), (0, 1));
-        assert!(update.unfinished[0].by_audit && update.unfinished[0].reason == "reason 1");
-    });
-}
-
-#[test]
-fn a_match_on_the_runs_own_machine_does_not_count_if_the_sweep_has_had_another() {
-    for has_failover in [false, true] {
-        story(async {
-            let mut cluster = Cluster::start(3);
-            let (sweep, [(mut author, run), (auditor, _)]) = run_and_early_audit(&cluster).await;
-            drop(auditor);
-            author.report(&run, passed(&run, "log")).await;
-            if has_failover {
-                while cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.is_empty() {}
-                cluster.stop_leader().await;
-            }
-
-            let update = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await;
-            assert_eq!((update.sweep.totals.audit_matches, update.sweep.totals.audits_abandoned), (0, 1));
-            assert!(update.unfinished.iter().any(|it| it.reason.contains("only on its run's own machine")));
         });
     }
 }

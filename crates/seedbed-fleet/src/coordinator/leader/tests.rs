@@ -1,5 +1,7 @@
 //! A leader and its ledger, one event at a time.
 
+mod missing_machine;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,6 +24,8 @@ struct Fixture {
     /// The commands that no quorum has answered yet.
     writes: VecDeque<(Ticket, Command)>,
     sent: Vec<ToWorker>,
+    /// The session that the leader must not close.
+    stays: SessionId,
 }
 
 impl Fixture {
@@ -30,9 +34,15 @@ impl Fixture {
         let (ledger, now) = (State::default(), Instant::now());
         let leader =
             Leader::new(fastrand::Rng::with_seed(1), Context { ledger: &ledger.view(), now }).unwrap();
-        let mut it = Fixture { leader, ledger, now, writes: VecDeque::new(), sent: Vec::new() };
+        let mut it =
+            Fixture { leader, ledger, now, writes: VecDeque::new(), sent: Vec::new(), stays: SESSION };
+        it.join(SESSION, "a", slots);
+        it
+    }
+
+    fn join(&mut self, session: SessionId, machine: &str, slots: u32) {
         let join = Join {
-            machine: "a".into(),
+            machine: machine.into(),
             process: 1,
             port: 0,
             slots,
@@ -40,8 +50,7 @@ impl Fixture {
             glibc: None,
             held: vec![],
         };
-        it.handle(LeaderEvent::Joined(SESSION, join));
-        it
+        self.handle(LeaderEvent::Joined(session, join));
     }
 
     fn handle(&mut self, event: LeaderEvent) {
@@ -52,7 +61,7 @@ impl Fixture {
             match effect {
                 LeaderEffect::Send(_, message) => self.sent.push(message),
                 LeaderEffect::Commit(ticket, command) => self.writes.push_back((ticket, command)),
-                LeaderEffect::Close(_) => unreachable!("the worker stays"),
+                LeaderEffect::Close(session) => assert_ne!(session, self.stays),
             }
         }
     }
@@ -71,9 +80,13 @@ impl Fixture {
 
     /// Submits a sweep, and returns the leases that follow.
     fn submit(&mut self, id: u64, runs: &str) -> Vec<Lease> {
+        self.submit_with(id, runs, SweepSpec::default())
+    }
+
+    fn submit_with(&mut self, id: u64, runs: &str, spec: SweepSpec) -> Vec<Lease> {
         let plan: Plan =
             Suite::parse("suite", &format!("[[runs]]\nscenario = 's'\n{runs}")).unwrap().plan().clone();
-        let spec = SweepSpec { build_file: Digest::of(b"build"), ..SweepSpec::default() };
+        let spec = SweepSpec { build_file: Digest::of(b"build"), ..spec };
         for command in
             Command::upload(Bytes::from("build")).chain([Command::Submit { sweep: SweepId(id), spec, plan }])
         {

@@ -1,0 +1,131 @@
+//! Audits whose other machine has gone. Each waits over a minute, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seedbed_format::Trace;
+use seedbed_runner::FailureAlarm;
+
+use super::{Context, Fixture, Leader, LeaderEvent, SESSION, SessionId};
+use crate::dispatch::TICK;
+use crate::ledger::{AuditFinding, SweepId, SweepSpec, SweepState, UnfinishedAttempt};
+use crate::protocol::work::{Alarm, AuditStage, JobReport, JobResult, Lease, ToWorker};
+
+const SWEEP: SweepId = SweepId(1);
+/// The session of the machine that goes.
+const OTHER: SessionId = SessionId(2);
+const PASS: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/pass.seedbed");
+const FAIL: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/fail.seedbed");
+
+fn ended_like(sample: &[u8], lease: &Lease) -> JobResult {
+    let (verdict, file) =
+        Trace::new(lease.build, lease.run.clone(), Trace::decode(sample).unwrap().evidence).verdict();
+    JobResult::verdict(verdict, file)
+}
+
+impl Fixture {
+    /// A run at one machine, and its early audit at the other.
+    fn with_early_audit() -> (Fixture, [Lease; 2]) {
+        let mut it = Fixture::new(1);
+        let run = it
+            .submit_with(
+                SWEEP.0,
+                "seeds = 1",
+                SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() },
+            )
+            .remove(0);
+        it.sent.clear();
+        it.join(OTHER, "b", 1);
+        let (audit, _) = it.next_lease();
+        assert!(audit.job.is_audit() && audit.audited.is_none());
+        (it, [run, audit])
+    }
+
+    /// The next lease, and how many whole seconds it took to come.
+    fn next_lease(&mut self) -> (Lease, u64) {
+        let began = self.now;
+        while self.now - began < Duration::from_secs(100) {
+            self.commit_all();
+            for message in std::mem::take(&mut self.sent) {
+                if let ToWorker::Leases(mut leases) = message {
+                    return (leases.remove(0), (self.now - began).as_secs());
+                }
+            }
+            self.now += TICK;
+            self.handle(LeaderEvent::Tick);
+        }
+        panic!("no lease came")
+    }
+
+    fn report_as(&mut self, session: SessionId, lease: &Lease, result: JobResult) {
+        self.handle(LeaderEvent::Reports(
+            session,
+            vec![JobReport { job: lease.job, result }.into()],
+            Arc::new(()),
+        ));
+    }
+
+    /// Lets every audit match at the first machine, and checks that the sweep ends with it abandoned after the whole wait.
+    /// Returns the attempts that are listed.
+    fn match_until_abandoned(&mut self) -> Vec<UnfinishedAttempt> {
+        let began = self.now;
+        while self.ledger.view().sweep(SWEEP).unwrap().state == SweepState::Open {
+            let (audit, _) = self.next_lease();
+            self.report(audit.job, JobResult::Audited(AuditFinding::Match));
+            self.commit_all();
+        }
+        let totals = self.ledger.view().sweep(SWEEP).unwrap().totals;
+        assert_eq!((totals.audit_matches, totals.audits_abandoned, (self.now - began).as_secs()), (0, 1, 65));
+        self.ledger.view().unfinished(SWEEP, 0..1, usize::MAX).unwrap()
+    }
+}
+
+#[test]
+fn a_match_on_the_runs_own_machine_does_not_count_if_the_sweep_has_had_another() {
+    for has_failover in [false, true] {
+        let (mut it, [run, _]) = Fixture::with_early_audit();
+        it.handle(LeaderEvent::Lost(OTHER, "it died".into()));
+        it.report(run.job, ended_like(PASS, &run));
+        it.commit_all();
+        if has_failover {
+            let context = Context { ledger: &it.ledger.view(), now: it.now };
+            it.leader = Leader::new(fastrand::Rng::with_seed(2), context).unwrap();
+            it.join(SESSION, "a", 1);
+        }
+
+        assert!(
+            it.match_until_abandoned().iter().any(|it| it.reason.contains("only on its run's own machine"))
+        );
+    }
+}
+
+#[test]
+fn an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_up_for_it() {
+    let (mut it, [run, audit]) = Fixture::with_early_audit();
+    it.report(run.job, ended_like(PASS, &run));
+    it.commit_all();
+    it.report_as(OTHER, &audit, JobResult::unfinished("it hung", true));
+    it.commit_all();
+    it.handle(LeaderEvent::Lost(OTHER, "it died".into()));
+
+    let listed = it.match_until_abandoned();
+    assert!(listed[0].by_audit && listed[0].reason == "it hung");
+}
+
+#[test]
+fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_verdict() {
+    let (mut it, [_, audit]) = Fixture::with_early_audit();
+    it.report_as(OTHER, &audit, ended_like(FAIL, &audit));
+    it.stays = OTHER;
+    it.handle(LeaderEvent::Lost(SESSION, "it died".into()));
+    let (run, waited) = it.next_lease();
+    assert_eq!((run.job.is_audit(), waited), (false, 0));
+    // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
+    let log_hash = Trace::decode(FAIL).unwrap().log().unwrap().hash;
+    let seen = FailureAlarm { check: Some("the-real-bug".into()), log_hash };
+    it.handle(LeaderEvent::Alarm(OTHER, Alarm { id: 1, job: run.job, seen, later: vec![] }));
+    it.report_as(OTHER, &run, ended_like(FAIL, &run));
+
+    let (audit, waited) = it.next_lease();
+    assert!(matches!(audit.audited, Some(AuditStage::Trace(_))) && waited <= 65);
+}

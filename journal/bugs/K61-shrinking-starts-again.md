@@ -1,6 +1,6 @@
 # K61. A schedule of faults stopped because shrinking starts again with each attempt
 
-Status: open
+Status: limit
 
 Found by a reading of the project's own journal and manual.
 
@@ -38,6 +38,10 @@ would also need a bound on its size, and would put [a disk that may hang](UC4-hu
 Two cheaper ways were examined. Sending a run that is lost again and again to the back of its sweep lets the others go first, but the schedule would
 stop all the same once only such runs were left. Cutting the shrinking short after some losses would make a run's file depend on the fleet's
 faults, and it must be the same on any machine.
+
+What is left is to save a running process, and that cannot be done safely. An attempt is the user's native code, with its stacks, heap and addresses. Restoring it
+elsewhere needs privileges that runs must not have, and a failure that is confirmed in a restored process has not been confirmed in a fresh one. A verdict therefore needs one worker
+that lives as long as one try. The leader already prefers any machine that has not lost the run three times.
 
 The suite and the patience of `.ci/faults` were never changed for it: the history of each shows no change since the schedules were first added. A developer who wrote neither
 checked that again. The schedule that stopped was a single trial with a suite of its own, which the history does not hold, so it cannot be run in its first form.

@@ -1,6 +1,6 @@
 # UG4: A worker whose whole file system hangs holds up a sweep's audits
 
-Status: open
+Status: fixed
 
 **Found by** a tester of [UC4](UC4-hung-disk-takes-a-workers-slot.md)'s fix. It was there before.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** By reading, a slot blocks on the cached build's file, where no limit or cancellation reaches it. Its audits then wait twice the wall limit for a copy beside their author.
 
-**Fix.** None, and none was built, for want of time. Such a thread cannot be ended, so the worker would have to give up its slot, report in its place and ignore a late answer. That changes the rule that every task gets exactly one answer.
+**Fix.** Every 2 s a thread looks up a new name among the builds. If one has hung for 6 s, the worker delivers its reports and alarms, and then leaves the cluster until the look-up ends. The leader
+treats it as any lost worker, so every task still gets exactly one answer. SIGTERM then ends it with status 1.
 
-**Test.** The expected failure `ledger/worker-on-a-silent-file-system.py`.
+Exiting at once would have been simpler, but one stall of a shared file server would end a whole fleet. With only two machines, the sound one's audits wait 65 s and are abandoned, as for any machine that is gone.
+
+**Test.** `a_worker_whose_file_system_hangs_stays_away_until_it_answers_and_can_be_stopped`. It makes `statx` hang, and no real file system.

@@ -1,6 +1,6 @@
 # UG5: Coordinators that are 600 ms apart never serve
 
-Status: open
+Status: limit
 
 **Found by** a tester of the fleet.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** By reading, a read waits 600 ms for a majority. A write needs a majority's answer to a message that was sent in the last 600 ms, which is openraft's lease and its longest election timeout.
 
-**Fix.** None, and none was built. A longer wait for reads would leave every write refused. A longer lease would lengthen every cluster's failover, and one that follows the network needs a change in openraft, which fixes it at the start.
+**Fix.** Before it starts Raft, a coordinator times the round trip to each peer. Beyond 200 ms it stretches its election timeouts in proportion, so a near cluster fails over as quickly as before.
+A new connection and its first call take four round trips, and get 3 s where they had 2. Coordinators that are 650 ms apart now serve, which is more than a geostationary link takes.
 
-**Test.** The expected failure `ledger/distant-coordinators.py`.
+**What remains.** openraft fixes its lease when it starts, so a network that becomes that slow later needs a restart. Restarting Raft unasked would mean rejoining, and a majority that rejoins while a peer is
+dead waits for it (K40), so passing congestion could stop a cluster for good. And some limit on a connection there must be, since rejoining waits that long for a paused peer.
+
+**Test.** `coordinators_that_are_further_apart_than_the_usual_election_timeout_serve`. Its relay also delays each new connection as TCP's handshake would, which the earlier case did not.

@@ -4,7 +4,6 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
@@ -13,7 +12,7 @@ use tokio::sync::watch;
 use super::backup::BackupOffer;
 use super::incarnation::Incarnation;
 use super::raft::Raft;
-use super::raft::timing::ELECTION_MS_MAX;
+use super::raft::timing::{ELECTION_MS_MAX, stretched};
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
 use super::snapshot::{self, Snapshot};
@@ -202,7 +201,7 @@ impl Ledger {
     async fn confirm_leadership(&self) -> Result<Arc<Incarnation>, LedgerError> {
         let incarnation = self.incarnation()?;
         while_leading(&self.0, &incarnation, async |raft| {
-            let limit = Duration::from_millis(ELECTION_MS_MAX) + self.0.peers.slack();
+            let limit = stretched(ELECTION_MS_MAX, self.0.peers.round_trip()) + self.0.peers.slack();
             raft.ensure_linearizable(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit))
                 .await
                 .ok()

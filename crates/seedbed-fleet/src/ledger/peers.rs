@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
@@ -34,8 +35,13 @@ use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A new connection and its first call take four round trips.
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 /// A copy's reply may carry entries. For an install's reply, this limits the silence.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
+/// A round trip is the quickest of this many calls, unless one of them shows the peer to be near.
+const TIMED_CALLS: usize = 3;
+const NEAR: Duration = Duration::from_millis(10);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
 /// A request or reply, with its sender's boot.
@@ -126,6 +132,7 @@ pub struct Peers {
     pub endpoint: Endpoint,
     /// This coordinator's own disk.
     pub pace: Arc<DiskPace>,
+    round_trip: Mutex<Duration>,
     peers: BTreeMap<CoordinatorId, Peer>,
 }
 
@@ -172,6 +179,7 @@ impl Peers {
             started_at: Instant::now(),
             endpoint,
             pace: Arc::default(),
+            round_trip: Mutex::default(),
             peers,
         }
     }
@@ -192,6 +200,33 @@ impl Peers {
             (answered_at.elapsed() < CALL_LIMIT + slack).then_some(slack)
         };
         self.peers.values().filter_map(of).fold(self.pace.slack(), Duration::max)
+    }
+
+    /// Times calls that need no disk, and returns the round trip to the furthest peer that answers.
+    pub async fn measure_round_trip(&self) -> Duration {
+        let measure = async |id| {
+            let (mut exchange, mut quickest) = (self.open(id).await.ok()?, Duration::MAX);
+            for _ in 0..TIMED_CALLS {
+                let began = Instant::now();
+                exchange.ask(PeerRequest::Identify).await.ok()?;
+                quickest = quickest.min(began.elapsed());
+                if quickest < NEAR {
+                    break;
+                }
+            }
+            exchange.finish();
+            Some(quickest)
+        };
+        let silent = self.silent_for(TRANSFER_LIMIT);
+        let heard = self.ids().filter(|id| !silent.contains(id) && !self.unsurveyed().contains(id));
+        let longest = join_all(heard.map(measure)).await.into_iter().flatten().max().unwrap_or_default();
+        *self.round_trip.lock().unwrap() = longest;
+        longest
+    }
+
+    /// As last [measured](Self::measure_round_trip).
+    pub fn round_trip(&self) -> Duration {
+        *self.round_trip.lock().unwrap()
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {
@@ -318,7 +353,7 @@ impl Peers {
         let idle = self.peer(to)?.idle.lock().unwrap().pop();
         let connection = match idle {
             Some(connection) => connection,
-            None => within(CALL_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
+            None => within(CONNECT_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
         };
         Ok(PeerCall { connection, peers: self, to })
     }
@@ -355,7 +390,7 @@ impl Peers {
                 is_trusted => Ok(is_trusted),
             }
         };
-        within(CALL_LIMIT, identify).await
+        within(CONNECT_LIMIT, identify).await
     }
 
     /// Trusts `boot` as coordinator `id`, in place of any other, if that is safe now.

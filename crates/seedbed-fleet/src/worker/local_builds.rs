@@ -51,6 +51,15 @@ struct BuildEntry {
     executable: Option<Arc<ReadyBuild>>,
 }
 
+impl Drop for BuildEntry {
+    /// Closing the executable waits for its file system, which the worker's driver must never do.
+    fn drop(&mut self) {
+        if let Some(executable) = self.executable.take() {
+            spawn_blocking(move || drop(executable));
+        }
+    }
+}
+
 struct SourceRequest {
     build_file: Digest,
     last_source_failed: bool,

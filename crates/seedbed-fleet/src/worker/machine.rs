@@ -162,7 +162,17 @@ impl Worker {
 
     /// Whether the worker was told to drain, and can now stop without losing work.
     pub fn is_drained(&self) -> bool {
-        self.awaits_only_confirmations() && self.reports.are_confirmed() && self.alarms.is_empty()
+        self.awaits_only_confirmations() && self.has_nothing_to_tell()
+    }
+
+    /// Whether the worker was told to drain.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Whether every report and alarm has been confirmed.
+    pub fn has_nothing_to_tell(&self) -> bool {
+        self.reports.are_confirmed() && self.alarms.is_empty()
     }
 
     /// Whether the worker was told to drain, and its attempts have ended.

@@ -8,6 +8,7 @@
 
 mod alarms;
 mod capacity;
+mod disk_watch;
 mod jobs;
 mod local_builds;
 pub(crate) mod machine;
@@ -29,6 +30,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 use alarms::AlarmFiles;
 pub use capacity::Capacity;
+use disk_watch::DiskWatch;
 use jobs::{ATTEMPTS_PER_SLOT_MAX, SlotId};
 use local_builds::{BuildEvent, LocalBuilds};
 use machine::{Worker, WorkerEffect};
@@ -65,7 +67,7 @@ pub async fn run(
     ensure!((1..=4096).contains(&capacity.slots), "a worker has 1 to 4096 slots, not {}", capacity.slots);
     let builds = config.data.join("builds");
     std::fs::create_dir_all(&builds).with_context(|| format!("cannot create {}", builds.display()))?;
-    let distributor = Distributor::new(endpoint.clone(), Cache::new(builds, CACHE_BYTES));
+    let distributor = Distributor::new(endpoint.clone(), Cache::new(builds.clone(), CACHE_BYTES));
     let listener =
         endpoint.listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
 
@@ -96,6 +98,7 @@ pub async fn run(
             .map(|id| start_slot(id, &shared, sandbox))
             .collect(),
         shared,
+        disk: DiskWatch::new(builds),
     };
     tokio::select! {
         drained = driver.work(drain) => drained,
@@ -171,6 +174,7 @@ struct Driver {
     link: LeaderLink<ToWorker, FromWorker>,
     local_builds: LocalBuilds,
     slots: Vec<Slot>,
+    disk: DiskWatch,
 }
 
 impl Driver {
@@ -188,6 +192,24 @@ impl Driver {
                 "the cluster refuses this worker, so its last results are dropped; its alarms stay on its disk:\n{}",
                 self.link.obstacles()
             );
+            if self.disk.hangs() && self.shared.worker().has_nothing_to_tell() {
+                // The leader then treats it as any lost worker. It keeps its jobs, and lists them when it joins again.
+                tracing::warn!("leaving the cluster until the file system of the builds answers");
+                drop(self.link);
+                self.shared.worker().handle_lost();
+                while self.disk.hangs() && self.shared.worker().has_nothing_to_tell() {
+                    ensure!(
+                        !self.shared.worker().is_draining(),
+                        "the file system of the builds hangs, so the running jobs are left to other workers"
+                    );
+                    tokio::select! {
+                        () = self.shared.changed.notified() => {}
+                        () = &mut drain => self.shared.worker().drain(),
+                        _ = maintain.tick() => self.disk.check(),
+                    }
+                }
+                self.link = LeaderLink::new(&self.endpoint, Service::Work);
+            }
             let wake_at = self.shared.worker().wake_at();
             tokio::select! {
                 event = self.link.next() => self.handle_leader_event(event),
@@ -279,6 +301,7 @@ impl Driver {
     }
 
     fn maintain(&mut self) {
+        self.disk.check();
         let now = Instant::now();
         self.shared.worker().queued().for_each(|lease| self.local_builds.need(lease, now));
         self.local_builds.release_unused(now);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use openraft::{Config, SnapshotPolicy};
 
 pub use self::timing::ElectionBackoff;
-use self::timing::{ELECTION_MS_MAX, ELECTION_MS_MIN, HEARTBEAT_MS};
+use self::timing::{ELECTION_MS_MAX, ELECTION_MS_MIN, HEARTBEAT_MS, stretched};
 use super::StoreError;
 use super::peers::Peers;
 use super::raft_types::Types;
@@ -26,10 +26,11 @@ pub async fn start(
     peers: &Arc<Peers>,
     backoff: &Arc<ElectionBackoff>,
 ) -> Result<Raft, StoreError> {
+    let round_trip = peers.measure_round_trip().await;
     let config = Config {
         heartbeat_interval: HEARTBEAT_MS,
-        election_timeout_min: ELECTION_MS_MIN,
-        election_timeout_max: ELECTION_MS_MAX,
+        election_timeout_min: stretched(ELECTION_MS_MIN, round_trip).as_millis() as u64,
+        election_timeout_max: stretched(ELECTION_MS_MAX, round_trip).as_millis() as u64,
         enable_pre_vote: Some(true),
         // The `reachability` module does this job instead.
         quorum_loss_probe_interval: None,

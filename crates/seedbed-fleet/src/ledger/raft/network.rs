@@ -120,7 +120,8 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let PeerNetwork { peers, reachability, .. } = &self.network;
-        if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack()) {
+        if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
+        {
             return Err(Unreachable::from_string("no majority answers this leader").into());
         }
         let appended = match peers.call(self.to, PeerRequest::Append(request)).await? {

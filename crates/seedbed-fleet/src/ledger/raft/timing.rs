@@ -16,6 +16,15 @@ pub const HEARTBEAT_MS: u64 = 100;
 pub const ELECTION_MS_MIN: u64 = 300;
 pub const ELECTION_MS_MAX: u64 = 600;
 
+/// Those suit round trips of up to this long.
+const ROUND_TRIP_USUAL: Duration = Duration::from_millis(200);
+
+/// An election timeout, stretched for coordinators that are this far apart. A leader takes a write only while a majority has
+/// answered a message that is younger than the longer timeout, so that must outlast two round trips.
+pub fn stretched(milliseconds: u64, round_trip: Duration) -> Duration {
+    Duration::from_millis(milliseconds).mul_f64(round_trip.div_duration_f64(ROUND_TRIP_USUAL).max(1.0))
+}
+
 /// After a vote, a coordinator waits for between this many syncs and twice as many. The wait is random so that slow
 /// coordinators do not keep splitting the vote.
 const SYNCS_TO_WAIT: f64 = 4.0;

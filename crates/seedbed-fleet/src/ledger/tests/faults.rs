@@ -220,3 +220,59 @@ async fn a_follower_that_hears_no_leader_says_so() {
 
     cluster.until(survivor, |phase| *phase == LedgerPhase::Electing).await;
 }
+
+/// Gives an address that leads to `target`, with this delay each way.
+async fn far_from(target: String, delay: std::time::Duration) -> String {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+
+    let carry = move |mut from: OwnedReadHalf, mut to: OwnedWriteHalf| {
+        let (sender, mut under_way) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            // TCP's own handshake would take this long.
+            tokio::time::sleep(2 * delay).await;
+            let mut bytes = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = from.read(&mut bytes).await {
+                _ = sender.send((tokio::time::Instant::now() + delay, bytes[..length].to_vec()));
+            }
+        });
+        tokio::spawn(async move {
+            while let Some((due, bytes)) = under_way.recv().await {
+                tokio::time::sleep_until(due).await;
+                _ = to.write_all(&bytes).await;
+            }
+        });
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await
+            && let Ok(far) = tokio::net::TcpStream::connect(&target).await
+        {
+            let [(from_near, to_near), (from_far, to_far)] =
+                [near, far].map(tokio::net::TcpStream::into_split);
+            carry(from_near, to_far);
+            carry(from_far, to_near);
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_that_are_further_apart_than_the_usual_election_timeout_serve() {
+    let cluster = Cluster::new(3).await;
+    let mut addresses = Vec::new();
+    for (id, address) in cluster.ids().zip(cluster.membership(1).coordinators) {
+        cluster.stop(id).await;
+        addresses.push(far_from(address, std::time::Duration::from_millis(325)).await);
+    }
+    for id in cluster.ids() {
+        let mut membership = cluster.membership(id);
+        membership.coordinators = addresses.clone();
+        cluster.start_with(id, cluster.data(id), &membership);
+    }
+
+    futures_util::future::join_all((0..8).map(|run| cluster.save(run..run + 1))).await;
+
+    cluster.assert_saved(2, 8).await;
+}

@@ -1,0 +1,35 @@
+//! Executes one attempt to its end, past any failures and with no repeat. Prints its processor seconds, its datagrams and its hash.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use seedbed_format::{Attempt, Choices, Run, Strategy, Until};
+use seedbed_runner::{Build, Options, Runner};
+
+#[derive(Parser)]
+struct Arguments {
+    build: PathBuf,
+    seed: u64,
+    scenario: String,
+    /// Each as NAME=VALUE.
+    parameters: Vec<String>,
+    /// The memory limit in GiB, if it is not the default.
+    #[arg(long)]
+    memory: Option<u64>,
+}
+
+fn main() -> Result<()> {
+    let Arguments { build, seed, scenario, parameters, memory } = Arguments::parse();
+    let parameters =
+        parameters.iter().map(|it| it.split_once('=').map(|(name, value)| (name.into(), value.into())));
+    let parameters = Option::from_iter(parameters).context("a parameter lacks its `=`")?;
+    let mut options = Options::default();
+    options.memory_limit = memory.map_or(options.memory_limit, |gibibytes| gibibytes << 30);
+    let mut runner = Runner::start(&Build::open(&build)?, options)?;
+    let attempt =
+        Attempt::new(Run { scenario, parameters, strategy: Strategy::default(), seed }, Choices::Strategy);
+    let ending = runner.attempt(&Attempt { until: Until::End, ..attempt }, drop)?;
+    println!("{:.3} {} {:.8}", runner.cpu().as_secs_f64(), ending.datagrams, ending.log_hash);
+    Ok(())
+}

@@ -20,6 +20,8 @@ seal_state! {
     /// Set while constructors run. They probe the machine where no user can prevent it, so they find
     /// that files are absent, and are not refused.
     pub(crate) static IN_CONSTRUCTORS: Cell<bool> = Cell::new(false);
+    /// How often code that runs outside a node has gone back inside, to wait.
+    pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
     pub(super) static ENTROPY: Cell<u64> = Cell::new(0);
 }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::current::ENTROPY;
+use super::current::{ENTROPY, RETURNS};
 use super::interruptibility::uninterrupted;
 use super::memory::heap::Heap;
 use super::memory::{allocator_counters, map_keys};
@@ -11,8 +11,6 @@ use super::state::seal_state;
 seal_state! {
     /// A fault that abandons the code must clear it.
     pub(super) static IS_OUTSIDE: Cell<bool> = Cell::new(false);
-    /// How often code has gone [`back_inside`].
-    pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
 }
 
 /// Whether the calling code runs within [`outside`].

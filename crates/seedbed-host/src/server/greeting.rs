@@ -8,14 +8,14 @@ use std::{mem, panic};
 
 use seedbed_format::protocol::{self, Guard, Hello, SharedFunction};
 
-use super::Result;
+use super::forks::Result;
 use crate::registry;
 use crate::seal::libc::startup;
 use crate::seal::symbols::executable;
 
 /// Sends the [`Hello`].
 pub(super) fn send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {
-    let status = super::in_fork(|| {
+    let status = super::forks::in_fork(|| {
         let sent = list_and_send(replies, withheld, shared);
         sent.inspect_err(|error| eprintln!("seedbed: {error}")).is_err().into()
     })?;

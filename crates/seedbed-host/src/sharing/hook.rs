@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
 use super::input::Input;
-use super::rehearsal::Obstacle;
+use super::obstacle::Obstacle;
 use super::switch::IS_ON;
 use super::table::Table;
 use crate::seal::memory::private::on_side_heap;

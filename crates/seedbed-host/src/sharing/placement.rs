@@ -13,7 +13,7 @@ use super::{Hook, Target, hooks};
 use crate::seal::symbols::executable;
 use crate::seal::traps::patch::{self, JUMP_LENGTH};
 use crate::seal::{self, stop};
-use crate::server::in_fork;
+use crate::server::forks::in_fork;
 
 /// How a trial's process exits if no call reached the hook.
 const UNCALLED: i32 = 73;

@@ -8,15 +8,15 @@ use std::time::Duration;
 use super::budget;
 use super::hook::{Hook, differ, may_point_into_a_node};
 use super::input::Input;
+use super::obstacle::Obstacle;
 use super::outlines::Outlines;
-use super::rehearsal::{Obstacle, Stage};
+use super::rehearsal::Stage;
 use super::switch::IS_ON;
 use super::table::Table;
 use super::waiting::{Permit, is_another_thread_at_work};
-use crate::seal::current::IN_CONSTRUCTORS;
+use crate::seal::current::{IN_CONSTRUCTORS, RETURNS};
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::private::{Side, on_side};
-use crate::seal::outside::RETURNS;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::containment::is_contained;
 

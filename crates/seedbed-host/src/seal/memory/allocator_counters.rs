@@ -9,7 +9,7 @@ use std::hint::black_box;
 use std::ops::Range;
 
 use super::thread_record::Record;
-use crate::seal::outside::RETURNS;
+use crate::seal::current::RETURNS;
 use crate::seal::state::seal_state;
 
 /// A wrapper that changes more words than this does more than count.

@@ -33,6 +33,7 @@ pub mod search;
 mod setting;
 mod signal;
 mod stored;
+pub mod streams;
 mod suggest;
 mod suite;
 mod trace;

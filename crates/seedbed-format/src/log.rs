@@ -1,6 +1,7 @@
 //! The event log, as it is regenerated for people and tools.
 
 use crate::schedule::{DiskFault, Forgery, MachineChange, Stall};
+use crate::streams::{StreamFault, StreamNews, TcpHeader};
 use crate::{Digest, Exit, Label, Location, LogSummary, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -60,7 +61,7 @@ pub struct Entry {
     pub what: What,
 }
 
-/// The datagram that an entry concerns.
+/// The datagram that an entry concerns, or the segment of TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Datagram {
     /// Its sender.
@@ -77,6 +78,9 @@ pub struct Datagram {
     pub length: u32,
     /// When it was sent; for a duplicate, when the original was.
     pub sent: VirtualTime,
+    /// Present if it is a segment of TCP. Its label then has a kind from [`tcp`](crate::streams::tcp).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tcp: Option<TcpHeader>,
 }
 
 /// Why a datagram was lost.
@@ -193,6 +197,10 @@ pub enum What {
     /// A line that the node printed while it handled the entry before. It is no part of the log or its hash, and has
     /// that entry's index.
     Output(String),
+    /// A segment met a fault of TCP. For a split, this is the part that goes ahead, and the entry's `cause` is the whole.
+    StreamFault(Datagram, StreamFault),
+    /// The node learnt what had become of its connections.
+    StreamNews(StreamNews),
 }
 
 impl What {
@@ -204,6 +212,7 @@ impl What {
             | Self::Drop(datagram, _)
             | Self::Duplicate(datagram)
             | Self::Forge(datagram, _)
+            | Self::StreamFault(datagram, _)
             | Self::Delay(datagram, _)
             | Self::Hold(datagram) => Some(datagram),
             _ => None,

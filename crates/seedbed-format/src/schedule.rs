@@ -5,6 +5,7 @@
 
 pub use crate::decisions::Decisions;
 pub use crate::hazards::{Damage, Forgery, Impairment, MachineChange, Nat, NatKind, Redeployment, SendError};
+pub use crate::streams::StreamFault;
 use crate::{EventId, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -142,6 +143,8 @@ pub enum Fate {
     Damage(Damage),
     /// A forged copy arrives as well, this long after the send.
     Forge(Forgery, Duration),
+    /// It is a segment of TCP, and meets this fault besides any other.
+    Stream(StreamFault),
 }
 
 /// When a datagram arrives.

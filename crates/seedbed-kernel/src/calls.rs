@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use seedbed_sim::Port;
 use seedbed_sim::disk::Files;
+use seedbed_sim::streams::SharedStack;
 use syscalls::{Errno, Sysno};
 
 use crate::{Kernel, Memory};
@@ -14,7 +15,7 @@ pub(crate) fn takes_one_descriptor(number: Sysno) -> bool {
     matches!(
         number,
         read | readv | recvfrom | recvmsg | recvmmsg | write | writev | sendto | sendmsg | sendmmsg
-    ) || matches!(number, accept | accept4 | flock | epoll_wait | epoll_pwait | epoll_pwait2)
+    ) || matches!(number, connect | accept | accept4 | flock | epoll_wait | epoll_pwait | epoll_pwait2)
 }
 
 /// What the kernel needs from whoever runs the node.
@@ -25,6 +26,11 @@ pub trait Host {
     /// The node's files, whose changes are stamped with `calendar`.
     fn files(&mut self, calendar: Duration) -> Option<Files<'_>> {
         Some(self.port()?.files(calendar))
+    }
+
+    /// The TCP of the node's machine.
+    fn stack(&mut self) -> Option<SharedStack> {
+        Some(self.port()?.stack())
     }
 
     /// The next word of the entropy that the node sees.

@@ -256,7 +256,7 @@ pub(crate) fn read(
 }
 
 /// How much of a partly valid buffer a stream moves depends on how Linux has divided the stream's bytes among its own.
-fn check_whole(valid: usize, length: usize) -> Outcome<()> {
+pub(crate) fn check_whole(valid: usize, length: usize) -> Outcome<()> {
     if valid < length {
         return Err(refuse("gave a pipe or a stream socket a buffer that is only partly valid", ""));
     }

@@ -64,6 +64,11 @@ impl Description {
 pub(crate) struct ObjectId(usize);
 
 impl ObjectId {
+    /// The object that has this [`index`](Self::index).
+    pub fn at(index: usize) -> Self {
+        Self(index)
+    }
+
     /// A number that no other open object has.
     pub fn index(self) -> usize {
         self.0

@@ -116,7 +116,10 @@ impl Kernel {
         self.forget_interests(id);
         match object {
             Object::File(file) => files::closed(self, id, file),
-            Object::Inet(_) => self.ports.release(id),
+            Object::Inet(socket) => {
+                self.ports.release(id);
+                self.close_stream(id, &socket);
+            }
             Object::Channel(end) => channels::closed(self, &end),
             Object::Timer(_) => self.alarms.cancel(id),
             _ => {}
@@ -132,6 +135,7 @@ impl Kernel {
             {
                 Err(Errno::EINVAL)
             }
+            Object::Inet(socket) if socket.is_tcp() => Ok(self.stream_queues(socket).0),
             Object::Inet(socket) => Ok(socket.readable_bytes()),
             Object::Channel(_) => Ok(channels::unread_bytes(self, id)),
             Object::Link => Ok(self.link.commands.front().map_or(0, Vec::len)),
@@ -198,11 +202,13 @@ fn ioctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (libc::TCGETS | libc::TCGETS2 | libc::TIOCGWINSZ, _) => return Err(Errno::ENOTTY.into()),
         (_, Object::File(_)) => return files::control(kernel, call, id),
         (libc::FIONREAD, _) => call.memory.put(at, &(kernel.readable_bytes(id)? as i32))?,
-        // A datagram leaves its socket at once.
         (libc::TIOCOUTQ, Object::Inet(socket)) if socket.options.listening => {
             return Err(Errno::EINVAL.into());
         }
-        (libc::TIOCOUTQ, Object::Inet(_)) => call.memory.put(at, &0i32)?,
+        // A datagram leaves its socket at once.
+        (libc::TIOCOUTQ, Object::Inet(_)) => {
+            call.memory.put(at, &(kernel.stream_queues(kernel.inet(id)).1 as i32))?
+        }
         (_, object @ (Object::Inet(_) | Object::Netlink(_) | Object::Channel(_))) => {
             let is_v4 = matches!(object, Object::Inet(socket) if !socket.is_v6);
             let answer = interfaces::control(&kernel.network, is_v4, request, at, call.memory);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use seedbed_format::VirtualTime;
 use seedbed_sim::Input;
 use seedbed_sim::prefetch::prefetch;
+use seedbed_sim::streams::SharedStack;
 
 use crate::busy::Busy;
 use crate::clocks::Clocks;
@@ -33,6 +34,8 @@ pub struct Kernel {
     pub(crate) alarms: Alarms,
     pub(crate) network: Network,
     pub(crate) ports: Ports,
+    /// The machine's TCP, from the first socket that could use it.
+    pub(crate) stack: Option<SharedStack>,
     /// What the host has yet to take.
     pub(crate) traffic: VecDeque<Traffic>,
     /// Whether the traffic includes what the node reads.
@@ -58,6 +61,7 @@ impl Kernel {
             alarms: Alarms::default(),
             network: Network::new(&setup),
             ports: Ports::new(&setup),
+            stack: None,
             traffic: VecDeque::new(),
             reports_reads: false,
             has_main_opened_socket: false,
@@ -85,7 +89,8 @@ impl Kernel {
         self.busy.begin_turn();
         match input {
             Input::Boot => self.setup.role = Role::Main,
-            Input::Datagram { from, to, payload } => return self.arrive(from, to, payload),
+            Input::Datagram { from, to, payload } if !self.arrive(from, to, payload) => return false,
+            Input::Datagram { .. } | Input::Streams => {}
             Input::Timer(_) => {
                 self.threads.timer_expired();
                 self.ring_alarms();
@@ -98,6 +103,7 @@ impl Kernel {
             Input::SyncFailed(token) => _ = self.end_file_sync(*token, true),
             Input::Command(bytes) => self.give_command(bytes),
         }
+        self.catch_up_with_streams();
         true
     }
 

@@ -39,6 +39,7 @@ impl Kernel {
         let offered = with_synonyms(when(self.is_offered(id), EPOLLIN));
         offered
             | with_synonyms(match &self.descriptors[id].object {
+                Object::Inet(socket) if socket.is_tcp() => self.stream_readiness(id, socket),
                 Object::Inet(socket) => socket.readiness(),
                 Object::Netlink(socket) => EPOLLOUT | when(socket.is_readable(), EPOLLIN),
                 Object::Channel(_) => channels::readiness(self, id),

@@ -1,4 +1,4 @@
-//! The event log's datagrams as a pcapng file, for Wireshark and tshark.
+//! The event log's datagrams and segments as a pcapng file, for Wireshark and tshark.
 //!
 //! Each send is one IP packet, stamped with its virtual time counted from 1970. Its comments give the
 //! two nodes, the sender's label, and what then became of it and of its copies.
@@ -12,6 +12,7 @@ use pcap_file::pcapng::blocks::interface_description::InterfaceDescriptionBlock;
 use pcap_file::pcapng::blocks::opt_common::CommonOption;
 use seedbed_format::EventId;
 use seedbed_format::log::{Datagram, Entry, What};
+use seedbed_format::streams::{StreamFault, TcpHeader, tcp};
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -87,7 +88,10 @@ impl<W: Write> Capture<W> {
     }
 
     fn note_fate(&mut self, entry: &Entry) {
-        let is_copy = matches!(entry.what, What::Duplicate(_) | What::Forge(..));
+        let is_copy = matches!(
+            entry.what,
+            What::Duplicate(_) | What::Forge(..) | What::StreamFault(_, StreamFault::Split(_))
+        );
         let id = entry.cause.filter(|_| is_copy).unwrap_or(entry.id);
         let number =
             if is_arrival(entry) { self.in_flight.remove(&id) } else { self.in_flight.get(&id).copied() };
@@ -129,6 +133,22 @@ fn ip_packet(datagram: &Datagram, payload: &[u8]) -> io::Result<Vec<u8>> {
         (from, to) => PacketBuilder::ipv6(v6(from), v6(to), HOP_LIMIT),
     };
     let mut packet = Vec::new();
+    if let Some(TcpHeader { sequence, acknowledged }) = datagram.tcp {
+        let kind = datagram.label.kind;
+        // A probe repeats the last byte's number.
+        let sequence = sequence.wrapping_sub((kind == tcp::Probe).into());
+        let mut header = etherparse::TcpHeader::new(
+            datagram.source.port(),
+            datagram.destination.port(),
+            sequence,
+            u16::MAX,
+        );
+        (header.ack, header.acknowledgment_number) = (acknowledged != 0, acknowledged);
+        (header.syn, header.psh) = ([tcp::Syn, tcp::SynAck].contains(&kind), kind == tcp::Data);
+        (header.fin, header.rst) = (kind == tcp::Fin, kind == tcp::Rst);
+        headers.tcp_header(header).write(&mut packet, payload).map_err(io::Error::other)?;
+        return Ok(packet);
+    }
     let builder = headers.udp(datagram.source.port(), datagram.destination.port());
     builder.write(&mut packet, &payload[..payload.len().min(PAYLOAD_MAX)]).map_err(io::Error::other)?;
     Ok(packet)

@@ -3,6 +3,7 @@
 use crate::wording::{is_among, separates};
 use seedbed_format::Reproduction;
 use seedbed_format::log::{Datagram, Entry, Loss, What};
+use seedbed_format::schedule::StreamFault;
 use std::collections::{BTreeSet, HashMap};
 
 /// A schedule with at most this many decisions has been shrunk well, so the failure needs each of them.
@@ -104,7 +105,7 @@ fn is_fault(entry: &Entry) -> bool {
         What::Crash | What::Kept { .. } | What::Wipe | What::Pause | What::Resume => true,
         What::Signal(_) | What::Exit(_) => true,
         What::Killed(_) | What::DiskFault(..) | What::SyncFailed => true,
-        What::Partition { .. } | What::Forge(..) | What::Machine(_) => true,
+        What::Partition { .. } | What::Forge(..) | What::Machine(_) | What::StreamFault(..) => true,
         What::Stall { .. } | What::EndOfStall(_) => true,
         _ => false,
     }
@@ -112,6 +113,7 @@ fn is_fault(entry: &Entry) -> bool {
 
 fn links(entries: &[Entry]) -> Vec<Option<usize>> {
     let (mut begun, mut handled, mut stopped) = (HashMap::new(), HashMap::new(), HashMap::new());
+    let mut lost = HashMap::new();
     let link_one = |(position, entry): (usize, &Entry)| {
         let link = match entry.what {
             What::Deliver(_)
@@ -121,6 +123,10 @@ fn links(entries: &[Entry]) -> Vec<Option<usize>> {
             | What::Heal
             | What::Crash
             | What::EndOfStall(_) => begun.get(&entry.id),
+            What::StreamFault(..) => begun.get(&entry.cause.unwrap_or(entry.id)),
+            What::StreamNews(_) => handled.get(&entry.id),
+            // A segment that is sent again has the id that it had before.
+            What::Send(..) if begun.contains_key(&entry.id) => lost.get(&entry.id),
             What::Duplicate(_) | What::Forge(..) => entry.cause.and_then(|cause| begun.get(&cause)),
             What::Boot(_) | What::Kept { .. } | What::Killed(_) | What::Resume => stopped.get(&entry.node),
             // The log gives a missed deadline the previous event as its cause, but that event did not cause it.
@@ -136,18 +142,21 @@ fn links(entries: &[Entry]) -> Vec<Option<usize>> {
             | What::Duplicate(_)
             | What::Forge(..)
             | What::Partition { .. }
+            | What::StreamFault(_, StreamFault::Split(_))
             | What::Exit(_)
             | What::Stall { .. } => begun.insert(entry.id, position),
             // What the thread does next has the cause that it had before it stalled.
             What::EndOfStall(_) => entry.cause.and_then(|cause| handled.insert(cause, position)),
             What::Deliver(_)
             | What::PortClosed(_)
+            | What::StreamNews(_)
             | What::Timer(..)
             | What::Synced
             | What::SyncFailed
             | What::Command(_)
             | What::Signal(_)
             | What::Boot(_) => handled.insert(entry.id, position),
+            What::Drop(..) => lost.insert(entry.id, position),
             What::Crash | What::Pause => stopped.insert(entry.node, position),
             _ => None,
         };

@@ -107,6 +107,9 @@ impl Names {
             What::Send(Datagram { label, to: Some(_), destination, .. }, _) if is_group(destination.ip()) => {
                 write!(out, "{label} sent to all at {destination}")
             }
+            What::Send(Datagram { label, length: length @ 1.., tcp: Some(_), .. }, _) => {
+                write!(out, "{label} sent, length {length}")
+            }
             What::Send(Datagram { label, .. }, _) => write!(out, "{label} sent"),
             What::Deliver(Datagram { label, .. }) => write!(out, "{label} delivered"),
             What::Drop(Datagram { label, destination, .. }, loss) => match loss {
@@ -168,6 +171,8 @@ impl Names {
                 }
                 Forgery::To(_) => write!(out, "{label} copied to this node, although it is for another"),
             },
+            What::StreamFault(Datagram { label, .. }, fault) => write!(out, "{label} {fault}"),
+            What::StreamNews(news) => write!(out, "{news}"),
             What::Machine(change) => write!(out, "{change}"),
             What::CommandLost => write!(out, "lost a command by being down"),
             What::PortClosed(address) => write!(out, "learnt that the port of {address} is closed"),
@@ -203,6 +208,7 @@ impl Names {
             Some(What::Duplicate(_)) => "copy of ",
             Some(What::Forge(_, Forgery::Damaged(_))) => "damaged ",
             Some(What::Forge(..)) => "forged ",
+            Some(What::StreamFault(..)) => "first part of ",
             _ => "",
         };
         format!("{copy}{}", self.what(entry))
@@ -322,6 +328,8 @@ pub(crate) fn kind(entry: &Entry) -> &'static str {
         What::SyncFailed => "unsynced",
         What::Forge(..) => "forge",
         What::Machine(_) => "machine",
+        What::StreamFault(..) => "stream",
+        What::StreamNews(_) => "news",
         What::PortClosed(_) => "closed",
         What::Stall { .. } => "stall",
         What::EndOfStall(_) => "unstall",

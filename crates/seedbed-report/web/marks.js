@@ -9,6 +9,7 @@ const MARKS = new Map(
     ["drop", "✕", "A datagram is lost"],
     ["duplicate", "◎", "A datagram is duplicated"],
     ["forge", "✱", "A datagram is damaged or forged"],
+    ["stream", "✂", "TCP is split, reset or given small buffers"],
     ["delay", "≈", "A datagram is delayed"],
     ["hold", "◫", "A datagram is held"],
     ["order", "⇅", "Held datagrams are put in order"],

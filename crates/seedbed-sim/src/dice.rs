@@ -64,6 +64,14 @@ pub(crate) enum Branch {
     Forge,
     Exit,
     Stall,
+    /// A segment that a node's call sends.
+    Segment,
+    /// One that a machine sends of its own accord.
+    Answer,
+    /// The alarm of a machine's TCP.
+    Alarm,
+    /// The turn in which a node learns what another's event has done to its connections.
+    News,
 }
 
 /// A branch's number shares one word with `which` and has four bits there. Branches from this number on take

@@ -98,6 +98,7 @@ impl Entries {
             | RecordKind::Drop(slot, _)
             | RecordKind::Duplicate(slot)
             | RecordKind::Forge(slot, _)
+            | RecordKind::StreamFault(slot, _)
             | RecordKind::Delay(slot, _)
             | RecordKind::Hold(slot) => {
                 let datagram = &world.network.flight(slot).datagram;
@@ -149,6 +150,8 @@ impl Entries {
             RecordKind::DiskFault(fault, duration) => What::DiskFault(fault, duration),
             RecordKind::SyncFailed(_) => What::SyncFailed,
             RecordKind::Forge(slot, forgery) => What::Forge(datagram(slot), forgery),
+            RecordKind::StreamFault(slot, fault) => What::StreamFault(datagram(slot), fault),
+            RecordKind::StreamNews(news) => What::StreamNews(news),
             RecordKind::Machine(change) => What::Machine(change),
             RecordKind::CommandLost => What::CommandLost,
             RecordKind::PortClosed(address) => What::PortClosed(address),

@@ -5,7 +5,7 @@ mod set;
 pub use set::Faults;
 
 use crate::Dice;
-use seedbed_format::schedule::{Action, Arrival, DiskFault, Fate, Forgery};
+use seedbed_format::schedule::{Action, Arrival, DiskFault, Fate, Forgery, StreamFault};
 use seedbed_node::{millis, secs};
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +15,16 @@ impl From<DiskFault> for Faults {
         match fault {
             DiskFault::Full => Self::FULL_DISK,
             DiskFault::FailingSyncs => Self::FAILED_SYNC,
+        }
+    }
+}
+
+impl From<StreamFault> for Faults {
+    fn from(fault: StreamFault) -> Self {
+        match fault {
+            StreamFault::Split(_) => Self::SPLIT,
+            StreamFault::Reset => Self::RESET,
+            StreamFault::SmallBuffers => Self::SMALL_BUFFERS,
         }
     }
 }
@@ -92,6 +102,7 @@ impl Allowance {
             Fate::Forge(Forgery::Damaged(_), _) => has(Faults::DAMAGE).then_some(self.longest),
             Fate::Forge(Forgery::From(_), _) => has(Faults::SPOOF).then_some(self.longest),
             Fate::Forge(Forgery::To(_), _) => has(Faults::MISDELIVER).then_some(self.longest),
+            Fate::Stream(fault) => has(fault.into()).then_some(Duration::ZERO),
             Fate::Duplicate(_) => has(Faults::DUPLICATE).then_some(self.longest),
             Fate::Arrive(Arrival::Behind { .. }) => has(Faults::REORDER).then_some(limit),
             Fate::Arrive(Arrival::After(_) | Arrival::AtTimer { .. }) => Some(limit),

@@ -47,6 +47,8 @@ mod setup;
 mod sim;
 mod stand_in;
 pub mod strategy;
+#[doc(hidden)]
+pub mod streams;
 mod survey;
 mod turn;
 mod uncarried;
@@ -78,6 +80,7 @@ pub use seedbed_format::schedule::{
     Action, Damage, DiskFault, Forgery, Impairment, MachineChange, Nat, NatKind, Prompt, Redeployment,
     SendError,
 };
+pub use seedbed_format::streams::{StreamFault, TcpHeader, tcp};
 pub use seedbed_format::{Coverage, EventId, Exit, Failure, Label, NodeId, Parameter, Signal};
 pub use setup::Setup;
 pub use sim::{AfterEach, Gate, Outcome, Sim, Stopped, Wait, Watch, Window, WrittenWait};

@@ -5,6 +5,7 @@ use crate::disk::{Disk, DiskUpdate};
 use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
+use crate::streams::SharedStack;
 use crate::turn::{Effects, Nodes, Turn};
 use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup, Uncarried};
 use seedbed_format::schedule::Stall;
@@ -20,6 +21,7 @@ struct LocalNode {
     program: Option<Program>,
     hosted: Option<Box<dyn HostedBoot>>,
     disk: Disk,
+    stack: Option<SharedStack>,
     /// How many timers this boot has set.
     timers: u64,
     /// The latest turn that ended in a busy loop, with its own timer as the input.
@@ -47,7 +49,14 @@ pub(crate) struct LocalNodes {
 
 impl Nodes for LocalNodes {
     fn add(&mut self, program: Option<Program>) {
-        let mut node = LocalNode { program, hosted: None, disk: Disk::default(), timers: 0, spinning: None };
+        let mut node = LocalNode {
+            program,
+            hosted: None,
+            disk: Disk::default(),
+            stack: None,
+            timers: 0,
+            spinning: None,
+        };
         node.install_files();
         self.nodes.push(node);
     }
@@ -80,7 +89,7 @@ impl Nodes for LocalNodes {
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
-        let LocalNode { program, hosted, disk, timers, spinning } = &mut self.nodes[node.index()];
+        let LocalNode { program, hosted, disk, stack, timers, spinning } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let Self { memo, effects, .. } = self;
         effects.clear();
@@ -98,6 +107,8 @@ impl Nodes for LocalNodes {
             effects,
             disk,
             memo,
+            node,
+            stack,
         };
         let entropy = mix(!boot.id.0, id.0);
         let activation = Activation { node, boot: boot.number, now, skew, entropy };
@@ -177,6 +188,10 @@ impl Nodes for LocalNodes {
 
     fn describe_threads(&mut self, node: NodeId) -> Vec<String> {
         self.nodes[node.index()].hosted.as_mut().map_or(Vec::new(), |hosted| hosted.describe_threads())
+    }
+
+    fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack> {
+        &mut self.nodes[node.index()].stack
     }
 
     fn set_sharing(&mut self, sharing: bool) {

@@ -5,11 +5,13 @@
 
 use crate::address;
 use crate::bytes::{Bytes, Span};
+use crate::dice::mix;
 use crate::flights::Flight;
 use crate::log_hash::{LogHash, fold};
 use crate::message::encode;
 use crate::occurrences::Occurrences;
 use crate::record::{LogRecord, RecordKind, TAGS};
+use seedbed_format::streams::TcpHeader;
 use seedbed_format::{Exit, VirtualTime};
 use std::cell::Cell;
 use std::ops::Range;
@@ -83,9 +85,16 @@ impl Log {
         match kind {
             RecordKind::Send(_) => {
                 let Flight { datagram, payload, .. } = flight.expect("a send is logged with its flight");
-                fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
+                let ends = address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48;
+                let with_header = |TcpHeader { sequence, acknowledged }| {
+                    let numbers = u64::from(sequence) << 32 | u64::from(acknowledged);
+                    fold(mix(ends, numbers), datagram.label.kind.name().as_bytes())
+                };
+                fold(datagram.tcp.map_or(ends, with_header), payload)
             }
             RecordKind::Forge(_, forgery) => fold(0, &encode(&forgery)),
+            RecordKind::StreamFault(_, fault) => fold(0, &encode(&fault)),
+            RecordKind::StreamNews(news) => news as u64,
             RecordKind::Machine(change) => fold(0, &encode(&change)),
             RecordKind::Partition(_, digest) => digest,
             RecordKind::Drop(_, loss) => loss as u64,

@@ -3,10 +3,11 @@
 use crate::dice::mix;
 use crate::disk::{Files, SyncScope};
 use crate::memo::Memo;
+use crate::streams::{SharedStack, Stack};
 use crate::turn::{Boot, Effect, Effects, Send, StallReport};
 use crate::{PointCounts, Uncarried};
 use seedbed_format::schedule::{SendError, Stall};
-use seedbed_format::{EventId, Exit, Label, VirtualTime};
+use seedbed_format::{EventId, Exit, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
 use serde::{Deserialize, Serialize};
 use std::fmt::{Display, Write};
@@ -32,6 +33,14 @@ pub trait Port: Driver {
 
     /// Reports traffic that Linux would have sent.
     fn report_uncarried(&mut self, traffic: Uncarried);
+
+    /// The TCP of the node's machine, for the model of Linux.
+    #[doc(hidden)]
+    fn stack(&mut self) -> SharedStack;
+
+    /// Reports that a call has staged one more thing there.
+    #[doc(hidden)]
+    fn report_staged(&mut self);
 
     /// Reports that the node has looked up a name that nothing defines.
     fn report_unknown_name(&mut self, name: &str);
@@ -118,6 +127,8 @@ pub(crate) struct TurnPort<'a> {
     pub effects: &'a mut Effects,
     pub disk: &'a mut crate::disk::Disk,
     pub memo: &'a mut Memo,
+    pub node: NodeId,
+    pub stack: &'a mut Option<SharedStack>,
 }
 
 impl Port for TurnPort<'_> {
@@ -139,6 +150,14 @@ impl Port for TurnPort<'_> {
 
     fn report_uncarried(&mut self, traffic: Uncarried) {
         self.effects.list.push(Effect::Uncarried(traffic));
+    }
+
+    fn stack(&mut self) -> SharedStack {
+        self.stack.get_or_insert_with(|| Stack::shared(self.node)).clone()
+    }
+
+    fn report_staged(&mut self) {
+        self.effects.list.push(Effect::Staged);
     }
 
     fn report_unknown_name(&mut self, name: &str) {

@@ -8,6 +8,7 @@ use crate::bytes::Span;
 use seedbed_format::log::Loss;
 use seedbed_format::schedule::DiskFault;
 use seedbed_format::schedule::{Forgery, MachineChange};
+use seedbed_format::streams::{StreamFault, StreamNews};
 use seedbed_format::{EventId, Exit, NodeId, Signal, VirtualTime};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -78,6 +79,8 @@ pub(crate) enum RecordKind {
     EndOfStall(Span),
     /// What was chosen, as text.
     Choice(Span),
+    StreamFault(u32, StreamFault),
+    StreamNews(StreamNews),
 }
 
 /// The names under which a run's coverage counts entries, by tag.
@@ -94,7 +97,7 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 
 pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const COMMAND_TAG: usize = 8;
-pub(crate) const TAGS: usize = 35;
+pub(crate) const TAGS: usize = 37;
 
 impl RecordKind {
     /// Its number in the log hash.
@@ -136,6 +139,8 @@ impl RecordKind {
             Self::Stall { .. } => 31,
             Self::EndOfStall(_) => 32,
             Self::CommandLost => 34,
+            Self::StreamFault(..) => 35,
+            Self::StreamNews(_) => 36,
         }
     }
 }

@@ -109,6 +109,7 @@ impl Surveyor {
                     Fate::Drop
                     | Fate::Damage(_)
                     | Fate::Forge(..)
+                    | Fate::Stream(_)
                     | Fate::Arrive(Arrival::After(_))
                     | Fate::Duplicate(Arrival::After(_)),
                 ..

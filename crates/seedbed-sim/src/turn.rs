@@ -3,10 +3,12 @@
 //! Only plain data crosses it. The world posts a [`Turn`] and collects its [`Effects`]. It never calls into a turn,
 //! and a turn never reads or changes the world. So the world can apply the effects one at a time, or drop those that a
 //! crash cuts off, and the nodes could run in another process.
+//! A machine's disk and its TCP are on the nodes' side, and the world reaches them only between turns.
 
 use crate::bytes::{Bytes, Span};
 use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
 use crate::prefetch::Depth;
+use crate::streams::SharedStack;
 use crate::{Conditions, Host, Input, PointCounts, Program, Setup, Uncarried};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{EventId, Exit, Failure, Label, NodeId, Signal, VirtualTime};
@@ -74,6 +76,8 @@ pub(crate) enum Effect {
     Stall(StallReport),
     Uncarried(Uncarried),
     UnknownName(Span),
+    /// The oldest thing that a call has staged in the machine's TCP.
+    Staged,
 }
 
 /// A datagram that a node has sent.
@@ -175,6 +179,9 @@ pub(crate) trait Nodes {
     /// The node's disk, for the scenario to look at.
     fn disk(&self, node: NodeId) -> &Disk;
 
+    /// The TCP of the node's machine, once anything has used it.
+    fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack>;
+
     /// Says whether nodes share the results of pure functions.
     fn set_sharing(&mut self, sharing: bool);
 }
@@ -248,6 +255,10 @@ mod tests {
 
         fn disk(&self, node: NodeId) -> &Disk {
             self.0.disk(node)
+        }
+
+        fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack> {
+            self.0.stack(node)
         }
 
         fn set_sharing(&mut self, sharing: bool) {

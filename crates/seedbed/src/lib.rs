@@ -63,6 +63,8 @@ pub use seedbed_sim::{
 };
 // A hostile network and unreliable machines.
 pub use seedbed_sim::{Damage, Forgery, Impairment, MachineChange, Nat, NatKind, Redeployment, SendError};
+// TCP.
+pub use seedbed_sim::{StreamFault, TcpHeader, tcp};
 // Conditions.
 pub use seedbed_sim::{
     AfterEach, Agreed, Condition, Each, Either, Events, Exited, Flaw, Holds, Momentary, Packets, PerNode,

@@ -1,7 +1,7 @@
 //! Traffic that goes nowhere, and the addresses of failures that were stored before there were places.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{ToSocketAddrs, UdpSocket};
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::fixture::Project;
 
-/// Looks up a name, and dials its own port, on which it may listen. It may then panic, if it is on loopback.
+/// Looks up a name, and sends to a group of IPv6, for which it may listen. It may then panic, if it is on loopback.
 struct Dialler;
 
 impl BlockingNode for Dialler {
@@ -19,8 +19,9 @@ impl BlockingNode for Dialler {
     type Event = ();
 
     fn main((listens, is_fragile): Self::Config, link: Link<Blocking<Self>>) {
-        let _listener = listens.then(|| TcpListener::bind(link.address()).unwrap());
-        _ = ("seed.example:1".to_socket_addrs(), TcpStream::connect(link.address()));
+        let _listener = listens.then(|| UdpSocket::bind("[::]:9000").unwrap());
+        _ = "seed.example:1".to_socket_addrs();
+        _ = UdpSocket::bind("[::]:0").unwrap().send_to(b"", "[ff02::1]:9000");
         assert!(!(is_fragile && link.address().ip().is_loopback()));
         link.blocking_command();
     }
@@ -46,10 +47,10 @@ fn runs_and_sweeps_count_what_went_nowhere_and_name_what_a_node_missed() {
     let swept = project.sh("seedbed sweep suite.toml --build ./build --json");
 
     for (said, inconclusive) in [(ran, 3), (swept, 1)] {
-        let said = said.exits(106).says(&format!("{inconclusive} × TCP traffic would have reached a node"));
+        let said = said.exits(106).says(&format!("{inconclusive} × IPv6 traffic would have reached a node"));
         let summary = said.says("Went nowhere").last("summary");
         assert_eq!(summary["inconclusive"], inconclusive);
-        assert_eq!(summary["unheard"], json!({"tcp dials": 3, "unknown names": 3}));
+        assert_eq!(summary["unheard"], json!({"ipv6 sends": 3, "unknown names": 3}));
     }
 }
 
@@ -58,7 +59,7 @@ fn a_story_mentions_what_went_nowhere() {
     Project::new()
         .run("dialling --seed 0 --set listens=true --set fragile=true --set default_place=loopback")
         .exits(100)
-        .says("Went nowhere: tcp dials (1), such as ada's for 127.1.0.0:9000. It would have reached ada,")
+        .says("Went nowhere: ipv6 sends (1), such as ada's for [ff02::1]:9000. It would have reached ada,")
         .says("Went nowhere: unknown names (1), such as ada's for seed.example.");
 }
 

@@ -18,6 +18,7 @@ fn kinds() -> impl Iterator<Item = What> {
     let (ada, bob, name) = (NodeId(0), NodeId(2), || "name".to_owned());
     let address: SocketAddr = "10.0.0.1:9000".parse().unwrap();
     let datagram = Datagram {
+        tcp: None,
         from: ada,
         to: Some(bob),
         source: address,

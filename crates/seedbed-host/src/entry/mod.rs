@@ -164,6 +164,7 @@ fn pass_on_traffic() {
                 let label = classifier::sent(destination, payload);
                 with_port(|_, port| port.send_from(source, destination, payload, label, wants_errors));
             }
+            Traffic::Staged => with_port(|_, port| port.report_staged()),
             Traffic::Received { source, ref payload } => classifier::received(source, payload),
             Traffic::Uncarried(traffic) => with_port(|_, port| port.report_uncarried(traffic)),
         }

@@ -16,6 +16,7 @@ use seedbed_sim::PointCounts;
 use seedbed_sim::Port;
 use seedbed_sim::Uncarried;
 use seedbed_sim::disk::Files;
+use seedbed_sim::streams::SharedStack;
 
 use super::memory::heap::Heap;
 use super::memory::private::on_side_heap;
@@ -54,6 +55,8 @@ impl Port for Boundary<'_> {
         fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
         fn report_uncarried(&mut self, traffic: Uncarried);
         fn report_unknown_name(&mut self, name: &str);
+        fn stack(&mut self) -> SharedStack;
+        fn report_staged(&mut self);
         fn refuse_datagram(&mut self);
         fn exit(&mut self, exit: Exit) -> bool;
         fn planned_stalls(&mut self) -> Option<&[Stall]>;

@@ -24,6 +24,8 @@ pub enum Traffic {
         /// Whether the sender wants to hear of a closed port.
         wants_errors: bool,
     },
+    /// A call has staged something in the machine's TCP, and the host must report that.
+    Staged,
     /// The node read it. This is reported only [on request](crate::Kernel::report_reads).
     Received {
         /// The sender's address.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
+use seedbed_sim::streams::ConnectionId;
 use syscalls::Errno;
 
 use super::Options;
@@ -48,6 +49,10 @@ pub(crate) struct InetSocket {
     pub(super) career: Career,
     /// The port that TCP chose and has given up again. Linux goes on showing it in the socket's name.
     pub(super) former_port: u16,
+    /// What it has dialled or accepted. That may have ended.
+    pub(super) connection: Option<ConnectionId>,
+    /// What `listen` was given.
+    pub(super) backlog: u16,
 }
 
 /// What a TCP socket has been used for. One that has listened can never dial, nor the reverse.
@@ -55,9 +60,10 @@ pub(crate) struct InetSocket {
 pub(super) enum Career {
     Unused,
     Listener,
-    /// Its dial was refused, and the next `connect` will tell so.
-    Refused,
-    /// It was shut down before that.
+    /// It has dialled, and `connect` has yet to tell what came of that.
+    Dialling,
+    Connected,
+    /// It was shut down while it was dialling, or after its dial had failed.
     Abandoned,
     /// It can dial again.
     Dialler,
@@ -90,7 +96,13 @@ impl InetSocket {
             path_mtu: None,
             career: Career::Unused,
             former_port: 0,
+            connection: None,
+            backlog: 0,
         }
+    }
+
+    pub fn is_tcp(&self) -> bool {
+        self.protocol == Protocol::Tcp
     }
 
     pub(super) fn name(&self) -> Name {
@@ -189,27 +201,18 @@ impl InetSocket {
         self.unread.front().map_or(0, |datagram| datagram.payload.len())
     }
 
-    /// The events that `poll` would report.
+    /// The events that `poll` would report for a UDP socket.
     pub fn readiness(&self) -> i32 {
-        if self.options.listening {
-            return 0;
-        }
-        let errors = when(self.error.is_some() || !self.returned.is_empty(), EPOLLERR);
-        errors
+        EPOLLOUT
+            | when(self.error.is_some() || !self.returned.is_empty(), EPOLLERR)
             | when(self.reading_shut, EPOLLIN | EPOLLRDHUP)
-            | match self.protocol {
-                Protocol::Tcp => EPOLLOUT | EPOLLHUP,
-                Protocol::Udp => {
-                    EPOLLOUT
-                        | when(!self.unread.is_empty(), EPOLLIN)
-                        | when(self.reading_shut && self.writing_shut, EPOLLHUP)
-                }
-            }
+            | when(!self.unread.is_empty(), EPOLLIN)
+            | when(self.reading_shut && self.writing_shut, EPOLLHUP)
     }
 }
 
 impl Kernel {
-    pub(super) fn inet(&self, id: ObjectId) -> &InetSocket {
+    pub(crate) fn inet(&self, id: ObjectId) -> &InetSocket {
         let Object::Inet(socket) = &self.descriptors[id].object else { unreachable!("it is an IP socket") };
         socket
     }

@@ -58,13 +58,13 @@ pub(crate) fn send(
     envelope: &Envelope,
 ) -> Outcome {
     let (id, family) = kernel.socket(call.arguments[0])?;
-    // Neither of these changes how a send fails on a TCP socket without a connection.
+    // Neither of these changes how a send fails on a TCP socket without a connection. One that has one refuses them.
     let harmless = if family == Family::Inet(Protocol::Tcp) { MSG_OOB | MSG_MORE } else { 0 };
     if let Some((_, name)) = UNKNOWN_FLAGS.iter().find(|flag| envelope.flags & flag.0 & !harmless != 0) {
         return Err(refuse("sent with a flag that is not simulated", *name));
     }
     let sent = match (family, &envelope.name) {
-        (Family::Inet(Protocol::Tcp), _) => return Err(tcp::send_error(kernel, id, envelope.flags).into()),
+        (Family::Inet(Protocol::Tcp), _) => tcp::send(kernel, call, id, buffers, envelope.flags)?,
         (Family::Inet(Protocol::Udp), _) => udp::send(kernel, call, id, buffers, envelope)?,
         (Family::Netlink, _) => netlink::send(kernel, call, id, buffers)?,
         (Family::Unix, Some(name)) => return unix::reach(kernel, call.host, name),
@@ -98,7 +98,7 @@ pub(crate) fn receive(
             .into())
         }
         (id, Family::Inet(Protocol::Udp)) => delivery::receive(kernel, call, id, buffers, envelope),
-        (id, Family::Inet(Protocol::Tcp)) => Ok(tcp::receive(kernel, id, envelope.flags)?),
+        (id, Family::Inet(Protocol::Tcp)) => tcp::receive(kernel, call, id, buffers, envelope),
         (id, Family::Netlink) => netlink::receive(kernel, call, id, buffers, envelope),
         (id, Family::Unix) => {
             envelope.name = unix::sender_name(kernel, id);

@@ -1,6 +1,6 @@
 //! Sockets: the calls that create, name and connect them. Each passes to the code for the socket's family.
 //!
-//! UDP carries datagrams within a node and between nodes. A TCP or Unix socket can listen, but nobody ever connects to
+//! UDP and TCP carry traffic within a node and between nodes. A Unix socket can listen, but nobody ever connects to
 //! it. The connected Unix sockets that `socketpair` makes are [channels](crate::channels).
 
 mod address;
@@ -99,6 +99,9 @@ fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         return Err(refuse("opened a real socket", ""));
     }
     let object = new_socket(domain, kind & !TYPE_FLAGS, protocol)?;
+    if matches!(&object, Object::Inet(socket) if socket.is_tcp()) && kernel.stack.is_none() {
+        kernel.stack = Some(call.host.stack().ok_or_else(|| refuse("opened a real socket", ""))?);
+    }
     kernel.has_main_opened_socket |=
         matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::ThreadId::MAIN;
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
@@ -157,7 +160,7 @@ fn connect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     match family {
         _ if name.bytes().len() < size_of::<libc::sa_family_t>() => return Err(Errno::EINVAL.into()),
         Family::Inet(Protocol::Udp) => udp::connect(kernel, id, &name)?,
-        Family::Inet(Protocol::Tcp) => tcp::connect(kernel, id, &name)?,
+        Family::Inet(Protocol::Tcp) => tcp::connect(kernel, call, id, &name)?,
         Family::Unix => return unix::reach(kernel, call.host, &name),
         Family::Netlink => {}
     }
@@ -167,19 +170,19 @@ fn connect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 fn listen(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     match kernel.socket(call.arguments[0])? {
         (_, Family::Inet(Protocol::Udp) | Family::Netlink) => return Err(Errno::EOPNOTSUPP.into()),
-        (id, Family::Inet(Protocol::Tcp)) => tcp::listen(kernel, id)?,
+        (id, Family::Inet(Protocol::Tcp)) => tcp::listen(kernel, id, call.integers()[1])?,
         (id, Family::Unix) => unix::listen(kernel, id)?,
     }
     Ok(0)
 }
 
-/// Nobody ever connects, so a listener waits for as long as it is allowed to.
 fn accept(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     kernel.descriptors.id(call.arguments[0])?;
-    if call.number == Sysno::accept4 && call.integers()[3] & !TYPE_FLAGS != 0 {
+    let flags = if call.number == Sysno::accept4 { call.integers()[3] } else { 0 };
+    if flags & !TYPE_FLAGS != 0 {
         return Err(Errno::EINVAL.into());
     }
-    let (id, _) = kernel.socket(call.arguments[0])?;
+    let (id, family) = kernel.socket(call.arguments[0])?;
     let options = kernel.socket_options(id);
     if matches!(options.kind, libc::SOCK_DGRAM | libc::SOCK_RAW) {
         return Err(Errno::EOPNOTSUPP.into());
@@ -188,7 +191,8 @@ fn accept(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         return Err(Errno::EINVAL.into());
     }
     let timeout = options.receive_timeout;
-    Err(kernel.wait_for(id, 0, timeout))
+    let accepted = if family == Family::Unix { None } else { tcp::accept(kernel, call, id, flags)? };
+    accepted.ok_or_else(|| kernel.wait_for(id, 0, timeout))
 }
 
 fn shutdown(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -221,7 +225,7 @@ fn getsockname(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 fn getpeername(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let name = match kernel.socket(call.arguments[0])? {
-        (id, Family::Inet(_)) => kernel.inet(id).peer_name(),
+        (id, Family::Inet(_)) => kernel.peer_name(kernel.inet(id)),
         (id, Family::Unix) => unix::peer_name(kernel, id),
         (_, Family::Netlink) => Some(netlink::peer_name()),
     };

@@ -26,7 +26,7 @@ const PRIORITY_MAX: i32 = 6;
 const ECN: i32 = 3;
 
 fn setsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let ([_, level, name, _, length, _], (id, _)) = (call.integers(), kernel.socket(call.arguments[0])?);
+    let ([_, level, name, _, length, _], (id, family)) = (call.integers(), kernel.socket(call.arguments[0])?);
     let length = length.try_into().or(Err(Errno::EINVAL))?;
     let given = &Given { level, name, memory: call.memory, at: call.arguments[3], length };
     let options = kernel.socket_options(id);
@@ -42,6 +42,9 @@ fn setsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (SOL_IP | SOL_IPV6, _) => set_for_ip(kernel, id, given)?,
         _ => options.store(level, name, given.integer()?)?,
     }
+    if family == Family::Inet(Protocol::Tcp) {
+        kernel.configure_stream(id);
+    }
     Ok(0)
 }
 
@@ -53,7 +56,10 @@ fn set_general(options: &mut Options, given: &Given<'_>) -> Outcome<()> {
     };
     match (given.name, given.integer()?) {
         (SO_RCVBUF, asked) => options.receive_buffer = buffer_size(asked, RECEIVE_BUFFER_MIN),
-        (SO_SNDBUF, asked) => options.send_buffer = buffer_size(asked, SEND_BUFFER_MIN),
+        (SO_SNDBUF, asked) => {
+            (options.send_buffer, options.has_chosen_send_buffer) =
+                (buffer_size(asked, SEND_BUFFER_MIN), true)
+        }
         (SO_RCVTIMEO, _) => options.receive_timeout = timeout()?,
         (SO_SNDTIMEO, _) => options.send_timeout = timeout()?,
         (SO_LINGER, _) => match given.get::<[i32; 2]>()? {

@@ -125,6 +125,7 @@ impl Values {
 }
 
 /// The options of a socket of any family.
+#[derive(Clone)]
 pub(crate) struct Options {
     pub(super) domain: i32,
     /// Its type, such as `SOCK_DGRAM`.
@@ -133,6 +134,8 @@ pub(crate) struct Options {
     pub only_v6: bool,
     pub receive_buffer: usize,
     pub send_buffer: usize,
+    /// Whether it has asked for that size. Otherwise TCP lets the buffer grow.
+    pub(super) has_chosen_send_buffer: bool,
     pub receive_timeout: Option<Duration>,
     pub send_timeout: Option<Duration>,
     /// `struct linger`.
@@ -153,6 +156,7 @@ impl Options {
             only_v6: false,
             receive_buffer,
             send_buffer,
+            has_chosen_send_buffer: false,
             receive_timeout: None,
             send_timeout: None,
             linger: [0; 2],

@@ -1,10 +1,12 @@
 //! Binding sockets to ports.
 
 use std::mem::replace;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use seedbed_sim::SplitMix64;
 use seedbed_sim::prefetch::prefetch;
+use seedbed_sim::streams::Settings;
 use syscalls::Errno;
 
 use super::address::{Name, Protocol};
@@ -44,7 +46,7 @@ impl Ports {
         prefetch(self.bound.as_slice());
     }
 
-    fn insert(&mut self, port: u16, id: ObjectId) {
+    pub(super) fn insert(&mut self, port: u16, id: ObjectId) {
         self.bound.insert(self.bound.partition_point(|entry| entry.0 <= port), (port, id));
     }
 
@@ -68,6 +70,14 @@ fn clash(one: &InetSocket, other: &InetSocket) -> bool {
         |option| one.options.is_on(libc::SOL_SOCKET, option) && other.options.is_on(libc::SOL_SOCKET, option);
     let may_share = both(libc::SO_REUSEPORT) || both(libc::SO_REUSEADDR) && !other.options.listening;
     !may_share && overlap(one, other)
+}
+
+/// The same for a connection that has no socket, or no longer.
+fn clash_with_connection(socket: &InetSocket, (ip, settings): (IpAddr, Settings)) -> bool {
+    let is_on = |option| socket.options.is_on(libc::SOL_SOCKET, option);
+    let may_share = settings.reuses_port && is_on(libc::SO_REUSEPORT)
+        || settings.reuses_address && is_on(libc::SO_REUSEADDR);
+    !may_share && socket.covers(ip.into())
 }
 
 fn overlap(one: &InetSocket, other: &InetSocket) -> bool {
@@ -153,6 +163,8 @@ impl Kernel {
     pub(super) fn is_taken(&self, id: ObjectId, port: u16) -> bool {
         let socket = self.inet(id);
         self.sockets_on(socket.protocol, port).any(|(holder, other)| holder != id && clash(socket, other))
+            || socket.is_tcp()
+                && self.stack().holders(port).any(|holder| clash_with_connection(socket, holder))
     }
 
     /// Gives the socket the port `asked`, or any if that is zero.
@@ -171,6 +183,7 @@ impl Kernel {
     fn ephemeral_port(&mut self, protocol: Protocol) -> Option<u16> {
         let skipped = self.ports.generator.next_u64() as usize % EPHEMERAL.len();
         let mut ports = EPHEMERAL.cycle().skip(skipped).take(EPHEMERAL.len());
-        ports.find(|&port| self.sockets_on(protocol, port).next().is_none())
+        let is_held = |port| protocol == Protocol::Tcp && self.stack().holders(port).next().is_some();
+        ports.find(|&port| self.sockets_on(protocol, port).next().is_none() && !is_held(port))
     }
 }

@@ -18,15 +18,10 @@ impl Kernel {
     /// Whether a socket would take this, if it arrived now.
     pub fn would_receive(&self, uncarried: Uncarried) -> bool {
         match uncarried {
-            Uncarried::Dial { to, .. } | Uncarried::LocalDial { to, .. } => self.listens_at((&to).into()),
             Uncarried::Datagram(to) | Uncarried::Ipv6Multicast { to, .. } => {
                 self.is_in_group((&to).into(), Device::Ethernet)
             }
         }
-    }
-
-    pub(super) fn listens_at(&self, Endpoint { ip, port }: Endpoint) -> bool {
-        self.sockets_on(Protocol::Tcp, port).any(|(_, socket)| socket.options.listening && socket.covers(ip))
     }
 
     /// Whether a socket would take a multicast that came by this interface.
@@ -53,9 +48,7 @@ impl Kernel {
     /// What a socket would have sent to an address of IPv6.
     fn over_ipv6(&self, id: ObjectId, to: Endpoint, device: Option<Device>) -> Uncarried {
         let socket = self.inet(id);
-        if socket.protocol == Protocol::Tcp {
-            Uncarried::Dial { to: to.unmapped(), from_port: 0 }
-        } else if to.ip.is_multicast() {
+        if to.ip.is_multicast() {
             let usual =
                 || Device::with_index(socket.options.changed(libc::SOL_IPV6, libc::IPV6_MULTICAST_IF)?);
             let device = device.or_else(usual).unwrap_or(Device::Ethernet);

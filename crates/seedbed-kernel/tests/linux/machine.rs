@@ -7,6 +7,7 @@ use std::time::Duration;
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_kernel::{Answer, Errno, Host, Kernel, Memory, Role, Setup, Sysno};
 use seedbed_sim::disk::{Files, LoneDisk};
+use seedbed_sim::streams::SharedStack;
 use seedbed_sim::{Input, Port};
 use socket2::{SockAddr, SockAddrStorage};
 
@@ -51,7 +52,7 @@ impl Memory for Process {
 
 /// What the model's node has besides its memory.
 #[derive(Default)]
-pub struct Devices(LoneDisk);
+pub struct Devices(LoneDisk, pub SharedStack);
 
 impl Host for Devices {
     fn files(&mut self, calendar: Duration) -> Option<Files<'_>> {
@@ -60,6 +61,10 @@ impl Host for Devices {
 
     fn port(&mut self) -> Option<&mut dyn Port> {
         None
+    }
+
+    fn stack(&mut self) -> Option<SharedStack> {
+        Some(self.1.clone())
     }
 
     fn random(&mut self) -> u64 {

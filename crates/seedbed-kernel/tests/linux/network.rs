@@ -179,28 +179,7 @@ fn what_is_sent_over_ipv6_is_reported() {
     for socket in [datagrams, stream] {
         assert_eq!(node.with_name(Sysno::connect, socket, far), Err(Errno::ENETUNREACH));
     }
-    assert_eq!(uncarried(&mut node), [Uncarried::Datagram(far), Uncarried::Dial { to: far, from_port: 0 }]);
-}
-
-#[test]
-fn a_tcp_listener_hears_nobody_and_a_connection_is_refused() {
-    let mut node = Machine::model(0);
-    let [listener, rival, client] =
-        [(); 3].map(|()| call!(node, socket, AF_INET, SOCK_STREAM | SOCK_NONBLOCK).unwrap());
-    node.bound(OWN);
-    node.with_name(Sysno::bind, listener, address(OWN)).unwrap();
-    call!(node, listen, listener, 8).unwrap();
-    assert_eq!(node.with_name(Sysno::bind, rival, address(OWN)), Err(Errno::EADDRINUSE));
-    assert_eq!((call!(node, accept4, listener), node.readiness(listener)), (Err(Errno::EAGAIN), 0));
-
-    assert_eq!(node.with_name(Sysno::connect, client, address(PEER)), Err(Errno::EINPROGRESS));
-    assert_ne!(node.readiness(client) & POLLERR, 0);
-    assert_eq!(node.option(client, (SOL_SOCKET, SO_ERROR)), Ok(ECONNREFUSED));
-    let from_port = node.name(Sysno::getsockname, client).unwrap().unwrap().port();
-    assert_eq!(uncarried(&mut node), [Uncarried::Dial { to: address(PEER), from_port }]);
-    let would_connect = [OWN, "127.0.0.1:9000"]
-        .map(|to| node.kernel().would_receive(Uncarried::Dial { to: address(to), from_port }));
-    assert_eq!(would_connect, [true, false]);
+    assert_eq!(uncarried(&mut node), [Uncarried::Datagram(far), Uncarried::Datagram(far)]);
 }
 
 fn refusal(answer: Answer) -> String {

@@ -80,8 +80,16 @@ impl Log {
 
     pub fn send(&mut self, from: NodeId, to: NodeId, label: Label) -> usize {
         let (source, destination) = (address(from), address(to));
-        let datagram =
-            Datagram { from, to: Some(to), source, destination, label, length: 3, sent: Default::default() };
+        let datagram = Datagram {
+            from,
+            to: Some(to),
+            source,
+            destination,
+            label,
+            length: 3,
+            sent: Default::default(),
+            tcp: None,
+        };
         self.add(from, What::Send(datagram, vec![1, 2, 3]))
     }
 

@@ -174,6 +174,7 @@ impl Editor<'_> {
                     Fate::Arrive(arrival) => Fate::Duplicate(arrival),
                     Fate::Duplicate(arrival) => Fate::Arrive(arrival),
                     Fate::Damage(_) => Fate::Drop,
+                    Fate::Stream(fault) => Fate::Stream(fault),
                     Fate::Forge(forgery, latency) => Fate::Forge(forgery, vary(latency)),
                 }
             }

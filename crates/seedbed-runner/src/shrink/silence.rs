@@ -74,7 +74,7 @@ pub(super) fn fails_from_losses<E>(
         return Ok(false);
     }
     let as_loss = |decision| match decision {
-        Decision::Datagram { fate: Fate::Duplicate(_) | Fate::Forge(..), .. } => None,
+        Decision::Datagram { fate: Fate::Duplicate(_) | Fate::Forge(..) | Fate::Stream(_), .. } => None,
         Decision::Datagram { id, from, to, .. } => {
             Some(Decision::Datagram { id, from, to, fate: Fate::Drop })
         }

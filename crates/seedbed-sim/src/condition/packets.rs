@@ -59,6 +59,8 @@ pub struct Packets {
     receivers: Scope,
     /// If there are any, a datagram must pass between the nodes of one pair.
     pairs: Vec<[NodeId; 2]>,
+    /// If there are any, one of them must be its source's or its destination's.
+    ports: Vec<u16>,
     pub(crate) quota: u64,
 }
 
@@ -67,8 +69,8 @@ type LabelTest = Rc<dyn Fn(&Label) -> bool>;
 impl Packets {
     /// Every datagram, labelled or not.
     pub fn any() -> Self {
-        let (tests, senders, receivers, pairs) = Default::default();
-        Self { kind: None, tests, senders, receivers, pairs, quota: u64::MAX }
+        let (tests, senders, receivers, pairs, ports) = Default::default();
+        Self { kind: None, tests, senders, receivers, pairs, ports, quota: u64::MAX }
     }
 
     /// Datagrams of one kind.
@@ -101,6 +103,13 @@ impl Packets {
     #[must_use]
     pub fn between(mut self, one: NodeId, other: NodeId) -> Self {
         self.pairs.push([one, other]);
+        self
+    }
+
+    /// Only those from or to this port, or any that was named before. This tells a node's TCP services apart.
+    #[must_use]
+    pub fn on_port(mut self, port: u16) -> Self {
+        self.ports.push(port);
         self
     }
 
@@ -152,7 +161,9 @@ impl Packets {
     }
 
     fn has_fields_of(&self, datagram: &Datagram) -> bool {
+        let has_port = |port: &u16| [datagram.source.port(), datagram.destination.port()].contains(port);
         self.tests.iter().all(|(_, test)| test(&datagram.label))
+            && (self.ports.is_empty() || self.ports.iter().any(has_port))
     }
 
     /// The nodes of all its pairs, or every node if it has none.
@@ -173,7 +184,8 @@ impl Packets {
 impl fmt::Display for Packets {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.kind_name())?;
-        self.tests.iter().try_for_each(|(fields, _)| write!(f, " {fields}"))
+        self.tests.iter().try_for_each(|(fields, _)| write!(f, " {fields}"))?;
+        self.ports.iter().try_for_each(|port| write!(f, " on port {port}"))
     }
 }
 

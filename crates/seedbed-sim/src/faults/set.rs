@@ -90,18 +90,31 @@ faults! {
     const MAP_ADDRESS = 1 << 23;
     /// Restart a node as a version that the scenario has [offered](crate::Sim::offer_upgrade).
     const UPGRADE = 1 << 24;
+    /// Deliver the bytes of one write to a TCP connection in two parts.
+    const SPLIT = 1 << 25;
+    // These reach a node's handling of broken connections and of back-pressure. `all` omits them, since correct code may
+    // give up a request at a reset, or rely on Linux's usual buffers. Allow each that the node claims to survive. See
+    // `journal/tcp.md`.
+    /// Reset TCP connections.
+    const RESET = 1 << 26;
+    /// Give TCP connections the smallest buffers that Linux allows.
+    const SMALL_BUFFERS = 1 << 27;
 }
 
 impl Faults {
+    /// The faults that TCP hides from a node.
+    pub(crate) const HIDDEN_BY_TCP: Self =
+        Self::DUPLICATE.union(Self::DAMAGE).union(Self::SPOOF).union(Self::MISDELIVER).union(Self::MTU);
+
     /// No fault.
     pub const fn empty() -> Self {
         Self(0)
     }
 
-    /// The ten faults from [`DROP`](Self::DROP) to [`PROMPT`](Self::PROMPT). The later ones must be named, since a
-    /// node that survives these need not survive those.
+    /// The ten faults from [`DROP`](Self::DROP) to [`PROMPT`](Self::PROMPT), and [`SPLIT`](Self::SPLIT). The others must be
+    /// named, since a node that survives these need not survive those.
     pub const fn all() -> Self {
-        Self((Self::PROMPT.0 << 1) - 1)
+        Self((Self::PROMPT.0 << 1) - 1).union(Self::SPLIT)
     }
 
     /// Every fault that has a name, including those that [`all`](Self::all) leaves out.
@@ -266,8 +279,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn all_is_ten_faults_and_the_later_ones_are_found_by_name() {
-        assert_eq!(Faults::all().iter().count(), 10);
+    fn all_is_eleven_faults_and_the_others_are_found_by_name() {
+        assert_eq!(Faults::all().iter().count(), 11);
         for name in ["PREEMPT", "KILL", "FULL_DISK", "FAILED_SYNC", "FAILED_SEND"] {
             let fault = Faults::from_name(name).unwrap();
             assert!(Faults::every().contains(fault) && !(Faults::all() | !Faults::DROP).intersects(fault));

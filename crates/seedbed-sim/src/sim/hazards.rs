@@ -50,6 +50,13 @@ impl<L: Launch> Sim<L> {
         self.act(|world| world.impairments.rebind(node, id, false, &mut world.timeline));
     }
 
+    /// Resets the TCP connections between two nodes. The first finds them reset at once, and sends the other a
+    /// [`Rst`](crate::tcp::Rst) for each. If both are one node, this resets the connections within it.
+    pub fn reset_connections(&mut self, node: NodeId, peer: NodeId) {
+        let id = self.action_id();
+        self.act(|world| world.reset_connections(node, peer, id));
+    }
+
     /// Crashes two nodes, and gives the next boot of each the other's address.
     ///
     /// # Panics

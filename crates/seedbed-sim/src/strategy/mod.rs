@@ -13,6 +13,7 @@ mod random;
 mod recorded;
 mod sketched;
 mod stalls;
+mod streams;
 mod ticks;
 mod view;
 
@@ -27,6 +28,7 @@ use crate::Dice;
 use hazards::WithHazards;
 use seedbed_format::{Choices, EventId, NodeId, Run, Strategy as StrategyName, VirtualTime};
 use stalls::{Aiming, WithStalls};
+use streams::WithStreamFaults;
 
 /// Chooses the faults of one run.
 ///
@@ -141,7 +143,11 @@ pub(crate) fn of(run: &Run, choices: &Choices) -> Result<Box<dyn Strategy>, Stra
 
 /// Adds the faults that all built-in strategies choose with the same code.
 fn built_in(strategy: impl Strategy + 'static, dice: &Dice, aiming: Aiming) -> Box<dyn Strategy> {
-    Box::new(WithStalls::new(WithHazards::new(strategy, dice), dice, aiming))
+    Box::new(WithStalls::new(
+        WithStreamFaults::new(WithHazards::new(strategy, dice), dice, aiming),
+        dice,
+        aiming,
+    ))
 }
 
 /// A strategy that decides nothing.

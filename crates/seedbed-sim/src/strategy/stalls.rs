@@ -34,7 +34,7 @@ const BLOCK_PREEMPTIONS_MAX: u32 = 16;
 /// Which of a strategy's streams of random choices is for stalls. The strategies use the first few themselves.
 const STREAM: u64 = 100;
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Aiming {
     Blind,
     Aimed,

@@ -73,6 +73,8 @@ pub struct Outgoing {
     pub length: u32,
     /// The latency that it has on its link if it meets no fault.
     pub latency: Duration,
+    /// Whether it is a segment of TCP. One that is lost is sent again, and the strategy is not asked about that.
+    pub is_tcp: bool,
 }
 
 impl Outgoing {

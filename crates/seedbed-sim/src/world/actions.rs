@@ -48,6 +48,7 @@ impl World {
             self.timeline.record(id, None, node, decided, RecordKind::Crash);
             self.cut_disk_power(node, id);
         }
+        self.cut_stream_power(node);
     }
 
     /// Ends only the node's process, and cancels its next boot.
@@ -56,6 +57,7 @@ impl World {
             self.network.closed_ports.set_powered(node, true);
             self.let_loop_run_out(node);
             self.keep_disk_powered(node, id, decided);
+            self.close_streams(node, id);
             self.end_process(node, waiting);
         }
     }
@@ -73,6 +75,7 @@ impl World {
                 Waiting::PortClosed(id, _) => _ = self.network.closed_ports.take_returned(id),
                 Waiting::Timer(..)
                 | Waiting::EndOfStall(_)
+                | Waiting::StreamNews(..)
                 | Waiting::Synced { .. }
                 | Waiting::Signal(..) => {}
             }

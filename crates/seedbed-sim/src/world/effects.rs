@@ -15,6 +15,9 @@ impl World {
     /// If there was not, the turn is over, and the strategy and the waiting decisions react to it.
     #[inline]
     pub fn continue_turn(&mut self) -> bool {
+        if self.send_next_segment() {
+            return true;
+        }
         let position = self.log().end();
         while self.apply_next_effect() {
             if self.log().end() > position {
@@ -82,6 +85,7 @@ impl World {
             Effect::UnknownName(name) => {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
             }
+            Effect::Staged => self.commit_stream_call(node, event, cause),
             Effect::Exit(exit) => self.exit(node, cause, exit),
             Effect::Stall(report) => self.begin_stall(node, cause, report),
             Effect::Emit(event) => {

@@ -25,6 +25,9 @@ impl World {
     #[inline]
     pub fn arrive(&mut self, slot: u32) {
         let loss = match self.network.arrive(slot, &self.routes, &self.impairments, self.timeline.now()) {
+            Ok(to) if self.network.flight(slot).datagram.tcp.is_some() => {
+                return self.receive_segment(slot, to);
+            }
             Ok(to) if !self.nodes[to.index()].up => {
                 return self.network.refuse_while_down(slot, to, &mut self.timeline);
             }
@@ -144,6 +147,7 @@ impl World {
             }
             Waiting::Signal(id, signal) => self.signal(node, id, signal),
             Waiting::PortClosed(id, closed) => self.report_closed_port(node, id, closed),
+            Waiting::StreamNews(id, news) => self.give_stream_news(node, id, news),
             Waiting::EndOfStall(id) => self.end_stall(node, id),
             Waiting::Command { id, bytes } => self.command(node, id, &bytes),
         }
@@ -169,6 +173,8 @@ impl World {
         let returned;
         let input = match input {
             InputKind::Boot => Input::Boot,
+            InputKind::Datagram(slot) if self.network.flight(slot).datagram.tcp.is_some() => Input::Streams,
+            InputKind::StreamNews => Input::Streams,
             InputKind::Datagram(slot) => {
                 let flight = self.network.flight(slot);
                 let (Datagram { source, destination, .. }, own) =

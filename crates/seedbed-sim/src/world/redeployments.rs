@@ -60,7 +60,9 @@ impl World {
     }
 
     /// A home's NAT maps private addresses, so its mappings do not follow a member to another.
+    /// Nor do the connections that a killed process has left behind.
     pub fn leave_address(&mut self, node: NodeId) {
+        self.forget_streams(node);
         if self.routes.home(node).is_some() {
             self.impairments.forget_mappings(node);
         }

@@ -30,6 +30,7 @@ impl StrategyView<'_> {
             label: flight.datagram.label,
             length: flight.datagram.length,
             latency: self.network.base_latency(slot),
+            is_tcp: flight.datagram.tcp.is_some(),
         }
     }
 
@@ -44,6 +45,7 @@ impl StrategyView<'_> {
             InputKind::PortClosed(closed) => {
                 HandledInput::Timer { peer: self.routes.made_for(closed.destination.into()) }
             }
+            InputKind::StreamNews => HandledInput::Timer { peer: None },
             InputKind::Timer(_, peer) => HandledInput::Timer { peer },
             InputKind::Synced(_) | InputKind::SyncFailed(_) => HandledInput::Synced,
             InputKind::Command(_) | InputKind::Signal(_) => HandledInput::Command,

@@ -23,6 +23,7 @@ pub(crate) enum InputKind {
     PortClosed(crate::ClosedPort),
     /// The number of the thread that carries on.
     EndOfStall(u32),
+    StreamNews,
 }
 
 /// The input of a turn, and the node that handles it.
@@ -120,6 +121,12 @@ impl Turns {
     ) -> Option<Box<Failure>> {
         self.open = Some(OpenTurn { handled, cause, is_stand_in, is_split: false, applied: 0 });
         self.effects.failure.take()
+    }
+
+    /// Opens a turn for an input that only the node's machine has handled.
+    pub(super) fn open_without_effects(&mut self, handled: Handled) {
+        self.effects.clear();
+        self.open(handled, handled.id, false);
     }
 
     /// Takes the next effect of the open turn, with its input and the id that the effect descends from.

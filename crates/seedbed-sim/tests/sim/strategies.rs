@@ -119,7 +119,7 @@ fn coverage_names_the_allowed_faults_that_did_not_occur() {
     for (strategy, network, allowed, unused) in cases {
         SETTING.set(Some((network, allowed)));
         let (ending, _) = play_attempt(&attempt(1, strategy, Choices::Strategy), star);
-        let expected = allowed.iter().map(|fault| (name(fault), !unused.contains(fault)));
+        let expected = (allowed - Faults::SPLIT).iter().map(|fault| (name(fault), !unused.contains(fault)));
         assert_eq!(ending.coverage.faults, expected.collect(), "{strategy} {network:?}");
     }
 }
@@ -142,7 +142,11 @@ fn each_fault_alone_reaches_every_node() {
             Strategy::ALL.into_iter().flat_map(|each| [(each, false), (each, true)])
         {
             let network = Network { nodes, talkers, has_prompter };
-            for fault in used_by(strategy).iter().filter(|&fault| has_prompter || fault != Faults::PROMPT) {
+            // These nodes have no TCP.
+            for fault in (used_by(strategy) - Faults::SPLIT)
+                .iter()
+                .filter(|&fault| has_prompter || fault != Faults::PROMPT)
+            {
                 let reachable = if ON_DATAGRAMS.contains(fault) { talkers } else { nodes };
                 let mut spared: BTreeSet<_> = (0..reachable).map(NodeId).collect();
                 // Prompts change how `guided` works, so they are allowed wherever there is a prompter.

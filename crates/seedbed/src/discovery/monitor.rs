@@ -65,6 +65,7 @@ impl Monitor<Event> for KitMonitor {
             judge.see(Observation::ReadLate { node, since });
         }
         match seen.what {
+            _ if seen.what.datagram().is_some_and(|datagram| datagram.tcp.is_some()) => {}
             _ if !self.hazards.admit(seen, judge) => {}
             Happening::Lost(datagram, loss) => {
                 land(judge, datagram, self.marks.remove(&seen.id));

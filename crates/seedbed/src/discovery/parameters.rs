@@ -206,7 +206,9 @@ mod tests {
     fn a_set_of_faults_reads_back() {
         let mut dice = seedbed_sim::Dice::new(1, "sets of faults");
         let drawn = (0..1000).map(|_| dice.bits()).flat_map(|bits| [bits, bits | Faults::all().bits()]);
-        for faults in (0..=Faults::all().bits()).chain(drawn).map(Faults::from_bits_truncate) {
+        for faults in
+            (0..=(Faults::all() - Faults::SPLIT).bits()).chain(drawn).map(Faults::from_bits_truncate)
+        {
             assert_eq!(FaultList(faults).to_string().parse::<FaultList>().unwrap().0, faults);
         }
         assert!("drop,restrat".parse::<FaultList>().is_err_and(|error| error.contains("`restrat`")));

@@ -28,6 +28,7 @@ mod signals;
 mod sockets;
 mod startup;
 mod stores;
+mod tcp;
 mod threads;
 mod tokio_nodes;
 mod unheard;

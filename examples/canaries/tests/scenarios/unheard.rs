@@ -1,7 +1,7 @@
 //! Traffic that the network does not carry: a run that missed some never passes, and all of it is counted.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
@@ -14,35 +14,13 @@ const PORT: u16 = 7000;
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 255, 70, 1);
 const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff12, 0, 0, 0, 0, 0, 0, 0x7000);
 const INTERFACE_GROUP: Ipv6Addr = Ipv6Addr::new(0xff11, 0, 0, 0, 0, 0, 0, 0x7000);
-/// The public addresses of the first two homes.
-const NATS: [Ipv4Addr; 2] = [Ipv4Addr::new(38, 141, 223, 251), Ipv4Addr::new(78, 27, 190, 251)];
-
-/// Dials `PORT` from `PORT`, as a node does to punch a hole.
-fn dial_from_the_port(ip: Ipv4Addr) {
-    let [own, peer] = [Ipv4Addr::UNSPECIFIED, ip].map(|ip| libc::sockaddr_in {
-        sin_family: libc::AF_INET as u16,
-        sin_port: PORT.to_be(),
-        sin_addr: libc::in_addr { s_addr: ip.to_bits().to_be() },
-        sin_zero: [0; 8],
-    });
-    let length = size_of_val(&own) as u32;
-    // SAFETY: both names have that length.
-    unsafe {
-        let socket = libc::socket(libc::AF_INET, libc::SOCK_STREAM, 0);
-        assert_eq!(libc::bind(socket, (&raw const own).cast(), length), 0);
-        libc::connect(socket, (&raw const peer).cast(), length);
-        libc::close(socket);
-    }
-}
 
 /// Does what the words of each command say, and keeps the sockets that it opens.
 struct Talker;
 
-fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Result<()> {
+fn obey(word: &str, kept: &mut Vec<Box<dyn Send>>) -> io::Result<()> {
     let (v4, v6) = (|port| UdpSocket::bind(("0.0.0.0", port)), |port| UdpSocket::bind(("::", port)));
     match word {
-        "listen" => kept.push(Box::new(TcpListener::bind(("::", PORT))?)),
-        "listen-locally" => kept.push(Box::new(TcpListener::bind(("127.0.0.1", PORT))?)),
         "bind" => kept.push(Box::new(v4(PORT)?)),
         "join" => {
             let socket = v4(PORT)?;
@@ -54,9 +32,6 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
             socket.join_multicast_v6(&GROUP_V6, 0)?;
             kept.push(Box::new(socket));
         }
-        "close" => kept.clear(),
-        "dial" => _ = TcpStream::connect((peer.ip(), PORT))?,
-        "dial-itself" => _ = TcpStream::connect(("127.0.0.1", PORT))?,
         "multicast" => _ = v4(0)?.send_to(b"x", (GROUP, PORT))?,
         "multicast-v6" => _ = v6(0)?.send_to(b"x", (GROUP_V6, PORT))?,
         "multicast-v6-by-lo" => {
@@ -76,9 +51,6 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
             kept.push(Box::new(socket));
         }
         "multicast-interface" => _ = v6(0)?.send_to(b"x", (INTERFACE_GROUP, PORT))?,
-        "dial-home-0" => _ = TcpStream::connect((NATS[0], PORT))?,
-        "punch-home-0" => dial_from_the_port(NATS[0]),
-        "punch-home-1" => dial_from_the_port(NATS[1]),
         "broadcast" => {
             let socket = v4(0)?;
             socket.set_broadcast(true)?;
@@ -95,40 +67,29 @@ fn obey(word: &str, peer: SocketAddr, kept: &mut Vec<Box<dyn Send>>) -> io::Resu
 
 impl BlockingNode for Talker {
     type Config = ();
-    type Command = (String, SocketAddr);
+    type Command = String;
     type Event = ();
 
     fn main((): (), link: Link<Blocking<Self>>) {
         let mut kept = Vec::new();
         loop {
-            let (words, peer) = link.blocking_command();
-            words.split('+').for_each(|word| _ = obey(word, peer, &mut kept));
+            link.blocking_command().split('+').for_each(|word| _ = obey(word, &mut kept));
         }
     }
 }
 
 /// Each step of the script is a node's name and its command, or else an action of the scenario.
-#[seedbed::scenario(params(script = "", homes = "", lodgers = false))]
+#[seedbed::scenario(params(script = "", homes = ""))]
 fn talk(sim: &mut Sim<Blocking<Talker>>) -> Outcome {
     let homes: String = sim.param("homes")?;
-    let has_lodgers: bool = sim.param("lodgers")?;
     let [ada, bob] = [(0, "ada"), (1, "bob")].map(|(index, name)| {
         homes.as_bytes().get(index).into_iter().for_each(|digit| sim.set_place(Place::Home(digit - b'0')));
-        if has_lodgers {
-            sim.start(&format!("lodger-of-{name}"), ());
-        }
         sim.start(name, ())
     });
     for step in sim.param::<String>("script")?.split(' ') {
         match step.split_once(':') {
-            Some(("ada", words)) => sim.command(ada, (words.into(), sim.view().address(bob))),
-            Some((_, words)) => sim.command(bob, (words.into(), sim.view().address(ada))),
-            None if step == "crash-bob" => sim.crash(bob),
-            None if step == "kill-bob" => sim.kill(bob),
-            None if step == "restart-bob" => sim.restart(bob),
-            None if step == "restart-ada" => sim.restart(ada),
-            None if step == "swap" => sim.swap_addresses(ada, bob),
-            None if step == "cut" => sim.partition(&[ada], &[bob]),
+            Some(("ada", words)) => sim.command(ada, words.into()),
+            Some((_, words)) => sim.command(bob, words.into()),
             None => sim.run_for(secs(1))?,
         }
     }
@@ -142,17 +103,11 @@ fn play(script: &str) -> JudgedRun {
 #[test]
 fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
     for (script, noun, kind) in [
-        ("bob:listen ada:dial", "TCP", "tcp dials"),
-        ("ada:dial bob:listen", "TCP", "tcp dials"),
-        ("crash-bob ada:dial wait restart-bob bob:listen", "TCP", "tcp dials"),
-        ("ada:listen-locally+dial-itself+close", "TCP", "tcp dials"),
         ("bob:join-v6 ada:multicast-v6", "IPv6", "ipv6 sends"),
         ("bob:join-v6 ada:connect-v6", "IPv6", "ipv6 sends"),
         ("bob:join-v6 ada:multicast-v6-to-others", "IPv6", "ipv6 sends"),
         ("ada:join-v6+multicast-v6", "IPv6", "ipv6 sends"),
         ("ada:join-interface+multicast-interface", "IPv6", "ipv6 sends"),
-        ("cut ada:dial wait bob:listen", "TCP", "tcp dials"),
-        ("crash-bob ada:dial wait swap restart-ada ada:listen", "TCP", "tcp dials"),
     ] {
         let JudgedRun { verdict, trace, .. } = play(script);
         let Evidence::Inconclusive(reasons) = trace.evidence else { panic!("{script}: {}", verdict.outcome) };
@@ -164,13 +119,7 @@ fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
 #[test]
 fn traffic_that_would_reach_nobody_is_counted_and_passes() {
     for (script, counts) in [
-        ("ada:listen bob:listen+join-v6", &[][..]),
-        ("ada:dial+dial", &[("tcp dials", 2)]),
-        ("bob:listen-locally ada:dial", &[("tcp dials", 1)]),
-        ("bob:listen+close ada:dial", &[("tcp dials", 1)]),
-        ("bob:listen restart-bob ada:dial", &[("tcp dials", 1)]),
-        ("ada:dial wait bob:listen", &[("tcp dials", 1)]),
-        ("ada:dial-itself+listen", &[("tcp dials", 1)]),
+        ("bob:join-v6", &[][..]),
         ("bob:join ada:multicast", &[]),
         ("ada:multicast bob:join", &[]),
         ("bob:bind ada:broadcast", &[]),
@@ -183,7 +132,6 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
         ("ada:join-v6+multicast-v6-to-others", &[("ipv6 sends", 1)]),
         ("bob:join-interface ada:multicast-interface", &[("ipv6 sends", 1)]),
         ("ada:connect-v6", &[("ipv6 sends", 1)]),
-        ("kill-bob ada:dial wait restart-bob bob:listen", &[("tcp dials", 1)]),
         (
             "ada:send-astray+send-next-door+look-up",
             &[("sends to unowned addresses", 2), ("unknown names", 1)],
@@ -198,41 +146,25 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
 #[test]
 fn only_nodes_that_it_could_get_to_hear_or_miss_traffic() {
     let mut runner = runner();
-    for script in ["bob:join ada:multicast", "bob:bind ada:broadcast", "bob:listen ada:dial"] {
+    for script in ["bob:join ada:multicast", "bob:bind ada:broadcast"] {
         let outcomes = [("homes", "11"), ("homes", "12"), ("default_place", "internet")].map(|setting| {
             let verdict = runner.run(&run("talk", &[("script", script), setting])).unwrap().verdict;
             verdict.outcome == RunOutcome::Inconclusive || verdict.coverage.unheard.is_empty()
         });
-        assert_eq!(outcomes, [true, false, script.ends_with("dial")], "{script}");
-    }
-}
-
-#[test]
-fn a_dial_gets_through_a_nat_only_by_a_hole_that_any_member_has_made() {
-    let mut runner = runner();
-    for (script, expected) in [
-        ("ada:punch-home-1 bob:punch-home-0", RunOutcome::Inconclusive),
-        ("bob:dial-home-0 wait ada:punch-home-1", RunOutcome::Inconclusive),
-        ("ada:listen bob:punch-home-0", RunOutcome::Pass),
-        ("ada:punch-home-1", RunOutcome::Pass),
-    ] {
-        for lodgers in ["false", "true"] {
-            let run = run("talk", &[("script", script), ("homes", "01"), ("lodgers", lodgers)]);
-            assert_eq!(runner.run(&run).unwrap().verdict.outcome, expected, "{script}, {lodgers}");
-        }
+        assert_eq!(outcomes, [true, false, false], "{script}");
     }
 }
 
 #[test]
 fn a_failure_stays_a_failure_and_its_artifact_tells_what_went_nowhere() {
-    let JudgedRun { verdict, trace, .. } = play("bob:listen ada:dial+look-up wait ada:panic");
+    let JudgedRun { verdict, trace, .. } = play("bob:join-v6 ada:multicast-v6+look-up wait ada:panic");
 
     assert_eq!(verdict.failure().unwrap().check, "no-panic");
     assert!(
-        matches!(&verdict.extent, Extent::CutShort(why) if why.starts_with("TCP traffic")),
+        matches!(&verdict.extent, Extent::CutShort(why) if why.starts_with("IPv6 traffic")),
         "{verdict:?}"
     );
-    let [dials, names] = &trace.artifact().unwrap().shrunk.unheard[..] else { panic!("{trace:?}") };
-    assert_eq!((dials.from, dials.missed_by), (NodeId(0), Some(NodeId(1))));
+    let [sends, names] = &trace.artifact().unwrap().shrunk.unheard[..] else { panic!("{trace:?}") };
+    assert_eq!((sends.from, sends.missed_by), (NodeId(0), Some(NodeId(1))));
     assert_eq!((names.to.as_str(), names.missed_by), ("seed.example", None));
 }

@@ -296,6 +296,7 @@ impl Model<'_> {
             self.faults.used.insert(index);
             match fate {
                 Fate::Damage(_) | Fate::Forge(..) => unreachable!("no script allows a forgery"),
+                Fate::Stream(_) => unreachable!("no script uses TCP"),
                 Fate::Drop => {
                     self.require(self.may_suffer(flight, Fault::Drop), "drops are not allowed now")?;
                     self.log_treatment(flight, |datagram| What::Drop(datagram, Loss::Dropped), true)?;

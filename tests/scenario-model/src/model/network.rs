@@ -108,6 +108,7 @@ impl Model<'_> {
     pub(super) fn send(&mut self, from: Node, cause: EventId, to: Address, message: Message) -> Outcome {
         let meant_for = self.owner(to);
         let datagram = Datagram {
+            tcp: None,
             from: NodeId(from),
             to: self.node_at(to),
             source: self.source(from, to),

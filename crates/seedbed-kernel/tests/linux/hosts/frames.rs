@@ -33,12 +33,11 @@ fn ends(packet: &[u8]) -> [SocketAddrV4; 2] {
 
 /// The packet that these fragments make up.
 pub fn decode(frames: Vec<Vec<u8>>) -> Packet {
-    const SYN: u8 = 2;
     let first = &frames[0][IP..];
     let body = Vec::from_iter(frames.iter().flat_map(|frame| &frame[IP + IP_HEADER..]).copied());
     let (kind, [from, to], payload) = match i32::from(first[9]) {
         libc::IPPROTO_UDP => (Kind::Datagram, ends(first), &body[UDP_HEADER..]),
-        libc::IPPROTO_TCP => (if body[13] == SYN { Kind::Dial } else { Kind::Segment }, ends(first), &[][..]),
+        libc::IPPROTO_TCP => (Kind::Segment, ends(first), &body[..]),
         libc::IPPROTO_ICMP => {
             assert_eq!(body[..2], [3, 3], "a host sent another ICMP message than for a closed port");
             let [sender, closed] = ends(&body[ICMP_HEADER..]);

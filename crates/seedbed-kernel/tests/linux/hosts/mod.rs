@@ -5,6 +5,7 @@
 
 mod frames;
 mod namespaces;
+mod segments;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -53,6 +54,11 @@ pub const HOSTS: [Host; 3] = [
 
 /// An address beyond every gateway that no host has.
 pub const NOBODY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+
+/// The number of the host that has this address.
+fn host_at(ip: std::net::IpAddr) -> Option<usize> {
+    HOSTS.iter().position(|host| host.ip == ip)
+}
 
 impl Host {
     /// The host as a model. Like the real one, it does not reuse an ephemeral port in a run.

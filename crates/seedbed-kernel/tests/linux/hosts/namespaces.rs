@@ -57,6 +57,24 @@ impl Namespace {
         HOSTS.map(|host| Self::make(host, &outer))
     }
 
+    /// The same, beside any that exist. Their TCP acknowledges at once, sends all that it may, and is slow to repeat it.
+    pub fn make_all_tamed() -> [Self; 3] {
+        const TAMED: &str = "quickack 1 rto_min 60s initcwnd 1000 congctl reno";
+        // SAFETY: it moves only this thread.
+        unsafe { syscall!(Sysno::unshare, CLONE_NEWNET) }.unwrap();
+        let all = Self::make_all();
+        for namespace in &all {
+            enter(&namespace.handle);
+            for name in ["early_retrans", "autocorking", "invalid_ratelimit", "slow_start_after_idle"] {
+                set(&format!("ipv4/tcp_{name}"), 0);
+            }
+            let routes = ip("route show table all\n");
+            let usable = routes.lines().filter(|route| !route.starts_with(['b', 'm']));
+            ip(&String::from_iter(usable.map(|route| format!("route replace {route} {TAMED}\n"))));
+        }
+        all
+    }
+
     fn make(host: Host, outer: &File) -> Self {
         let Host { number, ip: own, prefix, gateway, .. } = host;
         // SAFETY: it moves only this thread.
@@ -66,8 +84,6 @@ impl Namespace {
         set("ipv4/icmp_ratemask", 0);
         set("ipv6/icmp/ratemask", "");
         set("ipv6/conf/default/addr_gen_mode", 1);
-        // No connection may hold a port into the next run.
-        set("ipv4/tcp_max_tw_buckets", 0);
         set("ipv4/ip_unprivileged_port_start", if host.may_bind_low_ports { 0 } else { 1024 });
         let port_range = File::options().write(true).open("/proc/sys/net/ipv4/ip_local_port_range").unwrap();
 
@@ -135,14 +151,16 @@ fn set(name: &str, value: impl std::fmt::Display) {
     fs::write(format!("/proc/sys/net/{name}"), format!("{value}\n")).expect(name);
 }
 
-/// Runs commands of iproute2 in this thread's namespace.
-fn ip(script: &str) {
+/// Runs commands of iproute2 in this thread's namespace, and returns what they print.
+fn ip(script: &str) -> String {
     let mut command = Command::new("ip");
     command.args(["-batch", "-"]).env("PATH", "/usr/sbin:/sbin:/usr/bin:/bin");
     let mut child =
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().expect("iproute2 is installed");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().expect("iproute2 is installed");
     child.stdin.take().unwrap().write_all(script.as_bytes()).unwrap();
-    assert!(child.wait().unwrap().success(), "{script}");
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success(), "{script}");
+    String::from_utf8(output.stdout).unwrap()
 }
 
 /// Makes a packet socket receive every frame that comes in by an interface, after a header about offloads.

@@ -1,18 +1,15 @@
 //! The packets between hosts, which are described alike for Linux and for the model.
-//!
-//! A kind of traffic that the simulated network does not carry is compared as far as it goes: both sides must agree on
-//! what left the host, and on whether a listener would have taken a dial. To compare a further kind, give it a [`Kind`]
-//! that [stays in flight](Packet::stays_in_flight).
 
 use std::net::{SocketAddr, SocketAddrV4};
 use std::rc::Rc;
 
 use seedbed_format::VirtualTime;
 use seedbed_kernel::Traffic;
-use seedbed_sim::{ClosedPort, Input, Uncarried};
+use seedbed_sim::{ClosedPort, Input};
 
 use super::namespaces::Namespace;
-use super::{HOSTS, frames};
+use super::segments::Segments;
+use super::{HOSTS, frames, host_at};
 use crate::differential::Side;
 use crate::machine::Machine;
 
@@ -26,9 +23,7 @@ pub enum Kind {
     Datagram,
     /// It goes from the closed port to the sender, with the start of the datagram.
     PortClosed,
-    /// The first segment of a TCP connection.
-    Dial,
-    /// Any other.
+    /// Its payload starts with the header of TCP.
     Segment,
 }
 
@@ -49,8 +44,8 @@ impl Packet {
         Self { kind, from, to, payload, frames: Vec::new(), neighbour: None }
     }
 
-    fn receiver(&self) -> Option<usize> {
-        self.neighbour.or_else(|| HOSTS.iter().position(|host| host.ip == *self.to.ip()))
+    pub fn receiver(&self) -> Option<usize> {
+        self.neighbour.or_else(|| host_at((*self.to.ip()).into()))
     }
 
     fn stays_in_flight(&self) -> bool {
@@ -78,8 +73,9 @@ pub struct Wire {
     /// What has left a host in the present step.
     news: Vec<String>,
     steps: u16,
-    /// Whether the model's latest dial would have been answered by anything but a refusal.
-    pub is_dial_open: bool,
+    pub(super) segments: Segments,
+    /// What this run adds to each port that it names, so that it meets no connection of an earlier run.
+    pub port_offset: u16,
     /// Who sent the datagram that was delivered last.
     pub latest_sender: Option<SocketAddrV4>,
 }
@@ -95,6 +91,16 @@ impl Wire {
         Self { namespaces: self.namespaces.clone(), ..Self::default() }
     }
 
+    /// The same for TCP, with ports that no run with another number has used.
+    pub fn with_fresh_ports(&self, run: u16, steps_in_a_run: u16) -> Self {
+        Self { port_offset: 2 * run, steps: run * steps_in_a_run, ..self.emptied() }
+    }
+
+    /// New hosts, whose TCP does not depend on how fast the test runs.
+    pub fn between_tamed_namespaces() -> Self {
+        Self { namespaces: Some(Namespace::make_all_tamed().into()), ..Self::default() }
+    }
+
     fn hosts(&self) -> impl Iterator<Item = &Namespace> {
         self.namespaces.iter().flat_map(|all| all.iter())
     }
@@ -106,15 +112,6 @@ impl Wire {
     pub fn begin_step(&mut self) {
         self.steps += 1;
         self.hosts().for_each(|host| host.offer_ports(self.steps));
-    }
-
-    fn note_uncarried(&mut self, traffic: Uncarried) {
-        let Uncarried::Dial { to, .. } = traffic else { return };
-        let note = format!("Dial to {} is not carried", show(to));
-        // The hosts have no way to send IPv6.
-        if to.is_ipv4() && !self.news.contains(&note) {
-            self.news.push(note);
-        }
     }
 
     fn send(&mut self, sender: usize, mut packet: Packet) {
@@ -135,7 +132,7 @@ impl Wire {
         Some(std::iter::successors(Some(first), next).collect())
     }
 
-    fn give_real(&self, packet: &Packet) {
+    pub(super) fn give_real(&self, packet: &Packet) {
         let Some(receiver) = packet.receiver() else { return };
         for frame in &packet.frames {
             self.hosts().nth(receiver).unwrap().give_frame(&frames::forwarded(frame, HOSTS[receiver]));
@@ -149,50 +146,29 @@ fn unmapped(address: SocketAddr) -> SocketAddrV4 {
 }
 
 impl Side {
-    /// Takes what the present host has sent off its link. The model refuses a dial at once, so Linux's segments are
-    /// carried at once.
+    /// Takes what the present host has sent off its link.
     pub fn settle(&mut self) {
         while let Some(frames) = self.wire.take_real() {
             let packet = frames::decode(frames);
-            let to = packet.to.into();
             match packet.kind {
                 Kind::Datagram | Kind::PortClosed => self.wire.send(self.host, packet),
-                Kind::Dial => {
-                    self.wire.note_uncarried(Uncarried::Dial { to, from_port: packet.from.port() });
-                    self.wire.give_real(&packet);
-                }
-                Kind::Segment => self.wire.give_real(&packet),
+                Kind::Segment => self.wire.segments.send_real(self.host, packet),
             }
         }
-        let Machine::Model(kernel, _) = &mut self.machine else { return };
+        let Machine::Model(kernel, devices) = &mut self.machine else { return };
+        let mut stack = devices.1.borrow_mut();
         for traffic in kernel.take_traffic() {
             match traffic {
                 Traffic::Sent { source, destination, payload, .. } => {
                     let [from, to] = [source, destination].map(unmapped);
                     self.wire.send(self.host, Packet::new(Kind::Datagram, from, to, payload));
                 }
-                Traffic::Uncarried(traffic) => {
-                    self.wire.note_uncarried(traffic);
-                    self.wire.is_dial_open = self.is_open(traffic);
-                }
-                Traffic::Received { .. } => {}
+                Traffic::Staged => stack.commit(),
+                Traffic::Uncarried(_) | Traffic::Received { .. } => {}
             }
         }
-    }
-
-    /// Whether this is a dial that a listener would take, or that nobody would answer.
-    fn is_open(&mut self, traffic: Uncarried) -> bool {
-        match traffic {
-            Uncarried::LocalDial { has_listener, .. } => has_listener,
-            Uncarried::Dial { to, .. } if to.is_ipv4() => {
-                let Some(receiver) = HOSTS.iter().position(|host| host.ip == to.ip()) else { return true };
-                let dialler = self.host;
-                self.visit(receiver);
-                let is_heard = self.machine.kernel().would_receive(traffic);
-                self.visit(dialler);
-                is_heard
-            }
-            _ => false,
+        while let Some(segment) = stack.take_segment() {
+            self.wire.segments.send_model(self.host, segment);
         }
     }
 

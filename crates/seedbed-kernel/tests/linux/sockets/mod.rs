@@ -3,6 +3,7 @@
 //! A subject is a mix of steps, and the [`Choices`] that they draw from. The steps know no protocol, so a new protocol or
 //! kind of address needs only further choices. [`coverage`] fails if the model accepts anything that no step tries.
 
+mod connections;
 pub mod coverage;
 mod interfaces;
 mod messages;
@@ -132,47 +133,6 @@ const GROUPS: Subject = (
     ],
 );
 
-const DIALS: Subject = (
-    Choices {
-        kinds: TCP,
-        bound: &[Any, Any, AnyV6, Own, Localhost, LocalhostV6, Peer],
-        reached: &[
-            Peer,
-            Peer,
-            Own,
-            Any,
-            AnyV6,
-            Localhost,
-            LocalhostV6,
-            Nobody,
-            FarV6,
-            Multicast,
-            Broadcast,
-            Malformed,
-        ],
-        options: &[Group::Binding],
-    },
-    &[
-        (6, open),
-        (2, visit),
-        (8, bind),
-        (4, listen),
-        (2, accept),
-        (8, connect),
-        (1, disconnect),
-        (2, shutdown),
-        (4, names),
-        (4, set_option),
-        (2, get_option),
-        (2, send),
-        (2, receive),
-        (4, look),
-        (1, open_epoll),
-        (3, control_epoll),
-        (3, wait_on_epoll),
-    ],
-);
-
 /// It sends nothing, so it can have `SO_REUSEPORT`, under which Linux picks a receiver at random.
 const BINDING: Subject = (
     Choices {
@@ -251,7 +211,7 @@ const INTERFACES: Subject = (
 /// Makes a test of each subject, and lists them all.
 macro_rules! subjects {
     ($($test:ident: $subject:expr,)*) => {
-        const SUBJECTS: &[Subject] = &[$($subject),*];
+        const SUBJECTS: &[Subject] = &[$($subject,)* connections::BETWEEN_HOSTS];
         $(
             #[test]
             fn $test() {
@@ -266,7 +226,6 @@ subjects! {
     udp_sockets_that_often_change_peers_answer_as_linux_does: CHANGING_PEERS,
     udp_between_hosts_answers_as_linux_does: UDP_BETWEEN_HOSTS,
     multicast_and_broadcast_answer_as_linux_does: GROUPS,
-    tcp_without_connections_answers_as_linux_does: DIALS,
     ports_are_shared_as_on_linux: BINDING,
     unix_sockets_are_named_as_on_linux: UNIX,
     routing_sockets_are_named_as_on_linux: NETLINK,

@@ -3,13 +3,13 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use libc::*;
-use seedbed_kernel::{Errno, Sysno};
+use seedbed_kernel::Sysno;
 use socket2::SockAddr;
 
 use super::Choices;
-use crate::differential::{CLOSED, SLOTS, Side};
+use crate::differential::{CLOSED, Side};
 use crate::hosts::{HOSTS, NOBODY, show};
-use crate::machine::{Machine, Outcome, call};
+use crate::machine::{Outcome, call};
 
 pub const GROUPS: [Ipv4Addr; 3] =
     [Ipv4Addr::new(224, 0, 0, 251), Ipv4Addr::new(239, 1, 1, 1), Ipv4Addr::new(224, 0, 0, 1)];
@@ -71,6 +71,7 @@ pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
     let (ip, port) = (pick_ip(side, place), side.pick(&[7000, 7000, 7000, 7000, 7001, 7001, 80, 0]));
     // A socket with a peer on port 0 does not show that it has one.
     let port = if port == 0 && place == Place::Broadcast { 7000 } else { port };
+    let port = if port == 0 { 0 } else { port + side.wire.port_offset };
     let port = side.wire.latest_sender.filter(|_| place == Place::LatestSender).map_or(port, |it| it.port());
     let is_v6 = side.machine.option(socket, (SOL_SOCKET, SO_DOMAIN)) == Ok(AF_INET6);
     let ip = match ip {
@@ -152,43 +153,16 @@ pub fn bind(side: &mut Side, choices: &Choices) -> String {
     format!("bind {:?}", call!(side.machine, bind, socket, name.as_ptr(), name.len()))
 }
 
-/// A TCP socket whose dial is not refused is closed, since the model can follow it no further.
 pub fn connect(side: &mut Side, choices: &Choices) -> String {
-    let slot = side.slot();
-    let socket = side.slots[slot];
+    let socket = side.descriptor();
     let name = pick_name(side, socket, choices.reached);
     let outcome = call!(side.machine, connect, socket, name.as_ptr(), name.len());
-    side.settle();
-    if outcome != Err(Errno::EINPROGRESS) || !is_dial_open(side, socket) {
-        return format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)));
-    }
-    if let Machine::Real = side.machine {
-        side.machine.set_option(socket, (SOL_SOCKET, SO_LINGER), [1, 0]).unwrap();
-    }
-    let (closed, dialler) = (side.replace(slot, Ok(CLOSED)), side.host);
-    side.settle();
-    for host in 0..HOSTS.len() {
-        side.visit(host);
-        for slot in 0..SLOTS {
-            while let Ok(accepted) = call!(side.machine, accept, side.slots[slot]) {
-                call!(side.machine, close, accepted).unwrap();
-            }
-        }
-    }
-    side.visit(dialler);
-    format!("connect was not refused, {closed}")
+    format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)))
 }
 
 /// It is asked only just after `connect`, since many things make Linux forget the route until the next send.
 fn path_mtu(side: &mut Side, socket: usize) -> [Outcome<i32>; 2] {
     [(SOL_IP, IP_MTU), (SOL_IPV6, IPV6_MTU)].map(|option| side.machine.option(socket, option))
-}
-
-fn is_dial_open(side: &mut Side, socket: usize) -> bool {
-    match side.machine {
-        Machine::Real => side.machine.readiness(socket) & POLLERR == 0,
-        Machine::Model(..) => side.wire.is_dial_open,
-    }
 }
 
 pub fn disconnect(side: &mut Side, _: &Choices) -> String {
@@ -197,9 +171,26 @@ pub fn disconnect(side: &mut Side, _: &Choices) -> String {
     format!("disconnect {:?}", outcome.map(|_| path_mtu(side, socket)))
 }
 
-pub fn listen(side: &mut Side, _: &Choices) -> String {
+pub fn listen(side: &mut Side, choices: &Choices) -> String {
     let socket = side.descriptor();
-    format!("listen {:?}", call!(side.machine, listen, socket, 8))
+    if choices.reached.is_empty() {
+        return format!("listen {:?}", call!(side.machine, listen, socket, 8));
+    }
+    format!("listen {:?}", listen_alone(side, socket, 8))
+}
+
+/// Listens, unless that could leave Linux to choose at random among two listeners for a connection.
+pub fn listen_alone(side: &mut Side, socket: usize, backlog: i32) -> Option<Outcome> {
+    let mut shared_port = |socket, must_listen: bool| {
+        let [shares, listens] = [SO_REUSEPORT, SO_ACCEPTCONN]
+            .map(|name| side.machine.option(socket, (SOL_SOCKET, name)) == Ok(1));
+        let name = side.machine.name(Sysno::getsockname, socket).ok()??;
+        (shares && (listens || !must_listen)).then_some(name.port())
+    };
+    let own = shared_port(socket, false);
+    let has_rival = own.is_some()
+        && side.slots.into_iter().any(|other| other != socket && shared_port(other, true) == own);
+    (!has_rival).then(|| call!(side.machine, listen, socket, backlog))
 }
 
 pub fn accept(side: &mut Side, _: &Choices) -> String {

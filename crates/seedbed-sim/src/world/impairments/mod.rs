@@ -15,9 +15,13 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 /// The bytes that IPv4 and UDP add to a payload.
 const HEADERS: u32 = 28;
+
+/// For how long a home's NAT remembers an idle TCP connection: the least that RFC 5382 allows.
+const HOME_TCP_TIMEOUT: Duration = Duration::from_mins(124);
 
 /// What ends an impairment.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +69,11 @@ impl Machine {
             .rev()
             .filter(|active| !(active.lasts.is_fault() && spared.contains(Faults::NAT)));
         active.find_map(|active| if let Impairment::Nat(nat) = active.impairment { Some(nat) } else { None })
+    }
+
+    fn has_nat_of_its_place(&self) -> bool {
+        let nat = self.active.iter().rfind(|active| matches!(active.impairment, Impairment::Nat(_)));
+        nat.is_some_and(|nat| nat.lasts == Lasts::Always)
     }
 
     /// The lower of the scenario's MTU and a strategy's, unless the datagram is spared that.
@@ -220,7 +229,11 @@ impl Impairments {
         routes: &mut Routes,
     ) -> Option<VirtualTime> {
         let Datagram { from, to, source, destination, sent, .. } = *datagram;
-        let nat = self.machines.get(&from)?.nat(spared)?;
+        let machine = self.machines.get(&from)?;
+        let mut nat = machine.nat(spared)?;
+        if datagram.tcp.is_some() && machine.has_nat_of_its_place() {
+            nat.timeout = HOME_TCP_TIMEOUT;
+        }
         let is_inside =
             to.map_or_else(|| routes.is_in_home_of(from, destination), |to| routes.are_inside(from, to));
         if is_inside && !routes.is_of_a_nat(destination) {
@@ -228,7 +241,12 @@ impl Impairments {
         }
         let public = routes.nat_address(from);
         let mappings = self.mappings.entry(public).or_default();
-        let port = mappings.send(nat, (from, source.port()), address::unmapped(destination), sent);
+        let port = mappings.send(
+            nat,
+            (from, source.port()),
+            (address::unmapped(destination), datagram.tcp.is_some()),
+            sent,
+        );
         routes.note_mapping(from, port);
         datagram.source = SocketAddr::new(public, port);
         Some(sent + nat.timeout)
@@ -238,7 +256,11 @@ impl Impairments {
     fn check_size(&self, datagram: &Datagram, to: NodeId, spared: Faults) -> Result<(), Loss> {
         let mut mtus =
             [datagram.from, to].into_iter().filter_map(|node| self.machines.get(&node)?.mtu(spared));
-        if mtus.any(|mtu| datagram.length + HEADERS > mtu) { Err(Loss::TooLarge) } else { Ok(()) }
+        if datagram.tcp.is_none() && mtus.any(|mtu| datagram.length + HEADERS > mtu) {
+            Err(Loss::TooLarge)
+        } else {
+            Ok(())
+        }
     }
 
     /// Decides whether a datagram that no router passes on gets through to its sender's neighbour `to`.
@@ -279,7 +301,12 @@ impl Impairments {
             Some(_) if !is_public => routes.are_inside(from, to).then_some(None).ok_or(Loss::Nat),
             Some(nat) => {
                 let mappings = self.mappings.get(&destination.ip().to_canonical()).ok_or(Loss::Nat)?;
-                let local = mappings.receive(nat, address::unmapped(source), destination.port(), now);
+                let local = mappings.receive(
+                    nat,
+                    (address::unmapped(source), datagram.tcp.is_some()),
+                    destination.port(),
+                    now,
+                );
                 local.map(|(_, port)| Some(port)).ok_or(Loss::Nat)
             }
         }

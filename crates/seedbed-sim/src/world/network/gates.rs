@@ -55,7 +55,9 @@ impl GateState {
     }
 
     fn matches(&self, flight: &Flight) -> bool {
-        self.quota > 0 && flight.matches(&self.packets)
+        let is_hidden = flight.datagram.tcp.is_some()
+            && matches!(self.treatment, Treatment::Duplicate | Treatment::Damage(_) | Treatment::Forge(_));
+        self.quota > 0 && !is_hidden && flight.matches(&self.packets)
     }
 
     /// Counts a datagram whose send lies just before `position`. The log keeps nothing before `log_start`.

@@ -30,7 +30,8 @@ impl Network {
     #[inline]
     pub fn spared_for(&self, datagram: &Datagram, receiver: Option<NodeId>) -> Faults {
         let rules = self.spared.iter().filter(|(packets, _)| packets.matches(datagram, receiver));
-        rules.fold(Faults::empty(), |spared, &(_, faults)| spared | faults)
+        let hidden = if datagram.tcp.is_some() { Faults::HIDDEN_BY_TCP } else { Faults::empty() };
+        rules.fold(hidden, |spared, &(_, faults)| spared | faults)
     }
 
     /// Whether this datagram arrives after the earlier ones on its link that keep order too.

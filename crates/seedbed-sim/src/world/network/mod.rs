@@ -9,7 +9,7 @@ mod forgeries;
 mod gates;
 mod links;
 mod order;
-mod punches;
+pub(super) mod segments;
 pub(super) mod unheard;
 
 pub(crate) use gates::Treatment;
@@ -39,7 +39,6 @@ pub(crate) struct Network {
     pub links: Links,
     pub closed_ports: closed_ports::ClosedPorts,
     pub unheard: unheard::Tally,
-    pub punches: punches::Punches,
     /// The schedule's constant base latency, if it has one.
     pub constant_latency: Option<Duration>,
     pub(super) allows_reordering: bool,
@@ -50,6 +49,7 @@ pub(crate) struct Network {
     /// Patterns, each with the faults that its datagrams are spared.
     spared: Vec<(Packets, Faults)>,
     flights: Flights,
+    pub(super) segments: segments::Segments,
     cuts: Cuts,
     gates: Vec<GateState>,
     /// The indices of those that may still catch something, oldest first.
@@ -207,6 +207,9 @@ impl Network {
         timeline.record_datagram(flight, None, node, decided, RecordKind::Drop(slot, loss));
         if let Some((copy, _)) = flight.copy.filter(|&(copy, id)| self.flights[copy].id == id) {
             self.flights[copy].is_orphan = true;
+        }
+        if self.flights[slot].datagram.tcp.is_some() {
+            self.lose_segment(slot, timeline);
         }
         self.flights.end(slot);
     }

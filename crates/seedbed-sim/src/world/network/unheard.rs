@@ -4,12 +4,11 @@ use crate::{Uncarried, address};
 use seedbed_format::{NodeId, Unheard, VirtualTime};
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 /// The ways in which traffic goes nowhere.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::world) enum Kind {
-    Tcp,
     Multicast,
     Broadcast,
     Ipv6,
@@ -20,7 +19,6 @@ pub(in crate::world) enum Kind {
 impl Kind {
     pub fn of(traffic: Uncarried) -> Self {
         match traffic {
-            Uncarried::Dial { .. } | Uncarried::LocalDial { .. } => Self::Tcp,
             Uncarried::Ipv6Multicast { .. } => Self::Ipv6,
             Uncarried::Datagram(to) if to.is_ipv6() => Self::Ipv6,
             Uncarried::Datagram(_) => Self::UnownedAddress,
@@ -30,7 +28,6 @@ impl Kind {
     /// What reports call its count.
     fn name(self) -> &'static str {
         match self {
-            Self::Tcp => "tcp dials",
             Self::Multicast => "multicast sends",
             Self::Broadcast => "broadcast sends",
             Self::Ipv6 => "ipv6 sends",
@@ -47,7 +44,6 @@ impl Kind {
     /// What a sentence calls it.
     fn noun(self) -> &'static str {
         match self {
-            Self::Tcp => "TCP",
             Self::Ipv6 => "IPv6",
             _ => self.name(),
         }
@@ -122,12 +118,10 @@ impl Tally {
         !self.under_way.is_empty()
     }
 
-    /// What could arrive now at the machine that has this address.
-    pub(in crate::world) fn under_way_to(&mut self, ip: IpAddr, now: VirtualTime) -> Vec<UnderWay> {
+    /// What could arrive now.
+    pub(in crate::world) fn under_way(&mut self, now: VirtualTime) -> Vec<UnderWay> {
         self.under_way.retain(|_, until| *until >= now);
-        let is_elsewhere =
-            |each: &UnderWay| matches!(each.traffic, Uncarried::Dial { to, .. } if to.ip() != ip);
-        self.under_way.keys().copied().filter(|each| !is_elsewhere(each)).collect()
+        self.under_way.keys().copied().collect()
     }
 
     pub fn all(&self) -> Vec<Unheard> {

@@ -7,6 +7,7 @@ use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use crate::world::timeline::Timeline;
 use crate::world::turns::InterruptedTurn;
+use seedbed_format::streams::StreamNews;
 use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
 
 /// Something that a node has still to do because it was paused.
@@ -19,6 +20,7 @@ pub(crate) enum Waiting {
     Signal(EventId, Signal),
     PortClosed(EventId, crate::ClosedPort),
     EndOfStall(EventId),
+    StreamNews(EventId, StreamNews),
 }
 
 impl NodeTable {
@@ -122,10 +124,9 @@ impl NodeTable {
     /// Whether the node must wait for more datagrams that arrived during its pause.
     #[inline]
     pub fn has_backlog(&self, node: NodeId) -> bool {
-        self.states[node.index()]
-            .waiting
-            .iter()
-            .any(|(_, waiting)| !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_)))
+        self.states[node.index()].waiting.iter().any(|(_, waiting)| {
+            !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_) | Waiting::StreamNews(..))
+        })
     }
 
     /// The scenario's commands that wait for paused nodes, each with its node.

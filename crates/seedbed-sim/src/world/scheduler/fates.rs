@@ -9,7 +9,7 @@ use crate::world::nodes::NodeTable;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
 use rustc_hash::FxHashMap;
-use seedbed_format::schedule::{Arrival, Decision, Fate};
+use seedbed_format::schedule::{Arrival, Decision, Fate, StreamFault};
 use seedbed_format::{EventId, VirtualTime};
 use std::time::Duration;
 
@@ -53,7 +53,9 @@ impl Scheduler {
             moves.iter().filter_map(|chosen| if let Move::Fate(fate) = chosen { Some(*fate) } else { None });
         let is_copy = |fate: &Fate| matches!(fate, Fate::Duplicate(_));
         let is_forgery = |fate: &Fate| matches!(fate, Fate::Forge(..));
-        let mut own = fates.clone().filter(|fate| !is_copy(fate) && !is_forgery(fate));
+        let mut own = fates
+            .clone()
+            .filter(|fate| !is_copy(fate) && !is_forgery(fate) && !matches!(fate, Fate::Stream(_)));
         let applied = own.find(|&fate| self.apply_fate(slot, fate, nodes, routes, network, timeline));
         if applied.is_none() {
             network.transmit(slot, timeline);
@@ -139,6 +141,19 @@ impl Scheduler {
             _ => network.delay(slot, latency, timeline),
         }
         true
+    }
+
+    /// Records a fault of TCP as a decision, if the scenario allows it. Says whether it does.
+    pub fn admit_stream_fault(&mut self, slot: u32, fault: StreamFault, network: &Network) -> bool {
+        let (flight, fate) = (network.flight(slot), Fate::Stream(fault));
+        let is_allowed = self.allowance.flight_limit(fate, Duration::ZERO, network.spared(slot)).is_some();
+        match flight.receiver {
+            Some(to) if is_allowed => {
+                self.applied.push(Decision::Datagram { id: flight.id, from: flight.datagram.from, to, fate })
+            }
+            _ => self.refuse(flight.id),
+        }
+        is_allowed
     }
 
     /// Notes that the latest decision holds this datagram until `event`, if that is known, and until `latest` at most.

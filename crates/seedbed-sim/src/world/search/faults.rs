@@ -18,7 +18,7 @@ const SEARCHED: Faults = Faults::DROP
     .union(Faults::RESTART)
     .union(Faults::WIPE)
     .union(Faults::MOVE);
-const UNCOUNTED: Faults = Faults::REORDER.union(Faults::KILL);
+const UNCOUNTED: Faults = Faults::REORDER.union(Faults::KILL).union(Faults::SPLIT);
 
 /// No placed fault is shorter than the quickest restart.
 const SHORTEST: Duration = Duration::from_millis(1);

@@ -411,6 +411,7 @@ impl Recorder {
                 self.note_closed_port(node, closed, world);
                 event
             }
+            Task::Stream(..) => event,
             Task::Command(_) | Task::Heal | Task::Restore(_) | Task::EndStall(_) | Task::HoldExpires => event,
         };
         let ends_fault = self.is_in_fault && matches!(due.task, Task::Boot(_) | Task::Resume(_) | Task::Heal);

@@ -61,6 +61,14 @@ impl World {
         });
     }
 
+    /// Tells the recorder that a segment of TCP has left.
+    pub(in crate::world) fn record_stream(&mut self) {
+        if let Some(recorder) = self.recorder.as_mut().filter(|recorder| recorder.is_searching) {
+            let clause = "it cannot vary how TCP splits, joins and resends a connection's bytes";
+            recorder.path.gaps.insert(clause.into());
+        }
+    }
+
     /// Tells the recorder of a datagram that no gate has caught, and of the fates that the schedule has for it.
     pub(in crate::world) fn record_send(&mut self, slot: u32, to: NodeId, moves: &[Move]) {
         let fates =

@@ -22,7 +22,7 @@ impl World {
         // Only the node itself sees its address in the mapped form.
         let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
         let mut datagram =
-            Datagram { from: node, to, source, destination, label, length, sent: timeline.now() };
+            Datagram { from: node, to, source, destination, label, length, sent: timeline.now(), tcp: None };
         if to.is_none() && routes.is_group(destination, node) {
             return self.send_to_group(id, event, cause, datagram, send.payload);
         }
@@ -46,7 +46,7 @@ impl World {
 
     /// Settles what becomes of a datagram that has just left. The scenario's gates come before the strategy.
     #[inline]
-    fn decide_fate(&mut self, slot: u32, cause: EventId) {
+    pub(super) fn decide_fate(&mut self, slot: u32, cause: EventId) {
         if self.scheduler.is_silenced(self.now()) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
         }
@@ -57,7 +57,11 @@ impl World {
         if self.network.is_lost_on_link(slot) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
         }
-        let Some(to) = self.network.flight(slot).receiver.filter(|_| self.scheduler.is_strategy_active())
+        let Some(to) = self
+            .network
+            .flight(slot)
+            .receiver
+            .filter(|_| self.scheduler.is_strategy_active() && !self.network.is_repetition(slot))
         else {
             return self.network.transmit(slot, &mut self.timeline);
         };
@@ -66,6 +70,9 @@ impl World {
         });
         if self.recorder.is_some() {
             self.record_send(slot, to, &moves);
+        }
+        if self.network.flight(slot).datagram.tcp.is_some() {
+            self.apply_stream_faults(slot, &moves);
         }
         let Self { timeline, network, routes, nodes, scheduler, .. } = self;
         scheduler.apply_fates(slot, &mut moves, nodes, routes, network, timeline);

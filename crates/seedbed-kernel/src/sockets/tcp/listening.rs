@@ -1,0 +1,77 @@
+//! Listening for connections, and accepting them.
+
+use seedbed_sim::streams::Listening;
+use syscalls::Errno;
+
+use crate::Kernel;
+use crate::calls::{Call, Outcome};
+use crate::descriptors::{Object, ObjectId};
+use crate::sockets::address::{Endpoint, Name, Protocol};
+use crate::sockets::inet::{Career, InetSocket};
+
+/// The default of `net.core.somaxconn`.
+const BACKLOG_MAX: u32 = 4096;
+
+pub(in crate::sockets) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32) -> Result<(), Errno> {
+    if !matches!(kernel.inet(id).career, Career::Unused | Career::Listener) {
+        return Err(Errno::EINVAL);
+    }
+    kernel.bind_if_unbound(id)?;
+    let socket = kernel.inet(id);
+    if !socket.options.listening && kernel.is_taken(id, socket.local.port) {
+        return Err(Errno::EADDRINUSE);
+    }
+    let socket = kernel.inet_mut(id);
+    (socket.career, socket.options.listening) = (Career::Listener, true);
+    socket.backlog = BACKLOG_MAX.min(backlog.cast_unsigned()) as u16;
+    kernel.configure_stream(id);
+    Ok(())
+}
+
+pub(super) fn describe(id: ObjectId, listener: &InetSocket) -> Listening {
+    Listening {
+        owner: id.into(),
+        address: listener.local.unmapped(),
+        is_v6: listener.is_v6,
+        is_only_v6: listener.options.only_v6,
+        backlog: listener.backlog.into(),
+        settings: listener.options.stream_settings(),
+    }
+}
+
+/// Gives a new socket with these flags the connection that has waited longest, if any has.
+pub(in crate::sockets) fn accept(
+    kernel: &mut Kernel,
+    call: &mut Call<'_>,
+    id: ObjectId,
+    flags: i32,
+) -> Outcome<Option<u64>> {
+    let Some((connection, ends)) = kernel.stack().next_to_accept(id.into()) else { return Ok(None) };
+    let (listener, local, peer) =
+        (kernel.inet(id), Endpoint::from(&ends.local), Endpoint::from(&ends.remote));
+    let name = Name::of(peer, listener.is_v6);
+    let mut socket = InetSocket {
+        local,
+        asked: Endpoint { port: 0, ..listener.asked },
+        keeps_address: listener.keeps_address,
+        peer: Some(peer),
+        options: listener.options.clone(),
+        path_mtu: kernel.network.route(local.ip, peer.ip, None).ok().map(|it| kernel.network.mtu(&it) as i32),
+        career: Career::Connected,
+        connection: Some(connection),
+        ..InetSocket::new(listener.options.domain, Protocol::Tcp)
+    };
+    socket.options.listening = false;
+    let descriptor = kernel.descriptors.open(Object::Inet(socket), libc::O_RDWR | flags)?;
+    let accepted = kernel.descriptors.id(descriptor)?;
+    kernel.ports.insert(local.port, accepted);
+    kernel.stack().accept(id.into(), accepted.into());
+    kernel.update_stream_socket(accepted);
+
+    let [_, at, room_at, ..] = call.arguments;
+    if let Some(Err(errno)) = (at != 0).then(|| name.write(call.memory, at, room_at)) {
+        kernel.close(descriptor)?;
+        return Err(errno.into());
+    }
+    Ok(Some(descriptor))
+}

@@ -1,0 +1,97 @@
+//! TCP between the hosts. Each link keeps its segments in order until a step delivers them all.
+//!
+//! Linux and the model acknowledge and pack bytes in their own ways, so only what calls see is compared. No time passes
+//! for the model, so what Linux repeats after a timeout is left out. The timers have tests of their own.
+
+use std::collections::BTreeSet;
+
+use seedbed_format::VirtualTime;
+use seedbed_sim::Input;
+use seedbed_sim::streams::Segment;
+
+use super::wire::Packet;
+use super::{HOSTS, host_at};
+use crate::differential::Side;
+use crate::machine::Machine;
+
+const SYN_OR_FIN: u8 = 3;
+
+enum Carried {
+    Real(Packet),
+    Model(Segment),
+}
+
+#[derive(Default)]
+pub struct Segments {
+    /// By sender and then by receiver.
+    links: [[Vec<Carried>; HOSTS.len()]; HOSTS.len()],
+    /// The ends, numbers and lengths of the segments that Linux could repeat.
+    seen: BTreeSet<String>,
+}
+
+impl Segments {
+    /// Takes a packet whose payload is a whole segment, with its header.
+    pub fn send_real(&mut self, sender: usize, packet: Packet) {
+        let (header, bytes) = packet.payload.split_at(usize::from(packet.payload[12] >> 4) * 4);
+        let (sequence, flags, length) = (&header[4..8], header[13], bytes.len());
+        let key = format!("{} {} {sequence:?} {} {length}", packet.from, packet.to, flags & 0x13);
+        let is_repetition = (flags & SYN_OR_FIN != 0 || length > 0) && !self.seen.insert(key);
+        if let Some(receiver) = packet.receiver().filter(|_| !is_repetition) {
+            self.links[sender][receiver].push(Carried::Real(packet));
+        }
+    }
+
+    pub fn send_model(&mut self, sender: usize, segment: Segment) {
+        if let Some(receiver) = host_at(segment.ends.remote.ip()) {
+            self.links[sender][receiver].push(Carried::Model(segment));
+        }
+    }
+
+    /// The first link on which anything waits.
+    fn busy_link(&self) -> Option<(usize, usize)> {
+        let mut links = (0..HOSTS.len()).flat_map(|from| (0..HOSTS.len()).map(move |to| (from, to)));
+        links.find(|&(from, to)| !self.links[from][to].is_empty())
+    }
+}
+
+impl Side {
+    /// Delivers what waits on one link.
+    pub fn carry_link(&mut self, from: usize, to: usize) {
+        let present = self.host;
+        for carried in std::mem::take(&mut self.wire.segments.links[from][to]) {
+            self.visit(to);
+            match (carried, &mut self.machine) {
+                (Carried::Model(segment), Machine::Model(kernel, devices)) => {
+                    devices.1.borrow_mut().receive(segment.ends.reversed(), &segment);
+                    kernel.begin(VirtualTime::ZERO, &Input::Streams);
+                }
+                (Carried::Real(packet), _) => self.wire.give_real(&packet),
+                (Carried::Model(_), Machine::Real) => unreachable!("each side has its own wire"),
+            }
+            self.settle();
+        }
+        self.visit(present);
+    }
+
+    /// Goes round the links until none has anything to deliver.
+    pub fn carry_everything(&mut self) {
+        const ROUNDS_MAX: usize = 1000;
+        self.settle();
+        for _ in 0..ROUNDS_MAX {
+            if self.wire.segments.busy_link().is_none() {
+                return;
+            }
+            (0..HOSTS.len().pow(2)).for_each(|link| self.carry_link(link / HOSTS.len(), link % HOSTS.len()));
+        }
+        panic!("two hosts answer each other without end");
+    }
+
+    /// Makes calls whose segments are all lost.
+    pub fn silently<R>(&mut self, calls: impl FnOnce(&mut Self) -> R) -> R {
+        let earlier = std::mem::take(&mut self.wire.segments.links[self.host]);
+        let result = calls(self);
+        self.settle();
+        self.wire.segments.links[self.host] = earlier;
+        result
+    }
+}

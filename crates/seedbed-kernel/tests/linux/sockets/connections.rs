@@ -1,0 +1,215 @@
+//! TCP connections, compared with the real kernel.
+//!
+//! Most steps are those of any socket. The ones here make connections likely, and carry their segments.
+
+use libc::*;
+use seedbed_kernel::Errno;
+
+use super::messages::{receive, send};
+use super::names::Place::*;
+use super::names::{bind, connect, describe_name, disconnect, listen, names, pick_name, shutdown};
+use super::options::{Group, get_option, set_option};
+use super::{Choices, Subject, TCP, visit};
+use crate::differential::{CLOSED, Side, compare_connections, look};
+use crate::hosts::isolated;
+use crate::machine::call;
+use crate::streams::{control_epoll, open_epoll, wait_on_epoll};
+
+/// How many runs each subject has by default.
+const SEEDS: u64 = 60;
+
+/// Draws a slot, which is an empty one if there is any.
+fn free_slot(side: &mut Side) -> usize {
+    let empty = side.slots.iter().position(|&descriptor| descriptor == CLOSED);
+    if let Some(slot) = empty { side.pick(&[slot]) } else { side.slot() }
+}
+
+/// Opens a socket that may share its port. The model has no Nagle's algorithm, so that is turned off.
+fn open_stream(side: &mut Side, choices: &Choices) -> usize {
+    let (slot, (domain, kind)) = (free_slot(side), side.pick(choices.kinds));
+    let socket = call!(side.machine, socket, domain, kind | SOCK_NONBLOCK).unwrap();
+    side.machine.set_option(socket, (SOL_TCP, TCP_NODELAY), 1).unwrap();
+    for name in [SO_REUSEADDR, SO_REUSEPORT] {
+        let value = side.pick(&[1, 1, 0]);
+        side.machine.set_option(socket, (SOL_SOCKET, name), value).unwrap();
+    }
+    side.replace(slot, Ok(socket));
+    socket
+}
+
+fn open(side: &mut Side, choices: &Choices) -> String {
+    open_stream(side, choices);
+    "open".into()
+}
+
+fn bound_stream(side: &mut Side, choices: &Choices) -> (usize, bool) {
+    let socket = open_stream(side, choices);
+    let name = pick_name(side, socket, choices.bound);
+    (socket, call!(side.machine, bind, socket, name.as_ptr(), name.len()).is_ok())
+}
+
+fn serve(side: &mut Side, choices: &Choices) -> String {
+    let ((socket, is_bound), backlog) = (bound_stream(side, choices), side.pick(&[100, -1]));
+    format!("serve {:?}", is_bound.then(|| super::names::listen_alone(side, socket, backlog)))
+}
+
+fn dial(side: &mut Side, choices: &Choices) -> String {
+    let (socket, is_bound) = if side.pick(&[true, false]) {
+        bound_stream(side, choices)
+    } else {
+        (open_stream(side, choices), false)
+    };
+    let name = pick_name(side, socket, choices.reached);
+    format!("dial {is_bound} {:?}", call!(side.machine, connect, socket, name.as_ptr(), name.len()))
+}
+
+/// Accepts from every socket, and keeps the first connection.
+fn accept(side: &mut Side, _: &Choices) -> String {
+    let (flags, mut said) = (SOCK_NONBLOCK | side.pick(&[0, SOCK_CLOEXEC]), String::from("accept"));
+    for listener in side.slots {
+        let (mut name, mut length) = ([0u8; 128], 128u32);
+        let accepted = call!(side.machine, accept4, listener, &raw mut name, &raw mut length, flags);
+        said += &format!(" {:?}", accepted.map(|_| describe_name(&name[..length as usize])));
+        let Ok(socket) = accepted else { continue };
+        let inherited = [(SOL_TCP, TCP_NODELAY), (SOL_SOCKET, SO_REUSEADDR), (SOL_SOCKET, SO_ACCEPTCONN)]
+            .map(|option| side.machine.option(socket, option));
+        let flags = [F_GETFD, F_GETFL].map(|command| call!(side.machine, fcntl, socket, command));
+        let slot = free_slot(side);
+        return format!("{said} {inherited:?} {flags:?} {}", side.replace(slot, accepted));
+    }
+    said
+}
+
+fn write(side: &mut Side, _: &Choices) -> String {
+    let (socket, length, first) = (side.descriptor(), side.pick(&[1, 5, 30, 900]), side.random.u8(..));
+    let bytes = Vec::from_iter((0..length).map(|index| first.wrapping_add(index as u8)));
+    format!("write {:?}", call!(side.machine, sendto, socket, bytes.as_ptr(), length, MSG_NOSIGNAL))
+}
+
+fn read(side: &mut Side, _: &Choices) -> String {
+    let (socket, room) = (side.descriptor(), side.pick(&[3, 40, 5000]));
+    format!("read {:x?}", side.machine.read(socket, room).map(|bytes| (bytes.len(), bytes.last().copied())))
+}
+
+fn take_error(side: &mut Side, _: &Choices) -> String {
+    let socket = side.descriptor();
+    format!("error {:?}", side.machine.option(socket, (SOL_SOCKET, SO_ERROR)).map(Errno::new))
+}
+
+fn count_unacknowledged(side: &mut Side, _: &Choices) -> String {
+    let (socket, mut count) = (side.descriptor(), 0i32);
+    side.carry_everything();
+    // Linux goes on counting what a connection had to throw away at its end.
+    let is_connected = side.machine.name(seedbed_kernel::Sysno::getpeername, socket).is_ok();
+    format!(
+        "queued {:?} {count}",
+        is_connected.then(|| call!(side.machine, ioctl, socket, TIOCOUTQ, &raw mut count))
+    )
+}
+
+/// Closes a socket in the usual way, with a reset, or as if its machine had lost power.
+fn close(side: &mut Side, _: &Choices) -> String {
+    let (slot, how) = (side.slot(), side.pick(&["close", "close", "close", "reset", "vanish"]));
+    if how != "close" {
+        _ = side.machine.set_option(side.slots[slot], (SOL_SOCKET, SO_LINGER), [1, 0]);
+    }
+    let close = |side: &mut Side| side.replace(slot, Ok(CLOSED));
+    if how == "vanish" { side.silently(close) } else { close(side) }
+}
+
+fn carry_link(side: &mut Side, _: &Choices) -> String {
+    let (from, to) = side.pick(&[(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)]);
+    side.carry_link(from, to);
+    "carry".into()
+}
+
+fn carry_everything(side: &mut Side, _: &Choices) -> String {
+    side.carry_everything();
+    "carry everything".into()
+}
+
+/// The steps of a subject in which connections start so often, and segments are carried so often.
+macro_rules! steps {
+    ($starts:literal, $carries:literal) => {
+        &[
+            (1, serve),
+            ($starts, serve),
+            (3 * $starts, dial),
+            (3 * $starts, accept),
+            (2 * $carries, visit),
+            (2 * $carries, carry_link),
+            ($carries, carry_everything),
+            (8, write),
+            (8, read),
+            (2, send),
+            (4, receive),
+            (3, shutdown),
+            (2, close),
+            (2, connect),
+            (1, disconnect),
+            (2, take_error),
+            (1, count_unacknowledged),
+            (2, names),
+            (8, look),
+            (1, open_epoll),
+            (4, control_epoll),
+            (4, wait_on_epoll),
+        ]
+    };
+}
+
+pub const BETWEEN_HOSTS: Subject =
+    (Choices { kinds: TCP, bound: &[Any, Any, AnyV6, Own], reached: &[Peer], options: &[] }, steps!(1, 4));
+
+/// Odd addresses, and calls in odd orders.
+pub const DIALS: Subject = (
+    Choices {
+        kinds: TCP,
+        bound: &[Any, Any, AnyV6, Own, Localhost, LocalhostV6, Peer],
+        reached: &[
+            Peer,
+            Peer,
+            Own,
+            Any,
+            AnyV6,
+            Localhost,
+            LocalhostV6,
+            Nobody,
+            FarV6,
+            Multicast,
+            Broadcast,
+            Malformed,
+        ],
+        options: &[Group::Binding],
+    },
+    &[
+        (6, open),
+        (2, visit),
+        (8, bind),
+        (4, listen),
+        (2, accept),
+        (8, connect),
+        (4, carry_everything),
+        (1, disconnect),
+        (2, shutdown),
+        (4, names),
+        (4, set_option),
+        (2, get_option),
+        (2, send),
+        (2, receive),
+        (4, look),
+        (1, open_epoll),
+        (3, control_epoll),
+        (3, wait_on_epoll),
+    ],
+);
+
+#[test]
+fn tcp_between_hosts_answers_as_linux_does() {
+    isolated(|| compare_connections(SEEDS, &BETWEEN_HOSTS.0, BETWEEN_HOSTS.1));
+}
+
+#[test]
+fn tcp_dials_fail_as_on_linux() {
+    isolated(|| compare_connections(SEEDS, &DIALS.0, DIALS.1));
+}

@@ -1,0 +1,163 @@
+//! The stack's side towards the kernel.
+
+use super::connection::{Connection, Failure, Phase, Settings, Status};
+use super::listener::Listening;
+use super::segment::{Ends, Output, Owner, SegmentKind, Wake};
+use super::stack::{ConnectionId, Listener, Stack, Staged};
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+impl Stack {
+    /// Changes a connection for a call.
+    fn call<R>(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection, &mut Output) -> R) -> R {
+        let result = self.change(id, change);
+        self.stage_segments();
+        result
+    }
+
+    fn stage_segments(&mut self) {
+        self.settle();
+        self.unreported += self.outbox.len();
+        self.staged.extend(self.outbox.drain(..).map(Staged::Segment));
+    }
+
+    /// How many things the calls have staged since this was last asked. Each needs a [`commit`](Self::commit).
+    pub fn take_staged_count(&mut self) -> usize {
+        if std::mem::take(&mut self.has_alarm_moved) && self.unreported == 0 {
+            self.staged.push_back(Staged::Alarm);
+            return 1;
+        }
+        std::mem::take(&mut self.unreported)
+    }
+
+    /// The oldest change that the process has yet to be told of.
+    pub fn take_news(&mut self) -> Option<(Owner, Wake)> {
+        self.out.news.pop_front()
+    }
+
+    /// Starts a listener, or changes it.
+    pub fn listen(&mut self, listening: Listening) {
+        match self.listener(listening.owner) {
+            Some(listener) => listener.listening = listening,
+            None => self.listeners.push(Listener { listening, queue: VecDeque::new() }),
+        }
+    }
+
+    pub fn stop_listening(&mut self, owner: Owner) {
+        self.out.news.retain(|news| news.0 != owner);
+        self.remove_listener(owner);
+        self.stage_segments();
+    }
+
+    /// The connection that has waited longest for this listener.
+    pub fn next_to_accept(&self, listener: Owner) -> Option<(ConnectionId, Ends)> {
+        let id = self.listeners.iter().find(|it| it.listening.owner == listener)?.queue.front()?;
+        Some((*id, self.connections[id].ends))
+    }
+
+    /// Gives that connection to a new socket.
+    pub fn accept(&mut self, listener: Owner, owner: Owner) {
+        if let Some(id) = self.listener(listener).and_then(|listener| listener.queue.pop_front()) {
+            self.change(id, |connection, _| (connection.owner, connection.listener) = (Some(owner), None));
+        }
+    }
+
+    /// Starts a connection, unless there is one between these ends. `shut` says whether the socket's reading and
+    /// writing have been shut down already.
+    pub fn dial(
+        &mut self,
+        owner: Owner,
+        ends: Ends,
+        settings: Settings,
+        shut: (bool, bool),
+    ) -> Option<ConnectionId> {
+        if let Some(&old) = self.by_ends.get(&ends) {
+            self.change(old, |old, _| (old.phase == Phase::TimeWait).then(|| old.phase = Phase::Closed))?;
+        }
+        let id = self.open(ends, settings);
+        self.call(id, |connection, out| {
+            connection.owner = Some(owner);
+            (connection.is_reading_shut, connection.was_shut_before_dial) = shut;
+            connection.signal(SegmentKind::Syn, out);
+        });
+        Some(id)
+    }
+
+    pub fn status(&self, id: ConnectionId) -> Status {
+        self.connections[&id].status()
+    }
+
+    pub fn settings(&self, id: ConnectionId) -> Settings {
+        self.connections[&id].settings
+    }
+
+    pub fn take_failure(&mut self, id: ConnectionId) -> Option<Failure> {
+        self.connections.get_mut(&id)?.failure.take()
+    }
+
+    pub fn configure(&mut self, id: ConnectionId, settings: Settings) {
+        self.change(id, |connection, _| connection.settings = settings);
+    }
+
+    /// Writes some bytes, for which there must be [room](Status::room).
+    pub fn write(&mut self, id: ConnectionId, bytes: Vec<u8>) {
+        let withheld = self.call(id, |connection, out| {
+            let waiting = connection.write(bytes, out);
+            let withheld = if connection.ends.is_internal { 0 } else { waiting };
+            connection.withheld += withheld;
+            withheld
+        });
+        if withheld > 0 {
+            self.staged.push_back(Staged::Bytes(id, withheld));
+            self.unreported += 1;
+        }
+    }
+
+    /// The bytes that can be read.
+    pub fn unread(&mut self, id: ConnectionId) -> &[u8] {
+        self.connections.get_mut(&id).map_or(&[], |connection| connection.unread.make_contiguous())
+    }
+
+    /// Drops the first of those.
+    pub fn consume(&mut self, id: ConnectionId, count: usize) {
+        self.call(id, |connection, out| connection.consume(count, out));
+    }
+
+    pub fn shut(&mut self, id: ConnectionId, reading: bool, writing: bool) {
+        self.call(id, |connection, out| {
+            connection.is_reading_shut |= reading;
+            if writing {
+                connection.finish(out);
+            }
+        });
+    }
+
+    /// Takes the closing of a connection's socket.
+    pub fn close(&mut self, id: ConnectionId) {
+        self.disown(id);
+        self.call(id, Connection::close);
+    }
+
+    /// Parts a connection from its socket and ends it at once. Says whether that cut it short.
+    pub fn abort(&mut self, id: ConnectionId) -> bool {
+        self.disown(id);
+        self.call(id, Connection::abort)
+    }
+
+    fn disown(&mut self, id: ConnectionId) {
+        let owner = self.connections.get_mut(&id).and_then(|connection| connection.owner.take());
+        self.out.news.retain(|news| Some(news.0) != owner);
+    }
+
+    /// The address and settings of each connection that holds this port although no socket does so for it.
+    pub fn holders(&self, port: u16) -> impl Iterator<Item = (IpAddr, Settings)> {
+        let holds = move |connection: &Connection| match connection.phase {
+            _ if connection.ends.local.port() != port => false,
+            Phase::TimeWait => true,
+            Phase::Open => connection.owner.is_none(),
+            Phase::SynReceived => connection.is_orphan(),
+            Phase::SynSent | Phase::Closed => false,
+        };
+        self.connections.values().filter(move |it| holds(it)).map(|it| (it.ends.local.ip(), it.settings))
+    }
+}

@@ -1,0 +1,312 @@
+//! The stack's tables, and its side towards the network.
+
+use super::connection::{Connection, Finish, Phase, Settings};
+use super::listener::Listening;
+use super::segment::{Ends, Output, Owner, Segment, SegmentKind, Wake};
+use rustc_hash::FxHashMap;
+use seedbed_format::{NodeId, VirtualTime};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+/// A machine's stack, which the world and the kernel of the present boot use in turn.
+pub type SharedStack = Rc<RefCell<Stack>>;
+
+/// Names a connection of one machine. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(u64);
+
+pub(super) struct Listener {
+    pub listening: Listening,
+    /// The connections that can be accepted, oldest first.
+    pub queue: VecDeque<ConnectionId>,
+}
+
+/// What a call has done that no other machine may notice yet.
+pub(super) enum Staged {
+    Segment(Segment),
+    /// It has left so many bytes in a connection's buffer.
+    Bytes(ConnectionId, usize),
+    /// It has only brought the alarm forward.
+    Alarm,
+}
+
+/// One machine's TCP.
+#[derive(Default)]
+pub struct Stack {
+    /// Sets this machine's sequence numbers apart from those of another that has had its address.
+    salt: u64,
+    opened: u64,
+    pub(super) connections: BTreeMap<ConnectionId, Box<Connection>>,
+    /// Those that have not been closed.
+    pub(super) by_ends: FxHashMap<Ends, ConnectionId>,
+    pub(super) listeners: Vec<Listener>,
+    pub(super) out: Output,
+    /// Segments for other machines.
+    pub(super) outbox: VecDeque<Segment>,
+    pub(super) staged: VecDeque<Staged>,
+    /// How many of those the kernel has yet to report.
+    pub(super) unreported: usize,
+    /// No connection has anything to do before this.
+    alarm: Option<VirtualTime>,
+    /// Whether that has been brought forward since it was last asked for.
+    pub(super) has_alarm_moved: bool,
+}
+
+impl Stack {
+    pub fn shared(node: NodeId) -> SharedStack {
+        Rc::new(Self { salt: u64::from(node.0) << 20, ..Self::default() }.into())
+    }
+
+    /// Tells it the time, which must come before anything else that is done at that time.
+    pub fn at(&mut self, now: VirtualTime) -> &mut Self {
+        self.out.now = now;
+        self
+    }
+
+    pub(super) fn open(&mut self, ends: Ends, settings: Settings) -> ConnectionId {
+        /// Keeps the numbers of two connections apart, in their low 32 bits too.
+        const SPACING: u64 = (1 << 36) + 1_000_003;
+        self.opened += 1;
+        let (id, first) = (ConnectionId(self.opened), self.opened * SPACING + self.salt);
+        self.connections.insert(id, Box::new(Connection::new(ends, first, settings, self.out.now)));
+        self.by_ends.insert(ends, id);
+        id
+    }
+
+    /// Changes a connection, and brings the tables and the alarm up to date.
+    pub(super) fn change<R>(
+        &mut self,
+        id: ConnectionId,
+        change: impl FnOnce(&mut Connection, &mut Output) -> R,
+    ) -> R {
+        let connection = self.connections.get_mut(&id).expect("a connection is kept while anything names it");
+        let was_closed = connection.phase == Phase::Closed;
+        let result = change(connection, &mut self.out);
+        if let Some(deadline) = connection.deadline()
+            && self.alarm.is_none_or(|alarm| deadline < alarm)
+        {
+            (self.alarm, self.has_alarm_moved) = (Some(deadline), true);
+        }
+        if connection.phase == Phase::Closed {
+            if !was_closed {
+                self.by_ends.remove(&connection.ends);
+            }
+            let is_queued = || self.listeners.iter().any(|listener| listener.queue.contains(&id));
+            if connection.owner.is_none() && !is_queued() {
+                self.connections.remove(&id);
+            }
+        }
+        result
+    }
+
+    pub(super) fn ids_where(&self, is_wanted: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
+        self.connections.iter().filter(|(_, connection)| is_wanted(connection)).map(|(&id, _)| id).collect()
+    }
+
+    pub(super) fn listener(&mut self, owner: Owner) -> Option<&mut Listener> {
+        self.listeners.iter_mut().find(|listener| listener.listening.owner == owner)
+    }
+
+    /// Delivers the segments that stay within the machine, and moves the others to the outbox.
+    pub(super) fn settle(&mut self) {
+        while let Some(segment) = self.out.segments.pop_front() {
+            if segment.ends.is_internal {
+                self.dispatch(segment.ends.reversed(), &segment);
+                self.landed(segment, self.out.now);
+            } else {
+                self.outbox.push_back(segment);
+            }
+        }
+    }
+
+    /// Takes a segment from another machine. `ends` are as this one sees them.
+    pub fn receive(&mut self, ends: Ends, segment: &Segment) {
+        self.dispatch(ends, segment);
+        self.settle();
+    }
+
+    fn dispatch(&mut self, ends: Ends, segment: &Segment) {
+        let known = self.by_ends.get(&ends).map(|id| (*id, &self.connections[id]));
+        if segment.kind == SegmentKind::Syn
+            && known.is_none_or(|(_, old)| old.phase == Phase::TimeWait && segment.sequence > old.received)
+            && let Some(listener) = self.listener_for(ends)
+        {
+            let (Listening { owner, settings, .. }, is_full) = (listener.listening, listener.is_full());
+            if let Some((old, _)) = known {
+                self.change(old, |old, _| old.phase = Phase::Closed);
+            }
+            if !is_full {
+                let id = self.open(ends, settings);
+                self.change(id, |connection, out| {
+                    connection.listener = Some(owner);
+                    connection.answer_dial(segment, out);
+                });
+            }
+            return;
+        }
+        let Some((id, connection)) = known else { return self.out.reject(ends, segment) };
+        if let Some(owner) = connection.listener
+            && connection.phase == Phase::SynReceived
+            && connection.is_handshake_ended_by(segment)
+        {
+            let Some(listener) = self.listener(owner).filter(|listener| !listener.is_full()) else { return };
+            listener.queue.push_back(id);
+            let settings = listener.listening.settings;
+            self.change(id, |connection, _| connection.settings = settings);
+            self.out.news.push_back((owner, Wake::Readers));
+        }
+        self.change(id, |connection, out| connection.receive(segment, out));
+    }
+
+    fn listener_for(&self, ends: Ends) -> Option<&Listener> {
+        let fitting = self.listeners.iter().filter_map(|it| Some((it.listening.fit(ends)?, it)));
+        fitting.max_by(|one, other| one.0.cmp(&other.0)).map(|(_, listener)| listener)
+    }
+
+    /// Takes back one of its own segments, which left at `sent` and has now been delivered or lost.
+    pub fn landed(&mut self, segment: Segment, sent: VirtualTime) {
+        if let Some(&id) = self.by_ends.get(&segment.ends) {
+            self.change(id, |connection, out| connection.take_back(segment, sent, out.now));
+        }
+    }
+
+    /// The next segment that the machine sends of its own accord.
+    pub fn take_segment(&mut self) -> Option<Segment> {
+        self.outbox.pop_front()
+    }
+
+    /// The receipt for the segment that has just been received, if there is one.
+    pub fn take_receipt(&mut self) -> Option<Segment> {
+        self.outbox.pop_front_if(|segment| segment.kind == SegmentKind::Receipt)
+    }
+
+    /// Lets the oldest thing that a call has staged take effect.
+    pub fn commit(&mut self) {
+        match self.staged.pop_front() {
+            Some(Staged::Segment(segment)) => self.outbox.push_back(segment),
+            Some(Staged::Bytes(id, count)) if self.connections.contains_key(&id) => {
+                self.change(id, |connection, out| {
+                    connection.withheld = connection.withheld.saturating_sub(count);
+                    connection.transmit(out);
+                });
+                self.settle();
+            }
+            _ => {}
+        }
+    }
+
+    /// How many changes the process has yet to be told of.
+    pub fn news_count(&self) -> usize {
+        self.out.news.len()
+    }
+
+    /// When [`ring`](Self::ring) must next be called.
+    pub fn alarm(&mut self) -> Option<VirtualTime> {
+        self.has_alarm_moved = false;
+        self.alarm
+    }
+
+    /// Does whatever is due.
+    pub fn ring(&mut self) {
+        if self.alarm.take_if(|alarm| *alarm <= self.out.now).is_none() {
+            return;
+        }
+        for id in self.ids_where(|connection| connection.deadline().is_some()) {
+            self.change(id, Connection::ring);
+        }
+        self.settle();
+    }
+
+    /// The far end of each connection.
+    pub fn remotes(&self) -> Vec<SocketAddr> {
+        self.connections.values().map(|connection| connection.ends.remote).collect()
+    }
+
+    /// Resets the connections with such ends, at both ends.
+    pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
+        let is_live = |phase| !matches!(phase, Phase::TimeWait | Phase::Closed);
+        for id in self.ids_where(|connection| is_live(connection.phase) && is_wanted(connection.ends)) {
+            self.change(id, |connection, out| {
+                connection.signal(SegmentKind::Rst, out);
+                connection.take_reset(out);
+            });
+        }
+        self.settle();
+    }
+
+    /// Gives the smallest buffers to the connection with these ends.
+    pub fn shrink_buffers(&mut self, ends: Ends) {
+        if let Some(&id) = self.by_ends.get(&ends) {
+            self.change(id, |connection, _| connection.has_small_buffers = true);
+        }
+    }
+
+    /// Closes every socket, as the end of the process does. The calls that are still staged were never made.
+    pub fn end_process(&mut self) {
+        while let Some(staged) = self.staged.pop_back() {
+            self.retract(staged);
+        }
+        while let Some(listener) = self.listeners.last() {
+            self.remove_listener(listener.listening.owner);
+        }
+        for id in self.ids_where(|_| true) {
+            self.change(id, |it, out| if it.is_orphan() { it.transmit(out) } else { it.close(out) });
+        }
+        self.settle();
+        self.out.news.clear();
+    }
+
+    /// Undoes the latest thing that is staged.
+    fn retract(&mut self, staged: Staged) {
+        match staged {
+            Staged::Bytes(id, count) => {
+                let Some(connection) = self.connections.get_mut(&id) else { return };
+                connection.unsent.truncate(connection.unsent.len().saturating_sub(count));
+                connection.withheld = 0;
+            }
+            Staged::Alarm => {}
+            // Its connection is gone, and the peer must hear of that.
+            Staged::Segment(segment) if segment.kind == SegmentKind::Rst => self.outbox.push_front(segment),
+            Staged::Segment(segment) => {
+                let Some(&id) = self.by_ends.get(&segment.ends) else { return };
+                self.change(id, |connection, _| {
+                    let is_in_stream = matches!(segment.kind, SegmentKind::Data | SegmentKind::Fin);
+                    if is_in_stream && (connection.acknowledged..connection.sent).contains(&segment.sequence)
+                    {
+                        if segment.kind == SegmentKind::Data {
+                            connection.unsent.clear();
+                        }
+                        connection.sent = segment.sequence;
+                        if connection.finish == Finish::Sent {
+                            connection.finish = Finish::Asked;
+                        }
+                    }
+                });
+            }
+        }
+    }
+
+    /// Ends a listener, and resets the connections that it has not accepted.
+    pub(super) fn remove_listener(&mut self, owner: Owner) {
+        self.listeners.retain(|listener| listener.listening.owner != owner);
+        for id in self.ids_where(|connection| connection.listener == Some(owner)) {
+            self.change(id, |connection, out| match connection.phase {
+                Phase::SynReceived => connection.end(None, out),
+                _ => _ = connection.abort(out),
+            });
+        }
+    }
+
+    /// Forgets everything without a word, as a loss of power does.
+    pub fn clear(&mut self) {
+        *self = Self { salt: self.salt, opened: self.opened, ..Self::default() };
+    }
+}
+
+impl Listener {
+    fn is_full(&self) -> bool {
+        self.queue.len() > self.listening.backlog
+    }
+}

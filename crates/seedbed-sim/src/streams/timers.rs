@@ -1,0 +1,148 @@
+//! When a connection sends something again, probes its peer or gives up. The times are Linux's defaults.
+
+use super::connection::{Connection, Failure, Phase, Retries};
+use super::segment::{Output, Segment, SegmentKind};
+use seedbed_format::VirtualTime;
+use seedbed_node::{millis, secs};
+use std::time::Duration;
+
+const FIRST_INTERVAL: Duration = millis(200);
+const INTERVAL_MAX: Duration = secs(120);
+const HANDSHAKE_INTERVAL: Duration = secs(1);
+/// `tcp_syn_linear_timeouts`: how often a dial's interval stays the same before it doubles.
+const LINEAR_RETRIES: u32 = 4;
+const HURRIED_INTERVAL: Duration = millis(2);
+
+/// What `tcp_syn_retries`, `tcp_synack_retries`, `tcp_retries2` and `tcp_orphan_retries` come to.
+const DIAL_PATIENCE: Duration = secs(131);
+const ANSWER_PATIENCE: Duration = secs(63);
+const PATIENCE: Duration = millis(924_600);
+const ORPHAN_PATIENCE: Duration = millis(102_200);
+/// For how long a closed socket waits for a peer that has no room.
+const BLOCKED_ORPHAN_PATIENCE: Duration = millis(324_600);
+/// How many of a blocked writer's probes may go unanswered.
+const PROBES_MAX: u32 = 15;
+/// The length of TIME_WAIT, and `tcp_fin_timeout`.
+const REMNANT_LIFETIME: Duration = secs(60);
+
+/// What a connection does when its time has come.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Duty {
+    GiveUp,
+    Resend,
+    Probe,
+    Vanish,
+}
+
+impl Connection {
+    /// Takes back a segment that left at `sent`, and whose flight has ended.
+    pub(super) fn take_back(&mut self, segment: Segment, sent: VirtualTime, now: VirtualTime) {
+        let is_needed = match (segment.kind, self.phase) {
+            (SegmentKind::Syn, Phase::SynSent)
+            | (SegmentKind::SynAck, Phase::SynReceived)
+            | (SegmentKind::Data | SegmentKind::Fin, Phase::Open) => {
+                (self.acknowledged + 1..=self.sent).contains(&segment.end())
+            }
+            _ => false,
+        };
+        if is_needed {
+            let retries = self.retries.get_or_insert(Retries { since: sent, count: 0, latest: now });
+            if self.lost.is_empty() {
+                // Once Linux has measured the round trip, it waits for that long too.
+                retries.latest = if self.phase == Phase::Open { now } else { sent };
+            }
+            self.lost.push(segment);
+        }
+    }
+
+    /// Starts afresh with whatever is still lost, since the peer has acknowledged more.
+    pub(super) fn note_progress(&mut self, now: VirtualTime) {
+        self.lost.retain(|segment| segment.end() > self.acknowledged);
+        self.retries = (!self.lost.is_empty()).then_some(Retries { since: now, count: 0, latest: now });
+    }
+
+    fn interval(&self, count: u32) -> Duration {
+        let (first, doublings) = match self.phase {
+            Phase::SynSent if self.is_hurried && count == 0 => (HURRIED_INTERVAL, 0),
+            Phase::SynSent => (HANDSHAKE_INTERVAL, count.saturating_sub(LINEAR_RETRIES)),
+            Phase::SynReceived => (HANDSHAKE_INTERVAL, count),
+            _ => (FIRST_INTERVAL, count),
+        };
+        INTERVAL_MAX.min(first * (1 << doublings.min(16)))
+    }
+
+    /// For how long it sends a segment again.
+    fn patience(&self) -> Duration {
+        match (self.phase, self.settings.patience) {
+            (Phase::SynReceived, _) if self.listener.is_some() => ANSWER_PATIENCE,
+            (_, Some(chosen)) => chosen,
+            (Phase::SynSent | Phase::SynReceived, _) => DIAL_PATIENCE,
+            _ if self.is_orphan() => ORPHAN_PATIENCE,
+            _ => PATIENCE,
+        }
+    }
+
+    fn next_duty(&self) -> Option<(VirtualTime, Duty)> {
+        if self.phase == Phase::Closed {
+            return None;
+        }
+        if self.is_remnant() {
+            return Some((self.quiet_since + REMNANT_LIFETIME, Duty::Vanish));
+        }
+        let Some(Retries { since, count, latest }) = self.retries else { return self.next_keepalive() };
+        let (duty, patience) = if !self.lost.is_empty() {
+            (Duty::Resend, Some(self.patience()))
+        } else if self.is_blocked() {
+            let duty = if self.unanswered_probes < PROBES_MAX { Duty::Probe } else { Duty::GiveUp };
+            (duty, self.settings.patience.or(self.is_orphan().then_some(BLOCKED_ORPHAN_PATIENCE)))
+        } else {
+            return None;
+        };
+        let next = (latest + self.interval(count), duty);
+        Some(patience.map_or(next, |patience| next.min((since + patience, Duty::GiveUp))))
+    }
+
+    fn next_keepalive(&self) -> Option<(VirtualTime, Duty)> {
+        let is_idle = self.phase == Phase::Open && self.acknowledged == self.sent;
+        let keepalive = self.settings.keepalive.filter(|_| is_idle)?;
+        if self.unanswered_probes == 0 {
+            return Some((self.quiet_since + keepalive.idle, Duty::Probe));
+        }
+        let time = self.latest_probe + keepalive.interval;
+        let is_over = match self.settings.patience {
+            Some(patience) => time >= self.quiet_since + patience,
+            None => self.unanswered_probes >= keepalive.count,
+        };
+        Some((time, if is_over { Duty::GiveUp } else { Duty::Probe }))
+    }
+
+    pub(super) fn deadline(&self) -> Option<VirtualTime> {
+        self.next_duty().map(|(time, _)| time)
+    }
+
+    /// Does what is due, if anything is.
+    pub(super) fn ring(&mut self, out: &mut Output) {
+        let Some((_, duty)) = self.next_duty().filter(|&(time, _)| time <= out.now) else { return };
+        if let Some(retries) = &mut self.retries {
+            (retries.count, retries.latest) = (retries.count + 1, out.now);
+        }
+        match duty {
+            Duty::GiveUp => {
+                // Linux tells the peer only when keepalives have gone unanswered.
+                if self.retries.is_none() {
+                    self.signal(SegmentKind::Rst, out);
+                }
+                self.end(Some(Failure::TimedOut), out);
+            }
+            Duty::Resend => {
+                self.lost.sort_by_key(|segment| segment.sequence);
+                std::mem::take(&mut self.lost).into_iter().for_each(|segment| self.emit(segment, out));
+            }
+            Duty::Probe => {
+                (self.unanswered_probes, self.latest_probe) = (self.unanswered_probes + 1, out.now);
+                self.signal(SegmentKind::Probe, out);
+            }
+            Duty::Vanish => self.phase = Phase::Closed,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The flights that carry segments of TCP. They travel like datagrams, but each is handed back to its sender at its end.
+
+use super::{Network, TICK};
+use crate::Faults;
+use crate::dice::{Branch, follow};
+use crate::queue::{StreamTask, Task};
+use crate::record::RecordKind;
+use crate::streams::{Segment, SegmentKind};
+use crate::world::timeline::Timeline;
+use seedbed_format::streams::StreamFault;
+use seedbed_format::{NodeId, VirtualTime};
+
+/// What a flight of TCP has besides its datagram.
+pub(in crate::world) struct Carried {
+    pub segment: Segment,
+    /// Whether it is the first part of a split flight, of which its sender knows nothing.
+    pub is_head: bool,
+    /// Whether its connection's next flight has had to wait for it, so that the two are read together.
+    pub is_followed: bool,
+}
+
+#[derive(Default)]
+pub(in crate::world) struct Segments {
+    by_slot: Vec<Option<Carried>>,
+    /// The slot of the flight that left last.
+    latest: usize,
+    /// Those that have been lost, each with its sender and the time of its send.
+    lost: Vec<(NodeId, Segment, VirtualTime)>,
+}
+
+impl Segments {
+    pub fn load(&mut self, slot: u32, segment: Segment, is_head: bool) {
+        self.by_slot.resize_with(self.by_slot.len().max(slot as usize + 1), || None);
+        self.by_slot[slot as usize] = Some(Carried { segment, is_head, is_followed: false });
+    }
+
+    pub fn get(&mut self, slot: u32) -> &mut Segment {
+        &mut self.by_slot[slot as usize].as_mut().expect("the flight is under way").segment
+    }
+
+    pub fn unload(&mut self, slot: u32) -> Carried {
+        self.by_slot[slot as usize].take().expect("a flight ends once")
+    }
+
+    /// Takes what this node has lost.
+    pub fn take_lost(&mut self, node: NodeId) -> impl Iterator<Item = (Segment, VirtualTime)> {
+        self.lost.extract_if(.., move |lost| lost.0 == node).map(|(_, segment, sent)| (segment, sent))
+    }
+}
+
+impl Network {
+    /// Whether the flight repeats a segment. A strategy has had its say on the first, which may have had the same id.
+    #[inline]
+    pub(in crate::world) fn is_repetition(&self, slot: u32) -> bool {
+        self.flights[slot].datagram.tcp.is_some()
+            && self.segments.by_slot[slot as usize].as_ref().is_some_and(|it| it.segment.repeats.is_some())
+    }
+
+    /// Has the sender of a lost segment told of that.
+    #[cold]
+    pub(super) fn lose_segment(&mut self, slot: u32, timeline: &mut Timeline) {
+        let Carried { mut segment, is_head: false, .. } = self.segments.unload(slot) else { return };
+        let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
+        // Its repetition has the same id, so that what follows has the same ids with and without the loss. A lossy link
+        // would lose that id for ever.
+        segment.repeats = Some(if self.is_lost_on_link(slot) { follow(id, Branch::Copy, 0) } else { id });
+        self.segments.lost.push((datagram.from, segment, datagram.sent));
+        let task = Task::Stream(datagram.from, StreamTask::Loss);
+        timeline.schedule(timeline.now(), follow(id, Branch::End, 0), task);
+    }
+
+    /// Notes that a flight has got its fate. If it queues right behind its connection's previous one, it joins that.
+    pub(in crate::world) fn join_to_latest(&mut self, slot: u32) {
+        let Segments { by_slot, latest, .. } = &mut self.segments;
+        let ahead = std::mem::replace(latest, slot as usize);
+        if let Ok([Some(first), Some(second)]) = by_slot.get_disjoint_mut([ahead, slot as usize])
+            && (first.segment.kind, first.segment.ends) == (SegmentKind::Data, second.segment.ends)
+            && let Some(arrival) = self.flights[ahead as u32].base_arrival
+        {
+            first.is_followed = self.flights[slot].base_arrival == Some(arrival + TICK);
+        }
+    }
+
+    /// Sends the first bytes of a flight ahead of it, as fast as its link allows. The flight itself keeps them all.
+    pub(in crate::world) fn split(&mut self, slot: u32, at: u32, decided: bool, timeline: &mut Timeline) {
+        let mut segment = self.segments.get(slot).clone();
+        segment.payload.truncate(at as usize);
+        let whole = &self.flights[slot];
+        let (id, datagram) = (whole.id, crate::Datagram { length: at, ..whole.datagram });
+        let head = self.flights.add(follow(id, Branch::Forge, 0), datagram, whole.receiver, &segment.payload);
+        self.segments.load(head, segment, true);
+        let kind = RecordKind::StreamFault(head, StreamFault::Split(at));
+        timeline.record_datagram(&self.flights[head], Some(id), datagram.from, decided, kind);
+
+        let latency = self.latencies(slot).start.min(self.base_latency(slot).saturating_sub(TICK));
+        let mut time = timeline.now() + latency;
+        if self.keeps_order(slot) || self.constant_latency.is_some() {
+            time = self.take_place(head, timeline.now(), time);
+        }
+        self.arrive_at(time, head, timeline);
+    }
+
+    /// Whether a partition keeps the sender of this flight from hearing that it has reached `receiver`.
+    pub(in crate::world) fn is_way_back_cut(&self, slot: u32, receiver: NodeId) -> bool {
+        let sender = self.flights[slot].datagram.from;
+        self.cuts.block(receiver, sender)
+            && (!self.spared(slot).contains(Faults::PARTITION) || self.cuts.block_by_script(receiver, sender))
+    }
+}

@@ -1,0 +1,87 @@
+//! How a segment reaches a machine, and how its sender learns of that.
+
+use crate::dice::{Branch, follow};
+use crate::queue::{StreamTask, Task};
+use crate::record::RecordKind;
+use crate::streams::{Ends, Segment};
+use crate::world::World;
+use crate::world::network::segments::Carried;
+use crate::world::turns::{Handled, InputKind};
+use crate::{Datagram, Loss};
+use seedbed_format::NodeId;
+use seedbed_format::streams::StreamNews;
+use std::time::Duration;
+
+/// A node learns of a flight by this time after its arrival, even if the flight that was to follow at once has not.
+const JOINING_TIME_MAX: Duration = Duration::from_micros(1);
+
+impl World {
+    /// Gives a segment to the machine at the end of its link.
+    pub(in crate::world) fn receive_segment(&mut self, slot: u32, node: NodeId) {
+        if !self.has_power(node) {
+            return self.network.lose(slot, Loss::Down, false, &mut self.timeline);
+        }
+        let carried = self.network.segments.unload(slot);
+        let flight = self.network.flight(slot);
+        let (id, Datagram { source: remote, destination: mut local, .. }) = (flight.id, flight.datagram);
+        if let Some(port) = flight.local_port.filter(|_| local.is_ipv4()) {
+            local = (self.routes.address(node).ip().to_canonical(), port).into();
+        }
+        let mut receipt = None;
+        let has_news = self.run_stack(node, id, |stack| {
+            stack.receive(Ends { local, remote, is_internal: false }, &carried.segment);
+            receipt = stack.take_receipt();
+        });
+        let is_followed = carried.is_followed;
+        self.acknowledge(slot, node, carried, receipt);
+
+        self.timeline.record_datagram(
+            self.network.flight(slot),
+            None,
+            node,
+            false,
+            RecordKind::Deliver(slot),
+        );
+        let handled = Handled { id, node, input: InputKind::Datagram(slot) };
+        if !has_news {
+            self.turns.open_without_effects(handled);
+        } else if !self.nodes.is_running(node) {
+            self.network.end_flight(slot);
+            self.give_stream_news(node, id, StreamNews::Arrival);
+        } else if is_followed {
+            let task = Task::Stream(node, StreamTask::News(StreamNews::Arrival));
+            self.timeline.schedule(self.now() + JOINING_TIME_MAX, follow(id, Branch::End, 1), task);
+            self.turns.open_without_effects(handled);
+        } else {
+            self.start_turn(node, id, handled.input);
+        }
+    }
+
+    /// Hands a delivered segment back to its sender, with its receipt if the way back is open. That takes no time, and
+    /// meets no fate.
+    fn acknowledge(&mut self, slot: u32, receiver: NodeId, carried: Carried, receipt: Option<Segment>) {
+        let Carried { mut segment, is_head, .. } = carried;
+        let flight = self.network.flight(slot);
+        let (id, Datagram { from: sender, sent, .. }) = (flight.id, flight.datagram);
+        let receipt = receipt.filter(|_| {
+            !self.network.is_way_back_cut(slot, receiver)
+                && self.impairments.send_error(receiver).is_none()
+                && self.has_power(sender)
+                && self.routes.leads_to(segment.ends.local, sender)
+        });
+        if let Some(receipt) = receipt.as_ref().filter(|_| self.impairments.are_any()) {
+            // It keeps its NAT's mapping alive.
+            self.address_segment(receiver, receipt);
+        }
+        self.change_stack_from_afar(sender, id, StreamNews::Acknowledgement, |stack| {
+            if let Some(receipt) = &receipt {
+                stack.receive(segment.ends, receipt);
+            }
+            if !is_head && !receipt.is_some_and(|receipt| receipt.is_selective) {
+                // No id is delivered twice.
+                segment.repeats = Some(follow(id, Branch::Copy, 0));
+                stack.landed(segment, sent);
+            }
+        });
+    }
+}

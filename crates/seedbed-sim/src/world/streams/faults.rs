@@ -1,0 +1,62 @@
+//! The faults that only TCP has.
+
+use crate::Faults;
+use crate::record::RecordKind;
+use crate::strategy::Move;
+use crate::streams::{SegmentKind, Stack};
+use crate::world::World;
+use seedbed_format::schedule::Fate;
+use seedbed_format::streams::{StreamFault, StreamNews};
+use seedbed_format::{EventId, NodeId};
+
+impl World {
+    /// Applies those of the moves that are faults of a stream to a segment that has just left, and only one of each kind.
+    pub(in crate::world) fn apply_stream_faults(&mut self, slot: u32, moves: &[Move]) {
+        let mut applied = Faults::empty();
+        for chosen in moves {
+            let &Move::Fate(Fate::Stream(fault)) = chosen else { continue };
+            let segment = self.network.segments.get(slot);
+            let makes_sense = match fault {
+                StreamFault::Split(at) => (1..segment.payload.len()).contains(&(at as usize)),
+                StreamFault::Reset => segment.kind != SegmentKind::Rst,
+                StreamFault::SmallBuffers => segment.kind == SegmentKind::Syn,
+            };
+            if makes_sense
+                && !applied.contains(fault.into())
+                && self.scheduler.admit_stream_fault(slot, fault, &self.network)
+            {
+                applied.insert(fault.into());
+                self.timeline.log.occurrences.note(fault.into());
+                self.apply_stream_fault(slot, fault);
+            }
+        }
+    }
+
+    fn apply_stream_fault(&mut self, slot: u32, fault: StreamFault) {
+        if let StreamFault::Split(at) = fault {
+            return self.network.split(slot, at, true, &mut self.timeline);
+        }
+        let flight = self.network.flight(slot);
+        let (id, node) = (flight.id, flight.datagram.from);
+        self.timeline.record_datagram(flight, None, node, true, RecordKind::StreamFault(slot, fault));
+        let segment = self.network.segments.get(slot);
+        let ends = segment.ends;
+        if fault == StreamFault::SmallBuffers {
+            segment.has_small_buffers = true;
+            self.with_stack(node, |stack| stack.shrink_buffers(ends));
+        } else {
+            self.change_stack_from_afar(node, id, StreamNews::Reset, |stack| stack.reset(|it| it == ends));
+        }
+    }
+
+    /// Resets the connections that `node` has with `peer`.
+    pub fn reset_connections(&mut self, node: NodeId, peer: NodeId, id: EventId) {
+        let remotes = self.with_stack(node, |stack| stack.remotes());
+        let is_with_peer = |remote: &_| self.routes.owner(*remote) == Some(peer);
+        let remotes = Vec::from_iter(remotes.into_iter().filter(is_with_peer));
+        let reset = |stack: &mut Stack| {
+            stack.reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })
+        };
+        self.change_stack_from_afar(node, id, StreamNews::Reset, reset);
+    }
+}

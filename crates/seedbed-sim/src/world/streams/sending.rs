@@ -1,0 +1,120 @@
+//! How a segment leaves its machine.
+
+use crate::dice::{Branch, follow, mix};
+use crate::streams::{Segment, SegmentKind, Stack};
+use crate::world::World;
+use crate::{Datagram, Faults, Loss};
+use seedbed_format::streams::TcpHeader;
+use seedbed_format::{EventId, Label, NodeId};
+
+/// A segment that is about to start its flight.
+pub(super) struct Leaving {
+    pub node: NodeId,
+    id: EventId,
+    cause: EventId,
+    /// The event that is being handled.
+    event: EventId,
+    segment: Segment,
+}
+
+impl World {
+    /// Lets a machine's stack take `cause`, and queues what it sends. Says whether the node has more to learn than before.
+    pub(super) fn run_stack(
+        &mut self,
+        node: NodeId,
+        cause: EventId,
+        change: impl FnOnce(&mut Stack),
+    ) -> bool {
+        let (has_news, segments, alarm) = self.with_stack(node, |stack| {
+            let before = stack.news_count();
+            change(stack);
+            (
+                stack.news_count() > before,
+                Vec::from_iter(std::iter::from_fn(|| stack.take_segment())),
+                stack.alarm(),
+            )
+        });
+        // Like a turn's effects, they are numbered for each peer.
+        let mut peers = Vec::new();
+        for segment in segments.into_iter().filter(|segment| segment.kind != SegmentKind::Receipt) {
+            let peer = self.routes.made_for(segment.ends.remote).map_or(0, |peer| peer.0 + 1);
+            let number = peers.iter().filter(|&&earlier| earlier == peer).count() as u64;
+            peers.push(peer);
+            let id = follow(cause, Branch::Answer, mix(u64::from(node.0) << 32 | u64::from(peer), number));
+            let id = segment.repeats.unwrap_or(id);
+            self.streams.leaving.push_back(Leaving { node, id, cause, event: cause, segment });
+        }
+        if let Some(time) = alarm {
+            self.set_stream_alarm(node, time, cause);
+        }
+        has_news
+    }
+
+    /// Lets a call take effect that the node has made while it handled `event`. Ids descend from `cause`.
+    pub(in crate::world) fn commit_stream_call(&mut self, node: NodeId, event: EventId, cause: EventId) {
+        let (mut next, alarm) = self.with_stack(node, |stack| {
+            stack.commit();
+            (stack.take_segment(), stack.alarm())
+        });
+        while let Some(segment) = next {
+            let id = self.turns.next_id(cause, Branch::Segment, self.routes.made_for(segment.ends.remote));
+            self.streams.leaving.push_back(Leaving { node, id, cause, event, segment });
+            next = self.with_stack(node, Stack::take_segment);
+        }
+        if let Some(time) = alarm {
+            self.set_stream_alarm(node, time, cause);
+        }
+        self.send_next_segment();
+    }
+
+    /// Starts the flight of the next segment that is to leave, and says whether there was one.
+    #[inline]
+    pub(in crate::world) fn send_next_segment(&mut self) -> bool {
+        !self.streams.leaving.is_empty() && self.send_segment()
+    }
+
+    fn send_segment(&mut self) -> bool {
+        let Some(Leaving { node, id, cause, event, segment }) = self.streams.leaving.pop_front() else {
+            return false;
+        };
+        let (datagram, receiver) = self.address_segment(node, &segment);
+        if segment.kind == SegmentKind::Data {
+            self.timeline.log.occurrences.allow(self.scheduler.allowance.faults & Faults::SPLIT);
+        }
+        let slot =
+            self.network.start_flight(id, cause, datagram, receiver, &segment.payload, &mut self.timeline);
+        self.network.segments.load(slot, segment, false);
+        self.record_stream();
+        if self.impairments.send_error(node).is_some() {
+            self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
+        } else {
+            self.decide_fate(slot, event);
+            self.network.join_to_latest(slot);
+        }
+        true
+    }
+
+    /// Takes a segment out through its sender's NAT, and returns it as the network sees it, with its receiver.
+    pub(super) fn address_segment(&mut self, from: NodeId, segment: &Segment) -> (Datagram, Option<NodeId>) {
+        let header = TcpHeader {
+            sequence: segment.sequence as u32,
+            acknowledged: segment.acknowledged.unwrap_or(0) as u32,
+        };
+        let mut datagram = Datagram {
+            from,
+            to: self.routes.owner(segment.ends.remote),
+            source: segment.ends.local,
+            destination: segment.ends.remote,
+            label: Label::new(segment.kind.label()),
+            length: segment.payload.len() as u32,
+            sent: self.now(),
+            tcp: Some(header),
+        };
+        let receiver = self.routes.receiver(&datagram);
+        if self.impairments.are_any() {
+            let spared = self.network.spared_for(&datagram, receiver);
+            self.impairments.translate_source(&mut datagram, spared, &mut self.routes);
+        }
+        (datagram, receiver)
+    }
+}

@@ -1,0 +1,4 @@
+//! TCP between nodes. The kernel's own tests compare its calls with Linux.
+
+mod echo;
+mod scripts;

@@ -1,0 +1,302 @@
+//! Scripted lives of a connection. Every flight takes 10 ms, so each is the same for every seed.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
+
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Impairment, Link, Links, Nat, NatKind, tcp};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+
+use Order::*;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Order {
+    Listen,
+    /// Binds the port without asking to share it.
+    Bind,
+    Accept,
+    Dial(SocketAddr),
+    DialFromOwnPort(SocketAddr),
+    /// One write of each length.
+    Send(Vec<usize>),
+    Receive,
+    ReceiveAll,
+    Finish,
+    Close,
+    KeepAlive,
+    GiveUpAfter(Duration),
+}
+
+/// Carries out orders with blocking calls, and reports a count or an error for each.
+#[derive(Default)]
+struct Puppet {
+    listener: Option<Socket>,
+    stream: Option<Socket>,
+}
+
+impl Puppet {
+    fn obey(&mut self, order: Order, own: SocketAddr) -> io::Result<usize> {
+        let new = || Socket::new(Domain::IPV4, Type::STREAM, None);
+        let on_own_port = || {
+            let socket = new()?;
+            socket.set_reuse_port(true)?;
+            socket.bind(&own.into()).map(|()| socket)
+        };
+        let stream = || self.stream.as_ref().unwrap();
+        match order {
+            Listen => self.listener.insert(on_own_port()?).listen(8)?,
+            Bind => new()?.bind(&own.into())?,
+            Accept => self.stream = Some(self.listener.as_ref().unwrap().accept()?.0),
+            Dial(peer) => self.stream.insert(new()?).connect(&peer.into())?,
+            DialFromOwnPort(peer) => self.stream.insert(on_own_port()?).connect(&peer.into())?,
+            Send(lengths) => return lengths.iter().map(|&length| stream().write(&vec![7; length])).sum(),
+            Receive => return stream().read(&mut [0; 1000]),
+            ReceiveAll => return stream().read_to_end(&mut Vec::new()),
+            Finish => stream().shutdown(Shutdown::Write)?,
+            Close => self.stream = None,
+            KeepAlive => stream().set_tcp_keepalive(
+                &TcpKeepalive::new().with_time(secs(1)).with_interval(secs(1)).with_retries(2),
+            )?,
+            GiveUpAfter(time) => stream().set_tcp_user_timeout(Some(time))?,
+        }
+        Ok(0)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Done(String);
+
+impl BlockingNode for Puppet {
+    type Config = ();
+    type Command = Order;
+    type Event = Done;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let mut puppet = Self::default();
+        loop {
+            let outcome = puppet.obey(link.blocking_command(), link.address());
+            link.emit(&Done(
+                outcome.map_or_else(|error| format!("{:?}", error.kind()), |count| count.to_string()),
+            ));
+        }
+    }
+}
+
+type Stage = Sim<Blocking<Puppet>>;
+
+#[track_caller]
+fn expect(sim: &mut Stage, node: NodeId, answer: &str, after: Duration) -> Outcome {
+    let start = sim.now();
+    let Done(said) = sim.wait(event!(Done(_)).on(node)).within(after + secs(1))?.event;
+    sim.check_eq("the answer and its time", (said.as_str(), sim.now() - start), (answer, after))
+}
+
+#[track_caller]
+fn ask(sim: &mut Stage, node: NodeId, order: Order, answer: &str, after: Duration) -> Outcome {
+    sim.command(node, order);
+    expect(sim, node, answer, after)
+}
+
+const AT_ONCE: Duration = Duration::ZERO;
+
+fn start(sim: &mut Stage) -> (NodeId, NodeId, SocketAddr) {
+    sim.set_links(Links { latency: millis(10)..millis(10), ..Links::default() });
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    (ada, bob, sim.view().address(bob))
+}
+
+fn connect(sim: &mut Stage, ada: NodeId, bob: NodeId) -> Outcome {
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    ask(sim, ada, Dial(sim.view().address(bob)), "0", millis(20))?;
+    ask(sim, bob, Accept, "0", millis(10))
+}
+
+fn connected(sim: &mut Stage) -> Outcome<(NodeId, NodeId)> {
+    let (ada, bob, _) = start(sim);
+    connect(sim, ada, bob).map(|()| (ada, bob))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_dial_is_refused_by_a_machine_with_power_and_else_times_out(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, ada, Dial(address), "ConnectionRefused", millis(20))?;
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    sim.kill(bob);
+    ask(sim, ada, Dial(address), "ConnectionRefused", millis(20))?;
+    sim.crash(bob);
+    ask(sim, ada, Dial(address), "TimedOut", secs(131))
+}
+
+#[seedbed::test(seeds = 1)]
+fn each_lost_flight_of_a_handshake_costs_a_second(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    [tcp::Syn, tcp::SynAck, tcp::Ack]
+        .into_iter()
+        .for_each(|kind| _ = sim.drop(Packets::of_kind(kind).first(1)));
+    ask(sim, ada, Dial(address), "0", millis(2020))?;
+    ask(sim, bob, Accept, "0", millis(2010))
+}
+
+#[seedbed::test(seeds = 1)]
+fn later_bytes_wait_for_lost_or_held_ones_and_are_read_with_them(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.drop(packet!(tcp::Data).first(1));
+    ask(sim, ada, Send(vec![3, 4]), "7", AT_ONCE)?;
+    ask(sim, bob, Receive, "7", millis(210))?;
+
+    let gate = sim.hold(packet!(tcp::Data).on_port(9000).first(1));
+    ask(sim, ada, Send(vec![5, 6]), "11", AT_ONCE)?;
+    sim.command(bob, Receive);
+    sim.run_for(secs(5))?;
+    sim.release(gate);
+    let Done(said) = sim.wait(event!(Done(_)).on(bob)).within(millis(1))?.event;
+    sim.check_eq("both are read", said.as_str(), "11")
+}
+
+#[seedbed::test(seeds = 1)]
+fn writes_that_travel_together_are_read_together(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, Send(vec![3, 4]), "7", AT_ONCE)?;
+    ask(sim, bob, Receive, "7", millis(10) + Duration::from_nanos(1))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_writer_blocks_while_both_buffers_are_full(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, Send(vec![200_000]), "200000", millis(10) + Duration::from_nanos(1))?;
+    sim.command(ada, Send(vec![1 << 20]));
+    sim.never("the write ends", event!(Done(_))).over(secs(1)..secs(30));
+    sim.run_for(secs(30))?;
+    sim.command(bob, ReceiveAll);
+    sim.wait(event!(Done(count) if count == "1048576")).within(secs(1))?;
+    sim.command(ada, Finish);
+    sim.wait(event!(Done(count) if count == "1248576")).within(secs(1))?;
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_blocked_writer_finds_that_its_peer_has_restarted(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.command(ada, Send(vec![1 << 20, 1]));
+    sim.run_for(secs(1))?;
+    sim.restart(bob);
+    sim.wait(event!(Done(error) if error == "ConnectionReset")).within(secs(1))?;
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn the_machine_of_a_paused_node_connects_and_takes_bytes(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    sim.command(bob, Accept);
+    sim.pause(bob);
+    ask(sim, ada, Dial(address), "0", millis(20))?;
+    ask(sim, ada, Send(vec![9]), "9", AT_ONCE)?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    sim.run_for(secs(5))?;
+    sim.resume(bob);
+    expect(sim, bob, "0", AT_ONCE)?;
+    ask(sim, bob, ReceiveAll, "9", AT_ONCE)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_killed_process_closes_its_connections_and_leaves_its_port_in_use(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.kill(bob);
+    ask(sim, ada, Receive, "0", millis(10))?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    sim.restart(bob);
+    sim.run_for(secs(59))?;
+    ask(sim, bob, Bind, "AddrInUse", AT_ONCE)?;
+    sim.run_for(secs(2))?;
+    ask(sim, bob, Bind, "0", AT_ONCE)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_write_that_a_kill_cuts_off_never_arrives(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    [Receive, Send(vec![3, 4])].into_iter().for_each(|order| sim.command(bob, order));
+    ask(sim, ada, Send(vec![1]), "1", AT_ONCE)?;
+    sim.wait(sent!(tcp::Data).from(bob)).within(secs(1))?;
+    sim.kill(bob);
+    ask(sim, ada, ReceiveAll, "3", millis(10) + Duration::from_nanos(1))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_loss_of_power_leaves_a_connection_half_open_until_a_write(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.restart(bob);
+    sim.run_for(secs(3600))?;
+    ask(sim, ada, Send(vec![1]), "1", AT_ONCE)?;
+    ask(sim, ada, Receive, "ConnectionReset", millis(20))
+}
+
+#[seedbed::test(seeds = 1)]
+fn keepalives_find_a_partition(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, bob, KeepAlive, "0", AT_ONCE)?;
+    sim.command(bob, Receive);
+    sim.wait(delivered!(tcp::Probe).times(5)).within(secs(6))?;
+    sim.partition(&[ada], &[bob]);
+    expect(sim, bob, "TimedOut", secs(3))
+}
+
+#[seedbed::test(seeds = 1)]
+fn unacknowledged_bytes_time_out(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.partition(&[ada], &[bob]);
+    ask(sim, ada, GiveUpAfter(secs(7)), "0", AT_ONCE)?;
+    for (node, patience) in [(ada, secs(7)), (bob, millis(924_600))] {
+        ask(sim, node, Send(vec![1]), "1", AT_ONCE)?;
+        ask(sim, node, Receive, "TimedOut", patience)?;
+    }
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn the_scenario_resets_both_ends(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    [ada, bob].into_iter().for_each(|node| sim.command(node, Receive));
+    sim.reset_connections(ada, bob);
+    expect(sim, ada, "ConnectionReset", AT_ONCE)?;
+    expect(sim, bob, "ConnectionReset", millis(10))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_nat_that_forgets_an_idle_connection_strands_it(sim: &mut Stage) -> Outcome {
+    let (ada, bob, _) = start(sim);
+    sim.impair(ada, Impairment::Nat(Nat { kind: NatKind::PortRestrictedCone, timeout: secs(30) }));
+    connect(sim, ada, bob)?;
+    // Ada's acknowledgements keep the mapping.
+    for _ in 0..3 {
+        sim.run_for(secs(20))?;
+        ask(sim, bob, Send(vec![1]), "1", AT_ONCE)?;
+        ask(sim, ada, Receive, "1", millis(10))?;
+    }
+    sim.run_for(secs(31))?;
+    ask(sim, bob, Send(vec![1]), "1", AT_ONCE)?;
+    ask(sim, bob, Receive, "TimedOut", millis(924_600))
+}
+
+#[seedbed::test(seeds = 1)]
+fn crossed_dials_punch_through_two_homes_and_one_alone_does_not(sim: &mut Stage) -> Outcome {
+    sim.set_links(Links { latency: millis(10)..millis(10), ..Links::default() });
+    let [ada, bob] = [(0, "ada"), (1, "bob")].map(|(home, name)| {
+        sim.set_place(Place::Home(home));
+        sim.start(&format!("lodger-of-{name}"), ());
+        sim.start(name, ())
+    });
+    let [of_ada, of_bob] = [[38, 141, 223, 251], [78, 27, 190, 251]].map(|ip| SocketAddr::from((ip, 9000)));
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    ask(sim, ada, Dial(of_bob), "TimedOut", secs(131))?;
+    sim.command(ada, DialFromOwnPort(of_bob));
+    sim.run_for(millis(1))?;
+    sim.command(bob, DialFromOwnPort(of_ada));
+    sim.wait(event!(Done(count) if count == "0").times(2)).within(millis(21))?;
+    sim.run_for(secs(3600))?;
+    ask(sim, ada, Send(vec![5]), "5", AT_ONCE)?;
+    ask(sim, bob, Receive, "5", millis(10))
+}

@@ -490,6 +490,15 @@ mod tests {
     }
 
     #[test]
+    fn a_sweep_that_dropped_a_scenario_is_no_pass() {
+        let (both, one) = (sized(&[("network", 5, 20), ("storm", 0, 2)]), sized(&[("network", 5, 20)]));
+        let comparison = compare(&both, &one);
+        assert_eq!(comparison.status(), Status::Inconclusive);
+        assert!(comparison.to_string().contains("judged no run of storm"), "{comparison}");
+        assert_eq!(compare(&one, &both).status(), Status::Passed);
+    }
+
+    #[test]
     fn a_like_panic_at_another_site_is_not_taken_for_the_old_one() {
         let at = |site: &str| {
             let mut sweep = sized(&[("network", 1, 400)]);

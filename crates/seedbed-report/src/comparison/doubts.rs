@@ -15,6 +15,8 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
     ] {
         gaps.extend((count > 0).then(|| format!("{before} {}{after}", counted(count, noun))));
     }
+    let dropped = old.runs.keys().filter(|&scenario| !new.runs.contains_key(scenario));
+    gaps.extend(dropped.map(|scenario| format!("judged no run of {scenario}")));
     match &new.unreached_ends {
         Some(titles) => {
             gaps.extend(titles.iter().map(|it| format!("had no run that reached the end of {it}")))

@@ -61,7 +61,7 @@ async fn a_released_backup_restores_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_released_cluster_starts_from_its_own_files() {
+async fn a_cluster_of_0_3_0_starts_with_its_configuration_and_data() {
     let directory = TempDir::new().unwrap();
     let files = unpack_released_cluster(directory.path());
     WorkerConfig::load(&files.worker()).unwrap();

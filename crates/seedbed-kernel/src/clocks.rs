@@ -73,12 +73,12 @@ impl Kernel {
     }
 
     /// The reading of the monotonic clock.
-    pub(crate) fn monotonic(&self) -> Duration {
+    pub fn monotonic(&self) -> Duration {
         self.clocks.monotonic + self.now.elapsed()
     }
 
     /// The time since 1970.
-    pub(crate) fn calendar(&self) -> Duration {
+    pub fn calendar(&self) -> Duration {
         self.clocks.calendar() + self.now.elapsed()
     }
 

@@ -5,6 +5,7 @@
 
 mod data;
 mod directories;
+mod images;
 mod locks;
 mod mappings;
 mod names;

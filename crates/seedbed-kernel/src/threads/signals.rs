@@ -3,7 +3,7 @@
 //! A signal stays pending until the thread that it is meant for next makes a call. The host then
 //! [takes](Kernel::take_signal) it and runs its handler on that thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::{Pod, Zeroable};
 use syscalls::{Errno, Sysno};
@@ -54,14 +54,14 @@ impl Action {
 pub(crate) struct Signals {
     actions: BTreeMap<i32, Action>,
     /// Each pending signal, and the thread that it was sent to, unless it was sent to the whole process.
-    pending: BTreeMap<i32, Option<ThreadId>>,
+    pending: BTreeSet<(i32, Option<ThreadId>)>,
 }
 
 /// Rust's runtime ignores `SIGPIPE` before it calls `main`.
 impl Default for Signals {
     fn default() -> Self {
         let ignore = Action { handler: libc::SIG_IGN as u64, ..Action::default() };
-        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeMap::new() }
+        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeSet::new() }
     }
 }
 
@@ -85,7 +85,14 @@ pub struct Delivery {
     pub signal: i32,
     /// The address of its handler. Without one, the process must end.
     pub handler: Option<u64>,
-    mask_before: u64,
+    /// The flags with which that handler was installed.
+    pub flags: i32,
+    /// The address to which it returns.
+    pub restorer: u64,
+    /// Whether it was sent to this thread, rather than to the process.
+    pub is_for_thread: bool,
+    /// The signals that the thread had blocked before.
+    pub mask_before: u64,
 }
 
 impl Kernel {
@@ -94,7 +101,7 @@ impl Kernel {
         if self.signals.is_ignored(signal) {
             return;
         }
-        self.signals.pending.insert(signal, thread);
+        self.signals.pending.insert((signal, thread));
         self.threads.wake_all(Wait::Signal);
         if let Some(receiver) = self.receiver(signal, thread) {
             self.threads.all[receiver.index()]
@@ -117,11 +124,9 @@ impl Kernel {
     }
 
     /// The lowest pending signal for the running thread.
-    fn next_signal(&self) -> Option<i32> {
-        let mut pending = self.signals.pending.iter();
-        let own =
-            pending.find(|&(&signal, &sent_to)| self.receiver(signal, sent_to) == Some(self.threads.running));
-        own.map(|(&signal, _)| signal)
+    fn next_signal(&self) -> Option<(i32, Option<ThreadId>)> {
+        let mut pending = self.signals.pending.iter().copied();
+        pending.find(|&(signal, sent_to)| self.receiver(signal, sent_to) == Some(self.threads.running))
     }
 
     /// Takes a signal for the running thread, and blocks others for as long as its handler runs.
@@ -130,24 +135,49 @@ impl Kernel {
         if self.signals.pending.is_empty() {
             return None;
         }
-        let signal = self.next_signal()?;
-        self.signals.pending.remove(&signal);
+        let (signal, sent_to) = self.next_signal()?;
+        self.signals.pending.remove(&(signal, sent_to));
+        Some(self.begin_signal(signal, sent_to.is_some()))
+    }
+
+    /// Takes the signal for a fault of the running thread. As on Linux, it finds no handler if it is blocked or ignored.
+    pub fn take_fault(&mut self, signal: i32) -> Delivery {
+        if self.threads.running().signal_mask & bit(signal) != 0 || self.signals.is_ignored(signal) {
+            self.signals.actions.remove(&signal);
+        }
+        self.begin_signal(signal, true)
+    }
+
+    fn begin_signal(&mut self, signal: i32, is_for_thread: bool) -> Delivery {
         let (action, thread) = (self.signals.action(signal), self.threads.running());
         let mask_before = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
         thread.signal_mask |= action.mask | if action.has(libc::SA_NODEFER) { 0 } else { bit(signal) };
         if action.has(libc::SA_RESETHAND) {
             self.signals.actions.remove(&signal);
         }
-        Some(Delivery {
+        Delivery {
             signal,
             handler: Some(action.handler).filter(|&at| at != libc::SIG_DFL as u64),
+            flags: action.flags as i32,
+            restorer: action.restorer,
+            is_for_thread,
             mask_before,
-        })
+        }
     }
 
     /// Puts back the mask that the running thread had before the handler ran.
     pub fn end_signal(&mut self, delivery: Delivery) {
-        self.threads.running().signal_mask = delivery.mask_before;
+        self.block_signals(delivery.mask_before);
+    }
+
+    /// Replaces the mask of the running thread.
+    pub fn block_signals(&mut self, mask: u64) {
+        self.threads.running().signal_mask = mask & !UNCATCHABLE;
+    }
+
+    /// Gives every signal its default action, as a program finds them that Rust's runtime does not start.
+    pub fn reset_signals(&mut self) {
+        self.signals.actions.clear();
     }
 
     /// Gives the running thread the mask at this address, if there is one, until its call ends.
@@ -172,7 +202,7 @@ impl Kernel {
         };
         // No handler can run outside the node, so the signal waits for a later call.
         let can_interrupt = can_interrupt && !call.host.is_outside();
-        let Some(signal) = self.next_signal().filter(|_| can_interrupt) else { return Answer::Blocked };
+        let Some((signal, _)) = self.next_signal().filter(|_| can_interrupt) else { return Answer::Blocked };
         let thread = self.threads.running();
         let (deadline, remainder_at) = (thread.call_deadline, remainder_address(call));
         // The handler runs with the call's mask.
@@ -235,7 +265,7 @@ fn sigaction(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     call.memory.put_if_asked(old_at, &signals.action(signal))?;
     signals.actions.extend(new.map(|new| (signal, new)));
     if signals.is_ignored(signal) {
-        signals.pending.remove(&signal);
+        signals.pending.retain(|&(pending, _)| pending != signal);
     }
     Ok(0)
 }
@@ -261,8 +291,11 @@ fn sigprocmask(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 fn sigtimedwait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [set_at, info_at, timeout_at, ..] = call.arguments;
     let set = call.memory.get::<u64>(set_at)?;
-    if let Some(signal) = kernel.signals.pending.keys().copied().find(|&signal| set & bit(signal) != 0) {
-        kernel.signals.pending.remove(&signal);
+    let own = kernel.running_thread();
+    let is_awaited = |&(signal, sent_to): &(i32, Option<ThreadId>)| {
+        set & bit(signal) != 0 && sent_to.is_none_or(|thread| thread == own)
+    };
+    if let Some((signal, _)) = kernel.signals.pending.extract_if(.., is_awaited).next() {
         store_info(call.memory, info_at, signal)?;
         return Ok(signal as u64);
     }

@@ -23,6 +23,7 @@ pub use log::SyncScope;
 pub(crate) use log::{DiskLog, FinishedSync, Operation, Reach};
 pub use lone::LoneDisk;
 pub use pages::{PAGE, Pages};
+pub use provision::ImageFiles;
 pub(crate) use provision::assert_is_file_path;
 pub(crate) use survivors::Survivors;
 pub use tree::{Attribute, Content, Entry, Inode, InodeId, Tree};
@@ -72,6 +73,8 @@ pub(crate) struct Disk {
     full_until: VirtualTime,
     /// Whether a sync has given up on any bytes since the power came on.
     has_unwritten_bytes: bool,
+    /// The name of the latest image whose files it was given.
+    image: Option<&'static str>,
 }
 
 impl Disk {

@@ -16,6 +16,8 @@ pub struct Pages {
     reserved: RangeSet<u64>,
     /// By index. A page may be short, and the rest of it reads as zeros.
     written: BTreeMap<u64, Rc<Vec<u8>>>,
+    /// All the bytes of an image's file, until it is first changed. No page has been written meanwhile.
+    packed: &'static [u8],
 }
 
 impl Pages {
@@ -24,6 +26,23 @@ impl Pages {
         let mut pages = Self::default();
         split(0, bytes).for_each(|(offset, part)| pages.write(offset, part));
         pages
+    }
+
+    /// A file of an image, whose bytes stay where they are.
+    pub(super) fn of_image(packed: &'static [u8]) -> Self {
+        Self { length: packed.len() as u64, packed, ..Self::default() }
+    }
+
+    /// The bytes of an image's file, unless it is empty or has been changed.
+    pub fn packed(&self) -> Option<&'static [u8]> {
+        Some(self.packed).filter(|bytes| !bytes.is_empty())
+    }
+
+    /// Makes an image's file an ordinary one.
+    fn unpack(&mut self) {
+        if let Some(bytes) = self.packed() {
+            *self = Self::holding(bytes);
+        }
     }
 
     /// The file's length.
@@ -35,7 +54,7 @@ impl Pages {
     pub fn space(&self) -> u64 {
         let reserved: u64 = self.reserved.iter().map(|pages| pages.end - pages.start).sum();
         let others = self.reserved.gaps(&(0..u64::MAX)).flat_map(|gap| self.written.range(gap)).count();
-        (reserved + others as u64) * PAGE
+        (reserved + others as u64) * PAGE + (self.packed.len() as u64).next_multiple_of(PAGE)
     }
 
     /// As much of `range` as lies within the file.
@@ -50,11 +69,14 @@ impl Pages {
 
     /// The parts of `range` that are not holes, each with its offset in the file.
     pub fn written_parts(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
-        self.written.range(range.start / PAGE..range.end.div_ceil(PAGE)).filter_map(move |(index, page)| {
+        let packed = self.packed.get(range.start as usize..self.packed.len().min(range.end as usize));
+        let packed = split(range.start, packed.unwrap_or_default());
+        let written = self.written.range(range.start / PAGE..range.end.div_ceil(PAGE));
+        packed.chain(written.filter_map(move |(index, page)| {
             let base = index * PAGE;
             let (start, end) = (range.start.max(base), range.end.min(base + page.len() as u64));
             (start < end).then(|| (start, &page[(start - base) as usize..(end - base) as usize]))
-        })
+        }))
     }
 
     /// Whether the byte at `offset` can be written without more space.
@@ -64,6 +86,7 @@ impl Pages {
 
     /// Writes bytes that lie within one page.
     pub(super) fn write(&mut self, offset: u64, bytes: &[u8]) {
+        self.unpack();
         let page = Rc::make_mut(self.written.entry(offset / PAGE).or_default());
         let start = (offset % PAGE) as usize;
         page.resize(page.len().max(start + bytes.len()), 0);
@@ -72,10 +95,12 @@ impl Pages {
     }
 
     pub(super) fn grow_to(&mut self, length: u64) {
+        self.unpack();
         self.length = self.length.max(length);
     }
 
     pub(super) fn set_length(&mut self, length: u64) {
+        self.unpack();
         if length <= self.length {
             self.reserved.remove(length.div_ceil(PAGE)..u64::MAX);
             self.written.split_off(&length.div_ceil(PAGE));
@@ -88,11 +113,13 @@ impl Pages {
 
     /// Sets aside every page that has some of these bytes. The range must not be empty.
     pub(super) fn reserve(&mut self, bytes: Range<u64>) {
+        self.unpack();
         self.reserved.insert(bytes.start / PAGE..bytes.end.div_ceil(PAGE));
     }
 
     /// Gives up the space of these whole pages. One that is not all zeros keeps it, so no byte changes.
     pub(super) fn free(&mut self, bytes: Range<u64>) {
+        self.unpack();
         let pages = bytes.start / PAGE..bytes.end / PAGE;
         self.written.extract_if(pages.clone(), |_, page| page.iter().all(|&byte| byte == 0)).for_each(drop);
         self.reserved.remove(pages);

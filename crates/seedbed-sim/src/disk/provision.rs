@@ -1,7 +1,7 @@
 //! What is on a disk without the node having put it there, and how the scenario looks at a disk.
 
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use super::{Disk, pages};
+use super::{Disk, Pages, pages};
 use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +14,9 @@ const DIRECTORIES: [&str; 10] =
     ["/dev/shm", "/etc", "/home/node", "/proc", "/root", "/run", "/sys", "/tmp", "/var/lib", "/var/tmp"];
 /// The devices in `/dev`, with their minor numbers.
 const DEVICES: [(&str, u32); 4] = [("null", 3), ("zero", 5), ("random", 8), ("urandom", 9)];
+
+/// The paths and contents of an image's files.
+pub type ImageFiles<'a> = dyn Iterator<Item = (&'static str, &'static [u8])> + 'a;
 
 fn names(path: &str) -> impl DoubleEndedIterator<Item = &str> {
     path.split('/').filter(|name| !["", "."].contains(name))
@@ -41,6 +44,7 @@ impl Default for Disk {
             next_freeing: 0,
             full_until: VirtualTime::ZERO,
             has_unwritten_bytes: false,
+            image: None,
         }
     }
 }
@@ -63,13 +67,11 @@ impl Disk {
     /// No operation may be unsynced.
     pub fn install_file(&mut self, path: &str, bytes: &[u8]) {
         self.format();
-        let mut names = names(path);
-        let name = names.next_back().expect("a file's path ends in its name");
-        let directory = self.install_directories(names);
-        let existing = self.visible.find(directory, name.as_bytes());
-        let file = existing.filter(|&inode| self.visible[inode].pages().is_some()).unwrap_or_else(|| {
-            self.install(Entry { directory, name: name.into() }, Content::File(Default::default()), 0o600)
-        });
+        let entry = self.install_parents(path);
+        let existing = self.visible.find(entry.directory, &entry.name);
+        let file = existing
+            .filter(|&inode| self.visible[inode].pages().is_some())
+            .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
         for tree in [&mut self.visible, &mut self.durable] {
             tree.inodes.entry(file).and_modify(|inode| inode.installs += 1);
         }
@@ -77,6 +79,30 @@ impl Disk {
         for (offset, part) in pages::split(0, bytes) {
             self.apply_durably(&Change::Data(file, offset, part.into()));
         }
+    }
+
+    /// Puts the files of an image on the disk durably, unless it has had them already. They replace those of an earlier
+    /// image, but none that the scenario or the node has written. `/proc/self/exe` then leads to `program`.
+    pub(super) fn install_image(&mut self, image: &'static str, files: &mut ImageFiles<'_>, program: &str) {
+        if self.image.replace(image) != Some(image) {
+            for (path, bytes) in files {
+                let entry = self.install_parents(path);
+                let existing = self.visible.find(entry.directory, &entry.name);
+                if existing.is_none_or(|inode| self.visible[inode].pages().and_then(Pages::packed).is_some())
+                {
+                    self.install(entry, Content::File(Pages::of_image(bytes)), 0o755);
+                }
+            }
+        }
+        let entry = self.install_parents("/proc/self/exe");
+        self.install(entry, Content::Symlink(program.into()), 0o777);
+    }
+
+    /// Installs the directories above a file, and returns its place in the last.
+    fn install_parents(&mut self, path: &str) -> Entry {
+        let mut names = names(path);
+        let name = names.next_back().expect("a file's path ends in its name").into();
+        Entry { directory: self.install_directories(names), name }
     }
 
     fn install_directories<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> InodeId {
@@ -110,7 +136,7 @@ impl Disk {
         Some(self.visible[names(path).try_fold(InodeId::ROOT, step)?].pages()?.read(0..u64::MAX))
     }
 
-    /// The path of every regular file.
+    /// The path of every regular file, apart from those that are still as an image has them.
     pub fn file_paths(&self) -> Vec<String> {
         self.visible.files_below(InodeId::ROOT)
     }

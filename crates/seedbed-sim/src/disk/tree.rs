@@ -182,7 +182,8 @@ impl Tree {
         let mut paths = Vec::new();
         for (name, &inode) in self[directory].entries().into_iter().flatten() {
             let name = String::from_utf8_lossy(name);
-            paths.extend(self[inode].pages().map(|_| format!("/{name}")));
+            let own = self[inode].pages().filter(|pages| pages.packed().is_none());
+            paths.extend(own.map(|_| format!("/{name}")));
             paths.extend(self.files_below(inode).iter().map(|path| format!("/{name}{path}")));
         }
         paths

@@ -1,0 +1,46 @@
+//! The files of a node that runs an executable. Its host loads and maps them, since it has the address space.
+
+use std::borrow::Cow;
+
+use seedbed_sim::disk::{ImageFiles, Pages};
+use syscalls::Errno;
+
+use super::paths::{LastLink, Path};
+use crate::Kernel;
+use crate::calls::Host;
+
+/// They are borrowed from the image for as long as the file is unchanged.
+fn contents(pages: &Pages) -> Cow<'static, [u8]> {
+    pages.packed().map_or_else(|| pages.read(0..u64::MAX).into(), Cow::Borrowed)
+}
+
+impl Kernel {
+    /// Puts the files of an image on the node's disk, unless they are there already. Returns false if it can use no disk.
+    pub fn install_image(
+        &mut self,
+        host: &mut dyn Host,
+        image: &'static str,
+        files: &mut ImageFiles<'_>,
+        program: &str,
+    ) -> bool {
+        self.disk(host, b"").map(|mut disk| disk.install_image(image, files, program)).is_ok()
+    }
+
+    /// The contents of the regular file at this path.
+    pub fn file_at(&mut self, host: &mut dyn Host, path: &[u8]) -> Option<Cow<'static, [u8]>> {
+        let (disk, inode) = self.find(host, &Path::from_here(path), LastLink::Follow).ok()?;
+        disk[inode].pages().map(contents)
+    }
+
+    /// The contents of the file that a descriptor would map.
+    ///
+    /// # Errors
+    /// Those of `mmap`, for a descriptor that cannot be mapped.
+    pub fn file_to_map(&mut self, host: &mut dyn Host, descriptor: u64) -> Result<Cow<'static, [u8]>, Errno> {
+        let (id, inode) = self.open_file(descriptor, Errno::ENODEV)?;
+        if !self.descriptors[id].can_read() {
+            return Err(Errno::EACCES);
+        }
+        self.disk(host, b"").ok().and_then(|disk| disk[inode].pages().map(contents)).ok_or(Errno::ENODEV)
+    }
+}

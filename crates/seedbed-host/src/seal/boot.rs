@@ -32,6 +32,7 @@ seal_state! {
 /// A process, its kernel, its threads and the memory that it lives in. Dropping it is a crash.
 pub(crate) struct SealedBoot {
     node: NodeId,
+    number: u32,
     memory: PrivateMemory,
     /// It is made in the first turn, which tells the address.
     kernel: Option<Box<RefCell<Kernel>>>,
@@ -48,6 +49,7 @@ impl SealedBoot {
     pub(crate) fn new(first: Activation) -> Self {
         Self {
             node: first.node,
+            number: first.boot,
             memory: PrivateMemory::new(first.node, first.entropy),
             kernel: None,
             coroutines: Coroutines::default(),
@@ -66,6 +68,7 @@ impl SealedBoot {
 impl Drop for SealedBoot {
     fn drop(&mut self) {
         self.leave_run();
+        super::children::release((self.node, self.number));
     }
 }
 

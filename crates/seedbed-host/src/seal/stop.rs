@@ -15,6 +15,7 @@ pub(crate) const EXPLAINED: c_int = 72;
 /// Exits at once, running no destructors and no exit handlers.
 pub(crate) fn exit(status: c_int) -> ! {
     SEALED.set(false);
+    super::children::end(|_| true);
     super::coverage::hand_over();
     // SAFETY: no preconditions.
     unsafe { libc::_exit(status) }

@@ -10,7 +10,7 @@ use std::{fs::File, mem};
 use seedbed_format::protocol::{self, Limits, ProcessReport, Reply, Terms, Unfinished, Usage};
 
 use super::child::Child;
-use super::clock::virtual_time;
+use super::clock::{cpu_time, virtual_time};
 use crate::seal::stop;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -77,7 +77,9 @@ pub(super) fn watch(
     }
 
     frames.truncate(whole_frames(&frames));
-    let (status, usage) = wait(child.pid)?;
+    let (status, mut usage) = wait(child.pid)?;
+    // An attempt that was killed has not waited for its nodes' processes.
+    usage.cpu = usage.cpu.max(meter.reading);
     let mut output = String::from_utf8_lossy(&output).into_owned();
     let unfinished = match status.code() {
         Some(stop::FINISHED) => None,
@@ -143,17 +145,6 @@ impl Meter {
         let cpu = (self.cpu > limits.cpu).then_some(Unfinished::Cpu(limits.cpu));
         cpu.or((self.stuck > limits.stuck).then_some(Unfinished::Stuck(limits.stuck)))
     }
-}
-
-fn cpu_time(pid: libc::pid_t) -> Duration {
-    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-    // SAFETY: both calls only write to their second argument.
-    unsafe {
-        if libc::clock_getcpuclockid(pid, &mut clock) == 0 {
-            libc::clock_gettime(clock, &mut time);
-        }
-    }
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Waits for a child to end.

@@ -25,6 +25,7 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::getresuid, all_user_ids),
     (Sysno::getresgid, all_user_ids),
     (Sysno::getgroups, |_, _| Ok(0)),
+    (Sysno::capget, capget),
     (Sysno::uname, machine::uname),
     (Sysno::sysinfo, machine::sysinfo),
     (Sysno::getrlimit, limits::getrlimit),
@@ -90,6 +91,24 @@ fn user_id(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
 /// Stores the real, the effective and the saved id.
 fn all_user_ids(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     call.arguments[..3].iter().try_for_each(|&place| call.memory.put(place, &USER_ID))?;
+    Ok(0)
+}
+
+/// The process has no capabilities.
+fn capget(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    const VERSIONS: [u32; 3] = [0x1998_0330, 0x2007_1026, 0x2008_0522];
+    let [header, sets, ..] = call.arguments;
+    match call.memory.get::<u32>(header)? {
+        version if version == VERSIONS[0] => call.memory.put_if_asked(sets, &[0u32; 3])?,
+        version if VERSIONS.contains(&version) => call.memory.put_if_asked(sets, &[0u32; 6])?,
+        // This is how a caller asks for the latest version.
+        _ => {
+            call.memory.put(header, &VERSIONS[2])?;
+            if sets != 0 {
+                return Err(Errno::EINVAL.into());
+            }
+        }
+    }
     Ok(0)
 }
 

@@ -310,13 +310,13 @@ pub(crate) fn allow(bytes: usize) {
 }
 
 /// Counts `bytes` against the limit and returns them, or ends the attempt.
-pub(super) fn charge(bytes: usize) -> usize {
+pub(crate) fn charge(bytes: usize) -> usize {
     ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
     bytes
 }
 
 /// Undoes [`charge`].
-pub(super) fn refund(bytes: usize) -> usize {
+pub(crate) fn refund(bytes: usize) -> usize {
     ALLOWANCE.set(ALLOWANCE.get().saturating_add(bytes));
     bytes
 }

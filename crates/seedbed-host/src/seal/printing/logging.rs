@@ -11,6 +11,7 @@
 
 use std::any::TypeId;
 use std::cell::{Cell, OnceCell};
+use std::ffi::OsString;
 use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -89,6 +90,14 @@ fn max_level(filter: &Targets) -> LevelFilter {
     filter.iter().map(|(_, level)| level).chain(filter.default_level()).max().unwrap_or(LevelFilter::OFF)
 }
 
+/// The running boot's environment before the filter was put in it.
+static GIVEN_ENVIRONMENT: OnceLock<Vec<(OsString, OsString)>> = OnceLock::new();
+
+/// The environment of a boot that has just begun, which is the same with a filter as without.
+pub fn environment() -> Vec<(OsString, OsString)> {
+    GIVEN_ENVIRONMENT.get().cloned().unwrap_or_else(|| std::env::vars_os().collect())
+}
+
 /// If there is a filter, starts printing the events of whoever owns the live thread-locals.
 ///
 /// The printer is the thread's subscriber, which leaves the place of the global one free for the node's own.
@@ -97,6 +106,7 @@ pub(crate) fn start() {
     outside(|| {
         // The node's own logger may take its level from here, as `env_logger` does.
         if !IS_FILTER_HIDDEN.get() {
+            GIVEN_ENVIRONMENT.get_or_init(environment);
             // SAFETY: no other thread runs.
             unsafe { std::env::set_var("RUST_LOG", text) };
         }

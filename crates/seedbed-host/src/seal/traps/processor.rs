@@ -159,7 +159,7 @@ fn unwindable_functions(file: &ElfBytes<'_, NativeEndian>) -> Option<Vec<Range<u
 ///
 /// The counter follows the clock, but each reading also exceeds the last by an uneven amount. Generators that take their
 /// entropy from this jitter, as aws-lc's does, abort if they find none.
-pub(super) fn cycle_counter(nanos: u64) -> u64 {
+pub(crate) fn cycle_counter(nanos: u64) -> u64 {
     const JITTER_MAX: u64 = 256;
     /// Every boot has its own statics.
     static LAST: AtomicU64 = AtomicU64::new(0);

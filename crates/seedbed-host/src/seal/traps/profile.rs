@@ -147,7 +147,7 @@ pub(crate) fn real_vectors() -> [bool; 2] {
 }
 
 /// What sealed code gets from `cpuid`, in `eax`, `ebx`, `ecx` and `edx`.
-pub(super) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
+pub(crate) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
     const RDRAND: u32 = 1 << 30;
     const RDSEED: u32 = 1 << 18;
     const CORE_ID: u32 = 0xff << 24;
@@ -171,7 +171,7 @@ pub(super) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
 }
 
 /// What sealed code gets from `xgetbv`.
-pub(super) fn saved_states() -> u64 {
+pub(crate) fn saved_states() -> u64 {
     MACHINE.get().saved_states & if IS_NATIVE.get() { !0 } else { SAVED_STATES }
 }
 

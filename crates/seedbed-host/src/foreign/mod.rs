@@ -1,0 +1,161 @@
+//! What `seedbed-exec` needs in order to run a node's code in another process. It is no part of the public interface.
+//!
+//! Each thread of that process has a [`Proxy`]: an ordinary thread of the node, which makes its calls on the node's kernel.
+
+mod child;
+
+use seedbed_format::schedule::Point;
+use seedbed_format::{Exit, Failure};
+use seedbed_kernel::{Answer, Host, Kernel, Memory, Refusal, Sysno};
+use seedbed_sim::{Port, panics};
+
+pub use crate::seal::children::hold;
+pub use crate::seal::printing::logging::environment;
+pub use child::{Child, real_call};
+
+use crate::entry::{self, points};
+use crate::seal::interruptibility::Interruptibility;
+use crate::seal::traps::{fault, processor, profile};
+use crate::seal::{self, current, stop};
+
+/// A thread of a node that stands for a thread of its process. It can be stalled only around the calls that it passes on.
+pub struct Proxy(());
+
+/// A host that keeps what is written to the standard output and error.
+struct Listener<'a>(&'a mut dyn Host, Vec<u8>);
+
+impl Host for Listener<'_> {
+    fn port(&mut self) -> Option<&mut dyn Port> {
+        self.0.port()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.0.random()
+    }
+
+    fn print(&mut self, bytes: &[u8]) {
+        self.1.extend(bytes);
+    }
+}
+
+impl Proxy {
+    /// Makes the calling thread of a node one, for good.
+    pub fn begin() -> Self {
+        Interruptibility::take();
+        Self(())
+    }
+
+    /// Lends out the node's kernel, with its clocks up to date. `code` runs on the simulator's heap.
+    pub fn with_kernel<R>(&self, code: impl FnOnce(&mut Kernel, &mut dyn Host) -> R) -> R {
+        entry::with_kernel(|kernel, seal| {
+            kernel.advance(current::NOW.get());
+            kernel.skew_calendar(current::SKEW.get());
+            code(kernel, seal)
+        })
+    }
+
+    /// Answers a system call, and waits if it must. `None` means that a signal has cut it short, and it is to be made anew.
+    /// `print` gets what it wrote to the standard output or error.
+    ///
+    /// # Errors
+    /// If the model cannot answer as Linux would.
+    pub fn call(
+        &self,
+        number: Sysno,
+        arguments: [u64; 6],
+        memory: &mut dyn Memory,
+        print: &dyn Fn(&[u8]),
+    ) -> Result<Option<i64>, Box<Refusal>> {
+        self.pass(Point::Call);
+        loop {
+            let (answer, has_traffic, printed) = self.with_kernel(|kernel, host| {
+                let mut listener = Listener(host, Vec::new());
+                (kernel.call(number, arguments, memory, &mut listener), kernel.has_traffic(), listener.1)
+            });
+            if has_traffic {
+                entry::signals::pass_on_traffic();
+            }
+            if !printed.is_empty() {
+                print(&printed);
+            }
+            match answer {
+                Answer::Done(result) => {
+                    self.pass(Point::Return);
+                    return Ok(Some(result));
+                }
+                Answer::Blocked => entry::suspend(),
+                Answer::Interrupted => return Ok(None),
+                Answer::Refused(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    fn pass(&self, point: Point) {
+        Interruptibility::of_new_thread().restore();
+        points::pass(point);
+        Interruptibility::take();
+    }
+
+    /// Lets time pass and other threads run, for a thread that is in a loop which it cannot leave by itself.
+    pub fn wait_in_spin(&self) {
+        points::wait_in_spin();
+    }
+
+    /// What `rdtsc` gives.
+    pub fn cycle_counter(&self) -> u64 {
+        processor::cycle_counter(entry::monotonic().as_nanos() as u64)
+    }
+
+    /// What `cpuid` gives, in `eax`, `ebx`, `ecx` and `edx`.
+    pub fn cpuid(&self, leaf: u32, subleaf: u32) -> [u32; 4] {
+        profile::cpuid(leaf, subleaf)
+    }
+
+    /// What `xgetbv` gives.
+    pub fn saved_states(&self) -> u64 {
+        profile::saved_states()
+    }
+
+    /// Ends the node's process. Unless the scenario lets it end, that is a failure.
+    pub fn exit(&self, exit: Exit) -> ! {
+        let (action, detail) = match exit {
+            _ if entry::exit::is_allowed() => entry::exit::end_process(exit),
+            Exit::Status(status) => ("exited the process", format!("status {status}")),
+            Exit::Signal(number) => ("was ended by a signal of its own", format!("number {number}")),
+        };
+        self.refuse(action, &detail, None)
+    }
+
+    /// Fails `no-escape`. `action` completes "a node …". Without the `function` that is to blame, the failure cannot be told
+    /// from others of its kind.
+    pub fn refuse(&self, action: &str, detail: &str, function: Option<&str>) -> ! {
+        fault::fail(outside(|| {
+            let mut failure = Failure {
+                check: Failure::NO_ESCAPE.into(),
+                cause: panics::with_detail(
+                    format!("a node {action}"),
+                    function.map(|name| format!("in `{name}`")),
+                ),
+                circumstances: Vec::new(),
+                subject: None,
+                message: format!("{action} ({detail})"),
+                nodes: Vec::new(),
+                location: None,
+            };
+            if function.is_none() {
+                panics::sites::add_to(&mut failure, None);
+            }
+            failure
+        }))
+    }
+}
+
+/// Runs code that may differ between executions, so that the node cannot tell whether it ran.
+pub fn outside<R>(code: impl FnOnce() -> R) -> R {
+    seal::outside::outside(code)
+}
+
+/// Ends the attempt unfinished, for a reason of one line.
+pub fn give_up(reason: &str) -> ! {
+    stop::die(reason)
+}

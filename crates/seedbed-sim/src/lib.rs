@@ -20,6 +20,8 @@ pub mod disk;
 mod entries;
 mod faults;
 mod flights;
+#[doc(hidden)]
+pub mod generations;
 mod group;
 mod host;
 mod interest;

@@ -27,6 +27,8 @@ pub(super) const ALL: Range<usize> = 0x0100_0000_0000..0x2a00_0000_0000;
 /// much as clearing a huge page, which the smallest attempts are thus spared.
 const SMALL_PAGES: usize = 320 << 10;
 const REGION_SPAN: usize = 256 << 30;
+/// The end of the simulator's heap has small pages too, for the stacks and heaps that are split off there and hardly used.
+const SPLIT_OFF_ROOM: usize = 64 << 30;
 
 /// The size of the first part of a boot's heap. It is an odd number of cache lines, to spread the nodes over
 /// the cache's sets.
@@ -89,6 +91,9 @@ impl Region {
     pub(crate) fn map(self) -> io::Result<()> {
         map(self.stack().start..self.end)?;
         advise(self.boundary + SMALL_PAGES..self.end, libc::MADV_HUGEPAGE);
+        if self.heap().contains(&SIMULATORS_HEAP[1].end) {
+            advise(SIMULATORS_HEAP[1].end - SPLIT_OFF_ROOM..SIMULATORS_HEAP[1].end, libc::MADV_NOHUGEPAGE);
+        }
         Ok(())
     }
 }

@@ -1,0 +1,67 @@
+# Regressions planted in the `discv5` crate
+
+## The problem
+
+The reference node's defects were written beside the checks that catch them, and that node has no other bugs. So they say little about what a user
+pays to catch a new bug in a real node, where every run already fails for known reasons. `benches/planted/run` measures that.
+
+## The regressions
+
+A model that had read the crate's source (0.12.0) and its adapter, but no check or strategy, wrote 24 regressions: six each in handshakes, split
+replies, restarts and upkeep. Each is a slip of one line that a refactoring could bring, and needs a race, a loss, a restart, a changed record or some scale
+to show. That they are defects, and that three further edits are harmless, is model-labelled. They were written before any was measured, and none was replaced.
+
+A seeded draw took three of each kind for `benches/planted/regressions`. The other twelve are held back, so that nothing is tuned on them.
+
+Each of the 24 changes the event log of one of the first four default runs, so the stock workload reaches them all. That does not show that a check can see them.
+
+## The method
+
+Each edit gets `seedbed run network --jobs 1`, with the list of `suites/sigp-discv5.toml` and seeds of its own. A catch is a failure that:
+
+- is in a group that the list does not cover,
+- has a shrunk schedule of at most 12 decisions,
+- reproduces under `replay --shrunk`,
+- and does not fail that check under `replay --shrunk --adapt` on the unchanged crate.
+
+Its cost is the processor time of the command and all its descendants when the verdict was printed. That is 2 to 4% more than the verdicts' own
+`cpu_s` and `shrink_cpu_s`. The two replays are not counted. Adapting can take over a minute, so the night is paused for them. The share of new runs is the sum of `cpu_s` over that time, on the unchanged crate.
+
+| Choice | Why |
+| --- | --- |
+| One build holds every edit, and a byte of the executable selects one | Compiling the crate and the scenarios again takes 21 to 34 s for each edit. Nodes see no real environment, and a parameter would need a change to the example. With a byte, each edit is a build with its own digest, as a commit would be |
+| The unchanged crate is that build with none selected | Its log hashes equalled those of the ordinary build in 16 of 16 runs: ten of 50 nodes with one check, and six of 6 nodes with all, four of which failed |
+| The file is adapted away from its own build | Beside it, `--adapt` measures the old build to confirm a fix, which the definition does not ask for. It still found the crate's own failures on the unchanged crate in 23 of 23 tries |
+| Time is read at each verdict | A command for each seed would pay for starting, and for the first run's repeat, every time |
+
+One harmless edit at first drew a challenge's nonce a byte at a time. It changed no log in ten runs, so it tested nothing, and has drawn one number since the first night below.
+
+## Release 0.3.0
+
+Two nights gave each edit 90 core-seconds, on 32 cores at a load of 20 to 140. The budget held at most five runs, and sometimes none.
+
+| Set | Caught within 60 s | Within 90 s | In either night | Median, s |
+| --- | --: | --: | --: | --: |
+| The twelve in the repository | 7, 3 | 7, 5 | 9 | 52, over 90 |
+| The twelve held back | 2, 3 | 2, 3 | 4 | Over 90 in both |
+| **All 24** | **9, 6** | **9, 8** | **13** | **Over 90 in both** |
+| Three harmless edits | 0, 0 | 0, 0 | 0 | |
+
+On the unchanged crate, 23% and 17% of the time went to new runs, in three runs each. The harmless edits had only 16 runs in all, which is weak evidence.
+
+| Regression | `--seed 1676570528` | `--seed 3205689069` | Check |
+| --- | --: | --: | --- |
+| `expiry-leaves-queue` | | 74.5 | `request-ends-once` |
+| `bad-signature-spends-challenge` | 26.4 | 27.8 | `valid-handshake-accepted` |
+| `second-challenge-unreported` | | | |
+| `later-part-undercounted` | 22.7 | | `datagram-fits` |
+| `middle-part-overwrites` | 44.4 | | `lookup-finds-closest` |
+| `tag-left-out-of-budget` | | 60.1 | `answer-true` |
+| `no-resend-under-new-keys` | | | |
+| `handshake-record-ignored` | 59.8 | 46.7 | `table-kept` |
+| `silent-peer-never-updated` | | | |
+| `ping-one-ahead-ignored` | 33.4 | | `table-kept` |
+| `one-failure-evicts` | 18.3 | 37.8 | `lookup-finds-closest` |
+| `peer-pinged-once` | 35.8 | | `upkeep-runs` |
+
+An empty cell is a miss. One night's figure for twelve regressions is mostly luck, so compare several.

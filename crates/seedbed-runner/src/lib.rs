@@ -42,6 +42,7 @@ mod shrink_further;
 mod stored_events;
 mod tries;
 mod uncalled;
+mod unshared;
 
 pub use build::Build;
 pub use cargo::{Features, Package, Target, recipe_of_this_test};

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict};
+use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOutcome, Verdict};
 
 use crate::divergence::Execution;
 use crate::runner::On;
+use crate::unshared::{SHORT_EVENTS, is_short};
 use crate::{Error, JudgedRun, Runner, Tries};
 
 /// The first run, and one in this many after it, is repeated whatever that costs.
@@ -22,16 +23,6 @@ pub(crate) const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
 /// So is each of a search's first attempts, up to this many.
 const REPEAT_FIRST_ATTEMPTS: u64 = 32;
-
-/// A pass that took no more processor time than this is repeated with sharing off, which can be ten times slower.
-const SHORT: Duration = Duration::from_millis(300);
-
-/// So is one with no more events than this, however long it took.
-const SHORT_EVENTS: u64 = 50_000;
-
-fn is_short(cpu: Duration, log: &LogSummary) -> bool {
-    cpu <= SHORT || log.events <= SHORT_EVENTS
-}
 
 /// Chooses which of a plan's passes to repeat. The threads that execute the plan share it.
 pub(crate) struct Repeats {
@@ -86,21 +77,6 @@ impl Runner {
                 Err(error) => Err(error),
             }
         })
-    }
-
-    /// Repeats with sharing off an attempt that took `cpu`, if it is short or `even_if_long`, and says how that differs.
-    pub(crate) fn differs_unshared(
-        &mut self,
-        pass: &Execution,
-        cpu: Duration,
-        even_if_long: bool,
-        description: &'static str,
-    ) -> Result<Option<Box<Divergence>>, Error> {
-        if !even_if_long && !is_short(cpu, &pass.log) {
-            return Ok(None);
-        }
-        let ending = self.attempt_on(On::SecondUnshared, &pass.attempt, &mut drop)?;
-        self.compare(pass, &self.unshared(Execution::new(description, &pass.attempt, &ending)))
     }
 
     /// Repeats the attempt with this index in its search, if it is chosen as a run would be.

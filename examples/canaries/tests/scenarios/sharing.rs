@@ -205,6 +205,31 @@ fn an_audit_repeats_a_long_pass_without_sharing_if_it_is_asked_to() {
     assert!(blames_sharing(&runner.audit_unshared(&trace, true).unwrap_err().to_string()));
 }
 
+/// Is idle for most of its time, and then has a million events. Its first node and its last call these functions.
+#[seedbed::scenario(params(first = "weigh", last = "weigh"))]
+fn late_and_long(sim: &mut Sim<Caller>) -> Outcome {
+    sim.run_for(secs(200))?;
+    let (first, last) = (sim.param("first")?, sim.param("last")?);
+    let node = sim.start("ada", first);
+    for _ in 0..100 {
+        (0..10_000).for_each(|_| sim.command(node, ()));
+        sim.run_for(secs(2))?;
+    }
+    sim.start("bob", last);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn of_a_very_long_pass_the_first_events_are_repeated_without_sharing_however_late_they_come() {
+    let mut runner = runner();
+    let mut audit = |impure| {
+        let trace = runner.run(&run("late_and_long", &[(impure, "count_slowly")])).unwrap().trace;
+        runner.audit_unshared(&trace, true)
+    };
+    assert!(blames_sharing(&audit("first").unwrap_err().to_string()));
+    assert!(audit("last").unwrap().is_none());
+}
+
 #[test]
 fn a_hook_that_no_run_calls_is_named() {
     let uncalled = seedbed_runner::Uncalled::default();
@@ -219,9 +244,16 @@ fn a_hook_that_no_run_calls_is_named() {
     for case in ["0", "locked", "cells", "addresses", "argument"] {
         events(&mut runner, &run("table_users", &[("case", case)]));
     }
-    let mut warnings = uncalled.warnings();
-    warnings.retain(|warning| warning.contains("no call reached"));
-    assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
+    let warnings = uncalled.warnings();
+    let named = |words| {
+        let warnings = warnings.iter().filter(|warning| str::contains(warning, words));
+        Vec::from_iter(warnings.map(|warning| warning.split('`').nth(1).unwrap()))
+    };
+    assert_eq!(named("no call reached"), ["count"]);
+    let unshareable =
+        "cost keep label look_up read_cell read_own_table reduce shared_entry shared_row verify";
+    assert_eq!(named("was not shared").join(" "), unshareable);
+    assert_eq!(warnings.len(), 1 + named("was not shared").len(), "{warnings:?}");
 }
 
 /// Each node also gets a NaN, and a reference to memory that an earlier call has leaked.

@@ -270,7 +270,7 @@ fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
     let scenarios = [
         ("two_checks", Extent::Whole),
         ("two_circumstances", Extent::Whole),
-        ("waits_in_vain", Extent::EndedByFailure),
+        ("waits_in_vain", Extent::ended_by("common", "the deadline passed")),
     ];
     for (scenario, extent) in scenarios {
         let (judged, later, mut runner) = alarmed(scenario, Strategy::Dense);

@@ -20,7 +20,7 @@ pub(crate) struct Ends {
 #[derive(Debug, Default)]
 struct Count {
     runs: u64,
-    /// The runs that reached the end, or had a failure whose entry says `ends_run`.
+    /// The runs that reached the end, or were ended by a failure whose entry says `ends_run`.
     finished: u64,
     /// The runs that a failure ended, and that had known failures only.
     ended_by_known: u64,
@@ -61,9 +61,14 @@ impl Ends {
         let Saved { run, verdict, .. } = saved;
         let settings = self.plan.as_ref().and_then(|plan| saved.settings(plan)).unwrap_or_default();
         let count = self.by_setting.entry((run.scenario.clone(), settings)).or_default();
-        let has_finished = verdict.outcome == RunOutcome::Pass
-            || verdict.extent == Extent::Whole
-            || verdict.failures.iter().any(|failure| known.lets_run_end(&run.scenario, failure));
+        let may_end = |failure| known.lets_run_end(&run.scenario, failure);
+        let mut failures = verdict.failures.iter();
+        let has_finished = match &verdict.extent {
+            _ if verdict.failures.is_empty() => verdict.outcome == RunOutcome::Pass,
+            Extent::Whole => true,
+            ended @ Extent::EndedBy(_) => failures.any(|it| ended.names(&it.check, &it.cause) && may_end(it)),
+            _ => failures.all(may_end),
+        };
         count.runs += 1;
         count.finished += u64::from(has_finished);
         count.ended_by_known += u64::from(!has_finished && known.accepts(&run.scenario, verdict));

@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use seedbed_format::log::Executed;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, Coverage, Divergence, Ending, Evidence, Extent, Failure,
+    Artifact, Attempt, Choices, Conclusion, Coverage, Digest, Divergence, Ending, Evidence, Extent, Failure,
     LogSummary, Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
 };
 
@@ -48,6 +48,8 @@ struct Findings {
     shortfalls: BTreeSet<String>,
     /// Whether any attempt reached the scenario's end.
     has_reached_end: bool,
+    /// The failures that ended the others, as in [`Extent::EndedBy`].
+    ended_by: BTreeSet<Digest>,
 }
 
 /// An attempt that has a certain failure.
@@ -71,6 +73,9 @@ impl Findings {
         add_coverage(&mut self.coverage, &ending.coverage);
         self.has_reached_end |= ending.conclusion == Conclusion::Passed || extent_of(ending) == Extent::Whole;
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
+        if let Extent::EndedBy(digests) = extent_of(ending) {
+            self.ended_by.extend(digests);
+        }
         self.shortfalls.extend(extent_of(ending).shortfall().map(String::from));
         for (place, failure) in failures.iter().enumerate() {
             let (signature, is_first) = (failure.signature(), place == 0);
@@ -244,7 +249,8 @@ impl Runner {
                 Extent::CutShort(format!("its search is not complete: {gap}"))
             }
             (Evidence::Failed(_), None) if findings.has_reached_end => Extent::Whole,
-            (Evidence::Failed(_), None) => Extent::EndedByFailure,
+            (Evidence::Failed(_), None) if findings.ended_by.is_empty() => Extent::EndedByFailure,
+            (Evidence::Failed(_), None) => Extent::EndedBy(findings.ended_by),
             _ => Extent::Unknown,
         };
         let judged =

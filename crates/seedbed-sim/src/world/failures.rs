@@ -20,6 +20,8 @@ pub(crate) struct Failures {
     distinct: Vec<Distinct>,
     /// Whether one of them was a failure that the scenario's code cannot go on from.
     pub has_ended_scenario: bool,
+    /// The extent that names that failure.
+    ended_by: Option<Extent>,
     /// Present if the world itself can go on after that failure. It says whether the attempt is to stop there.
     stops_with_scenario: Option<bool>,
     /// Whether the attempt stopped at a failure only because it was asked to.
@@ -55,8 +57,7 @@ impl Failures {
             _ if self.is_full() => {
                 Extent::CutShort(format!("it had {} distinct failures", Until::FAILURES_MAX))
             }
-            _ if self.has_ended_scenario => Extent::EndedByFailure,
-            _ => Extent::Whole,
+            _ => self.ended_by.clone().unwrap_or(Extent::Whole),
         }
     }
 
@@ -80,6 +81,8 @@ impl World {
     /// Like [`fail`](Self::fail), for a failure that earlier releases may have called something else.
     pub fn fail_as(&mut self, failure: Failure, former: Option<Former>) {
         if self.conclusion.is_none() {
+            let (check, cause) = failure.stored_check_and_cause();
+            self.failures.ended_by.get_or_insert(Extent::ended_by(&check, &cause));
             self.failures.stops_with_scenario = Some(self.record_failure(failure, former));
             self.failures.has_ended_scenario = true;
             self.conclusion = self.failures.conclusion();

@@ -114,7 +114,7 @@ fn open_windows_are_judged_after_a_missed_wait_and_those_that_hold_are_named() {
             && log.iter().any(|entry| entry.what == What::CheckHeld("bob is calm".into()))
     );
     assert_eq!(Vec::from_iter(&ending.coverage.open_windows), ["bob is calm", "endless", "unwitnessed"]);
-    assert_eq!(ending.extent, Extent::EndedByFailure);
+    assert_eq!(ending.extent, Extent::ended_by("bob stirs", "the deadline passed"));
 }
 
 #[test]

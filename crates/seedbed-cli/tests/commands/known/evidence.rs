@@ -51,6 +51,35 @@ fn a_known_wait_that_ends_every_run_is_no_pass_unless_its_entry_says_so() {
     run(&format!("{entry}[[known]]\ngroup = '0123456789'\nreason = 'x'\nends_run = true"), "").exits(106);
 }
 
+/// It fails a check that it can go on from, and then misses a wait.
+#[seedbed::scenario]
+fn two_failures(sim: &mut Sim<Asker>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", Flaw::None), sim.start("bob", Flaw::None));
+    sim.command(ada, sim.view().address(bob));
+    sim.never("it is answered", event!(1)).during(secs(1))?;
+    sim.wait(event!(1)).named("it is answered again").within(secs(1))?;
+    sim.check("it is sound", false)
+}
+
+#[test]
+fn only_the_entry_of_the_failure_that_ended_a_run_can_accept_that() {
+    let project = Project::new();
+    let red = project.run("two_failures --seeds 1..3").exits(100);
+    let groups = red.all("group");
+    for strategy in ["guided", "exhaustive"] {
+        for (accepted, status) in [("it is answered", 106), ("it is answered again", 0)] {
+            let entries = groups.iter().map(|group| {
+                let (id, ends_run) = (&group["id"], group["check"] == accepted);
+                format!("[[known]]\ngroup = {id}\nreason = 'x'\nends_run = {ends_run}\n")
+            });
+            fs::write(project.path("known.toml"), String::from_iter(entries)).unwrap();
+            project
+                .run(&format!("two_failures --seed 1 --known known.toml --strategy {strategy}"))
+                .exits(status);
+        }
+    }
+}
+
 #[test]
 fn a_table_that_reaches_the_end_does_not_vouch_for_other_settings() {
     let (project, entry) = with_entry();

@@ -14,6 +14,27 @@ replicated log also carries a quarter of the bytes.
 The manifest names each *compressed* chunk. A worker can then check a chunk and pass it on without decompressing it. With
 only the executable's digest to check against, one bad source would spoil its whole subtree before anyone noticed.
 
+## Only what an edit changed
+
+With 100 pull requests at once, each build went whole to 161 workers, and the ledger kept each whole. These are the compressed bytes of larkspur's 54 MB build
+that were new after one line was edited, of about 16 MB:
+
+| Chunks | How many | A changed expression | A changed constant |
+| --- | --- | --- | --- |
+| Fixed, 512 KiB | 103 | 12.8 MB | 3.7 MB |
+| Cut by content (FastCDC), about 256 KiB | 162 | 9.9 MB | 3.0 MB |
+| **About 128 KiB** | 305 | 9.0 MB | 2.0 MB |
+| About 64 KiB | 579 | 8.1 MB | 1.5 MB |
+| About 16 KiB | 2,298 | 7.8 MB | 0.8 MB |
+
+No size gets the first edit much under half, probably because code that moves changes the addresses that refer to it. Smaller chunks cost rows, files and up to 7% in compression.
+A delta against the previous build would be smaller, but workers have different previous builds, so it could not be passed down one tree. It was not built.
+
+The ledger stores each chunk as a file, and a pack as the join of them, so every reader of packs is unchanged and old packs still open. A worker keeps recent chunks, and names them when it calls its source.
+
+The rest of the gain is [placement](dispatching-at-scale.md): in one trial of that burst, 47 stand-ins needed each build. That is 0.29 of the bytes by itself, and the chunks give 0.56 or 0.12 by themselves.
+Together they give 0.16 or 0.04, if the workers have the earlier build. `benches/edited-build.sh` measures the chunks' part on a real cluster.
+
 ## The shape
 
 Measured with [`experiments/build-distribution`](../experiments/build-distribution): real depots and TLS in one process on
@@ -49,7 +70,7 @@ Every source is then earlier than those it serves. A new leader starts a new tre
 The price is that survivors near a failure serve more than two, which is part of the last row above. The rest of that row
 is waiting: 1.5 s for each frozen source in a worker's line of ancestors.
 
-A tree takes newcomers for a minute, and workers keep the pack in memory for as long. Their disks hold only executables.
+A tree takes newcomers for a minute, and workers keep the pack in memory for as long.
 A machine that joins later fetches from a coordinator, as the root of a new tree.
 
 ## A paused source

@@ -107,11 +107,11 @@ impl Fleet {
         self.worker = Self::worker_command(&self.directory.path().join("worker.toml")).spawn().unwrap();
     }
 
-    /// Kills the worker, and starts another whose syncs never return.
-    async fn restart_worker_on_a_hung_disk(&mut self) {
+    /// Kills the worker, and starts another in which this C code replaces libc's.
+    async fn restart_worker_with(&mut self, code: &str) {
         let [source, library, file] =
             ["hang.c", "hang.so", "worker.toml"].map(|it| self.directory.path().join(it));
-        fs::write(&source, "#include <unistd.h>\nint fsync(int file) { for (;;) pause(); }").unwrap();
+        fs::write(&source, code).unwrap();
         let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
         assert!(compiled.await.unwrap().success());
         self.worker.kill().await.unwrap();
@@ -400,7 +400,7 @@ async fn an_alarm_outlives_its_worker_until_it_is_confirmed() {
 #[tokio::test]
 async fn a_hung_disk_holds_up_no_slot_whose_alarm_the_leader_has_saved() {
     let mut fleet = Fleet::new();
-    fleet.restart_worker_on_a_hung_disk().await;
+    fleet.restart_worker_with("#include <unistd.h>\nint fsync(int file) { for (;;) pause(); }").await;
     let mut leader = Leader { saves_alarms: true, ..fleet.elect().await };
 
     for run in 0..2 {
@@ -489,5 +489,51 @@ async fn a_drain_ends_once_the_cluster_refuses_the_worker() {
 
     kill_process(fleet.pid(), Signal::TERM).unwrap();
 
+    assert_eq!(tokio::time::timeout(PATIENCE, fleet.worker.wait()).await.unwrap().unwrap().code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_worker_whose_file_system_hangs_stays_away_until_it_answers_and_can_be_stopped() {
+    let mut fleet = Fleet::new();
+    let flag = fleet.directory.path().join("hangs");
+    let code = format!(
+        r#"#include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int statx(int directory, const char *path, int flags, unsigned mask, void *out) {{
+            while (path && strstr(path, "/builds/") && !access({flag:?}, F_OK)) usleep(20000);
+            return syscall(SYS_statx, directory, path, flags, mask, out);
+        }}"#
+    );
+    fleet.restart_worker_with(&code).await;
+    let hang_with = async |mut leader: Leader, run| {
+        fs::write(&flag, "").unwrap();
+        // Other limits make the slot start the build again.
+        leader
+            .tell(ToWorker::Leases(vec![Lease {
+                memory_limit: (64 + run) << 20,
+                ..canary(run, "map-order")
+            }]))
+            .await;
+        for _ in 0..PATIENCE.as_secs() {
+            match tokio::time::timeout(Duration::from_secs(1), leader.connection.recv::<FromWorker>()).await {
+                Ok(heard) => return assert!(heard.is_err(), "{heard:?}"),
+                Err(_) => _ = leader.connection.sender.beat().await,
+            }
+        }
+        panic!("the worker stays")
+    };
+    let mut leader = fleet.elect().await;
+    passed(leader.have_done(canary(0, "map-order")).await);
+    hang_with(leader, 1).await;
+
+    fs::remove_file(&flag).unwrap();
+    let mut leader = fleet.elect().await;
+    assert_eq!(leader.held, [job(1)]);
+    passed(leader.report().await.result);
+    leader.tell(ToWorker::Confirmed(vec![job(1)])).await;
+
+    hang_with(leader, 2).await;
+    kill_process(fleet.pid(), Signal::TERM).unwrap();
     assert_eq!(tokio::time::timeout(PATIENCE, fleet.worker.wait()).await.unwrap().unwrap().code(), Some(1));
 }

@@ -2,20 +2,24 @@
 //!
 //! The cache does not trust the disk. A file is checked against its digest whenever it is taken into use, so
 //! nothing is synced, and an emptied, old or damaged directory only costs a download. The least recently used
-//! builds are deleted to stay within a budget; builds in use are never deleted.
+//! builds are deleted to stay within a budget; builds in use are never deleted. The compressed chunks of the
+//! latest builds are kept too, within an eighth as much, since the next build will share many of them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, FileTimes, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use seedbed_format::Digest;
 
-use super::pack::{Pack, PackError};
+use super::pack::{ChunkName, Manifest, Pack, PackError};
 
-/// Ends the name of every file that the cache writes. It deletes no others.
+/// One of these ends the name of every file that the cache writes. It deletes no others.
 const SUFFIX: &str = ".build";
+const CHUNK_SUFFIX: &str = ".chunk";
 
 /// Everyone may read and execute a build, since runs may belong to another user.
 const MODE: u32 = 0o555;
@@ -65,17 +69,42 @@ impl Cache {
         (Digest::from(found) == digest).then_some(build)
     }
 
+    /// Those of a pack's chunks that are here and intact, by index.
+    pub(super) fn chunks_of(&self, manifest: &Manifest) -> BTreeMap<usize, Bytes> {
+        let read = |(index, name): (usize, &ChunkName)| Some((index, self.chunk(name)?));
+        manifest.chunks.iter().enumerate().filter_map(read).collect()
+    }
+
+    fn chunk(&self, name: &ChunkName) -> Option<Bytes> {
+        let path = self.path_of_chunk(name);
+        File::open(&path).ok()?.set_times(FileTimes::new().set_accessed(SystemTime::now())).ok()?;
+        fs::read(path).ok().filter(|chunk| ChunkName::of(chunk) == *name).map(Bytes::from)
+    }
+
+    fn keep_chunks(&self, pack: &Pack) -> io::Result<()> {
+        let mut new =
+            pack.manifest.chunks.iter().zip(&pack.chunks).filter(|(name, _)| self.chunk(name).is_none());
+        let written = new.try_for_each(|(name, chunk)| fs::write(self.path_of_chunk(name), chunk));
+        // They must not take the last room on a disk.
+        self.evict_down_to(CHUNK_SUFFIX, if written.is_ok() { self.budget / 8 } else { 0 }).and(written)
+    }
+
     /// Unpacks a build, replacing any damaged copy.
     pub fn insert(&self, pack: &Pack) -> Result<CachedBuild, PackError> {
         fs::create_dir_all(&self.directory)?;
-        self.evict_down_to(self.budget.saturating_sub(pack.manifest().size))?;
-        match self.write(pack) {
+        self.evict_down_to(SUFFIX, self.budget.saturating_sub(pack.manifest().size))?;
+        let build = match self.write(pack) {
             Err(PackError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
-                self.evict_down_to(0)?;
+                self.evict_down_to(SUFFIX, 0)?;
+                self.evict_down_to(CHUNK_SUFFIX, 0)?;
                 self.write(pack)
             }
             result => result,
+        }?;
+        if let Err(error) = self.keep_chunks(pack) {
+            tracing::info!("cannot keep a build's chunks, so the next will be downloaded whole: {error}");
         }
+        Ok(build)
     }
 
     fn write(&self, pack: &Pack) -> Result<CachedBuild, PackError> {
@@ -90,10 +119,10 @@ impl Cache {
         Ok(CachedBuild::pin(path)?)
     }
 
-    fn evict_down_to(&self, target: u64) -> io::Result<()> {
+    fn evict_down_to(&self, suffix: &str, target: u64) -> io::Result<()> {
         let mut files: Vec<_> = fs::read_dir(&self.directory)?
             .flatten()
-            .filter(|entry| entry.file_name().as_encoded_bytes().ends_with(SUFFIX.as_bytes()))
+            .filter(|entry| entry.file_name().as_encoded_bytes().ends_with(suffix.as_bytes()))
             .filter_map(|entry| {
                 let metadata = entry.metadata().ok()?;
                 Some((metadata.accessed().ok()?, metadata.len(), entry.path()))
@@ -111,6 +140,10 @@ impl Cache {
             }
         }
         Ok(())
+    }
+
+    fn path_of_chunk(&self, name: &ChunkName) -> PathBuf {
+        self.directory.join(format!("{}{CHUNK_SUFFIX}", name.digest))
     }
 
     fn path_of(&self, digest: Digest) -> PathBuf {

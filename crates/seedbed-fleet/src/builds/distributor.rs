@@ -85,7 +85,7 @@ impl Distributor {
         if let Some(cached) = self.on_disk(move || cache.get(build)).await? {
             return Ok(cached);
         }
-        let pack = self.download(file, ask).await;
+        let pack = self.download(file, ask).await?;
         if pack.manifest().digest != build {
             return Err(PackError::Damaged("it holds another build"));
         }
@@ -108,7 +108,7 @@ impl Distributor {
         ))
     }
 
-    async fn download<F>(&self, file: Digest, mut ask: impl FnMut(bool) -> F) -> Pack
+    async fn download<F>(&self, file: Digest, mut ask: impl FnMut(bool) -> F) -> io::Result<Pack>
     where
         F: Future<Output = (Manifest, BuildSource)>,
     {
@@ -118,6 +118,8 @@ impl Distributor {
         let mut failures = 0;
         loop {
             let (manifest, source) = ask(failures > 0).await;
+            let (cache, wanted) = (self.cache.clone(), manifest.clone());
+            let cached = self.on_disk(move || cache.chunks_of(&wanted)).await?;
             calls.spawn(call(self.endpoint.clone(), source));
             // After several silent sources, the likelier cause is a slow network.
             let silence_max = SILENCE_MAX.min(SILENCE_STEP * (1 + failures));
@@ -129,12 +131,12 @@ impl Distributor {
                     answer.with_context(|| format!("{source} has not answered in {silence_max:?}"))?;
                 let (source, connection) = answer.expect("a call was just made")??;
                 calls = JoinSet::new();
-                relay.receive(connection, file, &manifest, silence_max).await.context(source)
+                relay.receive(connection, file, &manifest, &cached, silence_max).await.context(source)
             };
             match receive.await {
                 Ok(pack) => {
                     self.keep_offering(relay, pack.chunks.iter().map(|chunk| chunk.len()).sum());
-                    return pack;
+                    return Ok(pack);
                 }
                 Err(error) => tracing::info!("cannot get build {:.8} yet: {error:#}", manifest.digest),
             }

@@ -2,11 +2,15 @@
 //!
 //! A [`Pack`] always holds exactly the chunks that its manifest names. Whether they add up to the
 //! manifest's digest is known only on unpacking, which checks it.
+//!
+//! The contents decide where each chunk ends, so an edit that moves the rest of a build leaves most chunks as they were.
+//! Up to 0.3.0 every chunk but the last had the greatest size.
 
 use std::io::{self, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
+use fastcdc::v2020::FastCDC;
 use seedbed_format::Digest;
 use seedbed_format::encoding::compact;
 use serde::{Deserialize, Serialize};
@@ -14,8 +18,10 @@ use serde::{Deserialize, Serialize};
 /// The largest executable that a fleet accepts.
 pub const BUILD_SIZE_MAX: u64 = 1 << 30;
 
-/// Each hop of the tree delays a build by one chunk, while smaller chunks compress worse.
-const CHUNK_SIZE: usize = 512 << 10;
+/// Each hop of the tree delays a build by one chunk, and each change spoils one, while smaller chunks compress worse.
+const CHUNK_SIZE_MIN: usize = 64 << 10;
+const CHUNK_SIZE_USUAL: usize = 128 << 10;
+const CHUNK_SIZE_MAX: usize = 512 << 10;
 
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -50,7 +56,7 @@ pub struct Manifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ChunkName {
     pub length: u32,
-    digest: Digest,
+    pub digest: Digest,
 }
 
 impl ChunkName {
@@ -70,18 +76,19 @@ pub struct PackLayout {
 
 impl PackLayout {
     /// Every manifest lies within this many bytes of its pack's start.
-    pub const HEAD_BYTES: u64 = 128 << 10;
+    pub const HEAD_BYTES: u64 = 640 << 10;
 
     /// Reads the start of a pack that has `length` bytes in all.
     pub fn parse(head: &[u8], length: u64) -> Result<Self, PackError> {
         let body = head.strip_prefix(MAGIC).ok_or(PackError::Damaged("it is not a pack of this version"))?;
         let (manifest, rest) = compact::decode_prefix::<Manifest>(body)
             .map_err(|_| PackError::Damaged("its manifest is unreadable"))?;
-        if within_limit(manifest.size)?.div_ceil(CHUNK_SIZE as u64) != manifest.chunks.len() as u64
+        let size = within_limit(manifest.size)? as usize;
+        if !(size.div_ceil(CHUNK_SIZE_MAX)..=size.div_ceil(CHUNK_SIZE_MIN)).contains(&manifest.chunks.len())
             || manifest
                 .chunks
                 .iter()
-                .any(|name| name.length as usize > zstd::zstd_safe::compress_bound(CHUNK_SIZE))
+                .any(|name| name.length as usize > zstd::zstd_safe::compress_bound(CHUNK_SIZE_MAX))
         {
             return Err(PackError::Damaged("its chunks do not fit its size"));
         }
@@ -121,8 +128,9 @@ impl Pack {
     pub fn new(executable: &[u8]) -> Result<Self, PackError> {
         use rayon::prelude::*;
         let size = within_limit(executable.len() as u64)?;
-        let chunks: Vec<_> = executable
-            .par_chunks(CHUNK_SIZE)
+        let cuts = FastCDC::new(executable, CHUNK_SIZE_MIN, CHUNK_SIZE_USUAL, CHUNK_SIZE_MAX);
+        let chunks: Vec<_> = Vec::from_iter(cuts.map(|cut| &executable[cut.offset..][..cut.length]))
+            .into_par_iter()
             .map(|piece| zstd::bulk::compress(piece, COMPRESSION_LEVEL).map(Bytes::from))
             .collect::<io::Result<_>>()?;
         let names = chunks.iter().map(|chunk| ChunkName::of(chunk)).collect();
@@ -139,12 +147,16 @@ impl Pack {
         Ok(Self { chunks: chunks.collect::<Result<_, _>>()?, manifest: layout.manifest })
     }
 
-    /// The pack as one string of bytes, for the ledger.
+    /// The pack as one string of bytes.
     pub fn bytes(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
-        compact::append(&self.manifest, &mut bytes);
-        self.chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
-        bytes
+        self.parts().concat()
+    }
+
+    /// Those bytes in the parts that the ledger stores: the manifest, and then each chunk.
+    pub fn parts(&self) -> Vec<Bytes> {
+        let mut head = MAGIC.to_vec();
+        compact::append(&self.manifest, &mut head);
+        [head.into()].into_iter().chain(self.chunks.iter().cloned()).collect()
     }
 
     /// Names the build and its chunks.
@@ -162,7 +174,7 @@ impl Pack {
     /// Writes the executable. After an error, what was written must not be used.
     pub(super) fn unpack_into(&self, output: &mut impl Write) -> Result<(), PackError> {
         let mut decompressor = zstd::bulk::Decompressor::new()?;
-        let mut piece = Vec::with_capacity(CHUNK_SIZE);
+        let mut piece = Vec::with_capacity(CHUNK_SIZE_MAX);
         let mut hasher = blake3::Hasher::new();
         for chunk in &self.chunks {
             decompressor
@@ -191,7 +203,15 @@ mod tests {
 
     #[test]
     fn builds_of_awkward_sizes_come_back_whole() {
-        for size in [0, 1, CHUNK_SIZE - 1, CHUNK_SIZE, 2 * CHUNK_SIZE + 1] {
+        for size in [
+            0,
+            1,
+            CHUNK_SIZE_MIN,
+            CHUNK_SIZE_MIN + 1,
+            CHUNK_SIZE_MAX - 1,
+            CHUNK_SIZE_MAX,
+            2 * CHUNK_SIZE_MAX + 1,
+        ] {
             let build = sample_build(1, size);
             let stored = Pack::new(&build).unwrap().bytes();
             assert!(Pack::parse(stored.into()).unwrap().unpack().unwrap() == build, "{size} bytes");
@@ -200,8 +220,8 @@ mod tests {
 
     #[test]
     fn the_largest_builds_manifest_lies_within_the_head() {
-        let name = ChunkName { length: 2 * CHUNK_SIZE as u32, digest: Digest([u8::MAX; 32]) };
-        let chunks = vec![name; BUILD_SIZE_MAX as usize / CHUNK_SIZE];
+        let name = ChunkName { length: 2 * CHUNK_SIZE_MAX as u32, digest: Digest([u8::MAX; 32]) };
+        let chunks = vec![name; BUILD_SIZE_MAX as usize / CHUNK_SIZE_MIN];
         let manifest = Manifest { digest: name.digest, size: BUILD_SIZE_MAX, chunks };
         assert!(Pack { manifest, chunks: Vec::new() }.bytes().len() as u64 <= PackLayout::HEAD_BYTES);
     }

@@ -22,7 +22,7 @@ enum Fault {
     Corrupts,
 }
 
-/// One coordinator that holds a pack of five chunks, and the leader's tree.
+/// One coordinator that holds a pack of several chunks, and the leader's tree.
 struct Fleet {
     directory: tempfile::TempDir,
     build: Vec<u8>,
@@ -215,4 +215,37 @@ async fn only_the_newest_downloads_stay_in_memory() {
     assert_eq!(offers.each_ref().map(|offer| offer.strong_count()), [0, 1, 1]);
     assert_eq!(keep(500).strong_count(), 1);
     assert_eq!(offers.map(|offer| offer.strong_count()), [0, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_edit_only_the_changed_and_the_damaged_chunks_are_fetched() {
+    let fleet = Fleet::new();
+    let earlier = Pack::new(&[&fleet.build[..1000], b"an edit", &fleet.build[1000..]].concat()).unwrap();
+    let [cache, other] =
+        ["cache", "cache-0"].map(|name| Cache::new(fleet.directory.path().join(name), u64::MAX));
+    [&cache, &other].iter().for_each(|cache| drop(cache.insert(&earlier).unwrap()));
+    let (manifest, chunks) = (fleet.pack.manifest(), &fleet.pack.chunks);
+    std::fs::write(
+        fleet.directory.path().join(format!("cache/{}.chunk", manifest.chunks[3].digest)),
+        "damage",
+    )
+    .unwrap();
+    let mut source = listen(&fleet.worker);
+    let address = source.address();
+    let send_two = async {
+        let mut connection = source.accept().await.connection;
+        assert_eq!(connection.recv::<Pull>().await.unwrap().held.len(), chunks.len() - 2);
+        connection.send(&chunks[0]).await.unwrap();
+        connection.send(&chunks[3]).await.unwrap();
+        connection
+    };
+
+    let distributor = Distributor::new(fleet.worker.clone(), cache);
+    let ask = |_| std::future::ready((manifest.clone(), BuildSource::Worker(address)));
+    let (cached, _) = tokio::join!(distributor.obtain(manifest.digest, FILE, ask), send_two);
+    assert!(std::fs::read(cached.unwrap().path()).unwrap() == fleet.build);
+
+    // A worker that fetches only some passes on them all.
+    fleet.deliver_to(6).await;
+    assert_eq!(fleet.abandoned(), []);
 }

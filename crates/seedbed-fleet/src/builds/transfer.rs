@@ -4,12 +4,14 @@
 //! nothing to send yet sends heartbeats. So when a machine stalls, only those directly beneath it hear
 //! silence and move, and the rest of their subtree stays in place.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::stream::{Stream, StreamExt, try_unfold};
+use futures_util::stream::{Stream, StreamExt, iter, try_unfold};
 use seedbed_format::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -28,6 +30,9 @@ const CHUNK_TIME_MAX: Duration = Duration::from_secs(20);
 pub(super) struct Pull {
     file: Digest,
     from_chunk: usize,
+    /// The indices of those that the caller has from other builds, which are not sent.
+    #[serde(default)]
+    pub(super) held: BTreeSet<usize>,
 }
 
 /// Answers one caller of the builds service with the pack that `find` has for the file that it asks for.
@@ -67,8 +72,10 @@ where
 {
     let Connection { mut sender, mut receiver } = connection;
     receiver.limit_silence(CHUNK_TIME_MAX);
-    let Pull { file, from_chunk } = receiver.recv().await?;
-    let mut chunks = std::pin::pin!(with_heartbeats(&mut sender, open(file, from_chunk)).await??);
+    let Pull { file, from_chunk, held } = receiver.recv().await?;
+    let all = with_heartbeats(&mut sender, open(file, from_chunk)).await??.zip(iter(from_chunk..usize::MAX));
+    let wanted = all.filter(|(chunk, index)| ready(chunk.is_err() || !held.contains(index)));
+    let mut chunks = std::pin::pin!(wanted.map(|(chunk, _)| chunk));
     while let Some(chunk) = with_heartbeats(&mut sender, chunks.next()).await? {
         timeout(CHUNK_TIME_MAX, sender.send(&chunk?)).await??;
     }
@@ -96,19 +103,23 @@ struct ReceivedChunks {
 }
 
 impl Relay {
-    /// Pulls the missing chunks. After an error the good ones are kept, and another source can carry on.
+    /// Pulls the chunks that are neither here nor `cached`. After an error the good ones are kept, and another source can carry on.
     pub async fn receive(
         &self,
         mut source: Connection,
         file: Digest,
         manifest: &Manifest,
+        cached: &BTreeMap<usize, Bytes>,
         silence_max: Duration,
     ) -> Result<Pack> {
         let from_chunk = self.0.borrow().chunks.len();
-        source.send(&Pull { file, from_chunk }).await?;
+        source.send(&Pull { file, from_chunk, held: cached.keys().copied().collect() }).await?;
         source.receiver.limit_silence(silence_max);
-        for name in manifest.chunks.iter().skip(from_chunk) {
-            let chunk: Bytes = timeout(CHUNK_TIME_MAX, source.recv()).await.context("no progress")??;
+        for (index, name) in manifest.chunks.iter().enumerate().skip(from_chunk) {
+            let chunk = match cached.get(&index) {
+                Some(chunk) => chunk.clone(),
+                None => timeout(CHUNK_TIME_MAX, source.recv()).await.context("no progress")??,
+            };
             ensure!(ChunkName::of(&chunk) == *name, "a chunk arrived damaged");
             self.0.send_modify(|progress| progress.chunks.push(chunk));
         }

@@ -30,9 +30,9 @@ const LEADER_WAIT: Duration = Duration::from_secs(10);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// Each request of an upload is one entry of the log, and verdicts wait behind those that are under way. Together
 /// these are 2 MiB.
-const CHUNKS_PER_REQUEST: usize = 2;
+const UPLOAD_BYTES: usize = 512 << 10;
 const REQUESTS_IN_FLIGHT: usize = 4;
-/// Deleting another sweep of the same build removes the chunks that were sent, so an upload may be needed again.
+/// Deleting another sweep removes the parts that its build shares with this one, so an upload may be needed again.
 const UPLOADS_MAX: usize = 5;
 /// A submission is one write, which adds a little to it.
 const SUBMISSION_BYTES_MAX: usize = WRITE_BYTES_MAX - 1024;
@@ -95,8 +95,8 @@ impl Client {
         executable: &[u8],
     ) -> Result<(), ClientError> {
         let pack = Pack::new(executable)?;
-        let packed = Bytes::from(pack.bytes());
-        let file = Digest::of(&packed);
+        let (file, parts) = (Digest::of(&pack.bytes()), pack.parts());
+        let names = Vec::from_iter(parts.iter().map(|part| Digest::of(part)));
         let mut always_audited =
             [first_runs(plan.series().map(|(runs, _)| runs)), spec.always_audited].concat();
         always_audited.retain(|_| spec.audits_per_thousand > 0);
@@ -104,8 +104,7 @@ impl Client {
         always_audited.dedup();
         let spec = SweepSpec { build: pack.manifest().digest, build_file: file, always_audited, ..spec };
         let glibc = Glibc::needed_by(executable);
-        let submit =
-            ClientRequest::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, glibc, plan };
+        let submit = ClientRequest::Submit { sweep: id, spec, parts: names.clone(), glibc, plan };
         if encoded_size(&submit) > SUBMISSION_BYTES_MAX {
             let what =
                 "the suite, with each parameter repeated for every combination and listed seed,".into();
@@ -116,22 +115,31 @@ impl Client {
         // Asking first finds out whether the build is needed, and costs nothing if it is not.
         for _ in 0..UPLOADS_MAX {
             match self.call(submit.clone()).await {
-                Err(ClientError::Rejected(Rejection::Refused(
-                    Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_),
-                ))) => self.upload(file, &packed).await?,
+                Err(ClientError::Rejected(Rejection::Refused(Refusal::NoSuchFile(_)))) => {
+                    self.upload(&names, &parts).await?
+                }
                 answered => return answered.map(drop),
             }
         }
         self.call(submit).await.map(drop)
     }
 
-    async fn upload(&mut self, file: Digest, contents: &Bytes) -> Result<(), ClientError> {
-        let chunks: Vec<Bytes> =
-            contents.chunks(CHUNK_BYTES).map(|chunk| contents.slice_ref(chunk)).collect();
-        let batches = chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST));
-        let requests =
-            batches.map(|(chunks, first)| ClientRequest::PutChunks { file, first, chunks: chunks.to_vec() });
-        self.call_all(requests.collect()).await.map(drop)
+    /// Stores those of a build's parts that the cluster does not have from other builds.
+    async fn upload(&mut self, names: &[Digest], parts: &[Bytes]) -> Result<(), ClientError> {
+        let ClientReply::Missing(mut missing) = self.call(ClientRequest::Missing(names.into())).await? else {
+            return Err(UNEXPECTED_REPLY);
+        };
+        let mut batches: Vec<Vec<Bytes>> = Vec::new();
+        for (_, part) in names.iter().zip(parts.iter().cloned()).filter(|(name, _)| missing.remove(name)) {
+            match batches
+                .last_mut()
+                .filter(|batch| batch.iter().map(Bytes::len).sum::<usize>() + part.len() <= UPLOAD_BYTES)
+            {
+                Some(batch) => batch.push(part),
+                None => batches.push(vec![part]),
+            }
+        }
+        self.call_all(batches.into_iter().map(ClientRequest::PutFiles).collect()).await.map(drop)
     }
 
     /// A sweep as it stands, and its plan.

@@ -41,8 +41,8 @@ pub(super) async fn serve(term: &Term, key: KeyId, connection: Connection) -> an
     let requests = unfold(receiver, |mut receiver| async move {
         let asked = receiver.recv::<RequestEnvelope>().await;
         let reservation = match &asked {
-            Ok(RequestEnvelope { request: ClientRequest::PutChunks { chunks, .. }, .. }) => {
-                Some(term.reserve_for_upload(chunks.iter().map(Bytes::len).sum()).await)
+            Ok(RequestEnvelope { request: ClientRequest::PutFiles(files), .. }) => {
+                Some(term.reserve_for_upload(files.iter().map(Bytes::len).sum()).await)
             }
             _ => None,
         };
@@ -94,18 +94,16 @@ impl Session<'_> {
 
     async fn answer(&self, request: ClientRequest) -> ReplyResult {
         match request {
-            ClientRequest::PutChunks { file, first, chunks } => {
-                let indexed = chunks.into_iter().zip(first..=u32::MAX);
-                self.write(indexed.map(|(bytes, index)| Command::PutChunk { file, index, bytes }).collect())
-                    .await
+            ClientRequest::Missing(files) => self.read(move |view| missing(view, files)).await,
+            ClientRequest::PutFiles(files) => {
+                self.write(files.into_iter().flat_map(Command::upload).collect()).await
             }
             ClientRequest::GetChunks { file, first } => {
                 self.read(move |view| chunks(view, file, first)).await
             }
-            ClientRequest::Submit { sweep, spec, build_file_bytes, glibc, plan } => {
+            ClientRequest::Submit { sweep, spec, parts, glibc, plan } => {
                 GlibcTooOld::check(glibc, self.term.newest_glibc()).map_err(Rejection::from)?;
-                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, build_file_bytes, plan)
-                    .await
+                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, parts, plan).await
             }
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await
@@ -152,13 +150,7 @@ impl Session<'_> {
     }
 
     /// The build is checked before the sweep is made, because workers would retry an unusable one for ever.
-    async fn submit(
-        &self,
-        sweep: SweepId,
-        spec: SweepSpec,
-        build_file_bytes: u64,
-        plan: Plan,
-    ) -> ReplyResult {
+    async fn submit(&self, sweep: SweepId, spec: SweepSpec, parts: Vec<Digest>, plan: Plan) -> ReplyResult {
         let (file, build) = (spec.build_file, spec.build);
         let in_tables = spec.tables.count_within(plan.len());
         if in_tables.is_none_or(|runs| spec.time_limit.is_some() && runs < plan.len()) {
@@ -176,7 +168,7 @@ impl Session<'_> {
         }
         fits.map_err(Rejection::from)?;
         self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
-        self.write(vec![Command::SealFile { file, bytes: build_file_bytes }]).await?;
+        self.write(vec![Command::JoinFile { file, parts }]).await?;
         let manifest = self.term.packs.verify(file).await.map_err(|error| match error.downcast() {
             Ok(error) => RequestError::Ledger(error),
             Err(error) => Rejection::BadBuild(format!("{error:#}")).into(),
@@ -203,6 +195,11 @@ impl Session<'_> {
     ) -> ReplyResult {
         Ok(self.term.ledger.read(self.seen, read).await?)
     }
+}
+
+fn missing(view: &LedgerView, files: Vec<Digest>) -> Result<ClientReply, QueryError> {
+    let if_missing = |file| view.file_len(file).map(|length| length.is_none().then_some(file)).transpose();
+    files.into_iter().filter_map(if_missing).collect::<Result<_, _>>().map(ClientReply::Missing)
 }
 
 fn chunks(view: &LedgerView, file: Digest, first: u32) -> Result<ClientReply, QueryError> {

@@ -23,7 +23,7 @@ const READS_AT_ONCE: usize = 8;
 /// Each holds a chunk while its worker receives it. A coordinator serves two workers for each build, unless workers
 /// cannot reach each other. Further callers wait, and hear heartbeats.
 const DOWNLOADS_AT_ONCE: usize = 256;
-/// A manifest has 7 KB for each 100 MB of its build. One that has been dropped costs a single read.
+/// A manifest has 20 KB for each 100 MB of its build. One that has been dropped costs a single read.
 const MANIFESTS_KEPT: usize = 512;
 /// A follower may be asked for a build a moment before it has applied the upload.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(2);
@@ -148,9 +148,10 @@ mod tests {
         let file = store(&cluster, pack.bytes()).await;
 
         assert_eq!(&packs.verify(file).await.unwrap(), pack.manifest());
-        for first in [0, 1, 5, 6, usize::MAX] {
+        let count = pack.parts().len() - 1;
+        for first in [0, 1, count - 1, count, usize::MAX] {
             let chunks: Vec<_> = packs.download(file, first).await.unwrap().try_collect().await.unwrap();
-            assert_eq!(chunks.len(), 6usize.saturating_sub(first));
+            assert_eq!(chunks.len(), count.saturating_sub(first));
             assert!(pack.bytes().ends_with(&chunks.concat()));
         }
     }

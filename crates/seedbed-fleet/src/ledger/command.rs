@@ -131,6 +131,13 @@ pub enum Command {
     /// Lets more runs of a sweep with a time limit start, and counts its time. The first that uses up the time says how
     /// many did start, which may be fewer than were admitted.
     Admit(SweepId, Admitted),
+    /// Makes a sealed file of uploaded ones, without copying them. Builds that differ little so share most of their bytes.
+    JoinFile {
+        /// The digest of the whole file.
+        file: Digest,
+        /// The files whose contents it has, in order. None may be empty, or joined itself.
+        parts: Vec<Digest>,
+    },
 }
 
 impl Command {

@@ -3,6 +3,8 @@
 //! Each [`RequestEnvelope`] gets one [`Response`], in order, but asks that are sent together may take effect in any
 //! order. Every request is idempotent, so a client that loses its session asks the next leader again.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
@@ -33,15 +35,10 @@ pub type Response = Result<(ClientReply, Position), Rejection>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a client has only a few under way")]
 pub enum ClientRequest {
-    /// Stores consecutive chunks of a packed build: [`ClientReply::Done`].
-    PutChunks {
-        /// The digest of the whole file.
-        file: Digest,
-        /// The index of the first.
-        first: u32,
-        /// Their contents.
-        chunks: Vec<Bytes>,
-    },
+    /// Which of these files the ledger lacks: [`ClientReply::Missing`].
+    Missing(Vec<Digest>),
+    /// Stores some [parts](crate::builds::Pack::parts) of a packed build, each as a file: [`ClientReply::Done`].
+    PutFiles(Vec<Bytes>),
     /// Consecutive chunks of a stored file, as many as suit one message: [`ClientReply::Files`].
     GetChunks {
         /// The digest of the whole file.
@@ -55,8 +52,8 @@ pub enum ClientRequest {
         sweep: SweepId,
         /// Its build and settings.
         spec: SweepSpec,
-        /// The length of the packed build.
-        build_file_bytes: u64,
+        /// The files that the packed build consists of.
+        parts: Vec<Digest>,
         /// The C library that the build needs.
         glibc: Option<Glibc>,
         /// Its runs.
@@ -100,6 +97,7 @@ pub enum ClientReply {
     Unfinished(Vec<UnfinishedAttempt>),
     Mismatches(Vec<Audit>),
     Sweeps(Vec<Sweep>),
+    Missing(BTreeSet<Digest>),
 }
 
 /// Why a request failed. Asking again will not help.

@@ -236,7 +236,10 @@ fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
                     ClientRequest::Submit { spec, .. } if uploads < 2 => {
                         Err(Refusal::NoSuchFile(spec.build_file).into())
                     }
-                    ClientRequest::PutChunks { .. } => done.inspect(|_| uploads += 1),
+                    ClientRequest::Missing(files) => {
+                        Ok((ClientReply::Missing(files.into_iter().collect()), Position::default()))
+                    }
+                    ClientRequest::PutFiles(_) => done.inspect(|_| uploads += 1),
                     _ => done,
                 };
                 connection.send(&response).await.unwrap();

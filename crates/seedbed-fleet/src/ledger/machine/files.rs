@@ -1,7 +1,7 @@
 //! Builds and large traces: files that arrive in chunks and are named by their digest.
 //!
 //! Chunks pass through the log like everything else, so a file is as durable as the verdict that refers to it and
-//! needs no rejoin rule of its own. A file is kept while a sweep or verdict refers to it. An unreferenced file
+//! needs no rejoin rule of its own. A file is kept while a sweep, a verdict or a joined file refers to it. An unreferenced file
 //! expires.
 
 use std::time::Duration;
@@ -52,9 +52,49 @@ impl StateMachine<'_> {
         if Digest::from(hasher.finalize()) != file {
             return Err(Refusal::WrongContents(file).into());
         }
-        self.changes.put(schema::file(file), &FileRow { bytes, holders: 0 });
+        self.changes.put(schema::file(file), &FileRow { bytes, holders: 0, is_joined: false });
         self.expire_after(file, GRACE);
         Ok(CommandEffect::New)
+    }
+
+    pub(super) fn join_file(&mut self, file: Digest, parts: &[Digest]) -> Result<CommandEffect, QueryError> {
+        if self.is_sealed_already(file)? {
+            return Ok(CommandEffect::Repeat);
+        }
+        let (mut ends, mut bytes) = (Vec::new(), 0);
+        for &part in parts {
+            let row = self.view().sealed(part)?;
+            if row.is_joined || row.bytes == 0 {
+                return Err(Refusal::WrongContents(file).into());
+            }
+            bytes += row.bytes;
+            ends.push(bytes);
+        }
+        check_size(bytes)?;
+        let mut hasher = blake3::Hasher::new();
+        for &part in parts {
+            hasher.update(&self.view().file(part)?);
+        }
+        if Digest::from(hasher.finalize()) != file {
+            return Err(Refusal::WrongContents(file).into());
+        }
+        for (part, end) in parts.iter().zip(ends) {
+            self.hold_file(*part)?;
+            self.changes.put(schema::parts(file).at(end), part);
+        }
+        self.changes.put(schema::file(file), &FileRow { bytes, holders: 0, is_joined: true });
+        self.expire_after(file, GRACE);
+        Ok(CommandEffect::New)
+    }
+
+    /// Lets go of the parts of a file that is being removed, and returns whether it had any.
+    pub(super) fn release_parts(&mut self, file: Digest) -> Result<bool, QueryError> {
+        let parts = self.rows().rows_from(schema::parts(file), 0).collect::<Result<Vec<_>, _>>()?;
+        for &(end, part) in &parts {
+            self.changes.remove(&schema::parts(file).at(end).bytes);
+            self.release_file(part, Duration::ZERO)?;
+        }
+        Ok(!parts.is_empty())
     }
 
     /// Whether the file is sealed. If it is, its expiry is postponed, because the uploader will soon refer to it.

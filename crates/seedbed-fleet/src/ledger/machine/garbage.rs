@@ -125,8 +125,8 @@ impl StateMachine<'_> {
         Ok(())
     }
 
-    fn free_files(&mut self, budget: &mut usize) -> Result<(), StoreError> {
-        let now = self.globals.clock;
+    fn free_files(&mut self, budget: &mut usize) -> Result<(), QueryError> {
+        let (now, mut has_released) = (self.globals.clock, false);
         let unreferenced = self.rows().rows_from(schema::unreferenced(), 0);
         let expired = unreferenced.filter(|row| !matches!(row, Ok((_, (_, expiry))) if *expiry > now));
         for (_, (file, _)) in expired.take(budget.div_ceil(FILE_COST)).collect::<Result<Vec<_>, _>>()? {
@@ -134,11 +134,16 @@ impl StateMachine<'_> {
                 break;
             }
             self.changes.remove(&schema::file(file).bytes);
+            has_released |= self.release_parts(file)?;
             self.remove_slice(schema::chunks(file).all(), budget)?;
             if *budget > 0 {
                 self.changes.remove(&schema::unreferenced().with(&file.0).bytes);
             }
             *budget = budget.saturating_sub(FILE_COST);
+        }
+        // Those parts are left for the next slice.
+        if has_released {
+            *budget = 0;
         }
         Ok(())
     }

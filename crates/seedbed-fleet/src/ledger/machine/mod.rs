@@ -75,6 +75,7 @@ impl<'a> StateMachine<'a> {
         match command {
             Command::PutChunk { file, index, bytes } => self.put_chunk(file, index, &bytes),
             Command::SealFile { file, bytes } => self.seal_file(file, bytes),
+            Command::JoinFile { file, parts } => self.join_file(file, &parts),
             Command::Submit { sweep, spec, plan } => self.submit(sweep, spec, &plan),
             Command::Save { sweep, run, verdict, worker, trace } => {
                 self.save(sweep, run, verdict, worker, trace)

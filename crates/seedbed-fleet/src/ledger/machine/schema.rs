@@ -106,8 +106,11 @@ impl Storable for TraceRow {}
 #[derive(Serialize, Deserialize)]
 pub struct FileRow {
     pub bytes: u64,
-    /// The sweeps and verdicts that refer to it.
+    /// The sweeps, verdicts and joined files that refer to it.
     pub holders: u64,
+    /// Whether it has [`parts`] in place of chunks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_joined: bool,
 }
 
 pub fn globals() -> Key<Globals> {
@@ -148,6 +151,11 @@ pub fn garbage() -> Key<Vec<u8>> {
 }
 
 pub fn file(file: Digest) -> Key<FileRow> {
+    Key::new(tag::FILE).with(&file.0)
+}
+
+/// The files that a joined one consists of, by the place in it at which each ends.
+pub fn parts(file: Digest) -> Key<Digest> {
     Key::new(tag::FILE).with(&file.0)
 }
 

@@ -734,3 +734,39 @@ fn a_verdict_has_the_cost_of_each_unfinished_attempt_once() {
     ]);
     assert_eq!(ledger.view().verdict(SWEEP, 0).unwrap().unwrap().unfinished_cpu, Duration::from_secs(200));
 }
+
+#[test]
+fn joined_files_share_their_parts_until_the_last_of_them_goes() {
+    let [shared, one, other] = [(1, CHUNK_BYTES + 7), (2, 100), (3, 5000)]
+        .map(|(seed, length)| crate::ledger::tests::noise(seed, length));
+    let mut ledger = Memory::default();
+    let stored = |ledger: &Memory| ledger.rows.range(vec![tag::CHUNK]..).count();
+    let builds = [(1, [&one, &shared, &one]), (2, [&shared, &other, &shared])].map(|(id, pieces)| {
+        let (whole, parts) = (pieces.map(|it| &it[..]).concat(), pieces.map(|it| Digest::of(it)).to_vec());
+        let file = Digest::of(&whole);
+        let join = |parts: &[Digest]| Command::JoinFile { file, parts: parts.into() };
+        assert!(matches!(ledger.apply(join(&parts)), Err(Refusal::NoSuchFile(_))));
+        ledger.apply_all(pieces.into_iter().cloned().flat_map(Command::upload));
+        assert_eq!(ledger.apply(join(&parts[1..])), Err(Refusal::WrongContents(file)));
+        let submit = submit(SweepId(id), SweepSpec { build_file: file, ..spec() }, 1);
+        assert_eq!(ledger.apply_all([join(&parts), join(&parts), submit]), [Ok(New), Ok(Repeat), Ok(New)]);
+        (file, whole)
+    });
+    ledger.collect_garbage(2 * HOUR);
+    assert_eq!(stored(&ledger), 4);
+
+    ledger.apply(Command::Delete(SweepId(1))).unwrap();
+    ledger.collect_garbage(Duration::ZERO);
+    assert_eq!(stored(&ledger), 3);
+    let ((file, whole), mut random) = (&builds[1], fastrand::Rng::with_seed(1));
+    assert!(ledger.view().file(*file).unwrap() == whole);
+    for _ in 0..100 {
+        let start = random.usize(..whole.len());
+        let end = random.usize(start..=whole.len());
+        assert!(ledger.view().file_part(*file, start as u64..end as u64).unwrap() == whole[start..end]);
+    }
+
+    ledger.apply(Command::Delete(SweepId(2))).unwrap();
+    ledger.collect_garbage(Duration::ZERO);
+    assert_eq!(ledger.rows.range(vec![tag::FILE]..).count(), 0);
+}

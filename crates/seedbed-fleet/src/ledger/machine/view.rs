@@ -203,33 +203,46 @@ impl<'a> LedgerView<'a> {
 
     /// One chunk of a sealed file.
     pub fn chunk(&self, file: Digest, index: u32) -> Result<Bytes, QueryError> {
-        if u64::from(index) * CHUNK_BYTES as u64 >= self.sealed(file)?.bytes {
-            return Err(Refusal::MissingChunk { file, index }.into());
-        }
-        Ok(self.rows.required(&schema::chunks(file).at(index.into()))?)
+        let start = u64::from(index) * CHUNK_BYTES as u64;
+        let chunk = self.file_part(file, start..start + CHUNK_BYTES as u64)?;
+        if chunk.is_empty() { Err(Refusal::MissingChunk { file, index }.into()) } else { Ok(chunk) }
     }
 
     /// Some bytes of a sealed file, or fewer if it ends sooner. It reads only the chunks that hold them.
     pub fn file_part(&self, file: Digest, bytes: Range<u64>) -> Result<Bytes, QueryError> {
-        let Range { start, end } = bytes;
-        let (end, chunk_bytes) = (end.min(self.sealed(file)?.bytes), CHUNK_BYTES as u64);
-        let mut part = Vec::with_capacity(end.saturating_sub(start) as usize);
-        for index in start / chunk_bytes..end.div_ceil(chunk_bytes) {
-            let (chunk, offset) = (self.chunk(file, index as u32)?, index * chunk_bytes);
-            let within = |place: u64| (place.saturating_sub(offset) as usize).min(chunk.len());
-            part.extend_from_slice(&chunk[within(start.min(end))..within(end)]);
+        let row = self.sealed(file)?;
+        let (mut next, end) = (bytes.start, bytes.end.min(row.bytes));
+        let mut read = Vec::with_capacity(end.saturating_sub(next) as usize);
+        while next < end {
+            let piece =
+                if row.is_joined { self.rest_of_part(file, next)? } else { self.rest_of_chunk(file, next)? };
+            let piece = piece.filter(|piece| !piece.is_empty());
+            let piece = piece.ok_or_else(|| StoreError::Damaged(format!("file {file} is cut short")))?;
+            read.extend_from_slice(&piece[..piece.len().min((end - next) as usize)]);
+            next += piece.len() as u64;
         }
-        Ok(part.into())
+        Ok(read.into())
+    }
+
+    /// The bytes of an uploaded file from `start` to the end of a chunk.
+    fn rest_of_chunk(&self, file: Digest, start: u64) -> Result<Option<Bytes>, QueryError> {
+        let chunk = self.rows.required(&schema::chunks(file).at(start / CHUNK_BYTES as u64))?;
+        Ok(chunk.get(start as usize % CHUNK_BYTES..).map(|rest| chunk.slice_ref(rest)))
+    }
+
+    /// The bytes of a joined file from `start` to the end of a chunk of one of its parts.
+    fn rest_of_part(&self, file: Digest, start: u64) -> Result<Option<Bytes>, QueryError> {
+        let Some((end, part)) = self.rows.rows_from(schema::parts(file), start + 1).next().transpose()?
+        else {
+            return Ok(None);
+        };
+        let length = self.rows.required(&schema::file(part))?.bytes;
+        length.checked_sub(end - start).map_or(Ok(None), |within| self.rest_of_chunk(part, within))
     }
 
     /// A whole sealed file, checked against its digest.
     pub fn file(&self, file: Digest) -> Result<Bytes, QueryError> {
-        let bytes = self.sealed(file)?.bytes as usize;
-        let mut contents = Vec::with_capacity(bytes);
-        for index in 0..bytes.div_ceil(CHUNK_BYTES) {
-            contents.extend_from_slice(&self.chunk(file, index as u32)?);
-        }
-        verified(contents.into(), file)
+        verified(self.file_part(file, 0..u64::MAX)?, file)
     }
 
     /// The row of a file whose upload is complete.

@@ -89,6 +89,7 @@ impl Storable for () {}
 impl Storable for u64 {}
 impl Storable for String {}
 impl Storable for Bytes {}
+impl Storable for Digest {}
 impl Storable for Vec<u8> {}
 impl Storable for (Digest, Duration) {}
 

@@ -33,7 +33,7 @@ macro_rules! frozen {
 }
 
 frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level, is_indexed);
-frozen!(schema::FileRow { bytes: u64, holders: u64 });
+frozen!(schema::FileRow { bytes: u64, holders: u64 } with is_joined);
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
 frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });

@@ -26,6 +26,7 @@ pub struct Settings {
     pub resets_on_close: bool,
     pub reuses_address: bool,
     pub reuses_port: bool,
+    pub is_only_v6: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

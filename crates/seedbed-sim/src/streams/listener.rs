@@ -12,9 +12,8 @@ pub struct Listening {
     pub owner: Owner,
     /// Its IP address may be the wildcard of either version.
     pub address: SocketAddr,
-    /// Whether it is a socket of IPv6, and whether it is for that alone.
+    /// Whether it is a socket of IPv6.
     pub is_v6: bool,
-    pub is_only_v6: bool,
     /// One more connection than this may wait to be accepted.
     pub backlog: usize,
     /// Those that its connections start with.
@@ -25,7 +24,7 @@ impl Listening {
     /// How well it suits a dial, if at all. Listeners that share a port divide the diallers among them.
     pub(super) fn fit(&self, Ends { local, remote, .. }: Ends) -> Option<impl Ord + use<>> {
         let own = self.address.ip();
-        let takes_version = if local.is_ipv4() { !self.is_only_v6 } else { own.is_ipv6() };
+        let takes_version = if local.is_ipv4() { !self.settings.is_only_v6 } else { own.is_ipv6() };
         let covers = own == local.ip() || own.is_unspecified() && takes_version;
         (covers && self.address.port() == local.port())
             .then(|| (!own.is_unspecified(), !self.is_v6, mix(address::bits(&remote), self.owner.0 as u64)))

@@ -33,7 +33,6 @@ pub(super) fn describe(id: ObjectId, listener: &InetSocket) -> Listening {
         owner: id.into(),
         address: listener.local.unmapped(),
         is_v6: listener.is_v6,
-        is_only_v6: listener.options.only_v6,
         backlog: listener.backlog.into(),
         settings: listener.options.stream_settings(),
     }

@@ -50,6 +50,7 @@ impl Options {
             patience: Some(patience).filter(|patience| !patience.is_zero()),
             resets_on_close: self.linger[0] != 0,
             reuses_address: self.is_on(SOL_SOCKET, libc::SO_REUSEADDR),
+            is_only_v6: self.only_v6,
             reuses_port: self.is_on(SOL_SOCKET, libc::SO_REUSEPORT),
         }
     }

@@ -42,6 +42,10 @@ impl Segments {
         self.by_slot[slot as usize].take().expect("a flight ends once")
     }
 
+    pub fn forget_latest_loss(&mut self) {
+        self.lost.pop();
+    }
+
     /// Takes what this node has lost.
     pub fn take_lost(&mut self, node: NodeId) -> impl Iterator<Item = (Segment, VirtualTime)> {
         self.lost.extract_if(.., move |lost| lost.0 == node).map(|(_, segment, sent)| (segment, sent))

@@ -150,6 +150,12 @@ impl Scheduler {
         self.replay.as_ref().is_some_and(|replay| replay.control.is_some())
     }
 
+    /// Whether this is a [`Control`] run that never falls silent, so that only its own losses take anything away.
+    pub fn asks_about_losses(&self) -> bool {
+        let control = self.replay.as_ref().and_then(|replay| replay.control.as_ref());
+        control.is_some_and(|control| control.silent_from == VirtualTime::NEVER)
+    }
+
     /// Whether this is a [`Control`] run that has reached the time from which it loses every datagram.
     #[inline]
     pub fn is_silenced(&self, now: VirtualTime) -> bool {

@@ -86,8 +86,8 @@ impl World {
         news: StreamNews,
         change: impl FnOnce(&mut Stack),
     ) {
-        if self.run_stack(node, cause, change) {
-            let id = follow(cause, Branch::News, node.0.into());
+        let id = follow(cause, Branch::News, u64::from(node.0) << 8 | news as u64);
+        if self.run_stack_with_ids(node, cause, id, change) {
             self.timeline.schedule(self.now(), id, Task::Stream(node, StreamTask::News(news)));
         }
     }

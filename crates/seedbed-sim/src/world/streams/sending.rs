@@ -1,6 +1,7 @@
 //! How a segment leaves its machine.
 
 use crate::dice::{Branch, follow, mix};
+use crate::record::{LogRecord, RecordKind};
 use crate::streams::{Segment, SegmentKind, Stack};
 use crate::world::World;
 use crate::{Datagram, Faults, Loss};
@@ -25,6 +26,17 @@ impl World {
         cause: EventId,
         change: impl FnOnce(&mut Stack),
     ) -> bool {
+        self.run_stack_with_ids(node, cause, cause, change)
+    }
+
+    /// The same, with ids that descend from `root`. No root may be used twice for one node.
+    pub(super) fn run_stack_with_ids(
+        &mut self,
+        node: NodeId,
+        cause: EventId,
+        root: EventId,
+        change: impl FnOnce(&mut Stack),
+    ) -> bool {
         let (has_news, segments, alarm) = self.with_stack(node, |stack| {
             let before = stack.news_count();
             change(stack);
@@ -40,7 +52,7 @@ impl World {
             let peer = self.routes.made_for(segment.ends.remote).map_or(0, |peer| peer.0 + 1);
             let number = peers.iter().filter(|&&earlier| earlier == peer).count() as u64;
             peers.push(peer);
-            let id = follow(cause, Branch::Answer, mix(u64::from(node.0) << 32 | u64::from(peer), number));
+            let id = follow(root, Branch::Answer, mix(u64::from(node.0) << 32 | u64::from(peer), number));
             let id = segment.repeats.unwrap_or(id);
             self.streams.leaving.push_back(Leaving { node, id, cause, event: cause, segment });
         }
@@ -90,6 +102,11 @@ impl World {
         } else {
             self.decide_fate(slot, event);
             self.network.join_to_latest(slot);
+            // The shrinker asks what a failure would do without this segment, so a repetition would defeat it.
+            let is_dropped = |it: &LogRecord| it.decided && matches!(it.kind, RecordKind::Drop(..));
+            if self.scheduler.asks_about_losses() && self.log().latest().is_some_and(is_dropped) {
+                self.network.segments.forget_latest_loss();
+            }
         }
         true
     }

@@ -34,6 +34,8 @@ Its cost is the processor time of the command and all its descendants when the v
 | The file is adapted away from its own build | Beside it, `--adapt` measures the old build to confirm a fix, which the definition does not ask for. It still found the crate's own failures on the unchanged crate in 23 of 23 tries |
 | Time is read at each verdict | A command for each seed would pay for starting, and for the first run's repeat, every time |
 
+As a control, the unchanged crate got a night with nearly the whole list taken away. Five of its own groups were small enough, and none counted as a catch.
+
 One harmless edit at first drew a challenge's nonce a byte at a time. It changed no log in ten runs, so it tested nothing, and has drawn one number since the first night below.
 
 ## Release 0.3.0

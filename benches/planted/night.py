@@ -10,7 +10,7 @@ import subprocess
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -73,6 +73,15 @@ class Night:
                 if seconds > budget:
                     return
                 yield seconds, verdict
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        """No attempt starts during the block."""
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     def close(self) -> None:
         self._process.send_signal(signal.SIGTERM)

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use seedbed_fleet::ledger::AuditFinding;
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 use tokio::sync::watch;
@@ -100,7 +99,7 @@ pub async fn work(
 
 fn report(&Lease { job, ref audited, .. }: &Lease, corpus: &Corpus) -> JobReport {
     if audited.is_some() {
-        return JobReport { job, result: JobResult::Audited(AuditFinding::Match) };
+        return JobReport { job, result: JobResult::matched() };
     }
     let (verdict, trace) = (Box::new(corpus.verdict(job.run)), corpus.trace(job.run).clone());
     JobReport { job, result: JobResult::Verdict { id: fastrand::u64(..), verdict, trace } }

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use seedbed_fleet::ledger::AuditFinding;
 use seedbed_fleet::protocol::work::{JobReport, JobResult, Lease};
 use seedbed_format::{Digest, Suite, Trace, Verdict};
 use seedbed_runner::{Build, Jobs, Options};
@@ -29,7 +28,7 @@ impl Samples {
     /// What to report of a lease that took this long. A run always gets the same sample, so its audit matches.
     pub fn report(&self, Lease { job, build, run, audited, .. }: Lease, time: Duration) -> JobReport {
         if audited.is_some() {
-            return JobReport { job, result: JobResult::Audited(AuditFinding::Match) };
+            return JobReport { job, result: JobResult::matched() };
         }
         let (mut verdict, mut trace) = self.0[job.run as usize % self.0.len()].clone();
         (trace.build, trace.run) = (build, run);

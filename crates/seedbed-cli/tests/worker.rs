@@ -310,7 +310,7 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
         audited: Some(AuditStage::Trace(trace.encode().into())),
         ..canary(0, "map-order")
     };
-    assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(AuditFinding::Match)));
+    assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(AuditFinding::Match, _)));
 
     let Evidence::Passed(log) = &mut trace.evidence else { unreachable!() };
     let true_hash = std::mem::take(&mut log.hash);

@@ -82,16 +82,21 @@ impl Tally {
     /// The work done, in one line.
     pub(crate) fn effort(&self) -> String {
         format!(
-            "{}; processor time {} running, {} replaying and shrinking",
+            "{}; processor time {} running, {} replaying and shrinking{}",
             counted(self.datagrams, "datagram"),
             rounded(self.cpu),
             rounded(self.shrink_cpu),
+            if self.audits.cpu.is_zero() {
+                String::new()
+            } else {
+                format!(", {} auditing", rounded(self.audits.cpu))
+            },
         )
     }
 
     /// The audits in one line, if there are any.
     pub(crate) fn audit_line(&self) -> Option<String> {
-        let (Audits { done, pending, abandoned }, mismatched) = (self.audits, self.mismatch_count);
+        let (Audits { done, pending, abandoned, .. }, mismatched) = (self.audits, self.mismatch_count);
         (done + pending + abandoned + mismatched > 0).then(|| {
             let line = format!(
                 "{} done, {} mismatched, {} pending",

@@ -183,6 +183,7 @@ fn report_update(
         done: totals.audit_matches + totals.audit_mismatches,
         pending: totals.audits_pending,
         abandoned: totals.audits_abandoned,
+        cpu: totals.audit_cpu,
     });
     for attempt in &update.unfinished {
         let whose = if attempt.by_audit { "its audit: " } else { "" };

@@ -13,9 +13,7 @@ use serde::Serialize;
 
 use super::coordinators::Waiter;
 use super::world::{Theme, World};
-use crate::ledger::{
-    AuditFinding, Command, INLINE_BYTES_MAX, QueryError, Refusal, SweepId, SweepSpec, SweepState,
-};
+use crate::ledger::{Command, INLINE_BYTES_MAX, QueryError, Refusal, SweepId, SweepSpec, SweepState};
 use crate::protocol::work::{AuditStage, Job, JobResult, Lease};
 
 const BUILD_FILE: &[u8] = b"a build";
@@ -194,7 +192,7 @@ impl World {
                 JobResult::verdict(verdict, file)
             }
             Some(AuditStage::Trace(saved)) => match Trace::decode(saved).unwrap().log() {
-                Some(log) if log.hash == log_hash => JobResult::Audited(AuditFinding::Match),
+                Some(log) if log.hash == log_hash => JobResult::matched(),
                 Some(_) => JobResult::Disputed(dispute_after(0)),
                 None => panic!("a run without a log is audited"),
             },

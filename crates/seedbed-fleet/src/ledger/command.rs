@@ -138,6 +138,8 @@ pub enum Command {
         /// The files whose contents it has, in order. None may be empty, or joined itself.
         parts: Vec<Digest>,
     },
+    /// Carries out a command that stores an audit's result. If that is new, the sweep counts this processor time.
+    Costing(SweepId, Duration, Box<Command>),
 }
 
 impl Command {

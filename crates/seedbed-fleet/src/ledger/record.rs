@@ -204,6 +204,9 @@ pub struct SweepTotals {
     /// Runs for which its time limit left no time. They are counted when that passes.
     #[serde(default)]
     pub not_started: u64,
+    /// The processor time of its audits, since data format 4.
+    #[serde(default)]
+    pub audit_cpu: Duration,
 }
 
 impl SweepTotals {

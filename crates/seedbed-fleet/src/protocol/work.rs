@@ -220,8 +220,8 @@ pub enum JobResult {
         /// The trace or artifact that its checksum names, of at most [`TRACE_BYTES_MAX`].
         trace: Bytes,
     },
-    /// An audit ended without a mismatch.
-    Audited(AuditFinding),
+    /// An audit ended without a mismatch, after this much processor time.
+    Audited(AuditFinding, Duration),
     /// An audit gave another log hash, or took a step towards the first event that differs.
     Disputed(Box<Dispute>),
     /// A run or an audit did not end.
@@ -255,7 +255,7 @@ impl JobResult {
     pub fn why_unfinished(&self) -> Option<&str> {
         match self {
             JobResult::Unfinished { reason, .. } | JobResult::NotStarted { reason, .. } => Some(reason),
-            JobResult::Verdict { .. } | JobResult::Audited(_) | JobResult::Disputed(_) => None,
+            JobResult::Verdict { .. } | JobResult::Audited(..) | JobResult::Disputed(_) => None,
         }
     }
 
@@ -269,11 +269,31 @@ impl JobResult {
         }
     }
 
-    /// Says what an unfinished attempt took.
+    /// An audit that matched.
+    pub fn matched() -> JobResult {
+        JobResult::Audited(AuditFinding::Match, Duration::ZERO)
+    }
+
+    /// The processor time that the job took, if the result says.
+    pub fn cpu(&self) -> Duration {
+        match self {
+            JobResult::Verdict { verdict, .. } => verdict.cpu.saturating_add(verdict.shrink_cpu),
+            JobResult::Audited(_, cpu) | JobResult::Unfinished { usage: Usage { cpu, .. }, .. } => *cpu,
+            JobResult::Disputed(_) | JobResult::NotStarted { .. } => Duration::ZERO,
+        }
+    }
+
+    /// Says what all of the job's attempts took.
     #[must_use]
     pub fn having_used(mut self, used: Usage) -> JobResult {
-        if let JobResult::Unfinished { usage, .. } = &mut self {
-            *usage = used;
+        match &mut self {
+            JobResult::Unfinished { usage, .. } => *usage = used,
+            JobResult::Audited(_, cpu) => *cpu = used.cpu,
+            // An early audit goes on after it has its verdict.
+            JobResult::Verdict { verdict, .. } => {
+                verdict.shrink_cpu = verdict.shrink_cpu.max(used.cpu.saturating_sub(verdict.cpu))
+            }
+            JobResult::Disputed(_) | JobResult::NotStarted { .. } => {}
         }
         self
     }
@@ -354,7 +374,7 @@ mod tests {
             result: Bytes,
         }
         let job = Job::audit(SweepId(1), 2);
-        let results = [tagged::encode(&"nonsense"), tagged::encode(&JobResult::Audited(AuditFinding::Match))];
+        let results = [tagged::encode(&"nonsense"), tagged::encode(&JobResult::matched())];
         let message =
             tagged::encode(&Vec::from(results.map(|result| RawReport { job, result: result.into() })));
 
@@ -362,6 +382,6 @@ mod tests {
 
         assert_eq!(reports[0].job, job);
         assert!(matches!(reports[0].result, JobResult::Unfinished { uses_try: true, .. }));
-        assert!(matches!(reports[1].result, JobResult::Audited(AuditFinding::Match)));
+        assert!(matches!(reports[1].result, JobResult::Audited(AuditFinding::Match, _)));
     }
 }

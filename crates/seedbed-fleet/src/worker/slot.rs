@@ -16,7 +16,6 @@ use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, LaterFailure, Options
 
 use super::local_builds::ReadyBuild;
 use crate::builds::{Glibc, GlibcTooOld};
-use crate::ledger::AuditFinding;
 use crate::protocol::work::{Alarm, AuditStage, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
@@ -216,5 +215,5 @@ fn audit(
         // Unlike the report, an alarm outlives this process.
         alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash }, Vec::new());
     }
-    Ok(dispute.map_or(JobResult::Audited(AuditFinding::Match), |dispute| JobResult::Disputed(dispute.into())))
+    Ok(dispute.map_or(JobResult::matched(), |dispute| JobResult::Disputed(dispute.into())))
 }

@@ -261,7 +261,7 @@ impl Worker {
             loop {
                 let lease = self.lease().await;
                 if lease.audited.is_some() {
-                    self.report(&lease, JobResult::Audited(ledger::AuditFinding::Match)).await;
+                    self.report(&lease, JobResult::matched()).await;
                 }
             }
         };

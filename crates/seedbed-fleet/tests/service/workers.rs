@@ -1,5 +1,5 @@
 use seedbed_fleet::client::ReadUntil;
-use seedbed_fleet::ledger::{AuditFinding, SweepId, SweepSpec, SweepState};
+use seedbed_fleet::ledger::{SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{AuditStage, JobResult, Lease};
 use seedbed_format::{Digest, Evidence, RunOutcome, Trace};
 
@@ -99,7 +99,7 @@ fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
             passed(&other_build, "log"),
             JobResult::Verdict { id, verdict: flipped, trace: trace.clone() },
             JobResult::Verdict { id, verdict, trace: trace.slice(1..) },
-            JobResult::Audited(AuditFinding::Match),
+            JobResult::matched(),
         ] {
             worker.report(&lease, forged).await;
         }
@@ -120,7 +120,7 @@ fn a_sweep_stays_open_for_its_audit_through_a_failover() {
 
         let mut auditor = cluster.worker("auditor").await;
         let lease = auditor.lease().await;
-        auditor.report(&lease, JobResult::Audited(AuditFinding::Match)).await;
+        auditor.report(&lease, JobResult::matched()).await;
 
         let update = cluster.read(sweep, ReadUntil::Ended).await;
         let checksum = update.verdicts[0].verdict.checksum;
@@ -150,7 +150,7 @@ fn a_mismatch_goes_back_to_its_auditor_after_a_failover_and_stands_if_it_does_no
             }
         };
         assert_eq!(audit.job.run, lease.job.run);
-        auditor.report(&audit, JobResult::Audited(AuditFinding::Match)).await;
+        auditor.report(&audit, JobResult::matched()).await;
 
         let update = cluster.read(sweep, ReadUntil::Ended).await;
         assert_eq!((update.sweep.totals.audit_matches, update.mismatches.len()), (0, 1));
@@ -202,7 +202,7 @@ fn an_early_audit_that_differs_is_a_mismatch_through_a_failover() {
 
         let again = auditor.lease().await;
         assert!(matches!(again.audited, Some(AuditStage::Trace(_))));
-        auditor.report(&again, JobResult::Audited(AuditFinding::Match)).await;
+        auditor.report(&again, JobResult::matched()).await;
         let update = cluster.read(sweep, ReadUntil::Ended).await;
         assert_eq!(update.verdicts[0].verdict.log_hash, Some(Digest::of(b"log")));
         assert_eq!((update.sweep.totals.audit_matches, update.mismatches.len()), (0, 1));
@@ -329,7 +329,7 @@ fn an_audit_moves_to_a_machine_that_joins_while_it_runs_on_its_own() {
         // The leader has taken that worker in once it gives it work.
         cluster.submit(1).await;
         other.pass(1).await;
-        author.report(&audit, JobResult::Audited(AuditFinding::Match)).await;
+        author.report(&audit, JobResult::matched()).await;
         assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.totals.audits_pending, 1);
 
         let totals = other.match_during(cluster.read(sweep, ReadUntil::Ended)).await.sweep.totals;
@@ -363,11 +363,7 @@ fn only_the_audit_of_a_tables_first_run_is_without_sharing_at_any_length() {
         for _ in 0..6 {
             let lease = worker.lease().await;
             assert_eq!(lease.unshared, lease.job.is_audit() && lease.job.run == 0);
-            let result = if lease.job.is_audit() {
-                JobResult::Audited(AuditFinding::Match)
-            } else {
-                passed(&lease, "log")
-            };
+            let result = if lease.job.is_audit() { JobResult::matched() } else { passed(&lease, "log") };
             worker.report(&lease, result).await;
         }
     });

@@ -76,6 +76,8 @@ pub struct Audits {
     pub pending: u64,
     /// Audits that hung or died on every try, although their runs had finished.
     pub abandoned: u64,
+    /// The processor time of them all.
+    pub cpu: Duration,
 }
 
 /// One scenario's share of the sweep.

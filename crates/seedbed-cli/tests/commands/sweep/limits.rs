@@ -98,6 +98,7 @@ fn each_table_has_its_own_limits_and_unfinished_attempts_have_their_cost() {
     let outcomes = Vec::from_iter(verdicts.iter().map(|line| line["outcome"].as_str().unwrap()));
     assert_eq!(outcomes, ["inconclusive", "pass", "inconclusive", "pass"]);
     assert!(verdicts[0]["cpu_s"].as_f64().unwrap() > 0.01, "{}", verdicts[0]);
+    assert!(said.last("summary")["audit_cpu_s"].as_f64().unwrap() > 0.01, "{said:?}");
 }
 
 #[test]

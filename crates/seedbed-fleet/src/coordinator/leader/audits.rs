@@ -94,7 +94,10 @@ impl Leader {
     }
 
     pub(super) fn save_finding(&mut self, report: OpenReport, finding: AuditFinding) {
-        self.commit(audit_command(report.job, &report.worker.name, finding), Write::Finding(report));
+        self.commit(
+            report.costing(audit_command(report.job, &report.worker.name, finding)),
+            Write::Finding(report),
+        );
     }
 
     /// Saves a mismatch as far as it has been located.
@@ -138,7 +141,7 @@ impl Leader {
             checksum: Some(verdict.checksum),
             worker: report.worker.name.to_string(),
         };
-        self.commit(Command::EarlyAudit { sweep, run, result }, Write::EarlyResult(report));
+        self.commit(report.costing(Command::EarlyAudit { sweep, run, result }), Write::EarlyResult(report));
     }
 
     pub(super) fn early_result_saved(

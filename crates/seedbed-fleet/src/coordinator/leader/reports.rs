@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use seedbed_format::{RunOutcome, Until};
 
@@ -26,11 +26,18 @@ pub(super) struct OpenReport {
     pub job: Job,
     pub worker: WorkerName,
     pub submission: Arc<Submission>,
+    /// The processor time that the job took.
+    pub cpu: Duration,
     _reservation: Reservation,
     session: SessionId,
 }
 
 impl OpenReport {
+    /// Adds an audit's cost to the command that stores its result.
+    pub fn costing(&self, command: Command) -> Command {
+        Command::Costing(self.job.sweep, self.cpu, command.into())
+    }
+
     pub fn worker_key(&self) -> WorkerKey {
         self.worker.location.worker
     }
@@ -98,6 +105,7 @@ impl Leader {
                 job,
                 worker: worker.clone(),
                 submission,
+                cpu: result.cpu(),
                 _reservation: reservation.clone(),
                 session: id,
             };
@@ -140,7 +148,7 @@ impl Leader {
                 self.list(report, Unfinished { uses_try, ..Unfinished::blameless(id, reason) }, now);
             }
             // Validation lets no other finding than a match through.
-            (_, JobResult::Audited(_)) => {
+            (_, JobResult::Audited(..)) => {
                 self.dispatcher.finished(worker, job, None, now);
                 self.take_match(report, context)?;
             }

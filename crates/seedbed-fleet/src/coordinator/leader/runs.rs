@@ -29,7 +29,6 @@ pub(super) struct Saving {
     /// The id with which the attempt is listed, if the ledger refuses its pass.
     attempt: u64,
     outcome: RunOutcome,
-    cpu: Duration,
     commands: Vec<Command>,
     /// The command that is under way.
     step: usize,
@@ -76,9 +75,8 @@ impl Leader {
         };
         let Job { sweep, run, .. } = report.job;
         let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
-        let cpu = verdict.cpu.saturating_add(verdict.shrink_cpu);
         commands.push(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
-        self.take_step(Saving { report, attempt, outcome, cpu, commands, step: 0, uploads: 1 });
+        self.take_step(Saving { report, attempt, outcome, commands, step: 0, uploads: 1 });
     }
 
     fn take_step(&mut self, saving: Saving) {
@@ -109,7 +107,7 @@ impl Leader {
 
     fn verdict_saved(
         &mut self,
-        Saving { report, attempt, outcome, cpu, .. }: Saving,
+        Saving { report, attempt, outcome, .. }: Saving,
         answer: CommandResult,
         context: Context,
     ) -> Result<(), StoreError> {
@@ -118,7 +116,7 @@ impl Leader {
             let objection =
                 found(tries(context.ledger, report.job))?.and_then(|tries| tries.admit(outcome).err());
             let reason = objection.unwrap_or(refusal.to_string());
-            let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu };
+            let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu: report.cpu };
             self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report));
             return Ok(());
         }

@@ -11,7 +11,7 @@ use seedbed_format::{Checkpoint, Digest, Evidence, LogSummary, Plan, Suite, Trac
 
 use super::{Context, Leader, LeaderEffect, LeaderEvent, SessionId, Ticket};
 use crate::ledger::simulated::State;
-use crate::ledger::{AuditFinding, Command, INLINE_BYTES_MAX, SweepId, SweepSpec};
+use crate::ledger::{Command, INLINE_BYTES_MAX, SweepId, SweepSpec};
 use crate::protocol::work::{Job, JobReport, JobResult, Join, Lease, ToWorker};
 use crate::wire::encoded_size;
 
@@ -113,7 +113,7 @@ impl Fixture {
 #[test]
 fn only_a_quorum_can_say_that_a_reports_sweep_does_not_exist() {
     let mut it = Fixture::new(1);
-    it.report(Job::audit(SweepId(1), 0), JobResult::Audited(AuditFinding::Match));
+    it.report(Job::audit(SweepId(1), 0), JobResult::matched());
     assert!(!it.has_confirmed(), "a deposed leader would have made the worker forget the report");
     it.commit_all();
     assert!(it.has_confirmed());

@@ -70,7 +70,7 @@ impl InspectedReport {
                 clip(reason, REASON_BYTES_MAX);
                 return result;
             }
-            (JobResult::Audited(AuditFinding::Match) | JobResult::Disputed(_), _) if job.is_audit() => {
+            (JobResult::Audited(AuditFinding::Match, _) | JobResult::Disputed(_), _) if job.is_audit() => {
                 return result;
             }
             (_, Inspection::Supports { build, run })
@@ -84,12 +84,7 @@ impl InspectedReport {
             }
             _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
         };
-        let usage = match result {
-            JobResult::Verdict { verdict, .. } => {
-                Usage { cpu: verdict.cpu.saturating_add(verdict.shrink_cpu), peak_memory: verdict.memory }
-            }
-            _ => Usage::default(),
-        };
+        let usage = Usage { cpu: result.cpu(), ..Usage::default() };
         JobResult::Unfinished { id: random.u64(..), reason, uses_try, usage }
     }
 }

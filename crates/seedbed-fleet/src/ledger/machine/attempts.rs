@@ -28,6 +28,9 @@ impl StateMachine<'_> {
             *tries += u32::from(attempt.uses_try);
             self.changes.put(schema::runs(id).at(attempt.run), &row);
             sweep.totals.unfinished_attempts += 1;
+            if attempt.by_audit {
+                sweep.totals.audit_cpu = sweep.totals.audit_cpu.saturating_add(attempt.cpu);
+            }
             self.update(sweep);
         }
         Ok(CommandEffect::Listed { tries: if attempt.by_audit { row.audit_tries } else { row.tries } })

@@ -3,12 +3,14 @@
 //! None of it changes a verdict. Whatever contradicts one is stored beside it as a mismatch, even after the sweep
 //! has ended, and nothing withdraws a mismatch.
 
+use std::time::Duration;
+
 use seedbed_format::{Digest, RunOutcome};
 
 use super::{QueryError, StateMachine, require_open, schema};
 use crate::ledger::{
-    Audit, AuditFinding, CommandEffect, EarlyResult, Refusal, SavedVerdict, SweepId, SweepState, SweepTotals,
-    is_repeatable,
+    Audit, AuditFinding, Command, CommandEffect, EarlyResult, Refusal, SavedVerdict, SweepId, SweepState,
+    SweepTotals, is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -31,6 +33,21 @@ impl StateMachine<'_> {
             self.audit(id, provisional_mismatch(run, worker, log_hash, difference))?;
         }
         Ok(CommandEffect::Repeat)
+    }
+
+    pub(super) fn count_audit(
+        &mut self,
+        id: SweepId,
+        cpu: Duration,
+        command: Command,
+    ) -> Result<CommandEffect, QueryError> {
+        let effect = self.execute(command)?;
+        if effect == CommandEffect::New {
+            let mut sweep = self.view().sweep(id)?;
+            sweep.totals.audit_cpu = sweep.totals.audit_cpu.saturating_add(cpu);
+            self.changes.put(schema::sweeps().at(id.0), &sweep);
+        }
+        Ok(effect)
     }
 
     pub(super) fn early_audit(

@@ -82,6 +82,7 @@ impl<'a> StateMachine<'a> {
             }
             Command::Unfinished { sweep, attempt } => self.list_unfinished(sweep, &attempt),
             Command::Audit { sweep, audit } => self.audit(sweep, audit),
+            Command::Costing(sweep, cpu, command) => self.count_audit(sweep, cpu, *command),
             Command::Alarm { sweep, run, raised } => self.alarm(sweep, run, raised),
             Command::WhileOpen(sweep, command) => {
                 require_open(&self.view().sweep(sweep)?)?;

@@ -770,3 +770,11 @@ fn joined_files_share_their_parts_until_the_last_of_them_goes() {
     ledger.collect_garbage(Duration::ZERO);
     assert_eq!(ledger.rows.range(vec![tag::FILE]..).count(), 0);
 }
+
+#[test]
+fn an_audits_cost_counts_once_even_if_it_ends_its_sweep() {
+    let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
+    let matched = || Command::Costing(SWEEP, HOUR, audit(0, AuditFinding::Match).into());
+    assert_eq!(ledger.apply_all([pass(0), matched(), matched()]), [Ok(New), Ok(New), Ok(Repeat)]);
+    assert_eq!((ledger.sweep().state, ledger.sweep().totals.audit_cpu), (SweepState::Finished, HOUR));
+}

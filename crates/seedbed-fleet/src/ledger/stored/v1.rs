@@ -70,7 +70,7 @@ frozen!(ledger::SweepTotals {
     audit_mismatches: u64,
     audits_abandoned: u64,
     trace_bytes: u64,
-} with verdict_bytes, not_started);
+} with verdict_bytes, not_started, audit_cpu);
 
 record!(Plan, Plan);
 

@@ -140,6 +140,7 @@ fn assert_holds_history(view: &LedgerView, id: SweepId) -> Result<(), QueryError
     let sweep = view.sweep(id)?;
     let totals = SweepTotals {
         not_started: 0,
+        audit_cpu: Duration::ZERO,
         verdict_bytes: 0,
         planned: RUNS,
         pass: 6,

@@ -8,7 +8,7 @@ use seedbed_runner::FailureAlarm;
 
 use super::{Context, Fixture, Leader, LeaderEvent, SESSION, SessionId};
 use crate::dispatch::TICK;
-use crate::ledger::{AuditFinding, SweepId, SweepSpec, SweepState, UnfinishedAttempt};
+use crate::ledger::{SweepId, SweepSpec, SweepState, UnfinishedAttempt};
 use crate::protocol::work::{Alarm, AuditStage, JobReport, JobResult, Lease, ToWorker};
 
 const SWEEP: SweepId = SweepId(1);
@@ -71,7 +71,7 @@ impl Fixture {
         let began = self.now;
         while self.ledger.view().sweep(SWEEP).unwrap().state == SweepState::Open {
             let (audit, _) = self.next_lease();
-            self.report(audit.job, JobResult::Audited(AuditFinding::Match));
+            self.report(audit.job, JobResult::matched());
             self.commit_all();
         }
         let totals = self.ledger.view().sweep(SWEEP).unwrap().totals;

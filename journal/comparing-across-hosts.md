@@ -45,7 +45,5 @@ came out, some only after 9,000 runs. These could have mattered to a program:
 | `SO_BROADCAST` switched off after `connect` | It depends on the same cache. The model always checks |
 | `SO_REUSEADDR` or `SO_REUSEPORT` changed on a bound TCP socket | Linux keeps a summary for the port that goes stale |
 | Which socket of several with `SO_REUSEPORT` gets a datagram | Linux hashes with a secret |
-| A mapped address on a socket for IPv6 only | The model lets it stand in for the IPv6 address that a node lacks |
 | A dial from a group's address, and joining with both a foreign address and an index | No program means either |
-| Changing `IPV6_V6ONLY` on a socket that has an address but no port | The same |
 | Full receive buffers | What a packet is charged depends on the driver |

@@ -1,6 +1,6 @@
 //! What a kernel knows from its start.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use seedbed_format::NodeId;
 use seedbed_sim::SplitMix64;
@@ -14,10 +14,13 @@ pub struct Setup {
     pub node: Option<NodeId>,
     /// Which boot of the node this is, from 1.
     pub boot: u32,
-    /// Where peers look for this boot. The node owns every port of the IP address.
+    /// Where peers look for this boot. The node owns every port of the IP address. If that is of IPv6, and
+    /// not mapped, the node has no IPv4.
     pub address: SocketAddr,
-    /// The length of the prefix of the subnet that the address is in.
+    /// The length of the prefix of its IPv4 subnet.
     pub prefix: u8,
+    /// Its IPv6 address, in a /64. Its link-local address has the same lower half.
+    pub ipv6: Option<Ipv6Addr>,
     /// The kind of code that makes the calls.
     pub role: Role,
 }

@@ -9,8 +9,7 @@ use std::time::Duration;
 use seedbed_format::log::Executed;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy,
-    Trace, Verdict,
+    Attempt, Choices, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
 };
 
 use crate::confirm::Confirmed;
@@ -105,14 +104,6 @@ impl Runner {
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.execute(On::First, &attempt, &mut drop)?;
         let cpu = self.usage.cpu;
-        // Another try would miss the same traffic, and would lose its counts.
-        if let Conclusion::Unfinished(why) = &ending.conclusion
-            && ending.unheard.iter().any(|unheard| unheard.missed_by.is_some())
-        {
-            let trace = self.trace(run, Evidence::Inconclusive(vec![why.clone()]));
-            let trace = Trace { extent: Extent::CutShort(why.clone()), ..trace };
-            return Ok(self.judged(trace, ending, cpu));
-        }
         let ending = decided(ending)?;
 
         let evidence = match ending.conclusion.failure() {

@@ -10,6 +10,18 @@ pub(crate) fn unmapped(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
+/// Whether the address is of IPv6, and not a mapped one.
+#[inline]
+pub(crate) fn is_ipv6(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_ipv6()
+}
+
+/// Whether the address means something only to its owner's neighbours.
+#[inline]
+pub(crate) fn is_link_local(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V6(address) if address.ip().is_unicast_link_local())
+}
+
 /// The address in its IPv6 form.
 pub(crate) fn mapped(address: SocketAddr) -> SocketAddr {
     match address {

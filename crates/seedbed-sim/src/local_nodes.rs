@@ -7,7 +7,7 @@ use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::streams::SharedStack;
 use crate::turn::{Effects, Nodes, Turn};
-use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup, Uncarried};
+use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
 use std::time::Duration;
@@ -168,10 +168,6 @@ impl Nodes for LocalNodes {
 
     fn live_bytes(&self, node: NodeId) -> usize {
         self.nodes[node.index()].hosted.as_ref().map_or(0, |hosted| hosted.live_bytes())
-    }
-
-    fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool {
-        self.nodes[node.index()].hosted.as_ref().is_some_and(|hosted| hosted.would_receive(traffic))
     }
 
     fn update_disk(&mut self, node: NodeId, update: DiskUpdate) {

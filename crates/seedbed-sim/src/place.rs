@@ -5,7 +5,7 @@
 
 use seedbed_format::NodeId;
 use std::fmt;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 /// Where a node is on the network, which decides its address and its neighbours. See
 /// [`Sim::set_place`](crate::Sim::set_place).
@@ -31,6 +31,56 @@ pub enum Place {
     /// Node `256h + l` is at `127.1.h.l`, and its NAT at `127.251.h.l`. Much production code exempts or ignores such
     /// peers. A run has all its nodes here, or none.
     Loopback,
+}
+
+/// The versions of IP that a node has addresses and routes for. See [`Sim::set_families`](crate::Sim::set_families).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Families {
+    /// IPv4 alone.
+    V4,
+    /// IPv6 alone.
+    V6,
+    /// Both.
+    #[default]
+    Both,
+}
+
+impl Families {
+    /// Whether they include this address's. A mapped one is of IPv4.
+    #[inline]
+    pub(crate) fn include(self, ip: IpAddr) -> bool {
+        self != if ip.to_canonical().is_ipv4() { Self::V6 } else { Self::V4 }
+    }
+}
+
+/// The IPv6 address that goes with one of IPv4. It ends in that, so the two move and change hands together, and only
+/// IPv4 needs tables. Neighbours share a /64.
+pub(crate) fn ipv6_for(ip: Ipv4Addr) -> Ipv6Addr {
+    let network = match ip.octets() {
+        [10, ..] => 0xfd5e_edbe_d000 << 16,
+        [172, 16..32, ..] => 0x3000 << 48 | u64::from(ip.to_bits() >> 16) << 32,
+        _ => 0x3000 << 48 | u64::from(ip.to_bits() >> 8) << 24,
+    };
+    Ipv6Addr::from_bits(u128::from(network) << 64 | u128::from(ip.to_bits()))
+}
+
+/// The IPv4 address that this is, or goes with. A link-local address has the same lower half as the node's other one.
+#[inline]
+pub(crate) fn ipv4_of(ip: IpAddr) -> Option<Ipv4Addr> {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => Some(ip),
+        IpAddr::V6(ip) => {
+            let end = Ipv4Addr::from_bits(ip.to_bits() as u32);
+            let is_given = ip == ipv6_for(end) || ip.to_bits() >> 32 == 0xfe80 << 80;
+            (is_given && !is_of_a_nat(end)).then_some(end)
+        }
+    }
+}
+
+/// Whether this address is kept for a NAT. None has one of IPv6.
+#[inline]
+pub(crate) fn is_of_a_nat(ip: Ipv4Addr) -> bool {
+    matches!(Origin::of(ip), Some(Origin::OwnNat { .. } | Origin::HomeNat(_)))
 }
 
 const FIRST_PORT: u16 = 9000;
@@ -122,8 +172,7 @@ impl Place {
     /// The node for which, or for whose NAT, an address was made, if the address alone tells. That of a subnet's or a
     /// home's member does not. Outside a node, prefer [`View::node_at`](crate::View::node_at), which always knows.
     pub fn likely_owner(ip: IpAddr) -> Option<NodeId> {
-        let IpAddr::V4(ip) = ip.to_canonical() else { return None };
-        match Origin::of(ip)? {
+        match Origin::of(ipv4_of(ip)?)? {
             Origin::Node { node, .. } | Origin::OwnNat { node, .. } => Some(node),
             Origin::HomeNat(_) => None,
         }

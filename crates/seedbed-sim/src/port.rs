@@ -1,23 +1,23 @@
 //! The simulated driver. It notes what a node does as [`Effects`], which the world applies after the turn.
 
+use crate::PointCounts;
 use crate::dice::mix;
 use crate::disk::{Files, SyncScope};
 use crate::memo::Memo;
 use crate::streams::{SharedStack, Stack};
 use crate::turn::{Boot, Effect, Effects, Send, StallReport};
-use crate::{PointCounts, Uncarried};
 use seedbed_format::schedule::{SendError, Stall};
 use seedbed_format::{EventId, Exit, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
 use serde::{Deserialize, Serialize};
 use std::fmt::{Display, Write};
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 /// The [`Driver`] that a [`Process`](crate::Process) gets for one input. Only plain data passes through it.
 /// It is a node's connection to the simulator, and has nothing to do with a UDP port.
 pub trait Port: Driver {
-    /// Sends from another port of the node's address, or from its mapped IPv6 form. A sender that `wants_errors` gets
+    /// Sends from any port of one of the node's addresses, which may be mapped. A sender that `wants_errors` gets
     /// [`Input::PortClosed`](crate::Input::PortClosed) if the receiver refuses the datagram.
     fn send_from(
         &mut self,
@@ -31,8 +31,11 @@ pub trait Port: Driver {
     /// The length of the prefix that the node's address shares with its subnet.
     fn prefix(&self) -> u8;
 
-    /// Reports traffic that Linux would have sent.
-    fn report_uncarried(&mut self, traffic: Uncarried);
+    /// The node's IPv6 address, if it has one.
+    fn ipv6(&self) -> Option<Ipv6Addr>;
+
+    /// Reports traffic that was meant for another machine, and cannot leave this one.
+    fn report_stray(&mut self, to: SocketAddr);
 
     /// The TCP of the node's machine, for the model of Linux.
     #[doc(hidden)]
@@ -148,8 +151,13 @@ impl Port for TurnPort<'_> {
         self.boot.prefix
     }
 
-    fn report_uncarried(&mut self, traffic: Uncarried) {
-        self.effects.list.push(Effect::Uncarried(traffic));
+    fn ipv6(&self) -> Option<Ipv6Addr> {
+        let ipv4 = crate::place::ipv4_of(self.boot.address.ip())?;
+        (self.boot.families != crate::Families::V4).then(|| crate::place::ipv6_for(ipv4))
+    }
+
+    fn report_stray(&mut self, to: SocketAddr) {
+        self.effects.list.push(Effect::Stray(to));
     }
 
     fn stack(&mut self) -> SharedStack {
@@ -188,7 +196,7 @@ impl Port for TurnPort<'_> {
                 Effect::SetTimer { .. }
                     | Effect::CancelTimer(_)
                     | Effect::Stall(_)
-                    | Effect::Uncarried(_)
+                    | Effect::Stray(_)
                     | Effect::UnknownName(_)
             )
         };

@@ -9,7 +9,7 @@ use crate::bytes::{Bytes, Span};
 use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
 use crate::prefetch::Depth;
 use crate::streams::SharedStack;
-use crate::{Conditions, Host, Input, PointCounts, Program, Setup, Uncarried};
+use crate::{Conditions, Host, Input, PointCounts, Program, Setup};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{EventId, Exit, Failure, Label, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ pub(crate) struct Boot {
     pub address: SocketAddr,
     /// The length of its subnet's prefix.
     pub prefix: u8,
+    pub families: crate::Families,
 }
 
 /// Something that a node did. Its spans lie in [`Effects::bytes`].
@@ -74,7 +75,7 @@ pub(crate) enum Effect {
         value_type: Span,
     },
     Stall(StallReport),
-    Uncarried(Uncarried),
+    Stray(SocketAddr),
     UnknownName(Span),
     /// The oldest thing that a call has staged in the machine's TCP.
     Staged,
@@ -167,9 +168,6 @@ pub(crate) trait Nodes {
     /// The bytes that the node's present boot has allocated and not freed.
     fn live_bytes(&self, node: NodeId) -> usize;
 
-    /// Whether a socket of the node's present boot would take this traffic, if the network carried it.
-    fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool;
-
     /// A line for each thread of the node's present boot. There are none unless they would help to explain a failure.
     fn describe_threads(&mut self, node: NodeId) -> Vec<String>;
 
@@ -239,10 +237,6 @@ mod tests {
 
         fn crash(&mut self, node: NodeId) {
             self.0.crash(node);
-        }
-
-        fn would_receive(&self, node: NodeId, traffic: Uncarried) -> bool {
-            self.0.would_receive(node, traffic)
         }
 
         fn live_bytes(&self, node: NodeId) -> usize {

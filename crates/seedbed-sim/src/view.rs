@@ -131,11 +131,22 @@ impl<'a> View<'a> {
 
     /// Where its peers reach the node, or will when it boots. Nodes that are left out, or are yet to be declared, have
     /// addresses too. Nodes are numbered in the order of their declaration, from [`Sim::next_node`](crate::Sim::next_node) on.
+    /// The address is of IPv4, unless the node has only IPv6.
     pub fn address(self, node: NodeId) -> SocketAddr {
         address::unmapped(self.0.routes.address(node))
     }
 
-    /// The node that has or had this address.
+    /// The same for IPv6. It leads nowhere if the node lacks that [family](Self::families).
+    pub fn address_v6(self, node: NodeId) -> SocketAddr {
+        self.0.routes.address_v6(node)
+    }
+
+    /// The versions of IP that the node has.
+    pub fn families(self, node: NodeId) -> crate::Families {
+        self.0.routes.families(node)
+    }
+
+    /// The node that has or had this address, of either family.
     pub fn node_at(self, address: SocketAddr) -> Option<NodeId> {
         self.0.routes.owner(address)
     }

@@ -58,8 +58,8 @@ pub use seedbed_host::{
 pub use seedbed_node::{Context, Kind, Message, Node, TimerId, VirtualTime, kinds, micros, millis, secs};
 // Writing a scenario.
 pub use seedbed_sim::{
-    Action, Bounds, Dice, DiskFault, Exit, Faults, Gate, Group, Launch, LinkQuality, Links, Outcome,
-    Parameter, Place, Setup, Signal, Sim, Stopped, View, Wait, Watch, Window,
+    Action, Bounds, Dice, DiskFault, Exit, Families, Faults, Gate, Group, Launch, LinkQuality, Links,
+    Outcome, Parameter, Place, Setup, Signal, Sim, Stopped, View, Wait, Watch, Window,
 };
 // A hostile network and unreliable machines.
 pub use seedbed_sim::{Damage, Forgery, Impairment, MachineChange, Nat, NatKind, Redeployment, SendError};
@@ -162,7 +162,7 @@ pub use seedbed_macros::test;
 /// Import this, not `seedbed::*`, whose `test` would clash with the language's own.
 pub mod prelude {
     pub use crate::{
-        Condition, Context, Faults, Label, Node, NodeId, Outcome, Packets, Place, Sim, VirtualTime, agreed,
-        delivered, event, kinds, micros, millis, packet, published, secs, sent, state,
+        Condition, Context, Families, Faults, Label, Node, NodeId, Outcome, Packets, Place, Sim, VirtualTime,
+        agreed, delivered, event, kinds, micros, millis, packet, published, secs, sent, state,
     };
 }

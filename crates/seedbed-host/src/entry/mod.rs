@@ -166,7 +166,7 @@ fn pass_on_traffic() {
             }
             Traffic::Staged => with_port(|_, port| port.report_staged()),
             Traffic::Received { source, ref payload } => classifier::received(source, payload),
-            Traffic::Uncarried(traffic) => with_port(|_, port| port.report_uncarried(traffic)),
+            Traffic::Stray(to) => with_port(|_, port| port.report_stray(to)),
         }
     }
 }

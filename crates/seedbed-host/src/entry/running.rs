@@ -32,7 +32,8 @@ pub(crate) fn start_scenario(seed: u64) {
 /// A kernel such as the scenario has, with no disk and no network.
 pub(crate) fn kernel_of_no_node(seed: u64) -> RefCell<Kernel> {
     let address = (Ipv4Addr::LOCALHOST, 0).into();
-    Kernel::new(Setup { seed, node: None, boot: 0, address, prefix: 8, role: Role::Scenario }).into()
+    Kernel::new(Setup { seed, node: None, boot: 0, address, prefix: 8, ipv6: None, role: Role::Scenario })
+        .into()
 }
 
 /// Runs `code`, whose calls go to a kernel that is no node's.

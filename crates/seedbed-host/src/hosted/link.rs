@@ -43,10 +43,15 @@ impl<T: Linked> Link<T> {
         Self(PhantomData)
     }
 
-    /// Where peers look for this boot of the node. It owns every port of that IP address, in its
-    /// IPv4 and its mapped IPv6 form.
+    /// Where peers look for this boot of the node. It owns every port of that IP address, which is of IPv4 unless
+    /// the node has only IPv6.
     pub fn address(self) -> SocketAddr {
         with_port(|_, port| port.address())
+    }
+
+    /// The same for IPv6, if the node has that.
+    pub fn address_v6(self) -> Option<SocketAddr> {
+        with_port(|_, port| Some((port.ipv6()?, port.address().port()).into()))
     }
 
     /// The virtual time.

@@ -10,7 +10,7 @@ use std::mem::ManuallyDrop;
 use seedbed_format::{Failure, NodeId, Signal, VirtualTime};
 use seedbed_kernel::{Kernel, Role, Setup};
 use seedbed_sim::prefetch::{Depth, prefetch};
-use seedbed_sim::{Activation, HostedBoot, Input, Offer, Port, Process, Program, Uncarried};
+use seedbed_sim::{Activation, HostedBoot, Input, Offer, Port, Process, Program};
 
 use super::boundary::Boundary;
 use super::current;
@@ -82,8 +82,9 @@ impl HostedBoot for SealedBoot {
     ) -> Result<(), Box<Failure>> {
         let kernel = self.kernel.get_or_insert_with(|| {
             let (seed, node, boot) = (current::SEED.get(), Some(activation.node), activation.boot);
-            let (address, prefix) = (port.address(), port.prefix());
-            let mut kernel = Kernel::new(Setup { seed, node, boot, address, prefix, role: Role::Handlers });
+            let (address, prefix, ipv6) = (port.address(), port.prefix(), port.ipv6());
+            let mut kernel =
+                Kernel::new(Setup { seed, node, boot, address, prefix, ipv6, role: Role::Handlers });
             kernel.advance(LAST_READINGS.borrow().get(&activation.node).copied().unwrap_or_default());
             Box::new(kernel.into())
         });
@@ -140,10 +141,6 @@ impl HostedBoot for SealedBoot {
                 }
             }
         }
-    }
-
-    fn would_receive(&self, traffic: Uncarried) -> bool {
-        self.kernel().is_some_and(|kernel| kernel.would_receive(traffic))
     }
 
     fn would_die_of(&self, signal: Signal) -> bool {

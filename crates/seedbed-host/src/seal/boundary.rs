@@ -14,7 +14,6 @@ use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transpo
 use seedbed_sim::Conditions;
 use seedbed_sim::PointCounts;
 use seedbed_sim::Port;
-use seedbed_sim::Uncarried;
 use seedbed_sim::disk::Files;
 use seedbed_sim::streams::SharedStack;
 
@@ -43,6 +42,10 @@ impl Port for Boundary<'_> {
         self.0.prefix()
     }
 
+    fn ipv6(&self) -> Option<std::net::Ipv6Addr> {
+        self.0.ipv6()
+    }
+
     fn may_exit(&self) -> bool {
         self.0.may_exit()
     }
@@ -53,7 +56,7 @@ impl Port for Boundary<'_> {
 
     forward! {
         fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
-        fn report_uncarried(&mut self, traffic: Uncarried);
+        fn report_stray(&mut self, to: SocketAddr);
         fn report_unknown_name(&mut self, name: &str);
         fn stack(&mut self) -> SharedStack;
         fn report_staged(&mut self);

@@ -45,7 +45,7 @@ impl Interface {
 
     /// The broadcast address that it has been given.
     pub fn broadcast(&self, network: &Network) -> Option<Ip> {
-        network.ethernet.broadcast().filter(|_| self.device == Device::Ethernet)
+        network.ethernet?.broadcast().filter(|_| self.device == Device::Ethernet)
     }
 }
 
@@ -65,18 +65,20 @@ pub(crate) fn control(
 ) -> Option<Outcome> {
     /// Where the value follows the name.
     const VALUE: u64 = libc::IFNAMSIZ as u64;
-    let describe: fn(&Interface, &Network) -> Vec<u8> = match request {
-        libc::SIOCGIFNAME => |it, _| it.name.into(),
-        libc::SIOCGIFINDEX => |it, _| bytes_of(&it.device.index()).into(),
-        libc::SIOCGIFFLAGS => |it, _| bytes_of(&(it.flags as u16)).into(),
-        libc::SIOCGIFMTU => |it, _| bytes_of(&(it.device.mtu() as i32)).into(),
-        libc::SIOCGIFHWADDR => |it, _| [bytes_of(&it.hardware_type), &it.hardware_address].concat(),
+    let describe: fn(&Interface, &Network) -> Option<Vec<u8>> = match request {
+        libc::SIOCGIFNAME => |it, _| Some(it.name.into()),
+        libc::SIOCGIFINDEX => |it, _| Some(bytes_of(&it.device.index()).into()),
+        libc::SIOCGIFFLAGS => |it, _| Some(bytes_of(&(it.flags as u16)).into()),
+        libc::SIOCGIFMTU => |it, _| Some(bytes_of(&(it.device.mtu() as i32)).into()),
+        libc::SIOCGIFHWADDR => |it, _| Some([bytes_of(&it.hardware_type), &it.hardware_address].concat()),
         libc::SIOCGIFADDR | libc::SIOCGIFNETMASK | libc::SIOCGIFBRDADDR if !is_v4 => {
             return Some(Err(Errno::ENOTTY.into()));
         }
-        libc::SIOCGIFADDR => |it, network| socket_address(network.subnet(it.device).own),
-        libc::SIOCGIFNETMASK => |it, network| socket_address(network.subnet(it.device).mask()),
-        libc::SIOCGIFBRDADDR => |it, network| socket_address(it.broadcast(network).unwrap_or(Ip::ANY_V4)),
+        libc::SIOCGIFADDR => |it, network| Some(socket_address(network.subnet(it.device)?.own)),
+        libc::SIOCGIFNETMASK => |it, network| Some(socket_address(network.subnet(it.device)?.mask())),
+        libc::SIOCGIFBRDADDR => |it, network| {
+            network.subnet(it.device).map(|_| socket_address(it.broadcast(network).unwrap_or(Ip::ANY_V4)))
+        },
         _ => return None,
     };
     let is_meant = |interface: &Interface| match request {
@@ -85,6 +87,8 @@ pub(crate) fn control(
     };
     let found = Interface::all(network).into_iter().find(is_meant).ok_or(Errno::ENODEV);
     let place = if request == libc::SIOCGIFNAME { at } else { at + VALUE };
-    let stored = found.and_then(|interface| memory.write(place, &describe(&interface, network)));
+    let stored = found.and_then(|interface| {
+        memory.write(place, &describe(&interface, network).ok_or(Errno::EADDRNOTAVAIL)?)
+    });
     Some(stored.map(|()| 0).map_err(Into::into))
 }

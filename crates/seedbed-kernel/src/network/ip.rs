@@ -54,7 +54,24 @@ impl Ip {
 
     /// Whether it is a group that every interface is in.
     pub fn is_all_hosts(self) -> bool {
-        self == Self::v4(Ipv4Addr::new(224, 0, 0, 1)) || self == Self(0xff02 << 112 | 1)
+        self == Self::v4(Ipv4Addr::new(224, 0, 0, 1))
+            || self == Self(0xff02 << 112 | 1)
+            || self == Self(0xff01 << 112 | 1)
+    }
+
+    /// How far a group of IPv6 reaches: 1 is its interface, and 2 its link.
+    pub fn group_scope(self) -> Option<u8> {
+        (self.0 >> 120 == 0xff).then_some((self.0 >> 112) as u8 & 0xf)
+    }
+
+    /// Whether it is of IPv6, and means something only together with an interface.
+    pub fn needs_scope(self) -> bool {
+        self.to_v6().is_unicast_link_local() || matches!(self.group_scope(), Some(1 | 2))
+    }
+
+    /// The link-local address that has the same lower half.
+    pub fn link_local(self) -> Self {
+        Self(0xfe80 << 112 | self.0 & u128::from(u64::MAX))
     }
 }
 
@@ -67,7 +84,7 @@ impl From<IpAddr> for Ip {
     }
 }
 
-/// An address of IPv4 that an interface has, and the length of its subnet's prefix.
+/// An address that an interface has, and the length of its subnet's prefix.
 #[derive(Clone, Copy)]
 pub(crate) struct Subnet {
     pub own: Ip,
@@ -77,7 +94,7 @@ pub(crate) struct Subnet {
 impl Subnet {
     /// The bits in which the subnet's addresses differ.
     fn host_bits(self) -> u128 {
-        u128::from(u32::MAX) >> self.prefix
+        (if self.own.is_v4() { u32::MAX.into() } else { u128::MAX }) >> self.prefix
     }
 
     pub fn contains(self, ip: Ip) -> bool {
@@ -88,6 +105,7 @@ impl Subnet {
         Ip(self.own.0 & !self.host_bits())
     }
 
+    /// Only IPv4 has this, and the two that follow.
     pub fn mask(self) -> Ip {
         Ip(Ip::BROADCAST.0 & !self.host_bits())
     }

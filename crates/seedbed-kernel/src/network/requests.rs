@@ -7,7 +7,7 @@ use libc::*;
 use syscalls::Errno;
 
 use super::interfaces::Interface;
-use super::ip::Ip;
+use super::ip::{Ip, Subnet};
 use super::routes::{Device, Network};
 use crate::calls::{Outcome, Stop, refuse};
 use crate::constants::{Names, name_in};
@@ -193,8 +193,13 @@ fn link(interface: &Interface) -> Vec<u8> {
 /// A `struct ifaddrmsg` and its attributes for each address, with those of IPv4 first.
 fn addresses(network: &Network) -> Vec<Vec<u8>> {
     let describe = |interface: &Interface, address: IpAddr, prefix: u8| {
-        let scope = if interface.device == Device::Loopback { RT_SCOPE_HOST } else { RT_SCOPE_UNIVERSE };
-        let header = [family(address), prefix, IFA_F_PERMANENT as u8, scope];
+        let (scope, flags) = match address {
+            _ if interface.device == Device::Loopback => (RT_SCOPE_HOST, 0),
+            IpAddr::V4(_) => (RT_SCOPE_UNIVERSE, 0),
+            IpAddr::V6(ip) if ip.is_unicast_link_local() => (RT_SCOPE_LINK, IFA_F_NODAD),
+            IpAddr::V6(_) => (RT_SCOPE_UNIVERSE, IFA_F_NODAD),
+        };
+        let header = [family(address), prefix, (IFA_F_PERMANENT | flags) as u8, scope];
         let mut body = [&header, bytes_of(&interface.device.index())].concat();
         body.extend(address_attribute(IFA_ADDRESS, Some(address)));
         if address.is_ipv4() {
@@ -205,15 +210,15 @@ fn addresses(network: &Network) -> Vec<Vec<u8>> {
         body
     };
     let [loopback, ethernet] = &Interface::all(network);
-    let (own, prefix) = (network.own(), network.ethernet.prefix);
     let mut bodies = vec![
         describe(loopback, Ip::LOCALHOST_V4.unmapped(), network.loopback.prefix),
         describe(loopback, Ip::LOCALHOST_V6.unmapped(), 128),
-        match network.is_mapped {
-            true => describe(ethernet, own.to_v6().into(), 96 + prefix),
-            false => describe(ethernet, own.unmapped(), prefix),
-        },
     ];
+    bodies.extend(network.subnets_v6().map(|it| describe(ethernet, it.own.unmapped(), it.prefix)));
+    bodies.extend(network.ethernet.map(|Subnet { own, prefix }| match network.is_mapped {
+        true => describe(ethernet, own.to_v6().into(), 96 + prefix),
+        false => describe(ethernet, own.unmapped(), prefix),
+    }));
     bodies.sort_by_key(|body| body[0]);
     bodies
 }
@@ -252,47 +257,64 @@ impl Entry {
     }
 }
 
-/// The main table, with the default route and the subnet's, and then the local one.
+/// For each version of IP, the main table, with the default route and the subnets', and then the local one.
 fn routes(network: &Network) -> Vec<Vec<u8>> {
-    let subnet = Entry {
-        destination: network.ethernet.first(),
-        prefix: network.ethernet.prefix,
+    routes_v4(network).into_iter().chain(routes_v6(network)).map(Entry::encode).collect()
+}
+
+/// The main table's entry for a subnet of `eth0`.
+fn on_link(subnet: Subnet) -> Entry {
+    Entry {
+        destination: subnet.first(),
+        prefix: subnet.prefix,
         table: RT_TABLE_MAIN,
         protocol: RTPROT_KERNEL,
-        scope: RT_SCOPE_LINK,
+        scope: if subnet.own.is_v4() { RT_SCOPE_LINK } else { RT_SCOPE_UNIVERSE },
         kind: RTN_UNICAST,
         device: Device::Ethernet,
-        source: Some(network.own()),
+        source: Some(subnet.own).filter(|own| own.is_v4()),
         gateway: None,
         flags: 0,
-    };
-    let default = Entry {
-        prefix: 0,
-        protocol: RTPROT_BOOT,
-        scope: if network.gateway.is_some() { RT_SCOPE_UNIVERSE } else { RT_SCOPE_LINK },
-        gateway: network.gateway,
-        ..subnet
-    };
-    let local = |device, destination, prefix, kind| {
+    }
+}
+
+fn routes_v4(network: &Network) -> Vec<Entry> {
+    let local = |subnet, device, destination, prefix, kind| {
         let scope = if kind == RTN_LOCAL { RT_SCOPE_HOST } else { RT_SCOPE_LINK };
-        let source = Some(network.subnet(device).own);
-        Entry { destination, prefix, table: RT_TABLE_LOCAL, scope, kind, device, source, ..subnet }
+        Entry { destination, prefix, table: RT_TABLE_LOCAL, scope, kind, device, ..on_link(subnet) }
     };
-    let addresses = |device| {
-        let subnet = network.subnet(device);
-        let broadcast = subnet.broadcast().map(|broadcast| local(device, broadcast, 32, RTN_BROADCAST));
-        [local(device, subnet.own, 32, RTN_LOCAL)].into_iter().chain(broadcast)
+    let addresses = |subnet: Subnet, device| {
+        let broadcast =
+            subnet.broadcast().map(|broadcast| local(subnet, device, broadcast, 32, RTN_BROADCAST));
+        [local(subnet, device, subnet.own, 32, RTN_LOCAL)].into_iter().chain(broadcast)
     };
-    let loopback = local(Device::Loopback, network.loopback.first(), network.loopback.prefix, RTN_LOCAL);
-    let loopback_v6 = Entry {
-        destination: Ip::LOCALHOST_V6,
+    let (mut entries, &Network { loopback, gateway, .. }) = (Vec::new(), network);
+    if let Some(subnet) = network.ethernet {
+        let scope = if gateway.is_some() { RT_SCOPE_UNIVERSE } else { RT_SCOPE_LINK };
+        let default = Entry { prefix: 0, protocol: RTPROT_BOOT, scope, gateway, ..on_link(subnet) };
+        entries.extend([default, on_link(subnet)].into_iter().chain(addresses(subnet, Device::Ethernet)));
+    }
+    entries.push(local(loopback, Device::Loopback, loopback.first(), loopback.prefix, RTN_LOCAL));
+    entries.extend(addresses(loopback, Device::Loopback));
+    entries
+}
+
+fn routes_v6(network: &Network) -> Vec<Entry> {
+    let everywhere = on_link(Subnet { own: Ip::ANY_V6, prefix: 0 });
+    let default = Entry { protocol: RTPROT_BOOT, gateway: network.gateway_for(Ip::ANY_V6), ..everywhere };
+    let local = |destination, device| Entry {
+        destination,
         prefix: 128,
-        scope: RT_SCOPE_UNIVERSE,
-        source: None,
-        ..loopback
+        table: RT_TABLE_LOCAL,
+        kind: RTN_LOCAL,
+        device,
+        ..everywhere
     };
-    let entries = [default, subnet].into_iter().chain(addresses(Device::Ethernet)).chain([loopback]);
-    entries.chain(addresses(Device::Loopback)).chain([loopback_v6]).map(Entry::encode).collect()
+    let mut entries =
+        Vec::from_iter(network.subnets_v6().map(on_link).chain(network.own_v6.map(|_| default)));
+    entries.push(local(Ip::LOCALHOST_V6, Device::Loopback));
+    entries.extend(network.subnets_v6().map(|subnet| local(subnet.own, Device::Ethernet)));
+    entries
 }
 
 /// The rules that every machine has, each of which looks in one table. A `struct fib_rule_hdr` starts each.
@@ -330,16 +352,18 @@ fn route_to(network: &Network, request: &[u8]) -> Result<Vec<u8>, Errno> {
         _ if to.is_multicast() => (RTN_MULTICAST, RTF_MULTICAST),
         _ => (RTN_UNICAST, 0),
     };
+    let gateway = network.gateway_for(to).filter(|_| kind == RTN_UNICAST);
+    let protocol_v6 = if gateway.is_some() { RTPROT_BOOT } else { RTPROT_KERNEL };
     let entry = Entry {
         destination: asked,
         prefix: if to.is_v4() { 32 } else { 128 },
-        table: if to.is_v4() { RT_TABLE_MAIN } else { RT_TABLE_LOCAL },
-        protocol: if to.is_v4() { RTPROT_UNSPEC } else { RTPROT_KERNEL },
+        table: if to.is_v4() || kind == RTN_UNICAST { RT_TABLE_MAIN } else { RT_TABLE_LOCAL },
+        protocol: if to.is_v4() { RTPROT_UNSPEC } else { protocol_v6 },
         scope: RT_SCOPE_UNIVERSE,
         kind,
         device: if kind == RTN_LOCAL { Device::Loopback } else { route.device },
         source: Some(route.source),
-        gateway: network.gateway.filter(|_| kind == RTN_UNICAST && !network.ethernet.contains(to)),
+        gateway,
         flags: if to.is_v4() { RTM_F_CLONED | flags } else { 0 },
     };
     let mut answer = entry.encode();

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use syscalls::Errno;
 
 use crate::Memory;
-use crate::network::Ip;
+use crate::network::{Device, Ip};
 
 /// The size of `struct sockaddr_storage`.
 const NAME_MAX: usize = 128;
@@ -62,12 +62,18 @@ impl Name {
         name
     }
 
-    /// A `sockaddr_in6` or a `sockaddr_in`.
+    /// A `sockaddr_in6` or a `sockaddr_in`. If its address needs a scope, that is `eth0`.
     pub(super) fn of(endpoint: Endpoint, as_v6: bool) -> Self {
+        Self::on(Some(Device::Ethernet), endpoint, as_v6)
+    }
+
+    /// The same with any scope.
+    pub(super) fn on(device: Option<Device>, endpoint: Endpoint, as_v6: bool) -> Self {
         let mut name =
             Self::new(if as_v6 { libc::AF_INET6 } else { libc::AF_INET }, &endpoint.port.to_be_bytes());
         if as_v6 {
             name.bytes[8..24].copy_from_slice(&endpoint.ip.to_v6().octets());
+            name.bytes[24] = device.filter(|_| endpoint.ip.needs_scope()).map_or(0, |device| device as u8);
             name.length = V6_LENGTH;
         } else {
             name.bytes[4..8].copy_from_slice(&endpoint.ip.to_v4().octets());
@@ -119,6 +125,11 @@ impl Name {
     pub(super) fn endpoint_to_bind(&self, as_v6: bool) -> Result<Endpoint, Errno> {
         let is_bare_wildcard = !as_v6 && self.family() == libc::AF_UNSPEC && self.field(4) == [0; 4];
         if is_bare_wildcard { self.with_family(libc::AF_INET).endpoint(false) } else { self.endpoint(as_v6) }
+    }
+
+    /// The index of the interface that it gives for its address `ip`. It is zero if there is none, or none is needed.
+    pub(super) fn scope_for(&self, ip: Ip) -> i32 {
+        if ip.needs_scope() && self.length >= V6_LENGTH { i32::from_ne_bytes(self.field(24)) } else { 0 }
     }
 
     pub(super) fn with_family(&self, family: i32) -> Self {

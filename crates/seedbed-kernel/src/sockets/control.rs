@@ -58,6 +58,7 @@ pub(super) struct Settings {
     pub source: Option<Ip>,
     /// The index of the interface that it must leave by, or zero.
     pub interface: i32,
+    pub has_packet_info: bool,
     pub class: u8,
     pub hops: u8,
     /// The length of the datagrams that the payload is to be split into, or zero.
@@ -72,12 +73,14 @@ impl Settings {
             true => {
                 (SOL_IP, IP_TOS, if to.is_multicast() { IP_MULTICAST_TTL } else { IP_TTL }, IP_MTU_DISCOVER)
             }
+            false if to.is_multicast() => (SOL_IPV6, IPV6_TCLASS, IPV6_MULTICAST_HOPS, IPV6_MTU_DISCOVER),
             false => (SOL_IPV6, IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_MTU_DISCOVER),
         };
         let options = &socket.options;
         let mut settings = Self {
             source: None,
             interface: 0,
+            has_packet_info: false,
             class: options.changed(level, class).unwrap_or(0) as u8,
             hops: options
                 .changed(level, hops)
@@ -110,7 +113,7 @@ impl Settings {
                 if level == SOL_IP && !source.is_v4() {
                     return Err(Errno::EINVAL.into());
                 }
-                (self.source, self.interface) = (Some(source), interface);
+                (self.source, self.interface, self.has_packet_info) = (Some(source), interface, true);
             }
             (SOL_IP | SOL_IPV6, _) if message.level != level => {}
             (SOL_IP, IP_PKTINFO) => {
@@ -196,7 +199,9 @@ pub(super) fn describe_error(socket: &InetSocket, returned: &Returned, messages:
             describe_header(socket, datagram, [Ip::ANY_V4, from.ip], messages);
             let origin =
                 if to.ip.is_v4() { [SO_EE_ORIGIN_ICMP, 3, 3, 0] } else { [SO_EE_ORIGIN_ICMP6, 1, 4, 0] };
-            (ECONNREFUSED, origin, 0, Name::of(Endpoint { port: 0, ..*to }, socket.is_v6).bytes().to_vec())
+            // A machine does not answer itself from its link-local address, unless it answers to that.
+            let ip = if to.ip == from.ip.link_local() { from.ip } else { to.ip };
+            (ECONNREFUSED, origin, 0, Name::of(Endpoint { ip, port: 0 }, socket.is_v6).bytes().to_vec())
         }
         Returned::TooLong { to, mtu, at } => {
             describe_time(socket, *at, messages);

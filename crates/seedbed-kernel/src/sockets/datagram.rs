@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
-use seedbed_sim::Uncarried;
 
 use super::address::Endpoint;
 use super::options::HOPS;
@@ -33,8 +32,8 @@ pub enum Traffic {
         /// Its bytes.
         payload: Vec<u8>,
     },
-    /// Linux would have sent it, but the network does not carry its kind. The host must report that.
-    Uncarried(Uncarried),
+    /// It was meant for another machine at this address, and cannot leave this one. The host must report that.
+    Stray(SocketAddr),
 }
 
 /// A datagram inside the kernel.

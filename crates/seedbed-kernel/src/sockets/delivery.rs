@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
-use seedbed_sim::{ClosedPort, Place, SplitMix64, Uncarried};
+use seedbed_sim::{ClosedPort, Place, SplitMix64};
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
@@ -17,7 +17,7 @@ use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::ObjectId;
-use crate::network::{Device, Ip};
+use crate::network::{Device, Ip, Route};
 
 /// How much of a datagram fits in the ICMP message about it, for IPv4 and for IPv6.
 const RETURNED_MAX: (usize, usize) = (520, 1184);
@@ -30,6 +30,10 @@ impl Kernel {
         if self.network.is_local(to.ip) {
             return self.transmit_locally(datagram);
         }
+        // Linux sends this, and no machine takes it.
+        if from.ip == Ip::LOCALHOST_V6 {
+            return self.report_stray(to);
+        }
         if self.network.is_group(to.ip) && !self.loop_back(sender, &datagram) {
             return;
         }
@@ -39,14 +43,32 @@ impl Kernel {
         });
     }
 
+    fn report_stray(&mut self, to: Endpoint) {
+        self.traffic.push_back(Traffic::Stray(to.unmapped()));
+    }
+
+    /// Finds a socket's route, and reports traffic that has none because the machine lacks that version of IP.
+    pub(super) fn route_or_report(
+        &mut self,
+        bound: Ip,
+        to: Endpoint,
+        device: Option<Device>,
+    ) -> Result<Route, Errno> {
+        let route = self.network.route(bound, to.ip, device);
+        if matches!(route, Err(Errno::ENETUNREACH)) && !self.network.has_version_of(to.ip) {
+            self.report_stray(to);
+        }
+        route
+    }
+
     fn transmit_locally(&mut self, datagram: Datagram) {
         let (receiver, to) = (self.socket_for(datagram.from, datagram.to, false), datagram.to);
         // It was meant for a node at `Place::Loopback`, unless a socket here has asked for that very address.
-        if to.ip != self.network.own()
+        if self.network.is_loopback(to.ip)
             && Place::likely_owner(to.ip.unmapped()).is_some()
             && receiver.is_none_or(|id| self.inet(id).local.ip != to.ip)
         {
-            self.traffic.push_back(Traffic::Uncarried(Uncarried::Datagram(to.unmapped())));
+            self.report_stray(to);
         }
         match receiver {
             Some(receiver) => self.deliver(receiver, datagram),
@@ -59,11 +81,13 @@ impl Kernel {
         let Datagram { to, device, hops, .. } = *datagram;
         let (is_multicast, leaves) = (to.ip.is_multicast(), device == Device::Ethernet);
         let is_member = !is_multicast || self.has_joined(to.ip, device);
-        if is_member && (multicast::loops(&self.inet(sender).options) || !is_multicast || !leaves) {
+        let loops = is_member && (multicast::loops(&self.inet(sender).options) || !is_multicast || !leaves);
+        if loops {
             self.deliver_to_all(datagram);
         }
-        // Linux looks at the time to live only of a multicast that the machine itself is a member for.
-        leaves && (hops > 0 || !is_multicast || !is_member)
+        // Linux looks at a multicast's time to live only if the machine is a member, and for IPv6 only if it loops.
+        let has_expired = hops == 0 && is_multicast && if to.ip.is_v4() { is_member } else { loops };
+        leaves && !has_expired && to.ip.group_scope().is_none_or(|scope| scope > 1)
     }
 
     /// Takes the datagrams that the node has sent or read, oldest first. The host must do so after each call.
@@ -83,10 +107,11 @@ impl Kernel {
 
     /// Takes a datagram from the network, and says whether a socket is there for it.
     pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> bool {
-        if Ip::from(to.ip()) != self.network.own() {
+        if !self.network.is_local(to.ip().into()) {
             return self.arrive_for_group(&Datagram::new(from.into(), to.into(), payload.into()));
         }
-        let Some(receiver) = self.socket_for(from.into(), to.into(), to.is_ipv6()) else { return false };
+        let in_v6_form = to.is_ipv6() && self.network.can_stand_for_v6(to.ip().into());
+        let Some(receiver) = self.socket_for(from.into(), to.into(), in_v6_form) else { return false };
         self.ports.latest_receiver = Some(receiver);
         self.deliver(receiver, Datagram::new(from.into(), to.into(), payload.into()));
         true
@@ -101,12 +126,9 @@ impl Kernel {
 
     /// Takes the news that a datagram, which started with `payload`, found nothing to receive it on another node.
     pub(crate) fn port_was_closed(&mut self, closed: ClosedPort, payload: &[u8]) {
-        let from = Endpoint { ip: self.network.own(), port: closed.source_port };
-        self.return_to_sender(Datagram::new(
-            from,
-            (&SocketAddr::V4(closed.destination)).into(),
-            payload.into(),
-        ));
+        let (source, to) = (Endpoint::from(&closed.source), Endpoint::from(&closed.destination));
+        let from = Endpoint { ip: if to.ip.is_v4() { self.network.own() } else { source.ip }, ..source };
+        self.return_to_sender(Datagram::new(from, to, payload.into()));
     }
 
     /// The socket that fits a datagram most closely. One that came from another node `in_v6_form` can also reach a
@@ -120,7 +142,14 @@ impl Kernel {
             let draw = shares.then(|| SplitMix64::scramble(SplitMix64::scramble(flow) ^ id.index() as u64));
             let is_connected = (socket.peer.is_some(), !from.ip.is_v4() && socket.latest_peer.is_some());
             let rank = (socket.peer == Some(from)).then_some(socket.peer_rank);
-            (rank, !socket.local.ip.is_wildcard(), is_connected, socket.is_v6 == in_v6_form, draw)
+            (
+                rank,
+                !socket.local.ip.is_wildcard(),
+                is_connected,
+                socket.device.is_some(),
+                socket.is_v6 == in_v6_form,
+                draw,
+            )
         };
         let candidates =
             self.sockets_on(Protocol::Udp, to.port).filter(|(_, socket)| takes(socket) && socket.hears(from));
@@ -176,7 +205,13 @@ impl Kernel {
     fn refuse_locally(&mut self, datagram: Datagram) {
         // The answer has the precedence of network control, and keeps the bits that ask for a kind of service.
         let class = if datagram.to.ip.is_v4() { 0xc0 | datagram.class & 0x1e } else { 0 };
-        self.return_to_sender(Datagram { class, hops: HOPS, device: Device::Loopback, ..datagram });
+        let device = self.network.device_of(datagram.from.ip).filter(|_| !datagram.to.ip.is_v4());
+        self.return_to_sender(Datagram {
+            class,
+            hops: HOPS,
+            device: device.unwrap_or(Device::Loopback),
+            ..datagram
+        });
     }
 
     /// Does what an ICMP message about a closed port would. Only a socket that is connected, or has asked for errors,
@@ -269,11 +304,11 @@ fn receive_error(
         (Returned::PortClosed(_), _) => socket.error = None,
         _ => {}
     }
-    let (to, payload) = match &returned {
-        Returned::PortClosed(datagram) => (datagram.to, &datagram.payload[..]),
-        Returned::TooLong { to, .. } => (*to, &[][..]),
+    let (scope, to, payload) = match &returned {
+        Returned::PortClosed(datagram) => (Some(datagram.device), datagram.to, &datagram.payload[..]),
+        Returned::TooLong { to, .. } => (None, *to, &[][..]),
     };
-    (envelope.name, envelope.is_error) = (Some(Name::of(to, socket.is_v6)), true);
+    (envelope.name, envelope.is_error) = (Some(Name::on(scope, to, socket.is_v6)), true);
     control::describe_error(socket, &returned, &mut envelope.control);
     if !socket.returned.is_empty() {
         kernel.notify(id, EPOLLERR);

@@ -24,9 +24,11 @@ pub(crate) struct InetSocket {
     pub(super) asked: Endpoint,
     /// Whether `bind` has ever been asked for an address. If so, dissolving a connection leaves whatever address it has.
     pub(super) keeps_address: bool,
-    /// The source for IPv4, if `connect` chose one while the socket's name had an IPv6 address or a group. That stays.
-    pub(super) source_v4: Option<Ip>,
+    /// The source that `connect` chose while the socket's name had a group, or an IPv6 address for a peer of IPv4. That stays.
+    pub(super) other_source: Option<Ip>,
     pub(super) peer: Option<Endpoint>,
+    /// The interface to which the scope of its own name, or of its peer's, has tied it.
+    pub(super) device: Option<Device>,
     /// It is higher for the socket on a port that has chosen its peer later.
     pub(super) peer_rank: u64,
     /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
@@ -80,8 +82,9 @@ impl InetSocket {
             local: unbound,
             asked: unbound,
             keeps_address: false,
-            source_v4: None,
+            other_source: None,
             peer: None,
+            device: None,
             peer_rank: 0,
             latest_peer: None,
             options: Options::new(domain, kind),
@@ -107,11 +110,11 @@ impl InetSocket {
 
     pub(super) fn name(&self) -> Name {
         let port = if self.local.port == 0 { self.former_port } else { self.local.port };
-        Name::of(Endpoint { port, ..self.local }, self.is_v6)
+        Name::on(self.device, Endpoint { port, ..self.local }, self.is_v6)
     }
 
     pub(super) fn peer_name(&self) -> Option<Name> {
-        self.peer.filter(|peer| peer.port != 0).map(|peer| Name::of(peer, self.is_v6))
+        self.peer.filter(|peer| peer.port != 0).map(|peer| Name::on(self.device, peer, self.is_v6))
     }
 
     /// Whether the address that it is bound to includes `ip`.
@@ -126,12 +129,14 @@ impl InetSocket {
     /// Whether it takes what its machine gets for a group. An IPv6 socket must itself have joined one of IPv4.
     pub(super) fn takes_for_group(&self, group: Ip, device: Device) -> bool {
         let must_join = self.is_v6 && group.is_v4() && group.is_multicast();
-        self.covers(group) && (!must_join || self.multicast.has_joined(group, device))
+        self.covers(group)
+            && self.device.is_none_or(|own| own == device)
+            && (!must_join || self.multicast.has_joined(group, device))
     }
 
     /// The peer that it means by `to`, unless `IPV6_V6ONLY` keeps it from that.
     ///
-    /// Nodes have no other IPv6 addresses than mapped ones. Those count as IPv6 only if the socket is bound to one, or the
+    /// Where a mapped address [can count](Network::can_stand_for_v6) as IPv6, it does so only if the socket is bound to one, or the
     /// node's own address has that form. Both are impossible on Linux.
     pub(super) fn aim_at(&self, to: Endpoint, network: &Network) -> Result<Endpoint, Errno> {
         let ip = if to.ip == Ip::ANY_V6 && self.local.ip.is_v4() { Ip::LOCALHOST_V4 } else { to.ip };
@@ -144,27 +149,45 @@ impl InetSocket {
     /// The address that it sends to `to` from, or a wildcard if that is left to the route. An IPv6 address that `connect`
     /// chose does not keep it from using IPv4.
     pub(super) fn bound_for(&self, to: Ip, network: &Network) -> Ip {
-        match self.source_v4 {
-            Some(source) if to.is_v4() => source,
+        match self.other_source {
+            Some(source) if to.is_v4() == source.is_v4() => source,
             _ if to.is_v4() && !self.local.ip.is_v4() => self.asked.ip,
             _ if !self.is_v6 && network.is_group(self.local.ip) => Ip::ANY_V4,
             _ => self.local.ip,
         }
     }
 
+    /// Ties it to the interface of a name whose address `ip` needs one. That is `usual` if the name gives none.
+    pub(super) fn take_scope(
+        &mut self,
+        name: &Name,
+        ip: Ip,
+        usual: Option<Device>,
+        if_unknown: Errno,
+    ) -> Result<(), Errno> {
+        if ip.needs_scope() {
+            self.device = Some(match name.scope_for(ip) {
+                0 => usual.ok_or(Errno::EINVAL)?,
+                index if self.device.is_some_and(|own| own.index() != index) => return Err(Errno::EINVAL),
+                index => Device::with_index(index).ok_or(if_unknown)?,
+            });
+        }
+        Ok(())
+    }
+
     /// Keeps the source that `connect` has chosen.
     pub(super) fn take_source(&mut self, source: Ip) {
         if self.local.ip.is_wildcard() {
             self.local.ip = source;
-        } else if source.is_v4() && self.local.ip != source {
-            self.source_v4 = Some(source);
+        } else if source.is_v4() && self.local.ip != source || self.local.ip.is_multicast() {
+            self.other_source = Some(source);
         }
     }
 
     /// Gives up any address that `connect` chose.
     pub(super) fn forget_chosen_address(&mut self) {
         if !self.keeps_address {
-            (self.local.ip, self.source_v4) = (Ip::wildcard(self.is_v6), None);
+            (self.local.ip, self.other_source) = (Ip::wildcard(self.is_v6), None);
         }
     }
 

@@ -17,7 +17,6 @@ mod options;
 mod ports;
 mod tcp;
 mod udp;
-mod uncarried;
 mod unix;
 
 use syscalls::{Errno, Sysno};

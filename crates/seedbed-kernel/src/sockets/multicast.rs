@@ -62,11 +62,11 @@ pub(super) fn set(kernel: &mut Kernel, id: ObjectId, given: &Given<'_>) -> Outco
         (SOL_IP, IP_MULTICAST_IF | IP_MULTICAST_TTL) if is_tcp => Err(Errno::EINVAL),
         (SOL_IPV6, IPV6_MULTICAST_IF | IPV6_MULTICAST_HOPS) if is_tcp => Err(Errno::ENOPROTOOPT),
         (SOL_IP, IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP) if is_tcp => Err(Errno::EPROTO),
-        (SOL_IP, IP_MULTICAST_IF) => multicast.choose_interface(&network, given),
+        (SOL_IP, IP_MULTICAST_IF) => multicast.choose_interface(&network, socket.device, given),
         (SOL_IP, IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP) => {
             let Request { group, address, index } = Request::read(given)?;
             let device = match (index, address) {
-                (0, Ip::ANY_V4) => Some(Device::Ethernet),
+                (0, Ip::ANY_V4) => network.ethernet.map(|_| Device::Ethernet),
                 (0, _) => network.device_of(address),
                 _ => Device::with_index(index),
             };
@@ -96,6 +96,11 @@ pub(super) fn set(kernel: &mut Kernel, id: ObjectId, given: &Given<'_>) -> Outco
         {
             Err(Errno::ENODEV)
         }
+        (SOL_IPV6, IPV6_MULTICAST_IF)
+            if socket.device.is_some_and(|own| ![Ok(0), Ok(own.index())].contains(&given.integer())) =>
+        {
+            Err(Errno::EINVAL)
+        }
         _ => return socket.options.store(level, name, given.integer()?),
     }
     .map_err(Into::into)
@@ -121,17 +126,26 @@ impl Multicast {
         self.memberships.contains(&(group, device))
     }
 
-    fn choose_interface(&mut self, network: &Network, given: &Given<'_>) -> Result<(), Errno> {
+    /// A socket that is `tied` to an interface can choose no other.
+    fn choose_interface(
+        &mut self,
+        network: &Network,
+        tied: Option<Device>,
+        given: &Given<'_>,
+    ) -> Result<(), Errno> {
         let (address, index) = match given.length < size_of::<ip_mreq>() {
             true => (Ip::v4(given.get::<[u8; 4]>()?.into()), 0),
             false => Request::read(given).map(|request| (request.address, request.index))?,
         };
-        self.device = match (index, address) {
+        let device = match (index, address) {
             (0, Ip::ANY_V4) => None,
             (0, _) => Some(network.device_of(address).ok_or(Errno::EADDRNOTAVAIL)?),
             _ => Some(Device::with_index(index).ok_or(Errno::EADDRNOTAVAIL)?),
         };
-        self.source = address.to_v4();
+        if device.is_some() && tied.is_some() && device != tied {
+            return Err(Errno::EINVAL);
+        }
+        (self.device, self.source) = (device, address.to_v4());
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use syscalls::Errno;
 use super::address::{Name, Protocol};
 use super::inet::InetSocket;
 use crate::descriptors::ObjectId;
-use crate::network::Ip;
+use crate::network::{Device, Ip};
 use crate::{Kernel, Setup};
 
 /// The default of `net.ipv4.ip_local_port_range`.
@@ -84,7 +84,8 @@ fn overlap(one: &InetSocket, other: &InetSocket) -> bool {
     let includes = |one: &InetSocket, other: &InetSocket| {
         one.covers(other.local.ip) || !one.is_v6 && one.local.ip == Ip::ANY_V4 && !other.options.only_v6
     };
-    includes(one, other) || includes(other, one)
+    (includes(one, other) || includes(other, one))
+        && one.device.zip(other.device).is_none_or(|(one, other)| one == other)
 }
 
 impl Kernel {
@@ -119,16 +120,24 @@ impl Kernel {
             true if socket.protocol == Protocol::Tcp && asked.ip.to_v6().is_multicast() => Err(Errno::EINVAL),
             _ if LOW.contains(&asked.port) && !self.ports.may_be_low => Err(Errno::EACCES),
             _ if socket.local.port != 0 || is_barred => Err(Errno::EINVAL),
-            _ if !is_ours => Err(Errno::EADDRNOTAVAIL),
             _ => Ok(()),
         }?;
+        let socket = self.inet_mut(id);
+        let earlier = socket.device.take_if(|_| asked.ip.needs_scope());
+        socket.take_scope(name, asked.ip, earlier, Errno::ENODEV)?;
+        if !is_ours || socket.device == Some(Device::Loopback) && asked.ip.to_v6().is_unicast_link_local() {
+            return Err(Errno::EADDRNOTAVAIL);
+        }
         let leaves_port =
             asked.port == 0 && socket.options.is_on(libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT);
         let socket = self.inet_mut(id);
         // Only IPv6 can reach an address of its own, and Linux notes that in the option.
         let only_v6 = socket.options.only_v6 || !asked.ip.is_v4() && !asked.ip.is_wildcard();
         let was_only_v6 = replace(&mut socket.options.only_v6, only_v6);
-        (socket.local.ip, socket.source_v4) = (asked.ip, None);
+        // Binding to a group of IPv6 leaves any source that the socket had.
+        let earlier = socket.other_source.unwrap_or(socket.local.ip);
+        let is_left = asked.ip.group_scope().is_some() && !earlier.is_wildcard() && !earlier.is_multicast();
+        (socket.local.ip, socket.other_source) = (asked.ip, is_left.then_some(earlier));
         let outcome = if leaves_port { Ok(()) } else { self.take_port(id, asked.port) };
         let socket = self.inet_mut(id);
         match outcome {

@@ -46,7 +46,11 @@ impl InetSocket {
 
     /// The interface that it has chosen for datagrams to this address.
     fn device_for(&self, to: Ip) -> Option<Device> {
-        self.multicast.device.filter(|_| to.is_multicast())
+        let for_groups = || match to.is_v4() {
+            true => self.multicast.device,
+            false => Device::with_index(self.options.changed(libc::SOL_IPV6, libc::IPV6_MULTICAST_IF)?),
+        };
+        self.device.or_else(|| to.is_multicast().then(for_groups)?)
     }
 
     fn check_broadcast(&self, to: Ip, network: &Network) -> Result<(), Errno> {
@@ -81,13 +85,9 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
         return Err(Errno::EAFNOSUPPORT);
     }
     let peer = socket.destination(name, network)?;
+    socket.take_scope(name, peer.ip, socket.device_for(peer.ip), Errno::ENETUNREACH)?;
     let (bound, device) = (socket.source_for(None, peer.ip, network), socket.device_for(peer.ip));
-    // If this fails for a group, no send follows that could be reported. Any other peer may be only a probe for a route.
-    let route = match peer.ip.is_multicast() {
-        true => kernel.route_or_report(id, bound, peer, device),
-        false => network.route(bound, peer.ip, device),
-    }?;
-    let socket = kernel.inet_mut(id);
+    let route = network.route(bound, peer.ip, device)?;
     let Route { source, destination: ip, .. } = route;
     socket.check_broadcast(ip, network)?;
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
@@ -100,7 +100,7 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
 fn disconnect(kernel: &mut Kernel, id: ObjectId) {
     let socket = kernel.inet_mut(id);
     socket.forget_chosen_address();
-    (socket.peer, socket.path_mtu) = (None, None);
+    (socket.peer, socket.path_mtu, socket.device) = (None, None, None);
     kernel.release_chosen_port(id);
 }
 
@@ -127,14 +127,9 @@ pub(super) fn send(
         return Err(refuse("sent on an IPv6 socket to a name without a family, which is not simulated", ""));
     }
     let to = recipient(socket, envelope, length, &kernel.network)?;
-    let mut settings = Settings::new(socket, to.ip, &envelope.control)?;
-    if let Some(&[1, 0, 0, 0]) = envelope.name.as_ref().and_then(|name| name.bytes().get(24..28))
-        && to.ip.to_v6().segments()[0] & 0xff0f == 0xff02
-    {
-        // The name's scope sends a group of one link by `lo`.
-        settings.interface = Device::Loopback.index();
-    }
-    let route = find_route(kernel, id, to, &settings)?;
+    let settings = Settings::new(socket, to.ip, &envelope.control)?;
+    let scope = envelope.name.as_ref().map_or(0, |name| name.scope_for(to.ip));
+    let route = find_route(kernel, id, to, scope, &settings)?;
     let (to, mtu) = (Endpoint { ip: route.destination, ..to }, kernel.network.mtu(&route));
     kernel.inet(id).check_broadcast(to.ip, &kernel.network)?;
     check_sendable(kernel, id, to, length, mtu, &settings)?;
@@ -189,16 +184,32 @@ fn recipient(
     }
 }
 
-/// The route of one datagram, whose sender may have chosen its source and its interface.
-fn find_route(kernel: &mut Kernel, id: ObjectId, to: Endpoint, settings: &Settings) -> Outcome<Route> {
-    let (socket, network) = (kernel.inet(id), &{ kernel.network });
+/// The route of one datagram, whose sender may have chosen its source and its interface, also by the `scope` of its name.
+fn find_route(
+    kernel: &mut Kernel,
+    id: ObjectId,
+    to: Endpoint,
+    scope: i32,
+    settings: &Settings,
+) -> Outcome<Route> {
+    let (socket, network) = (kernel.inet(id), &kernel.network);
+    let scope = if scope == 0 { socket.device.map_or(0, Device::index) } else { scope };
+    if !to.ip.is_v4() && scope != 0 && ![0, scope].contains(&settings.interface) {
+        return Err(Errno::EINVAL.into());
+    }
     let chosen = match settings.interface {
+        0 if scope != 0 => {
+            let error = if settings.has_packet_info { Errno::ENODEV } else { Errno::ENETUNREACH };
+            Some(Device::with_index(scope).ok_or(error))
+        }
         0 => None,
         index => Some(Device::with_index(index).ok_or(Errno::ENODEV)),
     };
     let bound = match settings.source {
-        Some(source) if !to.ip.is_v4() && source != Ip::LOCALHOST_V6 => {
-            chosen.transpose().and(Err(Errno::EINVAL))?
+        Some(source) if !to.ip.is_v4() => {
+            let (chosen, own) = (chosen.transpose()?, network.device_of(source));
+            let is_far = chosen != own && (source.needs_scope() || chosen == Some(Device::Ethernet));
+            Some(source).filter(|it| !it.is_v4() && own.is_some() && !is_far).ok_or(Errno::EINVAL)?
         }
         source => socket.source_for(source, to.ip, network),
     };
@@ -207,7 +218,7 @@ fn find_route(kernel: &mut Kernel, id: ObjectId, to: Endpoint, settings: &Settin
         network.route(bound, to.ip, None)?;
     }
     let chosen = chosen.transpose()?;
-    let route = kernel.route_or_report(id, bound, to, chosen.or(socket.device_for(to.ip)))?;
+    let route = kernel.route_or_report(bound, to, chosen.or(socket.device_for(to.ip)))?;
     if chosen.is_some_and(|device| device != route.device) {
         return Err(refuse(
             "sent a datagram by an interface that its route does not use, which is not simulated",

@@ -47,8 +47,15 @@ struct Node {
 impl Node {
     fn new(threads: usize, seed: u64) -> Self {
         let address = ([127, 1, 0, 0], 9000).into();
-        let mut kernel =
-            Kernel::new(Setup { seed, node: Some(NodeId(0)), boot: 1, address, prefix: 8, role: Role::Main });
+        let mut kernel = Kernel::new(Setup {
+            seed,
+            node: Some(NodeId(0)),
+            boot: 1,
+            address,
+            prefix: 8,
+            ipv6: None,
+            role: Role::Main,
+        });
         (1..threads).for_each(|_| _ = kernel.start_thread().unwrap());
         Self { kernel, entropy: SplitMix64(seed) }
     }

@@ -3,7 +3,7 @@
 use libc::*;
 use seedbed_format::VirtualTime;
 use seedbed_kernel::{Answer, Errno, Setup, Sysno, Traffic};
-use seedbed_sim::{Input, Uncarried};
+use seedbed_sim::Input;
 
 use crate::machine::{Machine, OWN, address, call, usual_setup};
 
@@ -23,9 +23,9 @@ fn sent(node: &mut Machine) -> Vec<(String, usize)> {
     node.kernel().take_traffic().into_iter().filter_map(describe).collect()
 }
 
-/// What the node has tried to send that the network does not carry.
-fn uncarried(node: &mut Machine) -> Vec<Uncarried> {
-    let kind = |traffic| if let Traffic::Uncarried(kind) = traffic { Some(kind) } else { None };
+/// What the node has tried to send and could not.
+fn strays(node: &mut Machine) -> Vec<std::net::SocketAddr> {
+    let kind = |traffic| if let Traffic::Stray(kind) = traffic { Some(kind) } else { None };
     node.kernel().take_traffic().into_iter().filter_map(kind).collect()
 }
 
@@ -103,12 +103,20 @@ fn the_receive_buffer_is_counted_in_bytes() {
 }
 
 #[test]
-fn a_socket_for_ipv6_only_gets_what_is_sent_to_the_mapped_address() {
+fn a_socket_for_ipv6_only_gets_what_is_sent_to_the_mapped_address_on_loopback_alone() {
     let mut node = Machine::model(0);
+    let six = node.udp(AF_INET6);
+    node.set_option(six, (SOL_IPV6, IPV6_V6ONLY), 1).unwrap();
+    node.with_name(Sysno::bind, six, address("[::]:9000")).unwrap();
+    assert!(!arrive(&mut node, "[::ffff:10.0.0.1]:9000", b"six"));
+
+    let mut node = Machine::booted(Setup { address: address("127.1.0.0:9000"), ..usual_setup() });
     let (four, six) = (node.bound("0.0.0.0:9000"), node.udp(AF_INET6));
     node.set_option(six, (SOL_IPV6, IPV6_V6ONLY), 1).unwrap();
     node.with_name(Sysno::bind, six, address("[::]:9000")).unwrap();
-    assert!(arrive(&mut node, OWN, b"four") && arrive(&mut node, "[::ffff:10.0.0.1]:9000", b"six"));
+    assert!(
+        arrive(&mut node, "127.1.0.0:9000", b"four") && arrive(&mut node, "[::ffff:127.1.0.0]:9000", b"six")
+    );
     assert_eq!([four, six].map(|socket| node.read(socket, 8).unwrap()), [&b"four"[..], b"six"]);
     assert_eq!(node.send_to(six, b"", address("[2001:db8::1]:1")), Err(Errno::ENETUNREACH));
 }
@@ -172,14 +180,14 @@ fn a_group_reaches_a_socket_on_its_port_once_the_machine_has_joined() {
 }
 
 #[test]
-fn what_is_sent_over_ipv6_is_reported() {
+fn what_is_sent_over_a_family_that_the_node_lacks_is_reported() {
     let (mut node, far) = (Machine::model(0), address("[2001:db8::1]:9000"));
     let (datagrams, stream) = (node.udp(AF_INET6), call!(node, socket, AF_INET6, SOCK_STREAM).unwrap());
     assert_eq!(node.send_to(datagrams, b"", far), Err(Errno::ENETUNREACH));
     for socket in [datagrams, stream] {
         assert_eq!(node.with_name(Sysno::connect, socket, far), Err(Errno::ENETUNREACH));
     }
-    assert_eq!(uncarried(&mut node), [Uncarried::Datagram(far), Uncarried::Datagram(far)]);
+    assert_eq!(strays(&mut node), [far; 2]);
 }
 
 fn refusal(answer: Answer) -> String {

@@ -164,9 +164,9 @@ impl<L: Launch> Sim<L> {
         }
         let unheard = self.world.network.unheard.all();
         coverage.unheard = unheard.iter().map(|each| (each.kind.clone(), each.count)).collect();
-        // Failures stand, but the run has not shown what its nodes would do with traffic that they missed.
+        // Failures stand, but the run has not shown whether that loop ends.
         if let (None | Some(Conclusion::Failed(_)), Some(doubt)) =
-            (&self.world.conclusion, self.world.network.unheard.doubt().or_else(|| self.undecided_loop()))
+            (&self.world.conclusion, self.undecided_loop())
         {
             self.world.conclusion = Some(Conclusion::Unfinished(doubt));
         }

@@ -72,7 +72,7 @@ impl World {
                 Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
                 Waiting::Datagram(slot) => self.network.lose(slot, Loss::Down, false, &mut self.timeline),
                 Waiting::Command { id, .. } => commands.push(id),
-                Waiting::PortClosed(id, _) => _ = self.network.closed_ports.take_returned(id),
+                Waiting::PortClosed(id) => _ = self.network.closed_ports.take_returned(id),
                 Waiting::Timer(..)
                 | Waiting::EndOfStall(_)
                 | Waiting::StreamNews(..)

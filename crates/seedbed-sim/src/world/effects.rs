@@ -81,7 +81,7 @@ impl World {
                 nodes.disk(node).start_sync(id, cause, token, scope);
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
-            Effect::Uncarried(traffic) => self.note_uncarried(node, traffic),
+            Effect::Stray(to) => self.note_stray(node, to),
             Effect::UnknownName(name) => {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
             }

@@ -7,7 +7,7 @@ use crate::disk::FinishedSync;
 use crate::queue::Due;
 use crate::record::RecordKind;
 use crate::turn::{Boot, Turn};
-use crate::{ClosedPort, Conditions, Datagram, Input, Loss, address};
+use crate::{Conditions, Datagram, Input, Loss, address};
 use seedbed_format::{EventId, NodeId};
 
 impl World {
@@ -97,12 +97,13 @@ impl World {
         }
     }
 
-    pub(super) fn report_closed_port(&mut self, node: NodeId, id: EventId, closed: ClosedPort) {
+    pub(super) fn report_closed_port(&mut self, node: NodeId, id: EventId) {
         if !self.nodes[node.index()].up {
             self.network.closed_ports.take_returned(id);
-        } else if !self.nodes.keep_if_paused(node, self.now(), || Waiting::PortClosed(id, closed)) {
-            self.timeline.record(id, None, node, false, RecordKind::PortClosed(closed.destination.into()));
-            self.start_turn(node, id, InputKind::PortClosed(closed));
+        } else if !self.nodes.keep_if_paused(node, self.now(), || Waiting::PortClosed(id)) {
+            let closed = self.network.closed_ports.get(id).destination;
+            self.timeline.record(id, None, node, false, RecordKind::PortClosed(closed));
+            self.start_turn(node, id, InputKind::PortClosed(self.routes.made_for(closed)));
         }
     }
 
@@ -146,7 +147,7 @@ impl World {
                 self.report_sync(node, id, cause, token, has_failed)
             }
             Waiting::Signal(id, signal) => self.signal(node, id, signal),
-            Waiting::PortClosed(id, closed) => self.report_closed_port(node, id, closed),
+            Waiting::PortClosed(id) => self.report_closed_port(node, id),
             Waiting::StreamNews(id, news) => self.give_stream_news(node, id, news),
             Waiting::EndOfStall(id) => self.end_stall(node, id),
             Waiting::Command { id, bytes } => self.command(node, id, &bytes),
@@ -186,9 +187,9 @@ impl World {
             InputKind::Timer(token, _) => Input::Timer(token),
             InputKind::Synced(token) => Input::Synced(token),
             InputKind::Signal(signal) => Input::Signal(signal),
-            InputKind::PortClosed(closed) => {
-                returned = self.network.closed_ports.take_returned(id);
-                Input::PortClosed(closed, &returned)
+            InputKind::PortClosed(_) => {
+                returned = self.network.closed_ports.take_returned(id).expect("an answer arrives once");
+                Input::PortClosed(returned.0, &returned.1)
             }
             InputKind::EndOfStall(thread) => Input::EndOfStall(thread),
             InputKind::SyncFailed(token) => Input::SyncFailed(token),
@@ -200,6 +201,7 @@ impl World {
             id: state.boot_id,
             address: self.routes.address(node),
             prefix: self.routes.prefix(node),
+            families: self.routes.families(node),
         };
         let skew = self.impairments.skew(node);
         let may_exit = self.exits.are_allowed || state.is_signalled;
@@ -212,9 +214,6 @@ impl World {
         let is_accepted = self.turns.run(turn, &mut *self.host);
         if let Some(since) = self.turns.unread_since() {
             self.nodes.note_late_read(node, since..turn.now);
-        }
-        if self.network.unheard.is_any_under_way() {
-            self.offer_uncarried(node);
         }
         is_accepted
     }

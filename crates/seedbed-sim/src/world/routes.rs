@@ -1,9 +1,10 @@
 //! Each node's address, and which node an address leads to. Nothing else in the world resolves addresses.
 //!
-//! Most addresses [tell](Origin) whom they were made for, and need no table.
+//! Most addresses [tell](Origin) whom they were made for, and need no table. One of IPv6 is looked up by the IPv4
+//! address that it goes with, which a node has here even if it cannot use it.
 
-use crate::place::Origin;
-use crate::{Datagram, Place, address};
+use crate::place::{self, Origin};
+use crate::{Datagram, Families, Place, address};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Forgery;
 use std::cell::RefCell;
@@ -20,6 +21,7 @@ struct Site {
     address: SocketAddrV4,
     /// The length of its subnet's prefix.
     prefix: u8,
+    families: Families,
     /// Whether it knows addresses in their IPv4-mapped IPv6 form.
     is_mapped: bool,
 }
@@ -30,6 +32,7 @@ pub(crate) struct Routes {
     place: Place,
     /// Whether the scenario or the run has named that.
     is_place_chosen: bool,
+    families: Families,
     sites: Vec<Site>,
     /// The nodes of each subnet and home, in order.
     members: BTreeMap<Place, Vec<NodeId>>,
@@ -47,10 +50,11 @@ pub(crate) struct Routes {
 
 #[inline]
 fn ipv4(address: SocketAddr) -> Option<Ipv4Addr> {
-    match address.ip().to_canonical() {
-        IpAddr::V4(ip) => Some(ip),
-        IpAddr::V6(_) => None,
-    }
+    place::ipv4_of(address.ip())
+}
+
+fn ipv6(address: SocketAddrV4) -> SocketAddr {
+    (place::ipv6_for(*address.ip()), address.port()).into()
 }
 
 /// Giving out addresses.
@@ -61,6 +65,10 @@ impl Routes {
 
     pub fn set_place(&mut self, place: Place) {
         (self.place, self.is_place_chosen) = (place, true);
+    }
+
+    pub fn set_families(&mut self, families: Families) {
+        self.families = families;
     }
 
     /// Changes the place, unless it has been named, or the scenario has been told an address that follows from it.
@@ -78,7 +86,8 @@ impl Routes {
             Some(&address) => (0, address),
             None => self.unused_address(node, place, member, 0),
         };
-        Site { place, member, moves, address, prefix: place.prefix(*address.ip()), is_mapped: false }
+        let (prefix, families) = (place.prefix(*address.ip()), self.families(node));
+        Site { place, member, moves, address, prefix, families, is_mapped: false }
     }
 
     /// The node's first address from so many moves on that the scenario has not chosen for another, with its moves.
@@ -110,6 +119,8 @@ impl Routes {
  stored before there were places has that as its default, and must be found again",
                 Place::Loopback
             ))
+        } else if (place, self.families) == (Place::Loopback, Families::V6) {
+            Some(format!("{place} has no IPv6"))
         } else if let Some(promised) =
             self.promised.borrow().get(&node).filter(|&&promised| promised != address)
         {
@@ -140,14 +151,16 @@ impl Routes {
     /// # Errors
     /// Why it cannot have it.
     pub fn choose(&mut self, node: NodeId, address: SocketAddr) -> Result<(), String> {
-        let ip = ipv4(address).ok_or("the simulated network does not carry IPv6")?;
+        let IpAddr::V4(ip) = address.ip().to_canonical() else {
+            return Err("choose one of IPv4, from which its IPv6 address follows".into());
+        };
         let holder = self.sites.iter().map(|site| &site.address).zip((0..).map(NodeId));
         let mut holder = holder.chain(self.chosen.iter().map(|(&node, address)| (address, node)));
         if matches!(ip.octets(), [0 | 127 | 224.., ..]) {
             return Err("it is not the address of one machine on a network".into());
         } else if address.port() == 0 {
             return Err("it needs a port".into());
-        } else if matches!(Origin::of(ip), Some(Origin::OwnNat { .. } | Origin::HomeNat(_))) {
+        } else if place::is_of_a_nat(ip) {
             return Err("it is kept for a NAT".into());
         } else if let Some((_, other)) = holder.find(|&(held, other)| *held.ip() == ip && other != node) {
             return Err(format!("node {} has that IP address; to share one, use `Place::Home`", other.0));
@@ -201,9 +214,9 @@ impl Routes {
         }
     }
 
-    /// From now on the node knows addresses in their IPv4-mapped IPv6 form.
+    /// From now on the node knows addresses in their IPv4-mapped IPv6 form, if it has IPv4.
     pub fn map_address(&mut self, node: NodeId) {
-        self.sites[node.index()].is_mapped = true;
+        self.sites[node.index()].is_mapped = self.families(node) != Families::V6;
     }
 
     /// Notes that a node has sent through this port of its NAT.
@@ -239,8 +252,30 @@ impl Routes {
     pub fn address(&self, node: NodeId) -> SocketAddr {
         match self.sites.get(node.index()) {
             Some(site) if site.is_mapped => address::mapped(site.address.into()),
-            Some(site) => site.address.into(),
-            None => self.promise(node).into(),
+            Some(site) if site.families != Families::V6 => site.address.into(),
+            _ if self.families(node) == Families::V6 => self.address_v6(node),
+            _ => self.promise(node).into(),
+        }
+    }
+
+    /// The IPv6 address that a node has, unless it lacks that family. It need not have been declared.
+    pub fn address_v6(&self, node: NodeId) -> SocketAddr {
+        ipv6(self.sites.get(node.index()).map_or_else(|| self.promise(node), |site| site.address))
+    }
+
+    /// A declared node's address of the family that `other` has. It is not mapped.
+    pub fn address_like(&self, node: NodeId, other: SocketAddr) -> SocketAddr {
+        let address = self.sites[node.index()].address;
+        if other.ip().to_canonical().is_ipv4() { address.into() } else { ipv6(address) }
+    }
+
+    /// The families that a node has, or would have if it were declared now.
+    #[inline]
+    pub fn families(&self, node: NodeId) -> Families {
+        match self.sites.get(node.index()) {
+            Some(site) => site.families,
+            None if self.place == Place::Loopback => Families::V4,
+            None => self.families,
         }
     }
 
@@ -285,7 +320,7 @@ impl Routes {
         ip.is_multicast() || ip == Ipv4Addr::BROADCAST || ip == broadcast
     }
 
-    /// Whether a multicast or a broadcast of one declared node would reach the other.
+    /// Whether two declared nodes are neighbours, so that multicast, broadcast and link-local addresses join them.
     pub fn share_a_link(&self, one: NodeId, other: NodeId) -> bool {
         let link = |node: NodeId| {
             let Site { place, address, prefix, .. } = self.sites[node.index()];
@@ -302,7 +337,7 @@ impl Routes {
     /// Whether this is the address of a NAT.
     #[inline]
     pub fn is_of_a_nat(&self, address: SocketAddr) -> bool {
-        matches!(ipv4(address).and_then(Origin::of), Some(Origin::OwnNat { .. } | Origin::HomeNat(_)))
+        ipv4(address).is_some_and(place::is_of_a_nat)
     }
 
     /// The node that this address was made for, which may be one that is declared later. Ids derive from this, so that a
@@ -347,12 +382,15 @@ impl Routes {
     pub fn has_been_given(&self, address: SocketAddr) -> bool {
         let (Some(ip), Some(owner)) = (ipv4(address), self.owner(address)) else { return false };
         let is_for_a_later_move = matches!(Origin::of(ip), Some(Origin::Node { moves, .. }) if moves > self.sites[owner.index()].moves);
-        !is_for_a_later_move || self.given.contains_key(&ip) || self.reused.contains_key(&ip)
+        self.families(owner).include(address.ip())
+            && (!is_for_a_later_move || self.given.contains_key(&ip) || self.reused.contains_key(&ip))
     }
 
     /// Whether a datagram for an address of this `owner` reaches it if it arrives now, unless a NAT stops it.
     #[inline]
     pub fn leads_to(&self, address: SocketAddr, owner: NodeId) -> bool {
-        ipv4(address) == Some(*self.sites[owner.index()].address.ip()) || self.is_of_a_nat(address)
+        let site = &self.sites[owner.index()];
+        (ipv4(address) == Some(*site.address.ip()) || self.is_of_a_nat(address))
+            && site.families.include(address.ip())
     }
 }

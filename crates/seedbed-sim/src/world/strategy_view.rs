@@ -2,7 +2,6 @@
 
 use super::network::Network;
 use super::nodes::NodeTable;
-use super::routes::Routes;
 use super::scheduler::Scheduler;
 use super::turns::{Handled, InputKind};
 use crate::strategy::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};
@@ -13,7 +12,6 @@ use std::time::Duration;
 pub(super) struct StrategyView<'a> {
     pub now: VirtualTime,
     pub network: &'a Network,
-    pub routes: &'a Routes,
     pub nodes: &'a NodeTable,
     pub scheduler: &'a Scheduler,
 }
@@ -42,9 +40,7 @@ impl StrategyView<'_> {
                 HandledInput::Datagram { from: datagram.from, label: datagram.label }
             }
             // To a strategy it is like a timeout: the node learns that no answer will come.
-            InputKind::PortClosed(closed) => {
-                HandledInput::Timer { peer: self.routes.made_for(closed.destination.into()) }
-            }
+            InputKind::PortClosed(peer) => HandledInput::Timer { peer },
             InputKind::StreamNews => HandledInput::Timer { peer: None },
             InputKind::Timer(_, peer) => HandledInput::Timer { peer },
             InputKind::Synced(_) | InputKind::SyncFailed(_) => HandledInput::Synced,

@@ -20,7 +20,8 @@ pub(crate) enum InputKind {
     /// The command, among the log's bytes.
     Command(Span),
     Signal(Signal),
-    PortClosed(crate::ClosedPort),
+    /// The node that the port's address was made for.
+    PortClosed(Option<NodeId>),
     /// The number of the thread that carries on.
     EndOfStall(u32),
     StreamNews,

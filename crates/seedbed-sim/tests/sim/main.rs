@@ -3,6 +3,7 @@
 mod bounds;
 mod choices;
 mod confinement;
+mod families;
 mod fixture;
 mod gates;
 mod going_on;

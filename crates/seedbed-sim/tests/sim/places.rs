@@ -13,11 +13,11 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-fn at(text: &str) -> SocketAddr {
+pub fn at(text: &str) -> SocketAddr {
     text.parse().unwrap()
 }
 
-fn start_at(sim: &mut Sim<Puppet>, place: Place) -> NodeId {
+pub fn start_at(sim: &mut Sim<Puppet>, place: Place) -> NodeId {
     sim.set_place(place);
     sim.start(&format!("n{}", sim.next_node().0), ())
 }
@@ -42,7 +42,7 @@ impl Monitor<Event> for FirstDelivery {
 }
 
 /// Which node gets a datagram that `from` sends to this address.
-fn reached(sim: &mut Sim<Puppet>, from: NodeId, address: SocketAddr) -> Outcome<Option<NodeId>> {
+pub fn reached(sim: &mut Sim<Puppet>, from: NodeId, address: SocketAddr) -> Outcome<Option<NodeId>> {
     let receiver = Rc::new(Cell::new(None));
     sim.monitor(FirstDelivery(Rc::clone(&receiver), sim.now()));
     sim.command(from, Command::Send(address, 1));
@@ -51,7 +51,7 @@ fn reached(sim: &mut Sim<Puppet>, from: NodeId, address: SocketAddr) -> Outcome<
 }
 
 #[track_caller]
-fn is_rejected(script: Script, words: &str) {
+pub fn is_rejected(script: Script, words: &str) {
     let conclusion = play(script).conclusion;
     assert!(matches!(&conclusion, Conclusion::Rejected(why) if why.contains(words)), "{conclusion:?}");
 }
@@ -186,7 +186,7 @@ fn what_no_network_could_have_is_rejected() {
         Ok(())
     }
     is_rejected(|sim| choose(sim, "10.0.0.1:1"), "node 0 has that IP address");
-    is_rejected(|sim| choose(sim, "[2001:db8::1]:1"), "does not carry IPv6");
+    is_rejected(|sim| choose(sim, "[2001:db8::1]:1"), "choose one of IPv4");
     is_rejected(|sim| choose(sim, "127.1.0.1:1"), "not the address of one machine");
     is_rejected(|sim| choose(sim, "224.0.0.251:1"), "not the address of one machine");
     is_rejected(|sim| choose(sim, "192.168.1.255:1"), "its broadcasts");

@@ -1,11 +1,11 @@
-//! Traffic that the network does not carry: a run that missed some never passes, and all of it is counted.
+//! Traffic that goes nowhere is counted.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
-use seedbed_format::{Evidence, Extent, RunOutcome};
+use seedbed_format::RunOutcome;
 use seedbed_runner::JudgedRun;
 
 use crate::fixture::{run, runner};
@@ -101,37 +101,26 @@ fn play(script: &str) -> JudgedRun {
 }
 
 #[test]
-fn a_run_in_which_a_node_missed_traffic_is_inconclusive_and_names_the_kind() {
-    for (script, noun, kind) in [
-        ("bob:join-v6 ada:multicast-v6", "IPv6", "ipv6 sends"),
-        ("bob:join-v6 ada:connect-v6", "IPv6", "ipv6 sends"),
-        ("bob:join-v6 ada:multicast-v6-to-others", "IPv6", "ipv6 sends"),
-        ("ada:join-v6+multicast-v6", "IPv6", "ipv6 sends"),
-        ("ada:join-interface+multicast-interface", "IPv6", "ipv6 sends"),
-    ] {
-        let JudgedRun { verdict, trace, .. } = play(script);
-        let Evidence::Inconclusive(reasons) = trace.evidence else { panic!("{script}: {}", verdict.outcome) };
-        assert!(reasons[0].starts_with(&format!("{noun} traffic would have reached a node")), "{reasons:?}");
-        assert_eq!(verdict.coverage.unheard, [(kind.into(), 1)].into(), "{script}");
-    }
-}
-
-#[test]
 fn traffic_that_would_reach_nobody_is_counted_and_passes() {
     for (script, counts) in [
         ("bob:join-v6", &[][..]),
         ("bob:join ada:multicast", &[]),
         ("ada:multicast bob:join", &[]),
         ("bob:bind ada:broadcast", &[]),
-        ("bob:join-v6 ada:multicast-v6-by-lo", &[("ipv6 sends", 1)]),
+        ("bob:join-v6 ada:multicast-v6", &[]),
+        ("bob:join-v6 ada:multicast-v6-to-others", &[]),
+        ("bob:join-v6 ada:multicast-v6-by-lo", &[]),
         ("ada:send-to-loopback+bind+send-to-loopback", &[("sends to unowned addresses", 2)]),
         ("ada:bind-loopback+send-to-loopback", &[]),
         ("bob:bind ada:join+multicast", &[("multicast sends", 1)]),
         ("ada:bind+broadcast", &[("broadcast sends", 1)]),
-        ("bob:join ada:multicast-v6+send-v6+send-v6", &[("ipv6 sends", 3)]),
-        ("ada:join-v6+multicast-v6-to-others", &[("ipv6 sends", 1)]),
-        ("bob:join-interface ada:multicast-interface", &[("ipv6 sends", 1)]),
-        ("ada:connect-v6", &[("ipv6 sends", 1)]),
+        (
+            "bob:join ada:multicast-v6+send-v6+send-v6",
+            &[("multicast sends", 1), ("sends to unowned addresses", 2)],
+        ),
+        ("ada:join-v6+multicast-v6-to-others", &[("multicast sends", 1)]),
+        ("bob:join-interface ada:multicast-interface", &[]),
+        ("ada:connect-v6", &[]),
         (
             "ada:send-astray+send-next-door+look-up",
             &[("sends to unowned addresses", 2), ("unknown names", 1)],
@@ -144,27 +133,29 @@ fn traffic_that_would_reach_nobody_is_counted_and_passes() {
 }
 
 #[test]
-fn only_nodes_that_it_could_get_to_hear_or_miss_traffic() {
+fn only_nodes_that_it_could_get_to_hear_traffic() {
     let mut runner = runner();
-    for script in ["bob:join ada:multicast", "bob:bind ada:broadcast"] {
+    for script in ["bob:join ada:multicast", "bob:bind ada:broadcast", "bob:join-v6 ada:multicast-v6"] {
         let outcomes = [("homes", "11"), ("homes", "12"), ("default_place", "internet")].map(|setting| {
             let verdict = runner.run(&run("talk", &[("script", script), setting])).unwrap().verdict;
-            verdict.outcome == RunOutcome::Inconclusive || verdict.coverage.unheard.is_empty()
+            verdict.coverage.unheard.is_empty()
         });
         assert_eq!(outcomes, [true, false, false], "{script}");
     }
 }
 
 #[test]
-fn a_failure_stays_a_failure_and_its_artifact_tells_what_went_nowhere() {
-    let JudgedRun { verdict, trace, .. } = play("bob:join-v6 ada:multicast-v6+look-up wait ada:panic");
+fn a_send_over_a_family_that_the_node_lacks_is_counted() {
+    let run = run("talk", &[("script", "ada:multicast-v6+send-v6"), ("default_place", "loopback")]);
+    assert_eq!(runner().run(&run).unwrap().verdict.coverage.unheard, [("ipv6 sends".into(), 2)].into());
+}
+
+#[test]
+fn an_artifact_tells_what_went_nowhere() {
+    let JudgedRun { verdict, trace, .. } = play("ada:multicast-v6+look-up wait ada:panic");
 
     assert_eq!(verdict.failure().unwrap().check, "no-panic");
-    assert!(
-        matches!(&verdict.extent, Extent::CutShort(why) if why.starts_with("IPv6 traffic")),
-        "{verdict:?}"
-    );
     let [sends, names] = &trace.artifact().unwrap().shrunk.unheard[..] else { panic!("{trace:?}") };
-    assert_eq!((sends.from, sends.missed_by), (NodeId(0), Some(NodeId(1))));
-    assert_eq!((names.to.as_str(), names.missed_by), ("seed.example", None));
+    assert_eq!((sends.from, sends.to.as_str()), (NodeId(0), "[ff12::7000]:7000"));
+    assert_eq!(names.to, "seed.example");
 }

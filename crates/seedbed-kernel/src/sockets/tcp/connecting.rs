@@ -71,7 +71,10 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     if to.ip.to_v6().is_multicast() {
         return Err(Errno::ENETUNREACH);
     }
-    let route @ Route { source, destination, .. } = kernel.route_or_report(id, bound, to, None)?;
+    let socket = kernel.inet_mut(id);
+    socket.take_scope(name, to.ip, socket.device, Errno::ENETUNREACH)?;
+    let device = socket.device;
+    let route @ Route { source, destination, .. } = kernel.route_or_report(bound, to, device)?;
     let (peer, is_internal) = (Endpoint { ip: destination, ..to }, kernel.network.is_local(destination));
     let send_error = call.host.port().and_then(|port| port.conditions().send_error);
     if kernel.network.is_group(destination) || !is_internal && send_error == Some(SendError::NoRoute) {

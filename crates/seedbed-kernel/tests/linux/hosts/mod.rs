@@ -8,13 +8,15 @@ mod namespaces;
 mod segments;
 mod wire;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::LazyLock;
 
 pub use namespaces::isolated;
 use seedbed_format::NodeId;
 use seedbed_kernel::{Setup, Sysno};
+use seedbed_sim::Families;
 pub use wire::{Wire, carry, show};
 
 use crate::machine::{Machine, usual_setup};
@@ -56,11 +58,32 @@ pub const HOSTS: [Host; 3] = [
 pub const NOBODY: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 /// The number of the host that has this address.
-fn host_at(ip: std::net::IpAddr) -> Option<usize> {
-    HOSTS.iter().position(|host| host.ip == ip)
+fn host_at(ip: IpAddr) -> Option<usize> {
+    HOSTS.iter().position(|host| host.addresses().contains(&ip))
+}
+
+/// Every host's router for IPv6.
+const GATEWAY_V6: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 1);
+
+thread_local! {
+    /// The versions of IP that the hosts of this test have.
+    pub static FAMILIES: Cell<Families> = const { Cell::new(Families::Both) };
 }
 
 impl Host {
+    /// Neighbours share a /64.
+    pub fn ipv6(self) -> Ipv6Addr {
+        Ipv6Addr::new(0x3000, self.prefix.into(), 0, 0, 0, 0, 1, self.number.into())
+    }
+
+    pub fn link_local(self) -> Ipv6Addr {
+        Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 1, self.number.into())
+    }
+
+    fn addresses(self) -> [IpAddr; 3] {
+        [self.ip.into(), self.ipv6().into(), self.link_local().into()]
+    }
+
     /// The host as a model. Like the real one, it does not reuse an ephemeral port in a run.
     pub fn model(self) -> Machine {
         static SEEDS: LazyLock<[u64; 3]> =
@@ -80,9 +103,11 @@ impl Host {
     }
 
     fn model_with(self, seed: u64) -> Machine {
-        let (node, address) = (Some(NodeId(self.number.into())), (self.ip, 9000).into());
+        let ip = self.addresses()[usize::from(FAMILIES.get() == Families::V6)];
+        let ipv6 = (FAMILIES.get() != Families::V4).then(|| self.ipv6());
+        let (node, address) = (Some(NodeId(self.number.into())), (ip, 9000).into());
         let mut machine =
-            Machine::booted(Setup { seed, node, address, prefix: self.prefix, ..usual_setup() });
+            Machine::booted(Setup { seed, node, address, prefix: self.prefix, ipv6, ..usual_setup() });
         if self.may_bind_low_ports {
             machine.kernel().allow_low_ports();
         }

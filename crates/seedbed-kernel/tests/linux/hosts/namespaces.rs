@@ -8,11 +8,12 @@ use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
 use libc::*;
+use seedbed_sim::Families;
 use socket2::Socket;
 use syscalls::{Sysno, syscall};
 
 use super::wire::EPHEMERAL_MIN;
-use super::{HOSTS, Host};
+use super::{FAMILIES, GATEWAY_V6, HOSTS, Host};
 use crate::machine::DESCRIPTORS;
 
 /// Set in the process that [`isolated`] starts.
@@ -80,7 +81,7 @@ impl Namespace {
         // SAFETY: it moves only this thread.
         unsafe { syscall!(Sysno::unshare, CLONE_NEWNET) }.unwrap();
         let handle = File::open("/proc/thread-self/ns/net").unwrap();
-        // The simulator limits the rate of errors, outside the kernel. And `eth0` has no IPv6 address.
+        // The simulator limits the rate of errors, outside the kernel. And `eth0` makes no IPv6 address for itself.
         set("ipv4/icmp_ratemask", 0);
         set("ipv6/icmp/ratemask", "");
         set("ipv6/conf/default/addr_gen_mode", 1);
@@ -93,11 +94,22 @@ impl Namespace {
         let mut script = format!(
             "link add eth0 index 2 address {mac} gso_max_segs 1 type veth peer port{number} netns {outer_path}
              link set lo up
-             link set eth0 up
-             address add {own}/{prefix} broadcast + dev eth0
-             route add default via {gateway} src {own}\n"
+             link set eth0 up\n"
         );
-        for neighbour in HOSTS.map(|other| other.ip).into_iter().chain([gateway]).filter(|&it| it != own) {
+        if FAMILIES.get() != Families::V6 {
+            script += &format!(
+                "address add {own}/{prefix} broadcast + dev eth0
+                 route add default via {gateway} src {own}\n"
+            );
+        }
+        if FAMILIES.get() != Families::V4 {
+            script.extend(
+                [host.ipv6(), host.link_local()].map(|own| format!("address add {own}/64 dev eth0 nodad\n")),
+            );
+            script += &format!("route add ::/0 via {GATEWAY_V6} dev eth0\n");
+        }
+        let others = HOSTS.into_iter().filter(|other| other.ip != own);
+        for neighbour in others.flat_map(Host::addresses).chain([gateway.into(), GATEWAY_V6.into()]) {
             script += &format!("neighbour add {neighbour} lladdr 02:00:00:00:00:ff dev eth0\n");
         }
         enter(outer);
@@ -110,6 +122,15 @@ impl Namespace {
         enter(&handle);
         // Linux starts to send on a link a moment after it has come up. Asking for its state makes that happen now.
         ip("link show eth0\n");
+        // It also takes a moment to route what is for a new address of IPv6.
+        let is_routed = |own: std::net::Ipv6Addr| {
+            fs::read_to_string("/proc/thread-self/net/ipv6_route")
+                .unwrap()
+                .contains(&format!("{:032x} 80", own.to_bits()))
+        };
+        while FAMILIES.get() != Families::V4 && !(is_routed(host.ipv6()) && is_routed(host.link_local())) {
+            std::thread::yield_now();
+        }
         Self { handle, tap, port_range }
     }
 
@@ -173,7 +194,7 @@ fn listen_on(tap: &Socket, interface: &str) {
         }
         let name = sockaddr_ll {
             sll_family: AF_PACKET as u16,
-            sll_protocol: (ETH_P_IP as u16).to_be(),
+            sll_protocol: (ETH_P_ALL as u16).to_be(),
             sll_ifindex: if_nametoindex(name.as_ptr()) as i32,
             ..std::mem::zeroed()
         };

@@ -1,6 +1,6 @@
 //! The packets between hosts, which are described alike for Linux and for the model.
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 use seedbed_format::VirtualTime;
@@ -15,8 +15,8 @@ use crate::machine::Machine;
 
 /// Linux gives out no port below this of its own accord.
 pub const EPHEMERAL_MIN: u16 = 32_768;
-/// How much of a datagram comes back with the news of a closed port.
-const RETURNED_MAX: usize = 520;
+/// How much of a datagram comes back with the news of a closed port, over IPv4 and over IPv6.
+const RETURNED_MAX: (usize, usize) = (520, 1184);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -30,8 +30,8 @@ pub enum Kind {
 #[derive(Clone)]
 pub struct Packet {
     pub kind: Kind,
-    pub from: SocketAddrV4,
-    pub to: SocketAddrV4,
+    pub from: SocketAddr,
+    pub to: SocketAddr,
     pub payload: Vec<u8>,
     /// Its fragments, if Linux sent it.
     pub frames: Vec<Vec<u8>>,
@@ -40,12 +40,12 @@ pub struct Packet {
 }
 
 impl Packet {
-    pub fn new(kind: Kind, from: SocketAddrV4, to: SocketAddrV4, payload: Vec<u8>) -> Self {
+    pub fn new(kind: Kind, from: SocketAddr, to: SocketAddr, payload: Vec<u8>) -> Self {
         Self { kind, from, to, payload, frames: Vec::new(), neighbour: None }
     }
 
     pub fn receiver(&self) -> Option<usize> {
-        self.neighbour.or_else(|| host_at((*self.to.ip()).into()))
+        self.neighbour.or_else(|| host_at(self.to.ip()))
     }
 
     fn stays_in_flight(&self) -> bool {
@@ -53,7 +53,7 @@ impl Packet {
     }
 
     fn describe(&self) -> String {
-        let (Self { kind, payload, .. }, [from, to]) = (self, [self.from, self.to].map(|it| show(it.into())));
+        let (Self { kind, payload, .. }, [from, to]) = (self, [self.from, self.to].map(show));
         let digest = payload.iter().fold(0u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
         format!("{kind:?} {from} > {to}, {} bytes {digest:x}", payload.len())
     }
@@ -77,7 +77,7 @@ pub struct Wire {
     /// What this run adds to each port that it names, so that it meets no connection of an earlier run.
     pub port_offset: u16,
     /// Who sent the datagram that was delivered last.
-    pub latest_sender: Option<SocketAddrV4>,
+    pub latest_sender: Option<SocketAddr>,
 }
 
 impl Wire {
@@ -115,8 +115,8 @@ impl Wire {
     }
 
     fn send(&mut self, sender: usize, mut packet: Packet) {
-        let (ip, link) = (*packet.to.ip(), HOSTS[sender].broadcast);
-        if ip.is_multicast() || ip.is_broadcast() || ip == link {
+        let (ip, link) = (packet.to.ip(), HOSTS[sender].broadcast);
+        if ip.is_multicast() || ip == std::net::Ipv4Addr::BROADCAST || ip == link {
             packet.neighbour = (0..HOSTS.len()).find(|&host| host != sender && HOSTS[host].broadcast == link);
         }
         self.news.push(packet.describe());
@@ -126,7 +126,7 @@ impl Wire {
     /// The next packet that any real host has sent.
     fn take_real(&self) -> Option<Vec<Vec<u8>>> {
         let take =
-            |host: &Namespace| std::iter::from_fn(|| host.take_frame()).find(|it| !frames::is_report(it));
+            |host: &Namespace| std::iter::from_fn(|| host.take_frame()).find(|it| !frames::is_noise(it));
         let (host, first) = self.hosts().find_map(|host| Some((host, take(host)?)))?;
         let next = |frame: &Vec<u8>| frames::has_more_fragments(frame).then(|| take(host).unwrap());
         Some(std::iter::successors(Some(first), next).collect())
@@ -140,9 +140,8 @@ impl Wire {
     }
 }
 
-fn unmapped(address: SocketAddr) -> SocketAddrV4 {
-    let std::net::IpAddr::V4(ip) = address.ip().to_canonical() else { panic!("{address} was carried") };
-    SocketAddrV4::new(ip, address.port())
+fn unmapped(address: SocketAddr) -> SocketAddr {
+    (address.ip().to_canonical(), address.port()).into()
 }
 
 impl Side {
@@ -164,7 +163,7 @@ impl Side {
                     self.wire.send(self.host, Packet::new(Kind::Datagram, from, to, payload));
                 }
                 Traffic::Staged => stack.commit(),
-                Traffic::Uncarried(_) | Traffic::Received { .. } => {}
+                Traffic::Stray(_) | Traffic::Received { .. } => {}
             }
         }
         while let Some(segment) = stack.take_segment() {
@@ -190,11 +189,11 @@ impl Side {
         self.wire.latest_sender = Some(from);
         let Machine::Model(kernel, _) = &mut self.machine else { return };
         let input = match kind {
-            Kind::Datagram => Input::Datagram { from: from.into(), to: to.into(), payload: &payload },
-            _ => Input::PortClosed(ClosedPort { source_port: to.port(), destination: from }, &payload),
+            Kind::Datagram => Input::Datagram { from, to, payload: &payload },
+            _ => Input::PortClosed(ClosedPort { source: to, destination: from }, &payload),
         };
         if !kernel.begin(VirtualTime::ZERO, &input) && neighbour.is_none() {
-            payload.truncate(RETURNED_MAX);
+            payload.truncate(if to.is_ipv4() { RETURNED_MAX.0 } else { RETURNED_MAX.1 });
             self.wire.send(self.host, Packet::new(Kind::PortClosed, to, from, payload));
         }
     }

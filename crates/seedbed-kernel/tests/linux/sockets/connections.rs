@@ -161,6 +161,16 @@ macro_rules! steps {
 pub const BETWEEN_HOSTS: Subject =
     (Choices { kinds: TCP, bound: &[Any, Any, AnyV6, Own], reached: &[Peer], options: &[] }, steps!(1, 4));
 
+const OVER_IPV6: Subject = (
+    Choices {
+        kinds: &[TCP[1]],
+        bound: &[AnyV6, AnyV6, AnyV6, OwnV6],
+        reached: &[PeerV6, PeerV6, Peer],
+        options: &[],
+    },
+    BETWEEN_HOSTS.1,
+);
+
 /// Odd addresses, and calls in odd orders.
 pub const DIALS: Subject = (
     Choices {
@@ -207,6 +217,11 @@ pub const DIALS: Subject = (
 #[test]
 fn tcp_between_hosts_answers_as_linux_does() {
     isolated(|| compare_connections(SEEDS, &BETWEEN_HOSTS.0, BETWEEN_HOSTS.1));
+}
+
+#[test]
+fn tcp_over_ipv6_answers_as_linux_does() {
+    isolated(|| compare_connections(SEEDS, &OVER_IPV6.0, OVER_IPV6.1));
 }
 
 #[test]

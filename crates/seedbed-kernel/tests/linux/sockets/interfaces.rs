@@ -79,8 +79,20 @@ fn pick_request(side: &mut Side) -> Vec<u8> {
             body.extend(attribute(IFLA_IFNAME, side.pick(&["lo\0", "eth0\0", "eth1\0"]).as_bytes()))
         }
         _ => {
-            let places =
-                [Any, Localhost, OtherLoopback, LocalhostV6, Own, Peer, Nobody, FarV6, Multicast, Broadcast];
+            let places = [
+                Any,
+                Localhost,
+                OtherLoopback,
+                LocalhostV6,
+                Own,
+                Peer,
+                OwnV6,
+                PeerV6,
+                Nobody,
+                FarV6,
+                Multicast,
+                Broadcast,
+            ];
             let place = side.pick(&places);
             let (family, octets) = match pick_ip(side, place) {
                 IpAddr::V4(ip) => (AF_INET, Vec::from(ip.octets())),

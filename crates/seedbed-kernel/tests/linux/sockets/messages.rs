@@ -10,7 +10,7 @@ use seedbed_kernel::Sysno::{
 use super::names::{describe_name, pick_name};
 use super::{Choices, coverage};
 use crate::differential::Side;
-use crate::hosts::{HOSTS, NOBODY};
+use crate::hosts::{FAMILIES, HOSTS, NOBODY};
 use crate::machine::Outcome;
 
 const HEADER: usize = size_of::<cmsghdr>();
@@ -41,6 +41,7 @@ fn pick_control(side: &mut Side, name: &[u8], length: usize) -> Vec<u8> {
     let sources = [Ipv4Addr::UNSPECIFIED, HOSTS[side.host].ip, Ipv4Addr::LOCALHOST, NOBODY];
     // The model refuses an interface that exists, but that the route does not use.
     let interfaces: &[i32] = match name.get(4..8).filter(|_| name.len() == size_of::<sockaddr_in>()) {
+        _ if FAMILIES.get() == seedbed_sim::Families::V6 => &[0, 0, 0, 9],
         Some([224 | 239, ..] | [255, ..]) => &[0, 1, 2, 9],
         Some([10 | 11 | 192, ..]) => &[0, 2, 2, 9],
         _ => &[0, 0, 0, 9],
@@ -52,8 +53,10 @@ fn pick_control(side: &mut Side, name: &[u8], length: usize) -> Vec<u8> {
         }
         (SOL_IPV6, IPV6_PKTINFO) => {
             let mapped = side.pick(&sources).to_ipv6_mapped();
-            let source = side.pick(&[mapped, mapped, 0.into(), 1.into()]);
-            [&source.octets()[..], &side.pick(&[0, 0, 0, 9i32]).to_ne_bytes()].concat()
+            let host = HOSTS[side.host];
+            let source = side.pick(&[mapped, mapped, 0.into(), 1.into(), host.ipv6(), host.link_local()]);
+            let usual = if matches!(name.get(8), Some(1..)) { 2 } else { 0 };
+            [&source.octets()[..], &side.pick(&[0, 0, usual, 9i32]).to_ne_bytes()].concat()
         }
         _ => side.pick(&[0, 1, 1, 12, 12, -1, 256i32]).to_ne_bytes()[..side.pick(&[4, 4, 4, 1])].into(),
     };

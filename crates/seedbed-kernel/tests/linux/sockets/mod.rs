@@ -109,6 +109,47 @@ const UDP_BETWEEN_HOSTS: Subject = (
     ],
 );
 
+const UDP_OF_BOTH_FAMILIES: Subject = (
+    Choices {
+        kinds: &[UDP[0], UDP[1], UDP[1]],
+        bound: &[Any, AnyV6, AnyV6, AnyV6, Own, OwnV6, OwnV6, LocalhostV6, PeerV6],
+        reached: &[
+            PeerV6,
+            PeerV6,
+            PeerV6,
+            PeerV6,
+            Peer,
+            LatestSender,
+            LatestSender,
+            OwnV6,
+            LocalhostV6,
+            FarV6,
+        ],
+        ..UDP_ON_ONE_HOST.0
+    },
+    UDP_BETWEEN_HOSTS.1,
+);
+
+const LINK_LOCAL: Subject = (
+    Choices {
+        kinds: &[UDP[1]],
+        bound: &[AnyV6, AnyV6, OwnV6, OwnLinkLocal, OwnLinkLocal, PeerLinkLocal],
+        reached: &[PeerLinkLocal, PeerLinkLocal, PeerLinkLocal, PeerV6, LatestSender, OwnLinkLocal, OwnV6],
+        ..UDP_ON_ONE_HOST.0
+    },
+    UDP_BETWEEN_HOSTS.1,
+);
+
+const GROUPS_OF_IPV6: Subject = (
+    Choices {
+        kinds: &[UDP[1]],
+        bound: &[AnyV6, AnyV6, AnyV6, OwnV6, OwnLinkLocal, MulticastV6],
+        reached: &[MulticastV6, MulticastV6, MulticastV6, MulticastV6, OwnV6, LatestSender],
+        ..GROUPS.0
+    },
+    GROUPS.1,
+);
+
 const GROUPS: Subject = (
     Choices {
         kinds: UDP,
@@ -210,11 +251,12 @@ const INTERFACES: Subject = (
 
 /// Makes a test of each subject, and lists them all.
 macro_rules! subjects {
-    ($($test:ident: $subject:expr,)*) => {
+    ($($test:ident $(with $families:ident)?: $subject:expr,)*) => {
         const SUBJECTS: &[Subject] = &[$($subject,)* connections::BETWEEN_HOSTS];
         $(
             #[test]
             fn $test() {
+                $(crate::hosts::FAMILIES.set(seedbed_sim::Families::$families);)?
                 isolated(|| compare_across_hosts(SEEDS, &$subject.0, $subject.1));
             }
         )*
@@ -225,10 +267,17 @@ subjects! {
     udp_on_one_host_answers_as_linux_does: UDP_ON_ONE_HOST,
     udp_sockets_that_often_change_peers_answer_as_linux_does: CHANGING_PEERS,
     udp_between_hosts_answers_as_linux_does: UDP_BETWEEN_HOSTS,
+    udp_of_both_families_answers_as_linux_does: UDP_OF_BOTH_FAMILIES,
+    udp_without_ipv6_answers_as_linux_does with V4: UDP_OF_BOTH_FAMILIES,
+    udp_without_ipv4_answers_as_linux_does with V6: UDP_OF_BOTH_FAMILIES,
+    link_local_addresses_answer_as_linux_does: LINK_LOCAL,
+    multicast_of_ipv6_answers_as_linux_does: GROUPS_OF_IPV6,
     multicast_and_broadcast_answer_as_linux_does: GROUPS,
     ports_are_shared_as_on_linux: BINDING,
     unix_sockets_are_named_as_on_linux: UNIX,
     routing_sockets_are_named_as_on_linux: NETLINK,
     options_answer_as_linux_does: OPTIONS,
     interfaces_and_routes_are_described_as_on_linux: INTERFACES,
+    interfaces_without_ipv6_are_described_as_on_linux with V4: INTERFACES,
+    interfaces_without_ipv4_are_described_as_on_linux with V6: INTERFACES,
 }

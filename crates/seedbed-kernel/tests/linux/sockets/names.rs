@@ -1,6 +1,6 @@
 //! The steps that open, name and connect sockets.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 
 use libc::*;
 use seedbed_kernel::Sysno;
@@ -8,11 +8,26 @@ use socket2::SockAddr;
 
 use super::Choices;
 use crate::differential::{CLOSED, Side};
-use crate::hosts::{HOSTS, NOBODY, show};
+use crate::hosts::{HOSTS, Host, NOBODY, show};
 use crate::machine::{Outcome, call};
 
 pub const GROUPS: [Ipv4Addr; 3] =
     [Ipv4Addr::new(224, 0, 0, 251), Ipv4Addr::new(239, 1, 1, 1), Ipv4Addr::new(224, 0, 0, 1)];
+
+/// Groups of one link, with and without the flag for transient ones, of a site and of one interface, and all nodes.
+pub const GROUPS_V6: [Ipv6Addr; 6] = {
+    const fn group(first: u16, last: u16) -> Ipv6Addr {
+        Ipv6Addr::new(first, 0, 0, 0, 0, 0, 0, last)
+    }
+    [
+        group(0xff02, 0xfb),
+        group(0xff02, 0xfb),
+        group(0xff12, 0xfb),
+        group(0xff05, 0xfb),
+        group(0xff01, 0xfb),
+        group(0xff02, 1),
+    ]
+};
 
 /// A kind of name.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,6 +39,11 @@ pub enum Place {
     LocalhostV6,
     Own,
     Peer,
+    OwnV6,
+    PeerV6,
+    OwnLinkLocal,
+    PeerLinkLocal,
+    MulticastV6,
     LatestSender,
     Nobody,
     FarV6,
@@ -45,6 +65,10 @@ fn bytes_of(address: SocketAddr) -> Vec<u8> {
     unsafe { std::slice::from_raw_parts(name.as_ptr().cast(), name.len() as usize) }.into()
 }
 
+fn pick_peer(side: &mut Side) -> Host {
+    HOSTS[(side.host + side.pick(&[1, 2])) % HOSTS.len()]
+}
+
 pub fn pick_ip(side: &mut Side, place: Place) -> IpAddr {
     let host = HOSTS[side.host];
     match place {
@@ -54,8 +78,13 @@ pub fn pick_ip(side: &mut Side, place: Place) -> IpAddr {
         Place::OtherLoopback => [127, 1, 0, 2].into(),
         Place::LocalhostV6 => Ipv6Addr::LOCALHOST.into(),
         Place::Own => host.ip.into(),
-        Place::Peer => HOSTS[(side.host + side.pick(&[1, 2])) % HOSTS.len()].ip.into(),
-        Place::LatestSender => side.wire.latest_sender.map_or(NOBODY, |sender| *sender.ip()).into(),
+        Place::Peer => pick_peer(side).ip.into(),
+        Place::OwnV6 => host.ipv6().into(),
+        Place::PeerV6 => pick_peer(side).ipv6().into(),
+        Place::OwnLinkLocal => host.link_local().into(),
+        Place::PeerLinkLocal => pick_peer(side).link_local().into(),
+        Place::MulticastV6 => side.pick(&GROUPS_V6).into(),
+        Place::LatestSender => side.wire.latest_sender.map_or(NOBODY.into(), |sender| sender.ip()),
         Place::FarV6 => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1).into(),
         Place::Multicast => side.pick(&GROUPS).into(),
         Place::Broadcast => {
@@ -75,7 +104,7 @@ pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
     let port = side.wire.latest_sender.filter(|_| place == Place::LatestSender).map_or(port, |it| it.port());
     let is_v6 = side.machine.option(socket, (SOL_SOCKET, SO_DOMAIN)) == Ok(AF_INET6);
     let ip = match ip {
-        IpAddr::V4(ip) if is_v6 != (side.random.u8(..8) == 0) && !stands_for_v6(side, socket, place) => {
+        IpAddr::V4(ip) if is_v6 != (side.random.u8(..8) == 0) => {
             side.pick(&["mapped"]);
             ip.to_ipv6_mapped().into()
         }
@@ -85,6 +114,11 @@ pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
     match place {
         Place::Malformed if side.pick(&[true, false]) => name.truncate(side.pick(&[0, 2, 15, 23, 24])),
         Place::Malformed => name[0] = side.pick(&[if is_v6 { AF_UNIX } else { AF_UNSPEC }, AF_UNIX]) as u8,
+        Place::OwnLinkLocal | Place::PeerLinkLocal | Place::MulticastV6 | Place::PeerV6 => {
+            // Only `give_name` copes with the last two, and some steps of TCP do without it.
+            let is_tcp = side.machine.option(socket, (SOL_SOCKET, SO_TYPE)) == Ok(SOCK_STREAM);
+            name[24] = side.pick(&[0, 0, 2, 2, 2, 2, 1, 9][..if is_tcp { 6 } else { 8 }]);
+        }
         Place::Abstract => name = vec![AF_UNIX as u8, 0, 0, side.pick(b"ab")],
         Place::Nameless => name = vec![AF_UNIX as u8, 0],
         Place::Netlink => {
@@ -95,17 +129,15 @@ pub fn pick_name(side: &mut Side, socket: usize, places: &[Place]) -> Vec<u8> {
     name
 }
 
-/// Whether the mapped form of this address would stand in for the IPv6 address that a node lacks. Linux has no such thing.
-fn stands_for_v6(side: &mut Side, socket: usize, place: Place) -> bool {
-    matches!(place, Place::Own | Place::Peer) && side.machine.option(socket, (SOL_IPV6, IPV6_V6ONLY)) == Ok(1)
-}
-
 /// A name that a call has filled in, without what the kernel chose at random.
 pub fn describe_name(name: &[u8]) -> String {
     let port = || u16::from_be_bytes([name[2], name[3]]);
     let address = match (name.first().map(|&family| family.into()), name.len()) {
         (Some(AF_INET), 16) => SocketAddr::from((*name[4..].first_chunk::<4>().unwrap(), port())),
-        (Some(AF_INET6), 28) => SocketAddr::from((*name[8..].first_chunk::<16>().unwrap(), port())),
+        (Some(AF_INET6), 28) => {
+            SocketAddrV6::new((*name[8..].first_chunk::<16>().unwrap()).into(), port(), 0, name[24].into())
+                .into()
+        }
         (Some(AF_UNIX), 8) if name[2] == 0 && name[3..].iter().all(u8::is_ascii_hexdigit) => {
             return "a name that was given".into();
         }
@@ -148,15 +180,32 @@ pub fn open_pair(side: &mut Side, choices: &Choices) -> String {
 }
 
 pub fn bind(side: &mut Side, choices: &Choices) -> String {
-    let socket = side.descriptor();
-    let name = pick_name(side, socket, choices.bound);
-    format!("bind {:?}", call!(side.machine, bind, socket, name.as_ptr(), name.len()))
+    let slot = side.slot();
+    let name = pick_name(side, side.slots[slot], choices.bound);
+    format!("bind {:?}", give_name(side, Sysno::bind, slot, &name))
+}
+
+/// Makes a call of `bind` or `connect`. Linux keeps the scope of a name even if that fails, and even if there is no such
+/// interface. The model does not, so a new socket then takes the slot.
+fn give_name(side: &mut Side, number: Sysno, slot: usize, name: &[u8]) -> Outcome {
+    let socket = side.slots[slot];
+    let outcome = side.machine.call(number, &[socket, name.as_ptr() as usize, name.len()]);
+    if outcome.is_err()
+        && matches!(name.get(24), Some(1 | 9))
+        && let [Ok(domain), Ok(kind)] =
+            [SO_DOMAIN, SO_TYPE].map(|name| side.machine.option(socket, (SOL_SOCKET, name)))
+    {
+        let opened = call!(side.machine, socket, domain, kind | SOCK_NONBLOCK);
+        side.replace(slot, opened);
+    }
+    outcome
 }
 
 pub fn connect(side: &mut Side, choices: &Choices) -> String {
-    let socket = side.descriptor();
+    let slot = side.slot();
+    let socket = side.slots[slot];
     let name = pick_name(side, socket, choices.reached);
-    let outcome = call!(side.machine, connect, socket, name.as_ptr(), name.len());
+    let outcome = give_name(side, Sysno::connect, slot, &name);
     format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)))
 }
 

@@ -6,7 +6,7 @@ use libc::*;
 use seedbed_kernel::Sysno;
 
 use super::Choices;
-use super::names::GROUPS;
+use super::names::{GROUPS, GROUPS_V6, Place};
 use crate::differential::Side;
 use crate::hosts::{HOSTS, NOBODY};
 use crate::machine::call;
@@ -74,12 +74,12 @@ const OPTIONS: &[Entry] = options! {
     SOL_IP IP_MULTICAST_LOOP | IP_MULTICAST_TTL: Number, [Groups];
     SOL_IP IP_MULTICAST_IF: Interface, [Groups];
     SOL_IPV6 IPV6_V6ONLY: Switch, [Datagrams, Binding];
-    SOL_IPV6 IPV6_RECVPKTINFO: Switch, [Datagrams, Groups];
-    SOL_IPV6 IPV6_RECVTCLASS | IPV6_RECVHOPLIMIT | IPV6_RECVERR | IPV6_DONTFRAG: Switch, [Datagrams];
+    SOL_IPV6 IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT: Switch, [Datagrams, Groups];
+    SOL_IPV6 IPV6_RECVTCLASS | IPV6_RECVERR | IPV6_DONTFRAG: Switch, [Datagrams];
     SOL_IPV6 IPV6_TCLASS | IPV6_UNICAST_HOPS | IPV6_MTU_DISCOVER: Number, [Datagrams];
     SOL_IPV6 IPV6_UNICAST_IF: Only(0), [];
     SOL_IPV6 IPV6_MULTICAST_LOOP: Number, [Groups];
-    SOL_IPV6 IPV6_MULTICAST_HOPS | IPV6_MULTICAST_IF: Number, [];
+    SOL_IPV6 IPV6_MULTICAST_HOPS | IPV6_MULTICAST_IF: Number, [Groups];
     SOL_UDP UDP_GRO: Switch, [Datagrams];
     SOL_UDP UDP_SEGMENT: Number, [];
     SOL_TCP TCP_NODELAY | TCP_QUICKACK: Switch, [];
@@ -153,12 +153,12 @@ pub fn set_option(side: &mut Side, choices: &Choices) -> String {
 }
 
 /// Joins or leaves a group, or joins more than a socket may.
-pub fn join(side: &mut Side, _: &Choices) -> String {
+pub fn join(side: &mut Side, choices: &Choices) -> String {
     let (socket, [address, index]) = (side.descriptor(), pick_interface(side));
     let (joins, is_v4) = (side.pick(&["join", "join", "leave"]) == "join", side.random.u8(..4) > 0);
-    if !is_v4 {
-        let group =
-            [side.pick(&[0xff02u32, 0xff02, 0xff12, 0x2001]) << 16, 0, 0, 0xfb].map(|it| it.to_be() as i32);
+    if !is_v4 || choices.reached.contains(&Place::MulticastV6) {
+        let group = side.pick(&[&GROUPS_V6[..], &[HOSTS[0].ipv6()]].concat());
+        let group: [i32; 4] = bytemuck::cast(group.octets());
         let name = if joins { IPV6_ADD_MEMBERSHIP } else { IPV6_DROP_MEMBERSHIP };
         return set(side, socket, (SOL_IPV6, name), &[&group[..], &[index]].concat());
     }

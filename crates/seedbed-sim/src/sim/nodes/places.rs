@@ -2,7 +2,7 @@
 
 use crate::dice::{Branch, follow};
 use crate::world::Lasts;
-use crate::{Impairment, Launch, Nat, NatKind, Place, Program, Sim};
+use crate::{Families, Impairment, Launch, Nat, NatKind, Place, Program, Sim};
 use seedbed_format::{NodeId, Parameter};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,13 +26,19 @@ impl<L: Launch> Sim<L> {
         self.world.routes.set_default_place(place);
     }
 
+    /// Gives the nodes that are declared from here on these versions of IP. Until then they have both, except at
+    /// [`Place::Loopback`], which has only IPv4.
+    pub fn set_families(&mut self, families: Families) {
+        self.world.routes.set_families(families);
+    }
+
     /// The place of the next node that is declared.
     pub fn place(&self) -> Place {
         self.world.routes.place()
     }
 
     /// Gives a node this IPv4 address and port from its next boot on, and crashes it if it is up. For its first boot,
-    /// call this with [`next_node`](Self::next_node) before starting it.
+    /// call this with [`next_node`](Self::next_node) before starting it. Its IPv6 address follows from it.
     ///
     /// The node stays at its place, so in a [home](Place::Home) this is its private address, and a move gives it one of
     /// the place's again. Its subnet is the place's if the address lies in that, and otherwise a /24. The run is

@@ -10,15 +10,15 @@ use super::timeline::Timeline;
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::{Datagram, Faults, Loss, address};
-use seedbed_format::schedule::{Impairment, MachineChange, Nat, SendError};
+use seedbed_format::schedule::{Impairment, MachineChange, Nat, NatKind, SendError};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-/// The bytes that IPv4 and UDP add to a payload.
-const HEADERS: u32 = 28;
+/// The bytes that UDP adds to a payload, with IPv4 and with IPv6.
+const HEADERS: (u32, u32) = (28, 48);
 
 /// For how long a home's NAT remembers an idle TCP connection: the least that RFC 5382 allows.
 const HOME_TCP_TIMEOUT: Duration = Duration::from_mins(124);
@@ -94,6 +94,8 @@ pub(crate) struct Impairments {
     machines: BTreeMap<NodeId, Machine>,
     /// By the NAT's public address.
     mappings: BTreeMap<IpAddr, nat::Mappings>,
+    /// The same for IPv6, which a NAT filters and does not translate.
+    pinholes: BTreeMap<NodeId, nat::Mappings>,
 }
 
 impl Impairments {
@@ -195,6 +197,7 @@ impl Impairments {
 
     pub fn forget_mappings(&mut self, node: NodeId) {
         self.mappings.values_mut().for_each(|mappings| mappings.forget(node));
+        self.pinholes.remove(&node);
     }
 
     pub fn is_behind_nat(&self, node: NodeId) -> bool {
@@ -239,6 +242,14 @@ impl Impairments {
         if is_inside && !routes.is_of_a_nat(destination) {
             return None;
         }
+        if address::is_ipv6(destination) {
+            let (kept, peer) = (
+                Nat { kind: NatKind::PortPreserving, ..nat },
+                (address::unmapped(destination), datagram.tcp.is_some()),
+            );
+            self.pinholes.entry(from).or_default().send(kept, (from, source.port()), peer, sent);
+            return Some(sent + nat.timeout);
+        }
         let public = routes.nat_address(from);
         let mappings = self.mappings.entry(public).or_default();
         let port = mappings.send(
@@ -256,7 +267,8 @@ impl Impairments {
     fn check_size(&self, datagram: &Datagram, to: NodeId, spared: Faults) -> Result<(), Loss> {
         let mut mtus =
             [datagram.from, to].into_iter().filter_map(|node| self.machines.get(&node)?.mtu(spared));
-        if datagram.tcp.is_none() && mtus.any(|mtu| datagram.length + HEADERS > mtu) {
+        let headers = if address::is_ipv6(datagram.destination) { HEADERS.1 } else { HEADERS.0 };
+        if datagram.tcp.is_none() && mtus.any(|mtu| datagram.length + headers > mtu) {
             Err(Loss::TooLarge)
         } else {
             Ok(())
@@ -292,13 +304,23 @@ impl Impairments {
         if from == to && !is_public {
             return Ok(None);
         }
+        if address::is_link_local(source) || address::is_link_local(destination) {
+            routes.share_a_link(from, to).then_some(()).ok_or(Loss::Unreachable)?;
+            return self.admit_on_link(datagram, to, spared, routes).map(|()| None);
+        }
         self.check_size(datagram, to, spared)?;
         // What is sent to the NAT's own address can only get in through it.
         let spared = if is_public { Faults::empty() } else { spared };
         match self.machines.get(&to).and_then(|machine| machine.nat(spared)) {
             None if is_public => Err(Loss::Unreachable),
             None => Ok(None),
-            Some(_) if !is_public => routes.are_inside(from, to).then_some(None).ok_or(Loss::Nat),
+            Some(_) if !is_public && routes.are_inside(from, to) => Ok(None),
+            Some(nat) if !is_public => {
+                let pinholes =
+                    self.pinholes.get(&to).filter(|_| address::is_ipv6(destination)).ok_or(Loss::Nat)?;
+                let local = pinholes.receive(nat, (source, datagram.tcp.is_some()), destination.port(), now);
+                local.map(|_| None).ok_or(Loss::Nat)
+            }
             Some(nat) => {
                 let mappings = self.mappings.get(&destination.ip().to_canonical()).ok_or(Loss::Nat)?;
                 let local = mappings.receive(

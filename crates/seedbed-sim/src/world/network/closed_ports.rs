@@ -6,17 +6,16 @@ use crate::dice::{Branch, follow};
 use crate::flights::Flight;
 use crate::queue::Task;
 use crate::world::timeline::Timeline;
-use crate::{ClosedPort, Datagram, Loss};
+use crate::{ClosedPort, Datagram, Loss, address};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use std::net::{IpAddr, SocketAddrV4};
 use std::time::Duration;
 
 /// A machine answers one peer this often, after a burst.
 const INTERVAL: Duration = Duration::from_secs(1);
 const BURST: u32 = 6;
-/// How much of the datagram an answer has room for.
-const RETURNED_MAX: usize = 520;
+/// How much of the datagram an answer has room for, over IPv4 and over IPv6.
+const RETURNED_MAX: (usize, usize) = (520, 1184);
 
 #[derive(Default)]
 pub(crate) struct ClosedPorts {
@@ -24,8 +23,8 @@ pub(crate) struct ClosedPorts {
     powered: FxHashSet<NodeId>,
     /// For each machine and peer, when it may answer a whole burst again.
     rested_at: FxHashMap<LinkEnds, VirtualTime>,
-    /// The start of the datagram that each answer on its way is about.
-    returned: FxHashMap<EventId, Vec<u8>>,
+    /// Each answer on its way, with the start of the datagram that it is about.
+    returned: FxHashMap<EventId, (ClosedPort, Vec<u8>)>,
 }
 
 impl ClosedPorts {
@@ -39,9 +38,14 @@ impl ClosedPorts {
         self.powered.contains(&node)
     }
 
-    /// Takes the bytes that come with the answer of this id.
-    pub fn take_returned(&mut self, answer: EventId) -> Vec<u8> {
-        self.returned.remove(&answer).unwrap_or_default()
+    /// The answer with this id, which is on its way.
+    pub fn get(&self, answer: EventId) -> ClosedPort {
+        self.returned[&answer].0
+    }
+
+    /// Takes that answer, and the bytes that come with it.
+    pub fn take_returned(&mut self, answer: EventId) -> Option<(ClosedPort, Vec<u8>)> {
+        self.returned.remove(&answer)
     }
 
     /// Uses up one answer on this link, if the machine has one left.
@@ -84,18 +88,22 @@ impl Network {
     /// If the sender wants errors, the news travels back with a base latency, unless a partition lies in its way now. No
     /// other fault touches it. It counts against the limit even if nobody wants it. Nothing answers for a group.
     fn answer(&mut self, slot: u32, receiver: NodeId, timeline: &mut Timeline) {
-        let Flight { id, datagram: Datagram { from, destination, .. }, errors_to, .. } = self.flights[slot];
+        let Flight { id, datagram: Datagram { from, source, destination, .. }, errors_to, .. } =
+            self.flights[slot];
         if !self.unheard.is_group(destination)
             && self.closed_ports.may_answer((receiver, from), timeline.now())
             && let Some(source_port) = errors_to
             && !self.cuts.block(receiver, from)
-            && let IpAddr::V4(ip) = destination.ip().to_canonical()
         {
-            let closed = ClosedPort { source_port, destination: SocketAddrV4::new(ip, destination.port()) };
+            let closed = ClosedPort {
+                source: (source.ip(), source_port).into(),
+                destination: address::unmapped(destination),
+            };
+            let room = if closed.destination.is_ipv4() { RETURNED_MAX.0 } else { RETURNED_MAX.1 };
             let (news, payload) = (follow(id, Branch::End, 0), &self.flights[slot].payload);
-            self.closed_ports.returned.insert(news, payload[..payload.len().min(RETURNED_MAX)].into());
+            self.closed_ports.returned.insert(news, (closed, payload[..payload.len().min(room)].into()));
             let latency = self.draw_latency(news, self.latencies_between((receiver, from)));
-            timeline.schedule(timeline.now() + latency, news, Task::PortClosed(from, closed));
+            timeline.schedule(timeline.now() + latency, news, Task::PortClosed(from));
         }
     }
 }

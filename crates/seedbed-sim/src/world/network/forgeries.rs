@@ -26,8 +26,13 @@ impl Network {
         let (id, mut datagram, mut payload) = (original.id, original.datagram, original.payload.clone());
         match forgery {
             Forgery::Damaged(damage) => damage.apply(&mut payload),
-            Forgery::From(node) => datagram.source = crate::address::unmapped(routes.address(node)),
-            Forgery::To(node) => (datagram.to, datagram.destination) = (Some(node), routes.address(node)),
+            Forgery::From(node) => datagram.source = routes.address_like(node, datagram.source),
+            Forgery::To(node) => {
+                // It keeps its family, and has the form in which that node knows its address.
+                let (known, like) = (routes.address(node), routes.address_like(node, datagram.source));
+                datagram.destination = if crate::address::unmapped(known) == like { known } else { like };
+                datagram.to = Some(node);
+            }
         }
         datagram.length = payload.len() as u32;
         let copy = self.flights.add(

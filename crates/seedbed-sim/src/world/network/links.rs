@@ -11,7 +11,6 @@ use std::time::Duration;
 impl Network {
     /// Gives every link from one side to the other this quality.
     pub fn set_quality(&mut self, from: &[NodeId], to: &[NodeId], quality: &LinkQuality) {
-        self.own_latency_max = self.own_latency_max.max(quality.latency.end);
         for &from in from {
             self.qualities.extend(to.iter().map(|&to| ((from, to), quality.clone())));
         }
@@ -49,11 +48,6 @@ impl Network {
     #[inline]
     pub fn latencies_between(&self, link: LinkEnds) -> &Range<Duration> {
         self.qualities.get(&link).map_or(&self.links.latency, |quality| &quality.latency)
-    }
-
-    /// The most that the base latency can be on any link.
-    pub fn latency_max(&self) -> Duration {
-        self.own_latency_max.max(self.links.latency.end)
     }
 
     /// The latency of this datagram, if no fault or gate changes it.

@@ -44,8 +44,6 @@ pub(crate) struct Network {
     pub(super) allows_reordering: bool,
     /// The links that have a latency and a loss of their own.
     qualities: FxHashMap<LinkEnds, LinkQuality>,
-    /// The highest latency that any of those has had.
-    own_latency_max: Duration,
     /// Patterns, each with the faults that its datagrams are spared.
     spared: Vec<(Packets, Faults)>,
     flights: Flights,

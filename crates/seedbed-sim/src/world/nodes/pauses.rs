@@ -18,7 +18,7 @@ pub(crate) enum Waiting {
     Synced { id: EventId, cause: EventId, token: u64, has_failed: bool },
     Command { id: EventId, bytes: Vec<u8> },
     Signal(EventId, Signal),
-    PortClosed(EventId, crate::ClosedPort),
+    PortClosed(EventId),
     EndOfStall(EventId),
     StreamNews(EventId, StreamNews),
 }

@@ -407,8 +407,8 @@ impl Recorder {
                 self.given(&self.anchor, due.id, due.time).at(Some(node))
             }
             Task::Sync(node) | Task::Boot(node) | Task::Resume(node) => event.at(Some(node)),
-            Task::PortClosed(node, closed) => {
-                self.note_closed_port(node, closed, world);
+            Task::PortClosed(node) => {
+                self.note_closed_port(node, world.network.closed_ports.get(due.id), world);
                 event
             }
             Task::Stream(..) => event,

@@ -105,7 +105,7 @@ impl Recorder {
     }
 
     pub(super) fn note_closed_port(&mut self, node: NodeId, closed: ClosedPort, world: &World) {
-        let Some(peer) = world.routes.owner(closed.destination.into()) else { return };
+        let Some(peer) = world.routes.owner(closed.destination) else { return };
         if self.is_searching && !world.network.latencies_between((peer, node)).is_empty() {
             self.path.gaps.insert("it cannot vary how long the news of a closed port takes".into());
         }

@@ -10,7 +10,7 @@ use crate::world::World;
 use seedbed_format::{EventId, NodeId};
 
 impl World {
-    /// Sends a datagram, whose id is `send`, to every neighbour of its sender. The other parameters are those of [`World::send`].
+    /// Sends a datagram, whose id is `send`, to every neighbour that has its family. The other parameters are those of [`World::send`].
     #[cold]
     pub(super) fn send_to_group(
         &mut self,
@@ -23,7 +23,11 @@ impl World {
         let Datagram { from, destination, length, .. } = datagram;
         self.network.unheard.count_for_group(from, destination);
         for to in (0..self.nodes.len() as u32).map(NodeId) {
-            if to != from && self.nodes[to.index()].present && self.routes.share_a_link(from, to) {
+            if to != from
+                && self.nodes[to.index()].present
+                && self.routes.share_a_link(from, to)
+                && self.routes.families(to).include(destination.ip())
+            {
                 let Self { timeline, network, turns, .. } = self;
                 let (id, datagram) =
                     (follow(send, Branch::Send, to.0.into()), Datagram { to: Some(to), ..datagram });

@@ -2,13 +2,14 @@
 //! network's table of flights.
 
 mod groups;
-mod uncarried;
 
 use super::World;
+use super::network::unheard::Kind;
 use crate::dice::Branch;
 use crate::turn::Send;
 use crate::{Datagram, Loss, address};
 use seedbed_format::{EventId, NodeId};
+use std::net::SocketAddr;
 
 impl World {
     /// Starts the flight of a datagram that the node has sent while it handled `event`. Its id descends from `cause`.
@@ -20,7 +21,14 @@ impl World {
         let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
         let length = payload.len() as u32;
         // Only the node itself sees its address in the mapped form.
-        let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
+        let mut source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
+        // A node without a kernel names its usual address, whatever the destination's family.
+        if source.ip().to_canonical().is_ipv4() != destination.ip().to_canonical().is_ipv4() {
+            if !routes.families(node).include(destination.ip()) {
+                return self.note_stray(node, destination);
+            }
+            source = routes.address_like(node, destination);
+        }
         let mut datagram =
             Datagram { from: node, to, source, destination, label, length, sent: timeline.now(), tcp: None };
         if to.is_none() && routes.is_group(destination, node) {
@@ -42,6 +50,24 @@ impl World {
         }
         self.decide_fate(slot, event);
         self.count_datagram(node, length as usize);
+    }
+
+    /// Counts traffic for an address that no node has had, or whose family its sender lacks.
+    #[cold]
+    pub(super) fn note_stray(&mut self, from: NodeId, to: SocketAddr) {
+        let kind = match address::is_ipv6(to) {
+            _ if self.routes.families(from).include(to.ip()) => Kind::UnownedAddress,
+            true => Kind::Ipv6,
+            false => Kind::Ipv4,
+        };
+        self.network.unheard.count(kind, from, address::unmapped(to));
+    }
+
+    /// Counts a datagram that has reached nobody, if no node has had its destination.
+    pub(super) fn note_if_unowned(&mut self, Datagram { from, destination, .. }: Datagram) {
+        if !self.routes.has_been_given(destination) && !self.routes.is_group(destination, from) {
+            self.note_stray(from, destination);
+        }
     }
 
     /// Settles what becomes of a datagram that has just left. The scenario's gates come before the strategy.

@@ -157,7 +157,7 @@ pub(crate) fn monotonic() -> Duration {
 
 /// Shows the node's classifier what the last call sent or received, and sends the former. The kernel is not borrowed
 /// meanwhile, because a classifier is the node's own code. Its calls, and other threads', find none of this traffic.
-fn pass_on_traffic() {
+pub(crate) fn pass_on_traffic() {
     for traffic in Lent::new(with_kernel(|kernel, _| kernel.take_traffic())).iter() {
         match *traffic {
             Traffic::Sent { source, destination, ref payload, wants_errors } => {

@@ -33,8 +33,3 @@ pub(super) fn deliver(first: Delivery) {
         with_kernel(|kernel, _| kernel.end_signal(delivery));
     }
 }
-
-/// For the calls of a node that runs in another process.
-pub(crate) fn pass_on_traffic() {
-    super::pass_on_traffic()
-}

@@ -73,7 +73,7 @@ impl Proxy {
                 (kernel.call(number, arguments, memory, &mut listener), kernel.has_traffic(), listener.1)
             });
             if has_traffic {
-                entry::signals::pass_on_traffic();
+                entry::pass_on_traffic();
             }
             if !printed.is_empty() {
                 print(&printed);

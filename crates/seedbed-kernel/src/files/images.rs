@@ -23,6 +23,7 @@ impl Kernel {
         files: &mut ImageFiles<'_>,
         program: &str,
     ) -> bool {
+        self.files.runs_image = true;
         self.disk(host, b"").map(|mut disk| disk.install_image(image, files, program)).is_ok()
     }
 

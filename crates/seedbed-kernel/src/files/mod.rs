@@ -128,6 +128,8 @@ pub(crate) struct Files {
     system_files: BTreeMap<Vec<u8>, InodeId>,
     /// Whether the latest call has learnt something from the node's own files.
     has_been_read: bool,
+    /// Whether the process is an executable from an image.
+    pub runs_image: bool,
     locks: locks::Locks,
     mappings: mappings::Mappings,
     syncs: syncs::Syncs,
@@ -142,6 +144,7 @@ impl Default for Files {
             unheld: Vec::new(),
             system_files: BTreeMap::new(),
             has_been_read: false,
+            runs_image: false,
             locks: locks::Locks::default(),
             mappings: mappings::Mappings::default(),
             syncs: syncs::Syncs::default(),

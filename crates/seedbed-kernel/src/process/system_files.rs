@@ -22,6 +22,12 @@ impl Kernel {
             "/proc/sys/kernel/osrelease" => RELEASE.into(),
             "/proc/uptime" => format!("{}.00 0.00", self.monotonic().as_secs()),
             "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {}", self.process_id()),
+            // Runtimes such as Node.js fail without these. The process always has 1 GiB, of which 64 MiB are resident.
+            "/proc/self/stat" if self.files.runs_image => {
+                let (id, rest) = (self.process_id(), " 0".repeat(28));
+                format!("{id} (node) R 1 {id} {id} 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 1073741824 16384{rest}")
+            }
+            "/proc/self/statm" if self.files.runs_image => "262144 16384 0 0 0 16384 0".into(),
             "/proc/meminfo" => {
                 let (total, free) = (MEMORY >> 10, MEMORY >> 11);
                 format!("MemTotal: {total} kB\nMemFree: {free} kB\nMemAvailable: {free} kB")

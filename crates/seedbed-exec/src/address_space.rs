@@ -1,0 +1,361 @@
+//! The program's memory.
+//!
+//! The simulator keeps the map and answers every call from it, so no address or error depends on the real kernel. The stub
+//! is only told to make its own mappings agree.
+
+use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+
+use bytemuck::{Pod, bytes_of, bytes_of_mut};
+use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
+use rangemap::RangeMap;
+use seedbed_kernel::{Errno, Memory, Sysno};
+
+use crate::images;
+use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED, SCRATCH_SIZE};
+use crate::stub::{SCRATCH, Stub};
+
+pub(crate) const PAGE: u64 = 4096;
+pub(crate) const READ_AND_WRITE: i32 = PROT_READ | PROT_WRITE;
+/// What a program may map. The real kernel puts nothing of its own there.
+const USABLE: Range<u64> = 0x1_0000..1 << 44;
+const HEAP_START: u64 = 1 << 42;
+/// Where a mapping goes that asks for no address.
+const ARENA: Range<u64> = 1 << 43..USABLE.end;
+const ARENA_32: Range<u64> = 1 << 30..RESERVED.start;
+
+/// Why a call has no result.
+pub(crate) enum Failed {
+    With(Errno),
+    /// It is not simulated, for this reason.
+    Refused(&'static str),
+}
+
+impl From<Errno> for Failed {
+    fn from(errno: Errno) -> Self {
+        Self::With(errno)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Region {
+    access: i32,
+    backing: Backing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backing {
+    Zeros,
+    /// Anonymous memory that keeps its bytes whatever the advice.
+    Shared,
+    /// A copy of one of the node's own files.
+    Copy,
+    /// A file of the image. Adding this to an address gives that of its byte in the simulator.
+    Image(u64),
+}
+
+pub(crate) struct AddressSpace {
+    pub stub: Stub,
+    regions: RefCell<RangeMap<u64, Region>>,
+    heap_end: Cell<u64>,
+}
+
+/// The whole pages that a call names.
+fn pages(start: u64, length: u64) -> Result<Range<u64>, Errno> {
+    let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
+    end.filter(|_| start.is_multiple_of(PAGE)).map(|end| start..end).ok_or(Errno::EINVAL)
+}
+
+pub(crate) fn is_usable(range: &Range<u64>) -> bool {
+    USABLE.start <= range.start
+        && range.end <= USABLE.end
+        && (range.end <= RESERVED.start || RESERVED.end <= range.start)
+}
+
+/// Only some processors can keep a page from being read that can be written or executed.
+fn real_access(access: i32) -> u64 {
+    (if access == PROT_NONE { access } else { access | PROT_READ }) as u64
+}
+
+impl AddressSpace {
+    pub fn new(stub: Stub) -> Self {
+        Self { stub, regions: RefCell::default(), heap_end: HEAP_START.into() }
+    }
+
+    /// The mapped parts of a range.
+    fn parts(&self, range: &Range<u64>) -> Vec<(Range<u64>, Region)> {
+        let within = |part: &Range<u64>| part.start.max(range.start)..part.end.min(range.end);
+        self.regions.borrow().overlapping(range).map(|(part, region)| (within(part), *region)).collect()
+    }
+
+    /// Whether all of a range is mapped, in regions that pass a test.
+    fn is_all(&self, range: &Range<u64>, test: impl Fn(&Region) -> bool) -> bool {
+        let (regions, mut reached) = (self.regions.borrow(), range.start);
+        while reached < range.end {
+            let Some((part, _)) = regions.get_key_value(&reached).filter(|(_, it)| test(it)) else {
+                return false;
+            };
+            reached = part.end;
+        }
+        true
+    }
+
+    fn is_free(&self, range: &Range<u64>) -> bool {
+        is_usable(range) && !self.regions.borrow().overlaps(range)
+    }
+
+    /// The first free pages with room for `length` bytes.
+    pub fn find_room(&self, length: u64) -> Result<Range<u64>, Errno> {
+        self.find_room_in(&ARENA, length)
+    }
+
+    fn find_room_in(&self, arena: &Range<u64>, length: u64) -> Result<Range<u64>, Errno> {
+        let gap = self.regions.borrow().gaps(arena).find(|gap| gap.end - gap.start >= length);
+        pages(gap.ok_or(Errno::ENOMEM)?.start, length)
+    }
+
+    fn map(&self, range: Range<u64>, region: Region) {
+        let (flags, offset) = match region.backing {
+            Backing::Image(distance) => (0, images::offset_in_build(range.start.wrapping_add(distance))),
+            _ => (MAP_ANONYMOUS, 0),
+        };
+        let flags = (flags | MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
+        if !range.is_empty() {
+            let (length, access) = (range.end - range.start, real_access(region.access));
+            self.stub.order(Sysno::mmap, [range.start, length, access, flags, IMAGES_DESCRIPTOR, offset]);
+            self.regions.borrow_mut().insert(range, region);
+        }
+    }
+
+    /// Maps zeros at usable pages.
+    pub fn map_zeros(&self, range: Range<u64>, access: i32) {
+        self.map(range, Region { access, backing: Backing::Zeros });
+    }
+
+    /// Maps a file privately at usable pages, from an offset that begins a page. Zeros follow its end.
+    #[allow(clippy::ptr_arg, reason = "a file that is borrowed lies in the build")]
+    pub fn map_file(&self, range: Range<u64>, access: i32, file: &Cow<'static, [u8]>, offset: u64) {
+        let bytes = file.get(offset as usize..).unwrap_or_default();
+        let bytes = &bytes[..bytes.len().min((range.end - range.start) as usize)];
+        let filled = range.start..range.start + (bytes.len() as u64).next_multiple_of(PAGE);
+        self.map_zeros(filled.end..range.end, access);
+        match file {
+            _ if bytes.is_empty() => {}
+            Cow::Borrowed(_) => {
+                let backing = Backing::Image((bytes.as_ptr() as u64).wrapping_sub(range.start));
+                self.map(filled, Region { access, backing });
+            }
+            Cow::Owned(_) => {
+                self.map(filled.clone(), Region { access: READ_AND_WRITE, backing: Backing::Copy });
+                self.stub.store(filled.start, bytes);
+                self.protect(filled, access);
+            }
+        }
+    }
+
+    /// Changes the access to the mapped parts of a range.
+    pub fn protect(&self, range: Range<u64>, access: i32) {
+        for (part, region) in self.parts(&range).into_iter().filter(|(_, region)| region.access != access) {
+            self.stub.order(Sysno::mprotect, [part.start, part.end - part.start, real_access(access)]);
+            self.regions.borrow_mut().insert(part, Region { access, ..region });
+        }
+    }
+
+    fn unmap(&self, range: Range<u64>) {
+        for (part, _) in self.parts(&range).into_iter().filter(|(part, _)| !part.is_empty()) {
+            self.stub.order(Sysno::munmap, [part.start, part.end - part.start]);
+            self.regions.borrow_mut().remove(part);
+        }
+    }
+
+    /// `file` gives what the descriptor refers to.
+    pub fn mmap(
+        &self,
+        [at, length, access, flags, _, offset]: [u64; 6],
+        file: impl FnOnce() -> Result<Cow<'static, [u8]>, Errno>,
+    ) -> Result<u64, Failed> {
+        let (access, has) = (access as i32 & (READ_AND_WRITE | PROT_EXEC), |flag| flags as i32 & flag != 0);
+        if length == 0 || !offset.is_multiple_of(PAGE) || !has(libc::MAP_SHARED | libc::MAP_PRIVATE) {
+            return Err(Errno::EINVAL.into());
+        }
+        // The machine has set no huge pages aside.
+        if has(libc::MAP_HUGETLB) {
+            return Err(Errno::ENOMEM.into());
+        }
+        let file = (!has(MAP_ANONYMOUS)).then(file).transpose()?;
+        let range = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
+            pages(at, length)?
+        } else {
+            let wished = pages(at & !(PAGE - 1), length).ok().filter(|range| self.is_free(range));
+            let arena = if has(libc::MAP_32BIT) { ARENA_32 } else { ARENA };
+            wished.map_or_else(|| self.find_room_in(&arena, length), Ok)?
+        };
+        match file {
+            _ if !is_usable(&range) => {
+                return Err(Failed::Refused("of an address that is kept for the simulator"));
+            }
+            _ if has(libc::MAP_GROWSDOWN) => return Err(Failed::Refused("of memory that grows down")),
+            _ if has(MAP_FIXED_NOREPLACE) && !self.is_free(&range) => return Err(Errno::EEXIST.into()),
+            Some(file)
+                if has(libc::MAP_SHARED) && (access & PROT_WRITE != 0 || matches!(file, Cow::Owned(_))) =>
+            {
+                return Err(Failed::Refused("of one of an executable's own files with MAP_SHARED"));
+            }
+            Some(file) => self.map_file(range.clone(), access, &file, offset),
+            None if has(libc::MAP_SHARED) => {
+                self.map(range.clone(), Region { access, backing: Backing::Shared })
+            }
+            None => self.map_zeros(range.clone(), access),
+        }
+        Ok(range.start)
+    }
+
+    pub fn munmap(&self, [at, length, ..]: [u64; 6]) -> Result<u64, Failed> {
+        self.unmap(Some(pages(at, length)?).filter(|range| !range.is_empty()).ok_or(Errno::EINVAL)?);
+        Ok(0)
+    }
+
+    /// The pages that a call names, all of which must be mapped.
+    fn mapped_pages(&self, at: u64, length: u64) -> Result<Range<u64>, Errno> {
+        Some(pages(at, length)?).filter(|range| self.is_all(range, |_| true)).ok_or(Errno::ENOMEM)
+    }
+
+    pub fn mprotect(&self, [at, length, access, ..]: [u64; 6]) -> Result<u64, Failed> {
+        if access as i32 & !(READ_AND_WRITE | PROT_EXEC) != 0 {
+            return Err(Errno::EINVAL.into());
+        }
+        let range = self.mapped_pages(at, length)?;
+        if !range.is_empty() {
+            self.protect(range, access as i32);
+        }
+        Ok(0)
+    }
+
+    /// No mapping has anything to write back.
+    pub fn msync(&self, [at, length, ..]: [u64; 6]) -> Result<u64, Failed> {
+        Ok(self.mapped_pages(at, length).map(|_| 0)?)
+    }
+
+    pub fn madvise(&self, [at, length, advice, ..]: [u64; 6]) -> Result<u64, Failed> {
+        let range = self.mapped_pages(at, length)?;
+        match advice as i32 {
+            // Freeing lazily would show how short of memory the real machine is.
+            libc::MADV_DONTNEED | libc::MADV_FREE => {}
+            libc::MADV_REMOVE => return Err(Failed::Refused("with MADV_REMOVE")),
+            libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=libc::MADV_POPULATE_WRITE => {
+                return Ok(0);
+            }
+            _ => return Err(Errno::EINVAL.into()),
+        }
+        for (part, region) in self.parts(&range) {
+            match region.backing {
+                Backing::Shared => {}
+                Backing::Copy => {
+                    return Err(Failed::Refused("that discards a mapping of an executable's own file"));
+                }
+                _ => self
+                    .stub
+                    .order(Sysno::madvise, [part.start, part.end - part.start, libc::MADV_DONTNEED as u64]),
+            }
+        }
+        Ok(0)
+    }
+
+    /// A mapping that grows always moves.
+    pub fn mremap(&self, [at, old_length, length, flags, ..]: [u64; 6]) -> Result<u64, Failed> {
+        let (old, kept) = (pages(at, old_length)?, pages(at, length)?);
+        if flags as i32 & !libc::MREMAP_MAYMOVE != 0 || old.is_empty() {
+            return Err(Failed::Refused("to a given address, or for a second mapping"));
+        }
+        if kept.is_empty() {
+            return Err(Errno::EINVAL.into());
+        }
+        let first = self.regions.borrow().get(&at).copied();
+        let region =
+            first.filter(|first| self.is_all(&old, |region| region == first)).ok_or(Errno::EFAULT)?;
+        if kept.end <= old.end {
+            self.unmap(kept.end..old.end);
+            return Ok(at);
+        }
+        if region.backing != Backing::Zeros {
+            return Err(Failed::Refused("that grows a mapping which is shared, or of a file"));
+        }
+        let new = self.find_room(length).ok().filter(|_| flags != 0).ok_or(Errno::ENOMEM)?;
+        let moving = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
+        self.stub.order(Sysno::mremap, [at, old_length, length, moving, new.start]);
+        self.regions.borrow_mut().remove(old);
+        self.regions.borrow_mut().insert(new.clone(), region);
+        Ok(new.start)
+    }
+
+    pub fn brk(&self, wanted: u64) -> u64 {
+        if (HEAP_START..ARENA.start).contains(&wanted) {
+            let [old, new] = [self.heap_end.get(), wanted].map(|end| end.next_multiple_of(PAGE));
+            if new <= old || self.is_free(&(old..new)) {
+                if new < old {
+                    self.unmap(new..old)
+                } else {
+                    self.map_zeros(old..new, READ_AND_WRITE)
+                }
+                self.heap_end.set(wanted);
+            }
+        }
+        self.heap_end.get()
+    }
+
+    /// Where the simulator has the byte of the image that is mapped at this address.
+    pub fn packed_address(&self, address: u64) -> Option<u64> {
+        let Backing::Image(distance) = self.regions.borrow().get(&address)?.backing else { return None };
+        Some(address.wrapping_add(distance))
+    }
+
+    /// How much real memory the process takes, apart from the image, which all share.
+    pub fn resident_bytes(&self) -> usize {
+        const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
+        let is_own =
+            |region: &Region| region.access != PROT_NONE && !matches!(region.backing, Backing::Image(_));
+        let mut resident = 0;
+        for (part, _) in self.parts(&USABLE).into_iter().filter(|(_, region)| is_own(region)) {
+            for start in part.clone().step_by(STEP as usize) {
+                let length = STEP.min(part.end - start);
+                self.stub.order(Sysno::mincore, [start, length, SCRATCH]);
+                self.stub.flush();
+                resident += self.stub.with_mailbox(|mailbox| {
+                    mailbox.scratch[..(length / PAGE) as usize].iter().filter(|&page| page & 1 == 1).count()
+                });
+            }
+        }
+        resident * PAGE as usize
+    }
+
+    fn check_access(&self, at: u64, length: usize, any_of: i32) -> Result<(), Errno> {
+        let end = at.checked_add(length as u64);
+        end.filter(|&end| self.is_all(&(at..end), |region| region.access & any_of != 0))
+            .map(drop)
+            .ok_or(Errno::EFAULT)
+    }
+
+    pub fn get<T: Pod>(&self, at: u64) -> Result<T, Errno> {
+        let mut value = T::zeroed();
+        self.read(at, bytes_of_mut(&mut value)).map(|()| value)
+    }
+
+    pub fn put<T: Pod>(&self, at: u64, value: &T) -> Result<(), Errno> {
+        Memory::write(&mut &*self, at, bytes_of(value))
+    }
+}
+
+impl Memory for &AddressSpace {
+    fn read(&self, at: u64, to: &mut [u8]) -> Result<(), Errno> {
+        self.check_access(at, to.len(), READ_AND_WRITE | PROT_EXEC)?;
+        if !to.is_empty() {
+            self.stub.read(at, to);
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, at: u64, from: &[u8]) -> Result<(), Errno> {
+        self.check_access(at, from.len(), PROT_WRITE).map(|()| self.stub.store(at, from))
+    }
+}

@@ -1,0 +1,135 @@
+//! What a node runs, and how a boot starts it.
+
+use std::collections::BTreeMap;
+use std::io::{self, PipeWriter};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
+
+use seedbed_host::foreign::{self, Proxy};
+use seedbed_image::index::LIBRARIES;
+use seedbed_kernel::{HOME, USER_NAME};
+use serde::{Deserialize, Serialize};
+
+use crate::images::Image;
+use crate::process::{Process, Stream};
+use crate::{loader, threads};
+
+/// A program in an image, with its arguments and environment.
+///
+/// In those, each boot replaces `{address}` with the node's address, and `{ip}` and `{port}` with its parts. The arguments
+/// and variables of the node's `Setup` come after these.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Executable {
+    image: String,
+    program: String,
+    arguments: Vec<String>,
+    environment: Vec<(String, String)>,
+}
+
+impl Executable {
+    /// The program at this path in the image of this name. Its environment has only `HOME`, `USER` and `LD_LIBRARY_PATH`.
+    ///
+    /// # Panics
+    /// If the build has no such image, or the image no such program.
+    #[track_caller]
+    pub fn new(image: &str, program: &str) -> Self {
+        if let Err(problem) = Image::find(image).and_then(|image| image.check_program(program)) {
+            panic!("{problem}");
+        }
+        let bare = Self {
+            image: image.into(),
+            program: program.into(),
+            arguments: Vec::new(),
+            environment: Vec::new(),
+        };
+        bare.env("HOME", HOME).env("USER", USER_NAME).env("LD_LIBRARY_PATH", LIBRARIES)
+    }
+
+    /// Adds arguments.
+    ///
+    /// # Panics
+    /// If one contains a zero byte.
+    #[must_use]
+    #[track_caller]
+    pub fn args(mut self, arguments: impl IntoIterator<Item = impl ToString>) -> Self {
+        self.arguments.extend(arguments.into_iter().map(|argument| argument.to_string()));
+        assert!(!self.arguments.concat().contains('\0'), "an argument cannot contain a zero byte");
+        self
+    }
+
+    /// Sets a variable.
+    ///
+    /// # Panics
+    /// If the name is empty or contains `=`, or if the name or the value contains a zero byte.
+    #[must_use]
+    #[track_caller]
+    pub fn env(mut self, name: &str, value: impl ToString) -> Self {
+        let value = value.to_string();
+        let is_valid = !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0');
+        assert!(is_valid, "a variable cannot be {name:?} with the value {value:?}");
+        self.environment.push((name.into(), value));
+        self
+    }
+
+    /// Turns the calling node into the program, for an adapter that gives it commands and events of its own.
+    ///
+    /// Call it from the `main` of a `BlockingNode`, with `link.address()`. `feed` runs on a thread of its own, and writes the
+    /// program's standard input. `hear` is given each line that the program prints, without its end, and must not block.
+    pub fn run(
+        self,
+        address: SocketAddr,
+        feed: impl FnOnce(&mut PipeWriter) + Send + 'static,
+        hear: impl Fn(Stream, &str) + 'static,
+    ) -> ! {
+        let proxy = Proxy::begin();
+        let image = Image::find(&self.image).expect("`new` has found it");
+        let has_disk = proxy.with_kernel(|kernel, host| {
+            kernel.reset_signals();
+            kernel.install_image(host, image.name, &mut image.files(), &self.program)
+        });
+        if !has_disk {
+            foreign::give_up("an executable needs Linux 5.11 or later, and leave to trap its system calls");
+        }
+        let (input, mut writer) = io::pipe().expect("a new process has descriptors to spare");
+        // SAFETY: nothing owns the standard input.
+        unsafe { libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO) };
+        drop(input);
+        let process = Process::start(image, Box::new(hear));
+        process.input.set(Some(writer.as_raw_fd()));
+        // Signals are for the program's threads.
+        proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));
+        threads::spawn("input", process, move |process| {
+            feed(&mut writer);
+            process.input.set(None);
+        })
+        .expect("a new process has threads to spare");
+        proxy.with_kernel(|kernel, _| kernel.block_signals(0));
+
+        let (arguments, environment) = self.words(address);
+        match loader::load(&proxy, &process.space, &arguments, &environment) {
+            Ok(registers) => threads::run_main(proxy, process, registers),
+            Err(problem) => proxy.refuse("could not be loaded", &problem, None),
+        }
+    }
+
+    /// The arguments and the environment of one boot.
+    fn words(&self, address: SocketAddr) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+        let values = [
+            ("{address}", address.to_string()),
+            ("{ip}", address.ip().to_string()),
+            ("{port}", address.port().to_string()),
+        ];
+        let fill = |text: &String| {
+            values.iter().fold(text.clone(), |text, (name, value)| text.replace(name, value)).into_bytes()
+        };
+        let mut arguments = vec![self.program.clone().into_bytes()];
+        arguments.extend(self.arguments.iter().map(fill));
+        arguments.extend(std::env::args_os().skip(1).map(OsStringExt::into_vec));
+        let own = self.environment.iter().map(|(name, value)| (name.clone().into_bytes(), fill(value)));
+        let of_setup =
+            foreign::environment().into_iter().map(|(name, value)| (name.into_vec(), value.into_vec()));
+        let variables = BTreeMap::from_iter(own.chain(of_setup));
+        (arguments, variables.into_iter().map(|(name, value)| [name, value].join(&b'=')).collect())
+    }
+}

@@ -1,0 +1,38 @@
+//! Runs a Linux executable, in any language, as a seedbed node.
+//!
+//! A build script packs the program into an *image* with `seedbed-image`. A scenario then starts it as [`Lines`], whose events
+//! are the lines that it prints, and whose commands are lines of its input:
+//!
+//! ```
+//! use seedbed::prelude::*;
+//! use seedbed_exec::{Executable, Lines, printed};
+//!
+//! fn answers(sim: &mut Sim<Lines>) -> Outcome {
+//!     let ada = sim.start("ada", Executable::new("mine", "/bin/node").args(["--listen={address}"]));
+//!     sim.command(ada, "status".into());
+//!     sim.wait(printed("ready")).within(secs(5))?;
+//!     Ok(())
+//! }
+//! ```
+//!
+//! Each boot is a real process with one real thread, which runs only while the simulator waits for it. A stub stops the
+//! program at each system call, and the node's model of Linux answers. So the program has the network, disk, clocks,
+//! threads and faults that a Rust node has.
+
+mod address_space;
+mod executable;
+mod images;
+mod instructions;
+mod lines;
+mod loader;
+mod mailbox;
+mod process;
+mod registers;
+mod signals;
+mod spins;
+mod stub;
+mod threads;
+
+pub use executable::Executable;
+pub use lines::{Lines, LinesNode, printed};
+pub use process::Stream;

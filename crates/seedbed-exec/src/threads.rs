@@ -1,0 +1,357 @@
+//! The proxy of one of the program's threads. It runs that thread from stop to stop, and answers each.
+
+use std::time::Duration;
+use std::{io, thread};
+
+use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS};
+use seedbed_format::Exit;
+use seedbed_host::foreign::{Proxy, give_up, outside};
+use seedbed_kernel::{Delivery, Errno, Sysno, USER_ID};
+
+use crate::address_space::Failed;
+use crate::instructions;
+use crate::process::{Process, Stream};
+use crate::registers::Registers;
+use crate::signals::{self, HandlerStack};
+use crate::spins::{self, Look};
+use crate::stub::Stop;
+
+const PROXYS_STACK_SIZE: usize = 1 << 20;
+const NOT_SIMULATED: &str = "made a system call that is not simulated";
+const INVALID_MEMORY: &str = "touched invalid memory";
+/// `AUDIT_ARCH_X86_64`.
+const ARCHITECTURE: u32 = 0xc000_003e;
+const ARCH_SET_FS: u64 = 0x1002;
+const ARCH_GET_FS: u64 = 0x1003;
+/// A step costs about as much as a call, so looks at this rate slow a long computation by a few percent.
+const STEPS_PER_TICK: u64 = 16;
+/// What every thread shares with its process, and what else it may ask for.
+const THREAD_FLAGS: i32 =
+    libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
+const OPTIONAL_FLAGS: i32 = libc::CLONE_SYSVSEM
+    | libc::CLONE_DETACHED
+    | CLONE_SETTLS
+    | CLONE_PARENT_SETTID
+    | CLONE_CHILD_SETTID
+    | CLONE_CHILD_CLEARTID;
+
+/// What Linux would keep for a thread, beyond what the node's kernel does.
+#[derive(Clone, Copy)]
+struct Context {
+    registers: Registers,
+    /// The base of `fs`.
+    pointer: u64,
+    cleared_at_exit: u64,
+    robust_list: u64,
+    handler_stack: HandlerStack,
+}
+
+impl Context {
+    fn new(registers: Registers) -> Self {
+        Self {
+            registers,
+            pointer: 0,
+            cleared_at_exit: 0,
+            robust_list: 0,
+            handler_stack: HandlerStack::default(),
+        }
+    }
+}
+
+struct Thread {
+    proxy: Proxy,
+    process: &'static Process,
+    id: u64,
+    context: Context,
+}
+
+/// Starts a thread of the node.
+pub(crate) fn spawn(
+    name: &str,
+    process: &'static Process,
+    code: impl FnOnce(&'static Process) + Send + 'static,
+) -> io::Result<()> {
+    struct Shared(&'static Process);
+    // SAFETY: one thread of a node runs at a time, and none loses the processor while it has borrowed part of the process.
+    unsafe impl Send for Shared {}
+    let shared = Shared(process);
+    thread::Builder::new()
+        .name(name.into())
+        .stack_size(PROXYS_STACK_SIZE)
+        .spawn(|| code({ shared }.0))
+        .map(drop)
+}
+
+pub(crate) fn run_main(proxy: Proxy, process: &'static Process, registers: Registers) -> ! {
+    Thread::new(proxy, process, Context::new(registers)).serve();
+    loop {
+        thread::park();
+    }
+}
+
+impl Thread {
+    fn new(proxy: Proxy, process: &'static Process, context: Context) -> Self {
+        let id = proxy.with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread()));
+        Self { proxy, process, id, context }
+    }
+
+    /// Returns when the thread has ended.
+    fn serve(mut self) {
+        let mut spun_for = 0;
+        loop {
+            while let Some(delivery) = self.proxy.with_kernel(|kernel, _| kernel.take_signal()) {
+                let sender =
+                    self.proxy.with_kernel(|kernel, _| kernel.process_id()) | u64::from(USER_ID) << 32;
+                let code = if delivery.is_for_thread { libc::SI_TKILL } else { libc::SI_USER };
+                if !self.deliver(&delivery, Stop::new(delivery.signal, code, sender)) {
+                    self.end_process(Exit::Signal(delivery.signal as u8));
+                }
+            }
+            match self.run(&mut spun_for) {
+                None => self.proxy.wait_in_spin(),
+                Some(stop) if stop.signal != libc::SIGSYS => self.take_fault(stop),
+                Some(stop) if stop.architecture != ARCHITECTURE => {
+                    self.refuse(NOT_SIMULATED, "one of 32 bits")
+                }
+                Some(stop) => match Sysno::new(stop.call as usize) {
+                    Some(Sysno::exit) => return self.exit(),
+                    Some(Sysno::rt_sigreturn) => self.leave_handler(),
+                    Some(number) => self.answer(number),
+                    None => self.context.registers.rax = -i64::from(libc::ENOSYS) as u64,
+                },
+            }
+        }
+    }
+
+    /// Gives the real thread the rest of this one's registers.
+    fn occupy(&self) {
+        if self.process.switch_to(self.id) {
+            self.process.space.stub.order(Sysno::arch_prctl, [ARCH_SET_FS, self.context.pointer]);
+        }
+    }
+
+    /// Runs the thread until it stops by its own doing, or is found to spin. `spun_for` is how many steps that last took to
+    /// find, if it has done nothing else since.
+    fn run(&mut self, spun_for: &mut u64) -> Option<Stop> {
+        self.occupy();
+        let clocks = self.proxy.with_kernel(|kernel, _| [kernel.monotonic(), kernel.calendar()]);
+        let (process, stub) = (self.process, &self.process.space.stub);
+        stub.with_mailbox(|mailbox| {
+            [mailbox.monotonic, mailbox.calendar] = clocks.map(|time| time.as_nanos() as u64);
+            mailbox.clock_reads = 0;
+        });
+        let Context { registers, pointer, .. } = &mut self.context;
+        let (mut steps, mut ticks, mut cpu_at_first) = (std::mem::take(spun_for), 0u64, None::<Duration>);
+        loop {
+            let look =
+                (steps > 0).then(|| outside(|| spins::look(&process.space, registers, *pointer, steps)));
+            let stop = match look {
+                Some(Look::Spins) => {
+                    *spun_for = steps;
+                    return None;
+                }
+                Some(Look::Stopped(stop)) => stop,
+                Some(Look::RunsOn) | None => stub.resume(registers),
+            };
+            if !stop.is_tick() {
+                return Some(stop);
+            }
+            ticks += 1;
+            steps = if ticks > 1 && ticks.is_power_of_two() { ticks * STEPS_PER_TICK } else { 0 };
+            outside(|| process.count_memory());
+            let (cpu, limit) = stub.child.count_cpu();
+            if cpu - *cpu_at_first.get_or_insert(cpu) > limit / 2 {
+                let node = self.proxy.with_kernel(|kernel, _| kernel.host_name());
+                give_up(&format!(
+                    "a thread of {node} made no system call in {:?} of processor time, {}; if it waits there for another \
+                     thread, it must yield or sleep",
+                    limit / 2,
+                    process.describe(registers.rip)
+                ));
+            }
+        }
+    }
+
+    fn answer(&mut self, number: Sysno) {
+        let arguments = self.context.registers.arguments();
+        self.context.registers.rax = match self.answer_itself(number, arguments) {
+            Some(Ok(result)) => result,
+            Some(Err(Failed::With(errno))) => -i64::from(errno.into_raw()) as u64,
+            Some(Err(Failed::Refused(how))) => {
+                self.refuse(NOT_SIMULATED, &format!("{} {how}", number.name()))
+            }
+            None => self.pass_on(number, arguments).unwrap_or_else(|| {
+                // It comes to its `syscall` again after the handler.
+                self.context.registers.rip -= 2;
+                number as u64
+            }),
+        };
+    }
+
+    /// Has the node's kernel answer a call. `None` means that it is to be made anew.
+    fn pass_on(&self, number: Sysno, arguments: [u64; 6]) -> Option<u64> {
+        let stream = if arguments[0] as i32 == libc::STDOUT_FILENO { Stream::Output } else { Stream::Error };
+        let print = |bytes: &[u8]| self.process.print(stream, bytes);
+        let answer = self.proxy.call(number, arguments, &mut &self.process.space, &print);
+        answer.unwrap_or_else(|refusal| self.refuse(refusal.action, &refusal.detail)).map(i64::cast_unsigned)
+    }
+
+    /// Answers the calls about the process itself, which the node's kernel leaves to its host.
+    fn answer_itself(&mut self, number: Sysno, arguments: [u64; 6]) -> Option<Result<u64, Failed>> {
+        let (space, [first, second, .., descriptor, _]) = (&self.process.space, arguments);
+        Some(match number {
+            Sysno::mmap => space.mmap(arguments, || {
+                self.proxy.with_kernel(|kernel, host| kernel.file_to_map(host, descriptor))
+            }),
+            Sysno::munmap => space.munmap(arguments),
+            Sysno::mprotect => space.mprotect(arguments),
+            Sysno::mremap => space.mremap(arguments),
+            Sysno::madvise => space.madvise(arguments),
+            Sysno::msync => space.msync(arguments),
+            Sysno::brk => Ok(space.brk(first)),
+            Sysno::clone if first as i32 & libc::CLONE_THREAD != 0 => self.start_thread(arguments),
+            Sysno::exit_group => self.end_process(Exit::Status(first as u8)),
+            Sysno::sigaltstack => self.context.handler_stack.sigaltstack(space, &self.context.registers),
+            Sysno::tkill => Ok(self.pass_on(Sysno::tgkill, [0, first, second, 0, 0, 0])?),
+            Sysno::arch_prctl => self.arch_prctl(first, second),
+            Sysno::set_tid_address => {
+                self.context.cleared_at_exit = first;
+                Ok(self.id)
+            }
+            Sysno::set_robust_list => {
+                self.context.robust_list = first;
+                Ok(0)
+            }
+            Sysno::close if self.is_adapters(first) => Err(Errno::EBADF.into()),
+            Sysno::dup2 | Sysno::dup3 if self.is_adapters(second) => {
+                Err(Failed::Refused("onto a descriptor that is kept for the simulator"))
+            }
+            // Callers fall back on `clone` and `close`, or do without, as they must on an older Linux.
+            Sysno::clone3 | Sysno::close_range | Sysno::pkey_alloc => Err(Errno::ENOSYS.into()),
+            _ => return None,
+        })
+    }
+
+    fn is_adapters(&self, descriptor: u64) -> bool {
+        self.process.input.get() == Some(descriptor as i32)
+            || self.proxy.with_kernel(|kernel, _| kernel.is_link(descriptor))
+    }
+
+    fn arch_prctl(&mut self, operation: u64, address: u64) -> Result<u64, Failed> {
+        const ARCH_SET_GS: u64 = 0x1001;
+        const ARCH_GET_GS: u64 = 0x1004;
+        match operation {
+            ARCH_SET_FS => {
+                self.context.pointer = address;
+                self.process.space.stub.order(Sysno::arch_prctl, [ARCH_SET_FS, address]);
+            }
+            ARCH_GET_FS => self.process.space.put(address, &self.context.pointer)?,
+            ARCH_SET_GS | ARCH_GET_GS => return Err(Failed::Refused("for the register `gs`")),
+            // The rest concern features that the simulated processor lacks.
+            _ => return Err(Errno::EINVAL.into()),
+        }
+        Ok(0)
+    }
+
+    fn start_thread(
+        &self,
+        [flags, stack, parents_word, childs_word, pointer, _]: [u64; 6],
+    ) -> Result<u64, Failed> {
+        if flags as i32 & !OPTIONAL_FLAGS != THREAD_FLAGS || stack == 0 {
+            return Err(Failed::Refused(
+                "for a thread that shares only part of its process, or has no stack",
+            ));
+        }
+        let given = |flag, word| (flags as i32 & flag != 0).then_some(word);
+        let context = Context {
+            pointer: given(CLONE_SETTLS, pointer).unwrap_or(self.context.pointer),
+            cleared_at_exit: given(CLONE_CHILD_CLEARTID, childs_word).unwrap_or(0),
+            ..Context::new(Registers { rax: 0, rsp: stack, ..self.context.registers })
+        };
+        let (serial, id) = self.proxy.with_kernel(|kernel, _| {
+            (kernel.threads_started(), kernel.process_id() + kernel.threads_started())
+        });
+        let serve = move |process| Self::new(Proxy::begin(), process, context).serve();
+        spawn(&format!("thread-{serial}"), self.process, serve).or(Err(Errno::EAGAIN))?;
+        self.process.save_vectors_for(id);
+        self.process.threads.update(|count| count + 1);
+        for word in [given(CLONE_PARENT_SETTID, parents_word), given(CLONE_CHILD_SETTID, childs_word)]
+            .into_iter()
+            .flatten()
+        {
+            _ = self.process.space.put(word, &(id as u32));
+        }
+        Ok(id)
+    }
+
+    fn exit(self) {
+        let (space, Context { cleared_at_exit, robust_list, registers, .. }) =
+            (&self.process.space, self.context);
+        if space.get::<u64>(robust_list).is_ok_and(|first| first != robust_list) {
+            self.refuse(NOT_SIMULATED, "exit, while it held a robust mutex");
+        }
+        if self.process.end_thread(self.id) == 0 {
+            self.end_process(Exit::Status(registers.rdi as u8));
+        }
+        self.proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));
+        if space.put(cleared_at_exit, &0u32).is_ok() {
+            self.pass_on(Sysno::futex, [cleared_at_exit, libc::FUTEX_WAKE as u64, 1, 0, 0, 0]);
+        }
+    }
+
+    fn take_fault(&mut self, stop: Stop) {
+        let is_privileged = (stop.signal, stop.code) == (libc::SIGSEGV, libc::SI_KERNEL);
+        if is_privileged
+            && instructions::emulate(&self.proxy, &self.process.space, &mut self.context.registers)
+        {
+            return;
+        }
+        let delivery = self.proxy.with_kernel(|kernel, _| kernel.take_fault(stop.signal));
+        if !self.deliver(&delivery, Stop::new(stop.signal, stop.code, stop.address)) {
+            match stop.signal {
+                libc::SIGFPE => self.crash("raised an arithmetic fault", ""),
+                libc::SIGILL | libc::SIGTRAP => self.crash("ran an illegal instruction", ""),
+                _ => self.crash(INVALID_MEMORY, &format!("address {:#x}", stop.address)),
+            }
+        }
+    }
+
+    /// Makes the thread go on in the signal's handler, and says whether there is one.
+    fn deliver(&mut self, delivery: &Delivery, info: Stop) -> bool {
+        let Some(handler) = delivery.handler else { return false };
+        self.occupy();
+        let Context { registers, handler_stack, .. } = &mut self.context;
+        if handler_stack.enter_handler(&self.process.space, registers, (handler, delivery), info).is_err() {
+            self.crash(INVALID_MEMORY, &format!("no stack for the handler of signal {}", delivery.signal));
+        }
+        true
+    }
+
+    fn leave_handler(&mut self) {
+        match signals::leave_handler(&self.process.space, &mut self.context.registers) {
+            Ok(mask) => self.proxy.with_kernel(|kernel, _| kernel.block_signals(mask)),
+            Err(_) => self.crash(INVALID_MEMORY, "no frame to return from a signal's handler with"),
+        }
+    }
+
+    /// The detail of a failure, with where the thread is. The program's last words come before the failure.
+    fn last_words(&self, detail: &str) -> String {
+        self.process.end_lines();
+        let place = self.process.describe(self.context.registers.rip);
+        if detail.is_empty() { place } else { format!("{detail}, {place}") }
+    }
+
+    fn end_process(&self, exit: Exit) -> ! {
+        self.process.end_lines();
+        self.proxy.exit(exit)
+    }
+
+    fn refuse(&self, action: &str, detail: &str) -> ! {
+        self.proxy.refuse(action, &self.last_words(detail), None)
+    }
+
+    fn crash(&self, action: &str, detail: &str) -> ! {
+        let function = self.process.place(self.context.registers.rip).and_then(|place| place.function);
+        self.proxy.refuse(action, &self.last_words(detail), function)
+    }
+}

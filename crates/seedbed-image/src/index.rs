@@ -1,0 +1,49 @@
+//! How packed images lie in a build. Only the build that holds them reads them, so the layout has no versions.
+//!
+//! Two words come first, which are the start and the end of the encoded [`Index`]. Each file begins a page, so that it can be
+//! mapped, and zeros fill its last.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The size of a page.
+pub const PAGE: usize = 4096;
+
+/// Where an image has the libraries that were found for its programs. Loaders differ in where they look, so they are told.
+pub const LIBRARIES: &str = "/lib";
+
+/// By the name of each image, the paths of its files and where their bytes are.
+pub type Index<Text> = BTreeMap<Text, Vec<(Text, Range<usize>)>>;
+
+/// Where the index is, given the first bytes. Nothing follows it.
+pub fn place(header: &[[u8; 8]; 2]) -> Range<usize> {
+    usize::from_le_bytes(header[0])..usize::from_le_bytes(header[1])
+}
+
+/// Decodes the index.
+pub fn decode(bytes: &[u8]) -> Index<&str> {
+    postcard::from_bytes(bytes).expect("the same release packed the images")
+}
+
+pub(crate) struct Writer(Vec<u8>);
+
+impl Writer {
+    pub fn new() -> Self {
+        Self(vec![0; PAGE])
+    }
+
+    pub fn add(&mut self, file: &[u8]) -> Range<usize> {
+        let range = self.0.len()..self.0.len() + file.len();
+        self.0.extend_from_slice(file);
+        self.0.resize(range.end.next_multiple_of(PAGE), 0);
+        range
+    }
+
+    pub fn finish(mut self, index: &Index<String>) -> Vec<u8> {
+        let start = self.0.len();
+        self.0.extend(postcard::to_stdvec(index).expect("an index can be encoded"));
+        let header = [start, self.0.len()].map(usize::to_le_bytes);
+        self.0[..size_of_val(&header)].copy_from_slice(header.as_flattened());
+        self.0
+    }
+}

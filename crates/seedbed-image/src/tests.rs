@@ -1,0 +1,80 @@
+//! Packs small programs, which the C compiler makes.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::{Image, image, index};
+
+fn compile(directory: &Path, name: &str, code: &str, flags: &[&str]) -> PathBuf {
+    fs::write(directory.join("code.c"), code).unwrap();
+    let status = Command::new("cc").args(["code.c", "-o", name]).args(flags).current_dir(directory).status();
+    assert!(status.unwrap().success());
+    directory.join(name)
+}
+
+fn error(images: impl IntoIterator<Item = Image>) -> String {
+    image::pack(images).map(drop).unwrap_err().to_string()
+}
+
+fn image_of(source: &Path) -> Image {
+    Image::new("mine").file("/bin/node", source)
+}
+
+/// The bytes that an image has at a path.
+fn packed(image: Image, path: &str) -> Vec<u8> {
+    let (packed, _) = image::pack([image]).unwrap();
+    let index = index::decode(&packed[index::place(packed.as_chunks().0.first_chunk().unwrap())]);
+    packed[index["mine"].iter().find(|(place, _)| *place == path).unwrap().1.clone()].into()
+}
+
+#[test]
+fn a_program_brings_its_libraries_and_a_missing_one_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let library = compile(directory.path(), "libown.so", "int own(void) { return 0; }", &["-shared"]);
+    let flags = ["-L.", "-lown", "-Wl,-rpath,$ORIGIN"];
+    let program =
+        compile(directory.path(), "node", "int own(void); int main(void) { return own(); }", &flags);
+    assert_eq!(packed(image_of(&program), "/lib/libown.so"), fs::read(&library).unwrap());
+
+    fs::remove_file(library).unwrap();
+    assert!(error([image_of(&program)]).contains("libown.so"));
+}
+
+#[test]
+fn only_an_instruction_is_trapped_and_not_the_same_bytes_in_an_operand_or_a_table() {
+    const CODE: &str = r#"
+        int main(void) { __asm__("mov $0x7777a20f, %eax; cpuid; mov $0x7777a20f, %eax"); }
+        __asm__(".text; .byte 0x0f, 0xa2, 0x0f, 0xa2, 0x77, 0x77");"#;
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile(directory.path(), "node", CODE, &["-s"]);
+    let (before, after) = (fs::read(&program).unwrap(), packed(image_of(&program), "/bin/node"));
+
+    let changed = (0..before.len()).filter(|&at| before[at] != after[at]);
+    assert_eq!(Vec::from_iter(changed.map(|at| &after[at - 1..at + 3])), [[0x77, 0xf4, 0xa2, 0xb8]]);
+}
+
+#[test]
+fn each_mistake_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile(directory.path(), "node", "int main(void) {}", &[]);
+    let [foreign, huge, absent] = ["foreign", "huge", "absent"].map(|name| directory.path().join(name));
+    let mut bytes = fs::read(&program).unwrap();
+    bytes[18] = elf::abi::EM_AARCH64 as u8;
+    fs::write(&foreign, bytes).unwrap();
+    File::create(&huge).unwrap().set_len(1 << 40).unwrap();
+
+    for (images, expected) in [
+        (vec![image_of(&foreign)], "foreign: it is a program for ARM"),
+        (vec![image_of(&huge)], "huge: the images would take more than 768 MiB"),
+        (vec![image_of(&absent)], "absent: No such file"),
+        (vec![image_of(Path::new("/dev/zero"))], "neither a file nor a directory"),
+        (vec![Image::new("mine").file("bin/node", &program)], "give an absolute path"),
+        (vec![image_of(&program).file("/bin/node", &program)], "two files at /bin/node"),
+        (vec![image_of(&program).file("/bin/node/below", &program)], "two files at /bin/node"),
+        (vec![image_of(&program), image_of(&program)], "two images are called `mine`"),
+    ] {
+        let error = error(images);
+        assert!(error.contains(expected), "{error}");
+    }
+}

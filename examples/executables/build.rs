@@ -1,0 +1,39 @@
+//! Compiles the programs, and packs each into an image. The tests of Go and Node.js are ignored where those are not installed.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::Command;
+
+use seedbed_image::Image;
+
+fn main() {
+    println!("cargo::rerun-if-changed=programs");
+    let mut images = vec![
+        compile("c", &["cc", "-O2", "-pthread"], "programs/cases.c"),
+        compile("static-c", &["cc", "-O2", "-pthread", "-static", "-s"], "programs/cases.c"),
+        compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
+    ];
+    if find("go").is_some() {
+        images.push(compile("go", &["go", "build"], "programs/echo.go"));
+    }
+    if let Some(node) = find("node") {
+        images.push(Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js"));
+    }
+    seedbed_image::pack(images);
+}
+
+fn compile(name: &str, compiler: &[&str], source: &str) -> Image {
+    let program = PathBuf::from(env::var_os("OUT_DIR").unwrap()).join(name);
+    let mut command = Command::new(compiler[0]);
+    command.args(&compiler[1..]).arg("-o").arg(&program).arg(source).env("CGO_ENABLED", "0");
+    assert!(command.status().is_ok_and(|status| status.success()), "cannot compile {source}");
+    Image::new(name).file("/bin/program", program)
+}
+
+/// Looks for a program, and tells the tests if it is there.
+fn find(name: &str) -> Option<PathBuf> {
+    println!("cargo::rustc-check-cfg=cfg(has_{name})");
+    let path = env::var_os("PATH")?;
+    let found = env::split_paths(&path).map(|directory| directory.join(name)).find(|file| file.is_file());
+    found.inspect(|_| println!("cargo::rustc-cfg=has_{name}"))
+}

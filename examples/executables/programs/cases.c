@@ -1,0 +1,235 @@
+// Each line of input names a case, which prints what it finds and then "done".
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <cpuid.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <immintrin.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#define PAGE 4096
+#define ANONYMOUS (MAP_PRIVATE | MAP_ANONYMOUS)
+#define SHOW(...) (errno = 0, (void)!(__VA_ARGS__), printf("%s: %s\n", #__VA_ARGS__, strerror(errno)))
+
+static char argument[200];
+static volatile long flag, counter;
+static int ends[2];
+static char handler_stack[1 << 16];
+
+static pthread_t start(void *(*routine)(void *), void *given) {
+  pthread_t thread;
+  pthread_create(&thread, 0, routine, given);
+  return thread;
+}
+
+static void handle(int signal, void (*handler)(int, siginfo_t *, void *), int flags) {
+  sigaction(signal, &(struct sigaction){.sa_sigaction = handler, .sa_flags = SA_SIGINFO | flags}, 0);
+}
+
+static long nanos(int clock) {
+  struct timespec now;
+  clock_gettime(clock, &now);
+  return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+// Maps, unmaps, protects and discards at random, and sums up every answer and what each page then allows.
+static void mappings(void) {
+  enum { PAGES = 24 };
+  static const int accesses[] = {PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE};
+  char *base = mmap(0, PAGES * PAGE, PROT_NONE, ANONYMOUS, -1, 0), byte;
+  unsigned long sum = pipe(ends);
+  srand(atoi(argument));
+  for (int step = 0; step < 300; step++) {
+    int first = rand() % PAGES, length = 1 + rand() % ((PAGES - first) * PAGE / 2), access = accesses[rand() % 3];
+    char *at = base + first * PAGE, *probed = base + rand() % PAGES * PAGE;
+    errno = 0;
+    switch (rand() % 5) {
+    case 0: mmap(at, length, access, ANONYMOUS | MAP_FIXED, -1, 0); break;
+    case 1: mmap(at, length, access, ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0); break;
+    case 2: munmap(at, length); break;
+    // Across a hole, Linux does part of these before it fails.
+    case 3: (void)(msync(at, length, MS_ASYNC) || mprotect(at, length, access)); break;
+    case 4: (void)(msync(at, length, MS_ASYNC) || madvise(at, length, MADV_DONTNEED)); break;
+    }
+    sum = sum * 31 + errno;
+    if (write(ends[1], probed, 1) == 1 && read(ends[0], &byte, 1)) sum = sum * 31 + 1 + byte;
+    if (!syscall(SYS_rt_sigprocmask, SIG_BLOCK, 0, probed, 8)) *probed = step;
+  }
+  printf("%lx\n", sum);
+}
+
+static void memory(void) {
+  char *block = strcpy(malloc(1 << 20), "kept"), *heap = sbrk(3 * PAGE);
+  for (int shift = 21; shift < 27; shift++) block = realloc(block, 1 << shift);
+  printf("%s %d\n", (char *)realloc(block, 1 << 18), heap[2 * PAGE]);
+  int file = open("mapped", O_RDWR | O_CREAT, 0600);
+  SHOW(write(file, "private", 7));
+  puts(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0));
+  printf("%.3s\n", (char *)mmap(0, PAGE, PROT_READ, MAP_SHARED, open("/proc/self/exe", O_RDONLY), 0) + 1);
+  SHOW(mmap(0, 0, PROT_READ, ANONYMOUS, -1, 0));
+  SHOW(mmap(0, 1ul << 60, PROT_READ, ANONYMOUS, -1, 0));
+  SHOW(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, 999, 0));
+  SHOW(munmap((void *)1, PAGE));
+  SHOW(mprotect((void *)PAGE, PAGE, PROT_READ));
+  SHOW(pread(file, (void *)memory, 1, 0));
+}
+
+static void on_signal(int signal, siginfo_t *info, void *context) {
+  sigset_t blocked;
+  sigprocmask(0, 0, &blocked);
+  int is_on_stack = (unsigned long)((char *)&blocked - handler_stack) < sizeof handler_stack;
+  printf("signal %d code %d blocked %d stack %d mxcsr %x\n", signal, info->si_code, sigismember(&blocked, signal), is_on_stack, _mm_getcsr());
+  if (signal == SIGSEGV) mprotect(info->si_addr, PAGE, PROT_WRITE);
+}
+
+static void on_interruption(int signal, siginfo_t *info, void *context) { counter++; }
+
+// Sends signals until the read has failed, or has surely been restarted.
+static void *interrupt(void *reader) {
+  for (counter = 0; flag && counter < flag; usleep(1000)) pthread_kill((pthread_t)reader, SIGUSR2);
+  return (void *)write(ends[1], "", 1);
+}
+
+static void signals(void) {
+  SHOW(sigaltstack(&(stack_t){handler_stack, 0, 100}, 0));
+  SHOW(sigaltstack(&(stack_t){handler_stack, 0, sizeof handler_stack}, 0));
+  handle(SIGUSR1, on_signal, 0), handle(SIGSEGV, on_signal, SA_ONSTACK | SA_NODEFER);
+  _mm_setcsr(0x3f80);
+  raise(SIGUSR1), kill(getpid(), SIGUSR1);
+  *(volatile char *)mmap(0, PAGE, PROT_NONE, ANONYMOUS, -1, 0) = 1;
+  printf("mxcsr %x\n", _mm_getcsr());
+  for (int restarts = 0; restarts < 2 && !pipe(ends); restarts++) {
+    handle(SIGUSR2, on_interruption, restarts * SA_RESTART);
+    flag = restarts ? 20 : 1 << 30;
+    pthread_t other = start(interrupt, (void *)pthread_self());
+    SHOW(read(ends[0], argument, 1));
+    flag = 0, pthread_join(other, 0);
+  }
+}
+
+static void *count(void *rounding) {
+  static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+  static __thread volatile long own;
+  _MM_SET_ROUNDING_MODE((long)rounding);
+  for (; own < 50; own++) {
+    pthread_mutex_lock(&lock);
+    long seen = counter;
+    sched_yield();
+    counter = seen + 1;
+    pthread_mutex_unlock(&lock);
+  }
+  return (void *)(own + _MM_GET_ROUNDING_MODE());
+}
+
+static void threads(void) {
+  pthread_t all[4];
+  void *result;
+  for (long index = 0; index < 4; index++) all[index] = start(count, (void *)(index << 13));
+  for (int index = 0; index < 4; index++) pthread_join(all[index], &result), printf("%p\n", result);
+  printf("%ld\n", counter);
+}
+
+static void *add_without_lock(void *unused) {
+  long seen = counter;
+  getppid();
+  counter = seen + 1;
+  return 0;
+}
+
+static void race(void) {
+  counter = 0;
+  pthread_t one = start(add_without_lock, 0), other = start(add_without_lock, 0);
+  pthread_join(one, 0), pthread_join(other, 0);
+  if (counter != 2) abort();
+}
+
+static void machine(void) {
+  unsigned name[5] = {0}, leaf[4];
+  unsigned long drawn;
+  __cpuid(0x80000002, name[0], name[1], name[2], name[3]);
+  __cpuid(1, leaf[0], leaf[1], leaf[2], leaf[3]);
+  __asm__ volatile("rdrand %0" : "=r"(drawn)::"cc");
+  printf("%s %x %lx %llx %lx %p %p %d\n", (char *)name, leaf[1], drawn, __rdtsc(), *(long *)getauxval(AT_RANDOM), name, malloc(1), getpid());
+}
+
+static void *raise_flag(void *unused) { return usleep(1000), flag = 1, unused; }
+
+// Its rounds differ, so what it prints shows where in the cycle it was stopped.
+static void spin(void) {
+  flag = 0, start(raise_flag, 0);
+  while (!flag) counter = (counter + 3) & 7;
+  printf("%ld\n", counter);
+}
+
+// Its registers and flags are the same in every round. Only memory shows that it is no cycle.
+static void counting_spin(void) {
+  start(raise_flag, 0);
+  while (!flag) __asm__ volatile("mov %0, %%rax; lea 1(%%rax), %%rax; mov %%rax, %0; mov $0, %%eax; .fill 50, 1, 0x90" : "+m"(counter)::"rax");
+}
+
+static void compute(void) {
+  start(raise_flag, 0);
+  for (counter = 0; counter < 100000000 && !flag; counter++) {}
+  printf("%ld\n", counter);
+}
+
+static void watch_clock(void) { for (long end = nanos(CLOCK_MONOTONIC) + 5000000; nanos(CLOCK_MONOTONIC) < end;) {} }
+static void date(void) { printf("%ld\n", time(0)); }
+static void variable(void) { puts(getenv(argument) ?: "unset"); }
+static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }
+static void graceful(void) { handle(SIGTERM, on_terminate, 0); }
+static void quit(void) { exit(atoi(argument)); }
+static void crash(void) { *(volatile int *)8 = 0; }
+static void child(void) { SHOW(fork()); }
+static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
+static void shared_map(void) { SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("own", O_RDWR | O_CREAT, 0600), 0)); }
+static void hog(void) { for (int count = 0; count < 500; count++) flag = (long)memset(malloc(1 << 20), 1, 1 << 20); }
+static void toil(void) { for (int round = 0; round < 30000; round++, getppid()) for (counter = 0; counter < 2000000; counter++) {} }
+static void close_all(void) { for (int descriptor = 3; descriptor < 1024; descriptor++) close(descriptor); }
+static void append(void) { dprintf(open("/var/lib/notes", O_WRONLY | O_CREAT | O_APPEND, 0600), "%s", argument); }
+
+static void show(void) {
+  char text[100] = "";
+  printf("[%s]\n", read(open(argument, O_RDONLY), text, sizeof text - 1) < 0 ? "absent" : text);
+}
+
+// Makes a call from the stub's own instruction, which follows the `mov` that ends its signal handlers.
+static long through_stub(long number, void *first, long second, long third) {
+  char *gate = (char *)memmem((void *)getauxval(AT_SYSINFO_EHDR), 2 * PAGE, "\xb8\x0f\0\0\0\x0f\x05", 7) + 5;
+  __asm__ volatile("sub $128, %%rsp; call *%1; add $128, %%rsp" : "+a"(number) : "b"(gate), "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+  return number;
+}
+
+static void create(void) { through_stub(SYS_open, argument, O_CREAT | O_WRONLY, 0600), SHOW(access(argument, F_OK)); }
+
+static void send_to_port(void) {
+  struct sockaddr_in to = {AF_INET, htons(atoi(argument)), {htonl(INADDR_LOOPBACK)}};
+  SHOW(sendto(through_stub(SYS_socket, (void *)AF_INET, SOCK_DGRAM, 0), "", 1, 0, (void *)&to, sizeof to));
+}
+
+#define CASE(name) {#name, name}
+static const struct { const char *name; void (*run)(void); } cases[] = {
+  CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
+  CASE(compute), CASE(watch_clock), CASE(date), CASE(variable), CASE(graceful), CASE(quit), CASE(crash), CASE(child),
+  CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
+  CASE(send_to_port), CASE(abort), CASE(toil),
+};
+
+int main(void) {
+  setlinebuf(stdout);
+  puts("ready");
+  for (char line[200], name[200]; fgets(line, sizeof line, stdin); puts("done")) {
+    sscanf(line, "%s %s", name, argument);
+    for (unsigned index = 0; index < sizeof cases / sizeof *cases; index++)
+      if (!strcmp(cases[index].name, name)) cases[index].run();
+  }
+}

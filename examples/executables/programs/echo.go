@@ -1,0 +1,98 @@
+// Answers each request with four parts. The line "ask IP COUNT" has it send that many requests from each of four goroutines.
+// Its last line shows map order, addresses, both kinds of randomness, the clock and the collector. Usage: echo IP PORT
+package main
+
+import (
+	"bufio"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var garbage atomic.Value
+
+func main() {
+	own, _ := net.ResolveUDPAddr("udp4", os.Args[1]+":"+os.Args[2])
+	socket, err := net.ListenUDP("udp4", own)
+	if err != nil {
+		panic(err)
+	}
+	var slots [4]chan bool
+	for slot := range slots {
+		slots[slot] = make(chan bool, 1000)
+	}
+	go serve(socket, slots)
+	fmt.Println("ready")
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		var verb, ip string
+		var count int
+		fmt.Sscan(lines.Text(), &verb, &ip, &count)
+		switch verb {
+		case "ask":
+			ask(socket, slots, &net.UDPAddr{IP: net.ParseIP(ip), Port: own.Port}, count)
+		case "spin":
+			// The collector can stop this loop only with a signal.
+			var isDone int32
+			go func() { time.Sleep(time.Millisecond); runtime.GC(); atomic.StoreInt32(&isDone, 1) }()
+			for atomic.LoadInt32(&isDone) == 0 {
+			}
+			fmt.Println("done")
+		case "nil":
+			func() {
+				defer func() { fmt.Println("done", recover()) }()
+				fmt.Println(*(*int)(nil))
+			}()
+		}
+	}
+}
+
+func serve(socket *net.UDPConn, slots [4]chan bool) {
+	for buffer := make([]byte, 1100); ; {
+		_, from, _ := socket.ReadFromUDP(buffer)
+		if buffer[0] != 0 {
+			slots[buffer[1]] <- true
+			continue
+		}
+		for buffer[0] = 1; buffer[0] <= 4; buffer[0]++ {
+			socket.WriteToUDP(buffer, from)
+		}
+	}
+}
+
+func ask(socket *net.UDPConn, slots [4]chan bool, peer *net.UDPAddr, count int) {
+	var group sync.WaitGroup
+	var parts int32
+	for slot := range slots {
+		group.Add(1)
+		go func(slot int) {
+			defer group.Done()
+			for left := count; left > 0; left-- {
+				request := make([]byte, 100, 4<<10)
+				garbage.Store(request)
+				request[1] = byte(slot)
+				rand.Read(request[2:10])
+				socket.WriteToUDP(request, peer)
+				for got, expired := 0, time.After(500*time.Millisecond); got < 4; got++ {
+					select {
+					case <-slots[slot]:
+						atomic.AddInt32(&parts, 1)
+					case <-expired:
+						got = 4
+					}
+				}
+			}
+		}(slot)
+	}
+	runtime.GC()
+	group.Wait()
+	var order []int
+	for key := range map[int]bool{1: true, 2: true, 3: true, 4: true, 5: true} {
+		order = append(order, key)
+	}
+	fmt.Printf("done %d %v %p %s\n", parts, order, &order, time.Now().UTC())
+}

@@ -1,0 +1,85 @@
+//! An executable meets the faults that a Rust node does.
+
+use seedbed::prelude::*;
+use seedbed::{Exit, Impairment, Setup, Signal, exited};
+use seedbed_exec::{Lines, printed};
+
+use crate::{program, tell};
+
+/// The line with which a node answers.
+fn ask(sim: &mut Sim<Lines>, node: NodeId, line: &str) -> Outcome<String> {
+    let answer = sim.watch(event!(line if line != "ready").on(node));
+    tell(sim, node, line)?;
+    Ok(sim.wait(answer).within(secs(1))?.event)
+}
+
+#[seedbed::test(seeds = 12)]
+fn a_crash_can_lose_what_is_not_synced_and_a_kill_cannot(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    ["append synced", "sync", "append ,unsynced"].into_iter().try_for_each(|line| tell(sim, ada, line))?;
+    sim.kill(ada);
+    sim.restart(ada);
+    let notes = ask(sim, ada, "show /var/lib/notes")?;
+    sim.check_eq("a kill keeps all", notes.as_str(), "[synced,unsynced]")?;
+
+    sim.crash(ada);
+    sim.restart(ada);
+    let notes = ask(sim, ada, "show /var/lib/notes")?;
+    sim.sometimes("a crash loses a write", notes == "[synced]");
+    sim.check("a crash keeps what is synced", notes.starts_with("[synced"))?;
+    sim.check_eq("the image's files are not listed", sim.files(ada), vec!["/var/lib/notes".to_owned()])?;
+
+    sim.crash(ada);
+    sim.wipe(ada);
+    sim.restart(ada);
+    let notes = ask(sim, ada, "show /var/lib/notes")?;
+    sim.check_eq("a new disk has only the image", notes.as_str(), "[absent]")
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_signal_waits_for_the_end_of_a_pause(sim: &mut Sim<Lines>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", program("c")), sim.start("bob", program("static-c")));
+    tell(sim, ada, "graceful")?;
+    sim.pause(ada);
+    sim.signal(ada, Signal::Terminate);
+    sim.signal(bob, Signal::Terminate);
+    sim.run_for(secs(5))?;
+    assert_eq!((sim.view().is_up(ada), sim.view().exit(bob)), (true, Some(Exit::Signal(15))));
+
+    let goodbye = sim.watch(printed("goodbye"));
+    sim.resume(ada);
+    sim.wait(goodbye).within(millis(1))?;
+    assert_eq!(sim.wait(exited(ada)).within(millis(1))?, Exit::Status(0));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn it_sees_its_skew_and_its_setup(sim: &mut Sim<Lines>) -> Outcome {
+    let setup = Setup::new().env("RUST_LOG", "own").file("/etc/node", "given");
+    let ada = sim.start_with("ada", program("c").env("LISTEN", "{address}"), setup);
+    let before: u64 = ask(sim, ada, "date")?.parse().unwrap();
+    sim.impair(ada, Impairment::Skew(3_600_000_000_000));
+    assert_eq!(ask(sim, ada, "date")?, (before + 3600).to_string());
+    assert_eq!(ask(sim, ada, "variable LISTEN")?, sim.view().address(ada).to_string());
+    assert_eq!([ask(sim, ada, "variable RUST_LOG")?, ask(sim, ada, "show /etc/node")?], ["own", "[given]"]);
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn an_upgrade_replaces_the_image_and_keeps_the_nodes_files(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c++"));
+    sim.wait(printed("ready")).within(secs(1))?;
+    sim.crash(ada);
+    sim.write_file(ada, "/var/lib/notes", "kept");
+    sim.offer_upgrade(ada, program("c"));
+    sim.upgrade(ada);
+    sim.restart(ada);
+    assert_eq!(ask(sim, ada, "show /var/lib/notes")?, "[kept]");
+    Ok(())
+}
+
+#[seedbed::test(seeds = 50, faults = [preempt], fails = "no-escape")]
+fn a_stall_finds_a_race_between_its_threads(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    (0..30).try_for_each(|_| tell(sim, ada, "race"))
+}

@@ -1,0 +1,53 @@
+//! What is not simulated fails by name, and touches nothing real.
+
+use std::io::ErrorKind;
+use std::net::UdpSocket;
+
+use seedbed_exec::Executable;
+use seedbed_format::Conclusion;
+
+use crate::fixture::{attempt, lines, runner};
+
+#[test]
+fn each_escape_is_named() {
+    let mut runner = runner();
+    for (case, message) in [
+        ("crash", "touched invalid memory (address 0x8, in `crash`"),
+        ("abort", "aborted the process"),
+        ("quit 3", "exited the process (status 3)"),
+        ("child", "started a thread or a process"),
+        ("unknown", "is not simulated (swapon"),
+        ("shared_map", "is not simulated (mmap of one of an executable's own files with MAP_SHARED"),
+    ] {
+        let verdict = runner.run(&lines("c", case)).unwrap().verdict;
+        assert_eq!(verdict.failures[0].check, "no-escape");
+        assert!(verdict.failures[0].message.contains(message), "{:?}", verdict.failures);
+    }
+}
+
+#[test]
+fn a_call_from_the_stubs_own_instruction_reaches_no_real_file_or_socket() {
+    let (directory, socket) =
+        (tempfile::tempdir_in("/tmp").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let file = directory.path().with_extension("file");
+    let cases = format!("create {},send_to_port {}", file.display(), socket.local_addr().unwrap().port());
+
+    let (ending, printed) = attempt(&mut runner(), &lines("c", &cases)).unwrap();
+
+    assert_eq!(ending.conclusion, Conclusion::Passed);
+    assert_eq!(printed.iter().filter(|line| line.ends_with("Success")).count(), 2, "{printed:?}");
+    socket.set_nonblocking(true).unwrap();
+    assert_eq!((file.exists(), socket.recv(&mut [0]).unwrap_err().kind()), (false, ErrorKind::WouldBlock));
+}
+
+#[test]
+#[should_panic = "the build has no image `static`"]
+fn a_missing_image_is_named() {
+    Executable::new("static", "/bin/program");
+}
+
+#[test]
+#[should_panic = "the image `c` has no file /bin/programme"]
+fn a_missing_program_is_named() {
+    Executable::new("c", "/bin/programme");
+}

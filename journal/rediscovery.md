@@ -43,9 +43,18 @@ the old build had them, and the answer is stale once the excess is a third of th
 
 ## The same test
 
-A digest of the test crate's tokens was proposed, and not built. It says nothing when nodes and scenarios share a crate, or when a parameter sets the length. Instead the stored schedule must start as many nodes, act as often, and have its
-check judged at the failure's moment. Only a wait that is met sooner moves that moment. This gives up the guess that a shorter loop is a poll, so four true fixes in the tests became stale. So did one beside a new panic, and one with a later window.
-`keep --confirm` is their way back.
+The first design listed what a scenario must not lose: time, nodes, actions, gates, monitors, faults and judgements. Every tester found an edit that lost nothing on the list ([YE8](bugs/YE8-starved-workload-passes.md)). So sameness now needs evidence, of two kinds, since neither is enough alone.
+
+| Evidence | Alone it misses |
+| --- | --- |
+| A hash of the scenario's source | A parameter, a helper in another crate, and a constant that a node uses too |
+| Its calls of the simulator under the stored schedule, up to the failure | A gutted condition or monitor, and an edit after the failure or in a branch that only other seeds take |
+
+The attribute already followed names through the crate, to find `sometimes`. What the scenario reaches, less what the implementations of the node traits reach, is its source. A hash of the whole test crate would make every fix of a node in that crate stale.
+
+Calls are recorded only in attempts that are logged. They leave out the values of the nodes' own types, which a true fix changes, and the clock, which a wait that is met sooner moves. A call that names a moment counts either from the run's start or from the call.
+
+The price is that a harmless edit of a scenario needs `keep --confirm`, as does a fix that ends a poll or skips a branch, and a failure that only a build of 0.3.0 has.
 
 ## Decisions that find no event
 

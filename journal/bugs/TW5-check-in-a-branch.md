@@ -12,5 +12,5 @@ Status: fixed
 
 **Test.** `edits::a_fix_may_open_a_window_later_or_skip_a_check_and_outlives_one_more_node`. It has not been run without the fix; the tester's script was.
 
-**Later.** Such a fix passes if a fresh run still reaches the check. If none does, it looks just like a removed check, and is stale. That is no longer red for ever, since there is `keep --confirm` (see [rediscovery](../rediscovery.md)).
-The tests are now `edits::a_fix_may_open_a_window_later_or_skip_a_check_that_other_runs_reach_and_outlives_one_more_node` and `edits::a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed`.
+**Later.** Such a fix looks just like a removed check, and is stale again. That is no longer red for ever, since there is `keep --confirm` (see [rediscovery](../rediscovery.md#the-same-test)).
+The test is now `edits::a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed`.

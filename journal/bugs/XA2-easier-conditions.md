@@ -6,6 +6,8 @@ Status: limit
 and a link that loses less.
 
 **What was tried.** Release 0.3.0 kept a transcript of what the nodes said, and doubted a pass in which they said the same. That made true fixes stale ([TW5](TW5-check-in-a-branch.md)), and any edit of a node defeated it
-([TO2](TO2-shortened-before-a-wait.md)). A digest of the test's source was considered and not built: see [rediscovery](../rediscovery.md).
+([TO2](TO2-shortened-before-a-wait.md)).
 
-**Why no fix is possible.** A condition is the user's code, and seedbed sees only its result. A corrected check and a gutted one are the same edit. The deadlines and the links could be recorded one by one, as a wait's deadline is. That has not been done.
+**What is fixed.** Each of those edits is stale now, since the scenario must have [the same source and make the same calls](../rediscovery.md#the-same-test).
+
+**Why the rest cannot be.** A closure, a monitor or a command's contents can still change unseen through a parameter, another crate or an item that a node uses too. A true fix arrives in just those ways, and seedbed sees only a condition's result.

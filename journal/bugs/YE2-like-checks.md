@@ -6,6 +6,4 @@ Status: fixed
 
 **Cause.** The exposure asked only whether the name was judged, and measured a wait from its own start.
 
-**Fix.** Measuring counts how often runs without faults judge the check. If three seeds agree, a changed build must reach that count. A wait is also late if both its leg and the time since the last action are longer than they were.
-
-**What is left.** The count goes by name, so the loss of one of several unnamed waits, or of a check whose number the seed draws, can pass. That is part of XA2.
+**Fix.** Counting the judgements of each name missed unnamed waits, and checks whose number the seed draws. Now the scenario must make [the same calls](../rediscovery.md#the-same-test), one by one.

@@ -1,6 +1,6 @@
 # YE8. A scenario that starves its workload can pass for a fix
 
-Status: open
+Status: fixed
 
 **Found by** a tester who edited scenarios and left their bugs alone.
 
@@ -8,9 +8,8 @@ Status: open
 an added partition or crash, a removed option of a `choose`, and a wait inserted before an unnamed one whose deadline was raised. By reading, a gate that was
 deleted is not missed for a failure of 0.3.0.
 
-**Cause.** `fix/exposure.rs` lists what a scenario must not lose. These edits lose nothing on that list, and fresh runs of the edited scenario rightly pass.
+**Cause.** `fix/exposure.rs` listed what a scenario must not lose. These edits lose nothing on that list, and fresh runs of the edited scenario rightly pass.
 
-**What may end it.** Each further entry on that list is one more guess. A digest of the scenario's own source would tell an edited scenario from edited nodes,
-so that any edit of the scenario needs `keep --confirm`. That has not been tried, and needs a way to tell the scenario's source from a node's in one test crate.
+**Fix.** The list is gone. A fix is confirmed only if the scenario has [the same source and makes the same calls](../rediscovery.md#the-same-test).
 
-**Test.** Expected to fail: `tests/open-bugs/verdicts/starved-workload.sh`.
+**Tests.** `rediscovery::a_scenario_that_starves_its_workload_confirms_no_fix` and `rediscovery::a_scenario_with_other_source_is_stale_until_it_is_confirmed`.

@@ -217,14 +217,16 @@ impl Node for Station {
     }
 }
 
-/// `observers` are idle nodes that start first, and so give the others other numbers and addresses.
+/// `observers` are idle nodes that start first, and so give the others other numbers and addresses. `starve` names an
+/// edit of the scenario that may keep a defect out of reach.
 #[seedbed::scenario(params(
     defect = "none",
     faults = "drop",
     timers = 100,
     boot_wait = 0,
     chatter = 0,
-    observers = 0
+    observers = 0,
+    starve = "none"
 ))]
 fn stations(sim: &mut Sim<Station>) -> Outcome {
     let observers: u32 = sim.param("observers")?;
@@ -241,11 +243,25 @@ fn stations(sim: &mut Sim<Station>) -> Outcome {
     let faults = Faults::from_name(&sim.param::<String>("faults")?.to_uppercase());
     sim.allow(faults.expect("`faults` names one kind of fault"));
     let server = sim.start("server", code.clone());
-    sim.start("client", code);
+    let client = sim.start("client", code);
     sim.never("nothing is wrong", event!(Event::Wrong(_))).over(..);
     let stored = sim.watch(event!(Event::Stored));
+    let starve: String = sim.param("starve")?;
+    match starve.as_str() {
+        "crash" => sim.crash(client),
+        "pause" => sim.pause(client),
+        "partition" => sim.partition(&[client], &[server]),
+        "gate" => _ = (sim.drop(packet!(Ask)), sim.drop(packet!(Beat))),
+        _ => {}
+    }
     sim.run_for(secs(4))?;
     sim.calm();
+    match starve.as_str() {
+        "crash" => sim.restart(client),
+        "pause" => sim.resume(client),
+        "partition" => sim.heal(),
+        _ => {}
+    }
     sim.wait(stored).named("the value is stored").within(secs(60))?;
     sim.wait(published("has the value", |has: &bool| *has).on(server))
         .named("the value is kept")

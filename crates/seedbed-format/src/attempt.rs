@@ -6,7 +6,7 @@ use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
 use crate::stored::clipped;
 use crate::{
-    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Pace, Run, Schedule, Signature, Unheard,
+    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Run, Schedule, Script, Signature, Unheard,
     Until, Vec1, VirtualTime,
 };
 use serde::{Deserialize, Serialize};
@@ -190,10 +190,9 @@ pub struct Ending {
     /// Whether the scenario had allowed faults, and had stopped allowing any.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_calm_again: bool,
-    /// Present when the attempt failed or was asked for its log, except from a build of an earlier release.
-    // Version 0.3.0 has another shape under the field's own name.
-    #[serde(default, skip_serializing_if = "Option::is_none", rename = "legs")]
-    pub pace: Option<Pace>,
+    /// Present when the attempt was asked for its log, except from a build of an earlier release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub script: Option<Script>,
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,

@@ -1,100 +1,135 @@
-//! How much a scenario had tested when it failed, so that a shortened or gutted one is not taken for a fix.
+//! What a scenario was and did when it failed, so that an edited one is not taken for a fix.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::VirtualTime;
-use crate::encoding::compact;
+use crate::Digest;
 
-/// What a scenario had done under a schedule, up to some moment, and how one of its checks was judged then.
+/// What a scenario had tested under a schedule, up to some moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
-    /// The moment.
-    pub until: VirtualTime,
-    /// The scenario's legs, of which the last ends at that moment. There are none if its build does not report them.
-    #[serde(with = "compact")]
-    pub legs: Vec<Leg>,
-    /// When the check last opened a window.
-    pub opened_at: Option<VirtualTime>,
-    /// Whether a condition opens that window.
-    pub is_opened_by_condition: bool,
-    /// How often the check had held.
+    /// Its script so far. Builds of earlier releases report none.
+    #[serde(default)]
+    pub script: Option<StoredScript>,
+    /// How often the failure's check had held.
     pub holds: u64,
-    /// Whether the check is among those that [`Coverage::exercised`](crate::Coverage::exercised) counts.
+    /// Whether that check is among those that [`Coverage::exercised`](crate::Coverage::exercised) counts.
     pub is_counted: bool,
-    /// Whether it failed for a missed deadline.
-    pub is_overdue: bool,
-    /// Whether that was the deadline of the last wait.
-    pub is_of_wait: bool,
-    /// How many monitors the scenario had added, if one of them may be the only sign of the check.
-    #[serde(default)]
-    pub monitors: u64,
-    /// How many gates it had added.
-    #[serde(default)]
-    pub gates: u64,
-    /// How many of the schedule's faults it had refused.
-    #[serde(default)]
-    pub refused: u64,
-    /// How long ago its own code had last acted, if the check is a wait.
-    #[serde(default)]
-    pub since_action: Option<Duration>,
-    /// How often a whole run without faults judges the check, if that has been measured and is always more than once.
-    #[serde(default)]
-    pub judgements: u64,
-    /// How many nodes had booted.
-    pub nodes: u32,
-    /// How often the scenario's own code had acted in each way.
-    pub actions: BTreeMap<String, u64>,
-    /// The kinds of fault that it allowed, and that had occurred.
-    pub faults: BTreeSet<String>,
     /// The values of the parameters that its run did not set.
     pub defaults: BTreeMap<String, String>,
 }
 
-/// Which of a run's time its scenario chose, and which its nodes did. The log does not show that.
+/// A scenario's own part in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace {
-    /// The legs that a wait has ended.
-    #[serde(with = "compact")]
-    pub legs: Vec<Leg>,
-    /// The time that has passed in pauses since those.
-    pub paused: Duration,
-    /// When the scenario returned.
-    pub returned_at: Option<VirtualTime>,
-    /// The latest end that the scenario fixed for a window.
-    pub windows_end: VirtualTime,
-    /// The checks whose windows a condition opens.
-    pub opened_by_condition: BTreeSet<String>,
-    /// How many monitors it has added.
-    #[serde(default)]
-    pub monitors: u64,
-    /// How many gates it has added.
-    #[serde(default)]
-    pub gates: u64,
-    /// How many faults of a replayed schedule met their moment, but were neither allowed nor declared.
-    #[serde(default)]
-    pub refused: u64,
+pub struct Script {
+    /// A hash of its source code, without that of its nodes.
+    pub source: u64,
+    /// Its first calls of the simulator.
+    pub calls: Vec<ScriptCall>,
+    /// How many calls it made in all.
+    pub count: u64,
 }
 
-/// A part of a scenario: some pauses, which are calls of `run_for` and `run_until`, and then a wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leg {
-    /// The time that passed in its pauses.
-    pub paused: Duration,
-    /// When its wait ended.
-    pub ended_at: VirtualTime,
-    /// Whether the wait was met.
-    pub is_met: bool,
+/// One call of the simulator by a scenario.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScriptCall {
+    /// Its name and its arguments, apart from a moment and from values of the nodes' own types.
+    pub text: String,
+    /// The moment that it names, in nanoseconds from the run's start and from the call. A wait that is met sooner changes
+    /// one of them, and nothing tells which the scenario meant.
+    pub moment: [u64; 2],
 }
 
-impl Pace {
-    /// A run with more legs reports no pace.
-    pub const LEGS_MAX: usize = 2000;
+/// Enough of a script to tell whether another begins with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredScript {
+    source: u64,
+    count: u64,
+    /// One for each way of reading the moments.
+    digests: [Digest; 2],
+    /// Two characters for each of the first calls. They serve only to point at a difference.
+    marks: String,
+}
 
-    /// The end of the scenario and its fixed windows, if it has returned. Only the nodes make the run last longer.
-    pub fn given(&self) -> Option<VirtualTime> {
-        self.returned_at.map(|at| at.max(self.windows_end))
+impl Script {
+    /// Later calls are only counted.
+    pub const CALLS_MAX: usize = 50_000;
+    const MARKED_MAX: usize = 64;
+
+    /// What an artifact keeps of it.
+    pub fn stored(&self) -> StoredScript {
+        let marks = self.calls.iter().take(Self::MARKED_MAX).map(ScriptCall::mark).collect();
+        StoredScript { source: self.source, count: self.count, digests: digests(&self.calls), marks }
+    }
+
+    /// A clause that says how it differs from `old`, unless it has the same source and begins with the same calls.
+    pub fn departure_from(&self, old: &StoredScript) -> Option<String> {
+        let calls = &self.calls[..self.calls.len().min(old.count as usize)];
+        if self.count >= old.count && digests(calls).iter().zip(&old.digests).any(|(is, was)| is == was) {
+            return (self.source != old.source).then(|| "its scenario's source has been edited".into());
+        }
+        let mut marked = calls.iter().zip(old.marks.as_bytes().chunks(2));
+        Some(match marked.find(|(call, mark)| call.mark().as_bytes() != *mark) {
+            Some((call, _)) => format!("its scenario now does `{}` where it did something else", call.text),
+            None => "its scenario no longer makes the same calls".into(),
+        })
+    }
+}
+
+impl ScriptCall {
+    /// The text of a pattern is laid out by the formatter and the compiler.
+    fn words(&self) -> String {
+        self.text.replace(|it: char| it.is_whitespace(), "").replace(",}", "}").replace(",)", ")")
+    }
+
+    fn mark(&self) -> String {
+        Digest::of(self.words().as_bytes()).to_string()[..2].into()
+    }
+}
+
+fn digests(calls: &[ScriptCall]) -> [Digest; 2] {
+    [0, 1].map(|reading| {
+        let lines = calls.iter().map(|call| format!("{} {}\n", call.words(), call.moment[reading]));
+        Digest::of(String::from_iter(lines).as_bytes())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn script(count: u64) -> Script {
+        let calls = (0..count).map(|it| ScriptCall { text: format!("crash({it})"), moment: [it, 1] });
+        Script { source: 1, calls: calls.collect(), count }
+    }
+
+    #[test]
+    fn a_call_that_is_lost_added_or_changed_anywhere_is_a_departure() {
+        let old = script(100).stored();
+        for place in 0..100 {
+            let edits: [fn(&mut Vec<ScriptCall>, usize); 4] = [
+                |calls, place| _ = calls.remove(place),
+                |calls, place| calls.insert(place, ScriptCall { text: "heal()".into(), moment: [0; 2] }),
+                |calls, place| calls[place].text.push('!'),
+                |calls, place| calls[place].moment = [1000; 2],
+            ];
+            for edit in edits {
+                let mut new = script(120);
+                edit(&mut new.calls, place);
+                assert!(new.departure_from(&old).is_some(), "{place}");
+            }
+            assert!(script(place as u64).departure_from(&old).is_some());
+        }
+        assert!(Script { source: 2, ..script(100) }.departure_from(&old).is_some());
+    }
+
+    #[test]
+    fn a_script_may_go_on_and_its_waits_may_end_at_other_times() {
+        for reading in [0, 1] {
+            let mut new = script(120);
+            new.calls[50..].iter_mut().for_each(|call| call.moment[reading] += 7);
+            assert_eq!(new.departure_from(&script(100).stored()), None);
+        }
     }
 }

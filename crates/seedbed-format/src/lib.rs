@@ -49,7 +49,7 @@ pub use attempt::{
 };
 pub use digest::Digest;
 pub use duration::parse_duration;
-pub use exposure::{Exposure, Leg, Pace};
+pub use exposure::{Exposure, Script, ScriptCall, StoredScript};
 pub use extent::Extent;
 pub use file::{DecodeError, ReadError, write_whole};
 pub use group::{BadGroupId, Former, GroupId, Signature};

@@ -1,10 +1,11 @@
-//! The `sometimes` checks of a scenario, and of every item of its crate that it may use.
+//! The `sometimes` checks and the [source] of a scenario, and of every item of its crate that it may use.
 //!
 //! An attribute cannot resolve names, so it errs on one side: an item counts wherever its name is mentioned and could mean
 //! it. A method counts only if the scenario comes upon its type. That can demand a check too many, which is red and which the
 //! attribute can waive.
 
 mod items;
+mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
@@ -19,8 +20,22 @@ use crate::modules;
 use crate::sometimes::{Conditions, Form, Scan};
 use items::{Crate, Helper, Kind, function};
 
-/// An element of an array for each name, under the `cfg`s on the way to it.
-pub(crate) fn sometimes_of(scenario: &ItemFn) -> Vec<TokenStream> {
+/// What a scenario's code says.
+pub(crate) struct Reading {
+    /// An element of an array for each name, under the `cfg`s on the way to it.
+    pub sometimes: Vec<TokenStream>,
+    /// The hash of its source.
+    pub source: u64,
+}
+
+/// What some code may use.
+struct Reach<'a> {
+    names: BTreeSet<(String, Conditions)>,
+    helpers: Vec<&'a Helper>,
+    types: BTreeSet<String>,
+}
+
+pub(crate) fn read(scenario: &ItemFn) -> Reading {
     // A crate has many scenarios, and one process expands them all.
     static CRATES: Mutex<BTreeMap<PathBuf, Crate>> = Mutex::new(BTreeMap::new());
     let file = scenario.sig.ident.span().unwrap().local_file().and_then(|it| it.canonicalize().ok());
@@ -31,11 +46,11 @@ pub(crate) fn sometimes_of(scenario: &ItemFn) -> Vec<TokenStream> {
     let all = crates
         .entry(root.unwrap_or(file.clone()))
         .or_insert_with_key(|root| Crate::new(modules::of_crate(root)));
-    all.sometimes_of(scenario, &file)
+    all.read(scenario, &file)
 }
 
 impl Crate {
-    fn sometimes_of(&self, scenario: &ItemFn, file: &Path) -> Vec<TokenStream> {
+    fn read(&self, scenario: &ItemFn, file: &Path) -> Reading {
         let (code, parameters) = function(&scenario.sig, &scenario.block);
         let (body, name) = (Scan::of(code, &parameters), scenario.sig.ident.to_string());
         let unknown = vec![Default::default()];
@@ -43,31 +58,35 @@ impl Crate {
         // One that a macro writes may be in any module of its file.
         let is_written = all.iter().any(|(_, functions)| functions.contains(&name));
         let modules = all.iter().filter(|(_, functions)| !is_written || functions.contains(&name));
-        let modules = Vec::from_iter(modules.map(|(module, _)| &module[..]));
-        // Each type that turns up gives a meaning to more names.
-        let mut types = self.given_to_macros.clone();
-        let names = loop {
-            let before = types.len();
-            let names = self.names_within_reach(&body, &modules, &mut types);
-            if types.len() == before {
-                break names;
-            }
-        };
+        let roots = Vec::from_iter(modules.map(|(module, _)| (&body, &module[..])));
+        let Reach { names, helpers, .. } = self.reach(&roots, self.given_to_macros.clone());
         let element = |(name, conditions): (String, Conditions)| {
             let conditions = conditions.iter().filter_map(|text| text.parse::<TokenStream>().ok());
             quote!(#(#[cfg(#conditions)])* #name)
         };
-        names.into_iter().map(element).collect()
+        Reading {
+            sometimes: names.into_iter().map(element).collect(),
+            source: self.source_hash(scenario, &helpers),
+        }
     }
 
-    /// The checks of a scenario that is in one of `modules`. It adds the types that it meets to `types`.
-    fn names_within_reach(
-        &self,
-        body: &Scan,
-        modules: &[&[String]],
-        types: &mut BTreeSet<String>,
-    ) -> BTreeSet<(String, Conditions)> {
-        let mut queue = Vec::from_iter(modules.iter().map(|&module| (body, module, Conditions::new())));
+    /// What is within reach of some pieces of code, each in its module, which begin with these types.
+    fn reach(&self, roots: &[(&Scan, &[String])], mut types: BTreeSet<String>) -> Reach<'_> {
+        // Each type that turns up gives a meaning to more names.
+        loop {
+            let before = types.len();
+            let reach = self.reach_with(roots, types);
+            if reach.types.len() == before {
+                return reach;
+            }
+            types = reach.types;
+        }
+    }
+
+    /// One pass of that, which adds the types that it meets.
+    fn reach_with(&self, roots: &[(&Scan, &[String])], mut types: BTreeSet<String>) -> Reach<'_> {
+        let mut queue = Vec::from_iter(roots.iter().map(|&(scan, module)| (scan, module, Conditions::new())));
+        let mut used = Vec::new();
         let (mut visited, mut names) = (BTreeMap::<_, Vec<Conditions>>::new(), BTreeSet::new());
         while let Some((scan, module, outer)) = queue.pop() {
             let earlier = visited.entry((std::ptr::from_ref(scan), module)).or_default();
@@ -77,7 +96,7 @@ impl Crate {
             earlier.push(outer.clone());
             names.extend(scan.names.iter().map(|(name, own)| (name.clone(), &outer | own)));
             for (name, form, own) in &scan.mentions {
-                let mut helpers = self.meanings(name, form, module, types);
+                let mut helpers = self.meanings(name, form, module, &types);
                 if helpers.iter().any(|it| it.kind == Kind::Type) {
                     types.insert(name.clone());
                     // Another crate can call its own traits with no mention here, as it does `drop`.
@@ -85,6 +104,7 @@ impl Crate {
                     helpers.extend(implementations.filter(|it| !self.traits.contains(&it.0)).map(|it| &it.1));
                 }
                 for it in helpers {
+                    used.push(it);
                     queue.push((
                         &it.scan,
                         if it.kind == Kind::Macro { module } else { &it.module },
@@ -93,7 +113,7 @@ impl Crate {
                 }
             }
         }
-        names
+        Reach { names, helpers: used, types }
     }
 
     /// What a name can mean in `module`, for a scenario that has only these of the crate's types.
@@ -140,7 +160,8 @@ mod tests {
         };
         let scenario = syn::parse_str(&format!("fn scenario() {{ {body} }}")).unwrap();
         let found = Crate::new(files.iter().enumerate().map(source).collect())
-            .sometimes_of(&scenario, Path::new("0"));
+            .read(&scenario, Path::new("0"))
+            .sometimes;
         quote!(#(#found),*).to_string()
     }
 

@@ -149,10 +149,10 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
         ..
     } = options;
     let ident = &function.sig.ident;
-    let found = helpers::sometimes_of(function);
+    let helpers::Reading { sometimes: found, source } = helpers::read(function);
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
-        |stage| stage.with_waits(&[#(#waits),*]).play_declaring(
+        |stage| stage.with_source(#source).with_waits(&[#(#waits),*]).play_declaring(
             &[#(#declared,)* #(#found),*],
             &[#(#waived),*],
             ::seedbed::harness::is_literal,

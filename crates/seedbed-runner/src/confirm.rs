@@ -148,7 +148,7 @@ impl Runner {
         let evidence = match (divergence, stored) {
             (Some(divergence), _) => Evidence::Diverged(divergence),
             (None, Some(stored)) => {
-                Evidence::failed(stored.into_artifact(&ending, self.defaults(&attempt.run)?))
+                Evidence::failed(stored.into_artifact(&again, self.defaults(&attempt.run)?))
             }
             (None, None) => Evidence::Passed(execution.log),
         };

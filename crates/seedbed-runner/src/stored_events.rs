@@ -91,7 +91,7 @@ impl StoredEvents {
         events.dedup_by_key(|entry| entry.index);
         let mut artifact = Artifact::of_one(self.failed, self.last.into());
         artifact.keep_key_events(events);
-        artifact.exposure = Some(self.tracker.at_failure(ending, defaults));
+        artifact.exposure = Some(self.tracker.exposure(ending, defaults));
         artifact
     }
 }

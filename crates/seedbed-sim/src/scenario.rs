@@ -26,6 +26,7 @@ pub struct Stage<'a> {
     pub(crate) attempt: &'a Attempt,
     pub(crate) host: Box<dyn Host>,
     pub(crate) waits: &'static [WrittenWait],
+    pub(crate) source: u64,
 }
 
 impl Stage<'_> {
@@ -34,6 +35,13 @@ impl Stage<'_> {
     #[must_use]
     pub fn with_waits(self, waits: &'static [WrittenWait]) -> Self {
         Self { waits, ..self }
+    }
+
+    /// Gives the hash of the scenario's source.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_source(self, source: u64) -> Self {
+        Self { source, ..self }
     }
 
     /// Plays the attempt to its end.
@@ -66,12 +74,14 @@ impl Stage<'_> {
         // A schedule that is replayed or shrunk is asked only whether it fails.
         let is_own_run =
             self.attempt.choices == Choices::Strategy || self.attempt.run.strategy == Strategy::Exhaustive;
-        let scenario = self.scenario.name;
+        let (scenario, faults) = (self.scenario.name, self.scenario.faults);
         let mut sim = ManuallyDrop::new(Sim::new(self));
         sim.declare_sometimes(demanded, waived, is_literal);
         let played = catch_unwind(AssertUnwindSafe(|| {
             sim.use_scenarios_heap(true);
+            sim.note_call(None, || format!("allow({faults:?})"));
             let outcome = sim.proceed().and_then(|()| script(&mut sim));
+            sim.note_call(None, || "return".into());
             sim.use_scenarios_heap(false);
             _ = outcome.and_then(|()| sim.finish());
             sim.outlast_scenario()
@@ -121,5 +131,5 @@ pub fn execute(scenario: &Scenario, attempt: &Attempt, host: Box<dyn Host>) -> E
         let Attempt { choices, horizon, .. } = Attempt::of_search(attempt.run.clone(), Vec::new());
         return execute(scenario, &Attempt { choices, horizon, ..attempt.clone() }, host);
     }
-    (scenario.body)(Stage { scenario, attempt, host, waits: &[] })
+    (scenario.body)(Stage { scenario, attempt, host, waits: &[], source: 0 })
 }

@@ -485,9 +485,13 @@ fn a_fix_may_meet_a_deadline_or_open_a_window_sooner() {
 
 #[test]
 fn a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed() {
-    for (how, code) in
-        [("poll", "fixed"), ("poll-alone", "fixed"), ("poll-and-window", "fixed"), ("leak", "idle")]
-    {
+    for (how, code) in [
+        ("poll", "fixed"),
+        ("branch", "fixed"),
+        ("poll-alone", "fixed"),
+        ("poll-and-window", "fixed"),
+        ("leak", "idle"),
+    ] {
         let project = Project::new();
         let kept = keep(&project, &failure(&project, &format!("one_job --set how={how}")));
         let test = || project.test_at("", "edits::kept_regressions_of_one_job");
@@ -499,7 +503,7 @@ fn a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed() {
         test().exits(0);
         if how == "poll-and-window" {
             set_in(&kept, "length", "1s");
-            test().exits(RED).says("judged only until");
+            test().exits(RED).says("now does `over(");
             set_in(&kept, "length", "4s");
         }
         set_in(&kept, "code", "");
@@ -511,11 +515,12 @@ fn a_fix_that_ends_a_poll_or_skips_a_check_is_stale_until_it_is_confirmed() {
 fn a_lost_monitor_or_a_raised_or_lost_deadline_confirms_no_fix() {
     let project = Project::new();
     let file = failure(&project, "one_job --set how=monitor");
-    adapt(&project, &file, "how=unmonitored").exits(106).says("`jobs-end` is no longer checked");
+    adapt(&project, &file, "how=unmonitored").exits(106).says("now does `return`");
     let file = failure(&project, "one_job --set how=wait");
-    adapt(&project, &file, "length=8s").exits(106).says("met only after 3s, and its deadline was 2s");
-    adapt(&project, &file, "how=unchecked-wait").exits(106).says("no longer checked");
-    adapt(&project, &file, "length=8s --set code=fixed").exits(0);
+    adapt(&project, &file, "length=8s").exits(106).says(".within(4s)`");
+    adapt(&project, &file, "how=unchecked-wait").exits(106).says(".at_most(2s)`");
+    adapt(&project, &file, "length=8s --set code=fixed").exits(106);
+    adapt(&project, &file, "code=fixed").exits(0);
 }
 
 #[test]
@@ -540,16 +545,16 @@ fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
         "lasting",
     ] {
         let file = failure(&project, &format!("one_job --set how={how}"));
-        adapt(&project, &file, "length=1s").exits(106).says("Let the scenario test as much");
+        adapt(&project, &file, "length=1s").exits(106).says("with the scenario as it was");
     }
 }
 
 #[test]
-fn a_fix_may_open_a_window_later_or_skip_a_check_that_other_runs_reach_and_outlives_one_more_node() {
+fn a_fix_may_open_a_window_later_but_not_add_a_node() {
     let project = Project::new();
-    for (how, code) in [("done-too-soon", "patient"), ("branch", "fixed"), ("in-wait", "fixed,idler")] {
+    for (how, code, status) in [("done-too-soon", "patient", 0), ("in-wait", "fixed,idler", 106)] {
         let file = failure(&project, &format!("one_job --set how={how}"));
-        adapt(&project, &file, &format!("code={code}")).exits(0);
+        adapt(&project, &file, &format!("code={code}")).exits(status);
     }
 }
 
@@ -557,7 +562,7 @@ fn a_fix_may_open_a_window_later_or_skip_a_check_that_other_runs_reach_and_outli
 fn a_window_that_now_opens_after_the_failure_confirms_no_fix() {
     let project = Project::new();
     let file = failure(&project, "one_job --set how=later-window");
-    adapt(&project, &file, "length=9s").exits(106).says("no longer checked");
+    adapt(&project, &file, "length=9s").exits(106).says("now does `over(");
     adapt(&project, &file, "code=fixed").exits(0);
 }
 
@@ -620,9 +625,9 @@ fn a_shorter_pause_or_loop_confirms_no_fix_even_if_the_nodes_say_new_things() {
     let project = Project::new();
     let file = failure(&project, "one_job --set how=check");
     adapt(&project, &file, "code=fixed").exits(0);
-    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("judged only until");
+    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("now does `run_for(1s)`");
     let file = failure(&project, "one_job --set how=loop");
-    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("judged only until");
+    adapt(&project, &file, "code=fixed --set length=1s").exits(106).says("now does `start(bob)`");
 }
 
 #[test]
@@ -664,13 +669,15 @@ fn a_failure_that_needs_a_links_loss_or_a_tie_outlives_other_ids() {
 fn a_scenario_with_less_time_confirms_no_fix_and_other_numbers_hide_no_bug() {
     let project = Project::new();
     let file = failure(&project, "clerks --set how=tie");
-    adapt(&project, &file, "length=4s").exits(106).says("judged only until 4.000000s");
+    adapt(&project, &file, "length=4s").exits(106).says("now does `over(");
     project.sh(&format!("seedbed replay {file} --bisect --build ./build --set length=4s")).exits(125);
-    adapt(&project, &file, "length=5500ms --set code=fixed").exits(0);
+    adapt(&project, &file, "length=5500ms --set code=fixed").exits(106);
+    adapt(&project, &file, "code=fixed").exits(0);
 
     let file = failure(&project, "clerks --set how=restart --strategy dense");
     adapt(&project, &file, "code=observer").exits(100);
-    adapt(&project, &file, "code=observer,fixed").exits(0);
+    adapt(&project, &file, "code=observer,fixed").exits(106);
+    adapt(&project, &file, "code=fixed").exits(0);
 }
 
 #[test]

@@ -207,7 +207,7 @@ fn a_kept_failure_is_quiet_once_fixed_and_is_red_when_stale_or_damaged() {
     };
     after_setting("fixed", "false").exits(RED).says("is back");
     assert!(!after_setting("fixed", "true").exits(0).stderr.contains("stale"));
-    after_setting("asks", "false").exits(RED).says("is stale: its scenario now has fewer commands");
+    after_setting("asks", "false").exits(RED).says("is stale: its scenario now does");
     after_setting("retired", "1").exits(RED).says("`duplicate` has no parameter `retired`");
 
     fs::write(project.path("seedbed-regressions/commands/cut.seedbed"), "seed").unwrap();

@@ -3,8 +3,8 @@
 use std::fs;
 use std::net::SocketAddr;
 
-use seedbed::Action;
 use seedbed::prelude::*;
+use seedbed::{Action, LinkQuality};
 use seedbed_format::Trace;
 use serde::{Deserialize, Serialize};
 
@@ -135,7 +135,7 @@ fn fewer_rounds_are_no_fix_even_if_the_nodes_say_other_things() {
     let file = failure(&project, "audits");
     adapt(&project, &file, "rounds=15 --set version=2").exits(106);
     let line = format!("seedbed replay {file} --bisect --build ./build --set rounds=15 --set version=2");
-    project.sh(&line).exits(125).says("judged only until 15.000000s");
+    project.sh(&line).exits(125).says("now does `return`");
     let kept = keep(&project, &file);
     set_in(&kept, "rounds", "15");
     set_in(&kept, "version", "2");
@@ -147,7 +147,7 @@ fn a_scenario_without_its_check_its_command_or_its_faults_is_not_good() {
     let project = Project::new();
     let file = failure(&project, "audits --set audit_ms=550 --set rounds=1");
     for (part, why) in
-        [("check", "no longer checked"), ("command", "fewer commands"), ("faults", "`duplicate`")]
+        [("check", "no longer checked"), ("command", "now does `never("), ("faults", "now does `start(ada)`")]
     {
         let line = format!("seedbed replay {file} --bisect --build ./build --set without={part}");
         project.sh(&line).exits(125).says(why);
@@ -211,10 +211,10 @@ fn one_audit(sim: &mut Sim<Auditor>) -> Outcome {
 fn a_scenario_that_has_lost_a_fault_or_one_of_its_like_checks_is_not_good() {
     let project = Project::new();
     for (settings, edit, why) in [
-        ("how=gate", "none", "fewer gates"),
-        ("how=restart --set bug=ids", "none", "no longer declares"),
-        ("how=windows", "calm", "at its moment"),
-        ("how=windows", "window", "fewer checks"),
+        ("how=gate", "none", "now does `never("),
+        ("how=restart --set bug=ids", "none", "now does `never("),
+        ("how=windows", "calm", "now does `run_for(250ms)`"),
+        ("how=windows", "window", "now does `return`"),
         ("how=words", "other", "may hide its own"),
     ] {
         let file = failure(&project, &format!("one_audit --set {settings}"));
@@ -226,16 +226,16 @@ fn a_scenario_that_has_lost_a_fault_or_one_of_its_like_checks_is_not_good() {
 }
 
 #[test]
-fn a_pause_in_front_of_a_missed_wait_is_no_fix_even_in_a_file_without_legs() {
+fn a_pause_in_front_of_a_missed_wait_is_no_fix_and_nothing_is_in_a_file_without_a_script() {
     let project = Project::new();
-    let file = failure(&project, "one_audit --set how=wait --set bug=ids --set audit_ms=2500");
-    for has_legs in [true, false] {
-        let mut trace = Trace::read(&project.path(&file)).unwrap();
-        trace.artifact_mut().unwrap().exposure.as_mut().unwrap().legs.retain(|_| has_legs);
-        fs::write(project.path(&file), trace.encode()).unwrap();
-        adapt(&project, &file, "edit=pause").exits(106).says("after the scenario has acted");
-        adapt(&project, &file, if has_legs { "audit_ms=500" } else { "audit_ms=1000" }).exits(0);
-    }
+    let file =
+        keep(&project, &failure(&project, "one_audit --set how=wait --set bug=ids --set audit_ms=2500"));
+    adapt(&project, &file, "edit=pause").exits(106).says("now does `run_for(2s)`");
+    adapt(&project, &file, "audit_ms=500").exits(0);
+    let mut trace = Trace::read(file.as_ref()).unwrap();
+    trace.artifact_mut().unwrap().exposure.as_mut().unwrap().script = None;
+    fs::write(&file, trace.encode()).unwrap();
+    adapt(&project, &file, "edit=pause").exits(106).says("does not record");
 }
 
 #[test]
@@ -247,4 +247,90 @@ fn a_confirmation_covers_no_failure_that_comes_in_front_later() {
         project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0).last("kept");
     let line = format!("seedbed replay {} --bisect --build ./build --set edit=panic", kept["path"]);
     project.sh(&line).exits(125).says("may hide its own");
+}
+
+/// Panics if it hears a greeting in any boot but its first.
+struct Forgetful {
+    has_restarted: bool,
+}
+
+impl Node for Forgetful {
+    type Config = bool;
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot(is_fixed: &bool, cx: &mut Context<()>) -> Self {
+        let has_restarted = !is_fixed && cx.read("booted").is_some();
+        cx.write("booted", &[]);
+        cx.sync(0);
+        Self { has_restarted }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, peer: SocketAddr) {
+        cx.send(peer, b"hello", Label::NONE);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        assert!(!self.has_restarted, "the session is gone");
+    }
+}
+
+/// Each `edit` keeps the bug out of reach, and mends nothing.
+#[seedbed::scenario(params(edit = "none", is_fixed = false))]
+fn greets_after_a_restart(sim: &mut Sim<Forgetful>) -> Outcome {
+    let (edit, is_fixed): (String, bool) = (sim.param("edit")?, sim.param("is_fixed")?);
+    let (ada, bob) = (sim.start("ada", is_fixed), sim.start("bob", is_fixed));
+    sim.run_for(secs(1))?;
+    let victim = sim.choose("the victim", [ada, bob].into_iter().take(if edit == "option" { 1 } else { 2 }));
+    match edit.as_str() {
+        "crash" => sim.crash(victim),
+        "wipe" => sim.wipe(victim),
+        _ => sim.restart(victim),
+    }
+    match edit.as_str() {
+        "partition" => sim.partition(&[ada], &[bob]),
+        "pause" => sim.pause(bob),
+        "link" => sim.set_link(&[ada], &[bob], LinkQuality { latency: secs(5)..secs(6), loss: 0.0 }),
+        _ => {}
+    }
+    if edit != "silence" {
+        sim.command(ada, sim.view().address(bob));
+    }
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_scenario_that_starves_its_workload_confirms_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "greets_after_a_restart");
+    for edit in ["option", "crash", "wipe", "partition", "pause", "link", "silence"] {
+        adapt(&project, &file, &format!("edit={edit}")).exits(106).says("its scenario now does");
+    }
+    adapt(&project, &file, "is_fixed=true").exits(0);
+}
+
+#[test]
+fn a_scenario_with_other_source_is_stale_until_it_is_confirmed() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "strict"));
+    let mut trace = Trace::read(kept.as_ref()).unwrap();
+    trace.run.scenario = "gutted".into();
+    fs::write(&kept, trace.encode()).unwrap();
+    let test = || project.test_at("", "rediscovery::kept_regressions_of_gutted");
+    let red = test().exits(RED).says("source has been edited");
+    project.sh(&format!("{} --build ./build", red.offered("confirm"))).exits(0);
+    test().exits(0);
+}
+
+#[seedbed::scenario]
+fn strict(sim: &mut Sim<Forgetful>) -> Outcome {
+    let ada = sim.start("ada", false);
+    sim.check("it has a timer", sim.view().pending_timers(ada) > 0)
+}
+
+/// It makes the very calls of [`strict`].
+#[seedbed::scenario]
+fn gutted(sim: &mut Sim<Forgetful>) -> Outcome {
+    sim.start("ada", false);
+    sim.check("it has a timer", true)
 }

@@ -20,6 +20,10 @@ pub(super) struct Helper {
     pub has_cfg: bool,
     pub kind: Kind,
     pub scan: Scan,
+    /// The type of its `impl`.
+    pub owner: Option<String>,
+    /// That of its code, unless it only leads to another item.
+    pub hash: Option<u64>,
 }
 
 #[derive(PartialEq)]
@@ -63,6 +67,13 @@ impl Crate {
     fn add_items(&mut self, items: &[Item], file: &Path, module: &[String], outer: &TokenStream) {
         let mut functions = Vec::new();
         for item in items {
+            let owner = match item {
+                Item::Impl(block) => match &*block.self_ty {
+                    Type::Path(it) => it.path.segments.last().map(|last| last.ident.to_string()),
+                    _ => None,
+                },
+                _ => None,
+            };
             let helper = |kind, attributes: &[&[Attribute]], visibility, (code, parameters): Code| {
                 let own = TokenStream::from_iter(attributes.iter().map(|each| conditions(each)));
                 Helper {
@@ -70,6 +81,9 @@ impl Crate {
                     is_private: matches!(visibility, Some(&Visibility::Inherited)),
                     has_cfg: !own.is_empty(),
                     kind,
+                    owner: owner.clone(),
+                    hash: (!matches!(item, Item::Use(_) | Item::Enum(_)))
+                        .then(|| super::source::hash(code.clone())),
                     scan: Scan::of(quote!(#outer #own { #code }), &parameters),
                 }
             };
@@ -117,10 +131,6 @@ impl Crate {
                     }
                 }
                 Item::Impl(block) => {
-                    let owner = match &*block.self_ty {
-                        Type::Path(it) => it.path.segments.last().map(|last| last.ident.to_string()),
-                        _ => None,
-                    };
                     let (implemented, mut whole) = (block.trait_.as_ref().map(|it| &it.0), Vec::new());
                     for each in &block.items {
                         let (name, attributes, visibility, is_method, code) = match each {

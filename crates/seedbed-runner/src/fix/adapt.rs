@@ -108,13 +108,12 @@ impl Runner {
     }
 
     /// Records in a failure's artifact that a user takes this build for its fix, whatever makes its schedule stale. Later
-    /// builds need no measurement then, but must test as much as this one. It does not look for the failure.
+    /// builds need no measurement then, but must have this one's scenario. It does not look for the failure.
     pub fn accept(&mut self, trace: &mut Trace) -> Result<(), Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::of(&run, trace)?;
         let (tracker, ending) = self.track(&wanted, wanted.whole())?;
-        let mut exposure = tracker.at_end(&ending, self.defaults(&run)?);
-        exposure.judgements = self.usual_judgements(&wanted)?;
+        let exposure = tracker.exposure(&ending, self.defaults(&run)?);
         let acceptance = Acceptance { exposure, unmatched: ending.unmatched, hiders: None };
         trace.artifact_mut().expect("only a failure has a changed run").acceptance = Some(acceptance);
         Ok(())

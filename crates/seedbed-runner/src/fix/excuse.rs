@@ -47,7 +47,7 @@ impl Runner {
         // The shrinker saw every check hold up to the schedule's own failure. The next one need not come at a later time.
         if ending.time <= own.log.time {
             let (tracker, _) = self.track(&Wanted::new(&adapted.run, artifact), adapted.clone())?;
-            if tracker.held.len() as u64 <= artifact.exposure.as_ref().map_or(0, |it| it.holds) {
+            if tracker.holds <= artifact.exposure.as_ref().map_or(0, |it| it.holds) {
                 return Ok(Excuse::None);
             }
         }

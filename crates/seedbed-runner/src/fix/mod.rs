@@ -5,7 +5,7 @@
 //!
 //! - [`rediscovery`]: the failure's own build shows how often fresh runs have it, and the changed build passes many
 //!   more runs than that takes;
-//! - [`exposure`]: the scenario still tests what it did.
+//! - [`exposure`]: the scenario is still the same test.
 //!
 //! The stored schedule and the search [`nearby`] can only find the failure. They come first because they are quick, and
 //! find a race that an edit has made rarer. [`trial`] puts these together, and [`adapt`] adds what a user sees.

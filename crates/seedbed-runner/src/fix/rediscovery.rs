@@ -41,8 +41,6 @@ pub struct RuledOut {
     pub other_failures: u32,
     /// Whether any of them reached the failure's check.
     pub(super) reaches_check: bool,
-    /// The kinds of fault that they had.
-    pub(super) faults: BTreeSet<String>,
     /// Those of their other failures that may have taken its place.
     pub hiders: BTreeSet<GroupId>,
     /// How often the old build had it.
@@ -70,7 +68,6 @@ struct Fresh {
     found: Option<Attempt>,
     has_other_failure: bool,
     reaches_check: bool,
-    faults: BTreeSet<String>,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// Why it was not judged to its end.
@@ -116,10 +113,9 @@ impl Runner {
         if wanted.failure_in(&ending).is_none() {
             return Ok(());
         }
-        let exposure = tracker.at_failure(&ending, self.defaults(&run)?);
+        let exposure = tracker.exposure(&ending, self.defaults(&run)?);
         let rate = self.rate(&wanted, effort)?;
-        let judgements = self.usual_judgements(&wanted)?;
-        artifact.exposure.get_or_insert(exposure).judgements = judgements;
+        artifact.exposure = Some(exposure);
         artifact.rate = Some(rate);
         Ok(())
     }
@@ -168,7 +164,6 @@ impl Runner {
                 }
                 ruled_out.runs += 1;
                 ruled_out.reaches_check |= fresh.reaches_check;
-                ruled_out.faults.extend(fresh.faults);
                 ruled_out.other_failures += u32::from(fresh.has_other_failure);
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
                 events += fresh.events;
@@ -200,8 +195,6 @@ impl Runner {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
             fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
-            let occurred = ending.coverage.faults.iter().filter(|(_, occurred)| **occurred);
-            fresh.faults.extend(occurred.map(|(name, _)| name.clone()));
             if wanted.failure_in(ending).is_none() {
                 fresh.note_others(ending, &wanted.stored.failure.check);
                 return Ok(None);

@@ -13,7 +13,7 @@ pub enum Staleness {
     /// This many decisions found no event. If nothing else is in doubt, fresh runs have ruled this much out.
     #[error("{}", unmatched(*.0, .1.as_ref()))]
     Unmatched(u32, Option<RuledOut>),
-    /// The scenario tests less than it did, as this clause says.
+    /// The scenario may test less than it did, as this clause says.
     #[error("{0}")]
     Weakened(String),
     /// This failure may come in the place of the stored one.
@@ -61,7 +61,9 @@ impl Staleness {
             Self::Unmatched(..) | Self::OutsideSearch(_) => {
                 "A fix that changes the conversation can be right: run the scenario over many seeds."
             }
-            Self::Weakened(_) => "Let the scenario test as much as it did.",
+            Self::Weakened(_) => {
+                "Try the fix with the scenario as it was, or see that the edited one still fails without the fix."
+            }
             Self::Hidden(_) => "Mend that failure first.",
             Self::Unfinished(_) => "Mend that, or raise the limit that it met.",
         }

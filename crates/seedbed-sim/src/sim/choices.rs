@@ -34,7 +34,9 @@ impl<L: Launch> Sim<L> {
         name: &str,
         options: impl IntoIterator<Item = T, IntoIter: Clone>,
     ) -> Option<T> {
-        self.choose_described(name, options.into_iter(), |option| format!("{option:?}"))
+        let options = options.into_iter();
+        note!(self, "choose({name}, one of {})", count(&options));
+        self.choose_described(name, options, |option| format!("{option:?}"))
     }
 
     /// Chooses one of the datagrams that a gate holds, as [`choose`](Self::choose) does, and delivers it as
@@ -42,6 +44,7 @@ impl<L: Launch> Sim<L> {
     ///
     /// The gate stays in place, so a loop around this can also interleave the replies that the datagrams cause.
     pub fn release_any(&mut self, gate: Gate) -> Option<Datagram> {
+        note!(self, "release_any({gate:?})");
         self.finish_pending_work();
         self.proceed().ok()?;
         let held = self.held(gate).into_iter().enumerate();
@@ -59,8 +62,7 @@ impl<L: Launch> Sim<L> {
         describe: impl FnOnce(&T) -> String,
     ) -> Option<T> {
         // A range can have more options than can be counted, and the choice is then among the first of them.
-        let count =
-            if options.size_hint().0 == usize::MAX { u64::MAX } else { options.clone().count() as u64 };
+        let count = count(&options);
         if count < 2 || self.proceed().is_err() {
             return options.next();
         }
@@ -77,4 +79,8 @@ impl<L: Launch> Sim<L> {
         });
         Some(chosen)
     }
+}
+
+fn count(options: &(impl Iterator + Clone)) -> u64 {
+    if options.size_hint().0 == usize::MAX { u64::MAX } else { options.clone().count() as u64 }
 }

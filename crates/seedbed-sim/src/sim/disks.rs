@@ -13,6 +13,7 @@ impl<L: Launch> Sim<L> {
     /// If the path does not end in a name, or contains `..` or a zero byte.
     #[track_caller]
     pub fn write_file(&mut self, node: NodeId, path: &str, contents: impl AsRef<[u8]>) {
+        note!(self, "write_file({node:?}, {path})");
         assert_is_file_path(path);
         self.act_between_turns(|world| world.write_file(node, path, contents.as_ref()));
     }
@@ -30,11 +31,13 @@ impl<L: Launch> Sim<L> {
 
     /// Makes the node's writes to files fail with `ENOSPC` for this long, if they need more space.
     pub fn fill_disk(&mut self, node: NodeId, duration: Duration) {
+        note!(self, "fill_disk({node:?}, {duration:?})");
         self.disturb_disk(node, DiskFault::Full, duration);
     }
 
     /// Makes the syncs of the node's files and directories fail with `EIO` for this long.
     pub fn fail_syncs(&mut self, node: NodeId, duration: Duration) {
+        note!(self, "fail_syncs({node:?}, {duration:?})");
         self.disturb_disk(node, DiskFault::FailingSyncs, duration);
     }
 

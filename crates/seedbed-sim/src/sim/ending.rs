@@ -6,7 +6,7 @@ use crate::record::{COUNTED, SEND_TAG};
 use crate::world::World;
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
-use seedbed_format::{Conclusion, Ending, Failure, Pace, Participant, Schedule, VirtualTime};
+use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -22,7 +22,6 @@ impl<L: Launch> Sim<L> {
         }
         self.finish_turn();
         self.await_commands()?;
-        self.pace.returned_at = Some(self.now());
         let awaited = self.monitors.alarms.note_scenario_returned();
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
@@ -174,7 +173,8 @@ impl<L: Launch> Sim<L> {
         let conclusion =
             self.world.failures.conclusion().or(self.world.conclusion.take()).unwrap_or(Conclusion::Passed);
         let failed = matches!(conclusion, Conclusion::Failed(_));
-        let is_described = failed || self.entries.is_some();
+        let is_logged = self.entries.is_some();
+        let is_described = failed || is_logged;
         let participants = self.view().nodes().filter(|_| is_described).map(|id| {
             let node = &self.world.nodes[id.index()];
             Participant { id, name: node.name.clone(), removable: node.removable }
@@ -185,7 +185,6 @@ impl<L: Launch> Sim<L> {
         let (log_hash, checkpoints) = world.timeline.log.hash.finish();
         world.scheduler.record_unreached_moments();
         let unmatched = world.scheduler.unmatched() as u32;
-        self.pace.refused = world.scheduler.refused() as u64;
         world.drop_strategy();
         let applied = world.scheduler.take_applied();
         let decisions = if is_described || self.surveyor.is_some() {
@@ -214,8 +213,7 @@ impl<L: Launch> Sim<L> {
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             is_calm_again: world.scheduler.is_calm_again(),
             path,
-            pace: (is_described && self.pace.legs.len() <= Pace::LEGS_MAX)
-                .then(|| std::mem::take(&mut self.pace)),
+            script: is_logged.then(|| std::mem::take(&mut self.script)),
             rules: RULES,
             unheard,
             could_go_on: world.failures.could_go_on,

@@ -32,30 +32,33 @@ impl<L: Launch> Sim<L> {
     /// Holds matching datagrams until they are released or discarded.
     #[track_caller]
     pub fn hold(&mut self, packets: Packets) -> Gate {
+        note!(self, "hold({packets})");
         self.add_gate(packets, Treatment::Hold)
     }
 
     /// Loses matching datagrams.
     #[track_caller]
     pub fn drop(&mut self, packets: Packets) -> Gate {
+        note!(self, "drop({packets})");
         self.add_gate(packets, Treatment::Drop)
     }
 
     /// Delivers matching datagrams twice.
     #[track_caller]
     pub fn duplicate(&mut self, packets: Packets) -> Gate {
+        note!(self, "duplicate({packets})");
         self.add_gate(packets, Treatment::Duplicate)
     }
 
     /// Gives matching datagrams this latency, or the link's least if that is longer. Others may overtake them.
     #[track_caller]
     pub fn delay(&mut self, packets: Packets, latency: Duration) -> Gate {
+        note!(self, "delay({packets}, {latency:?})");
         self.add_gate(packets, Treatment::Delay(latency))
     }
 
     #[track_caller]
     pub(super) fn add_gate(&mut self, packets: Packets, treatment: Treatment) -> Gate {
-        self.pace.gates += 1;
         self.world.network.add_gate(packets, treatment, std::panic::Location::caller().into())
     }
 
@@ -68,6 +71,7 @@ impl<L: Launch> Sim<L> {
     /// give any chosen order. If none matches, the run fails, since the race was not the one that was meant.
     #[track_caller]
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
+        note!(self, "release_only({packets})");
         self.finish_pending_work();
         let chosen = self.world.network.take_held(gate, &packets, &self.world.timeline.log);
         if chosen.is_empty() {
@@ -89,12 +93,14 @@ impl<L: Launch> Sim<L> {
     /// Each datagram has arrived, and a running receiver has handled it, by the time that this returns. Time passes
     /// first if a datagram would otherwise be faster than its link.
     pub fn release(&mut self, gate: Gate) {
+        note!(self, "release({gate:?})");
         let held = self.remove_gate(gate);
         self.deliver(&held);
     }
 
     /// As [`release`](Self::release), in an order that is a decision of the schedule.
     pub fn release_in_any_order(&mut self, gate: Gate) {
+        note!(self, "release_in_any_order({gate:?})");
         let mut held = self.remove_gate(gate);
         let dice = crate::Dice::new(self.seed(), "release").fork(gate.0 as u64);
         self.act(|world| world.scheduler.choose_order(&mut held, dice, &world.network, &mut world.timeline));
@@ -103,6 +109,7 @@ impl<L: Launch> Sim<L> {
 
     /// Removes the gate, and loses what it holds.
     pub fn discard(&mut self, gate: Gate) {
+        note!(self, "discard({gate:?})");
         self.action_id();
         for slot in self.remove_gate(gate) {
             self.act(|world| world.network.lose(slot, Loss::Dropped, false, &mut world.timeline));

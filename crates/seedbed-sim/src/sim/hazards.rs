@@ -10,6 +10,7 @@ impl<L: Launch> Sim<L> {
     /// Damages matching datagrams. Among gates, this one takes a datagram as [`drop`](Self::drop) does.
     #[track_caller]
     pub fn damage(&mut self, packets: Packets, damage: Damage) -> Gate {
+        note!(self, "damage({packets}, {damage:?})");
         self.add_gate(packets, Treatment::Damage(damage))
     }
 
@@ -20,6 +21,7 @@ impl<L: Launch> Sim<L> {
     /// If the forgery names a node that has not been declared.
     #[track_caller]
     pub fn forge(&mut self, packets: Packets, forgery: Forgery) -> Gate {
+        note!(self, "forge({packets}, {forgery:?})");
         assert!(self.world.routes.can_forge(forgery), "{forgery:?} names a node that has not been declared");
         self.add_gate(packets, Treatment::Forge(forgery))
     }
@@ -27,12 +29,14 @@ impl<L: Launch> Sim<L> {
     /// Skews the node's calendar, limits its path's MTU, puts it behind a NAT or makes its sends fail, until
     /// [`restore`](Self::restore). This replaces the scenario's earlier impairment of that kind.
     pub fn impair(&mut self, node: NodeId, impairment: Impairment) {
+        note!(self, "impair({node:?}, {impairment:?})");
         let id = self.action_id();
         self.act(|world| world.impairments.begin(node, id, impairment, Lasts::Scripted, &mut world.timeline));
     }
 
     /// Ends every impairment of the node. The NAT of its [home](crate::Place::Home) stays.
     pub fn restore(&mut self, node: NodeId) {
+        note!(self, "restore({node:?})");
         self.action_id();
         self.act(|world| world.impairments.end_all(node, &mut world.timeline));
     }
@@ -44,6 +48,7 @@ impl<L: Launch> Sim<L> {
     /// If the node is not behind a NAT.
     #[track_caller]
     pub fn rebind(&mut self, node: NodeId) {
+        note!(self, "rebind({node:?})");
         let is_possible = self.proceed().is_err() || self.world.impairments.is_behind_nat(node);
         assert!(is_possible, "{} is not behind a NAT", self.view().name(node));
         let id = self.action_id();
@@ -63,12 +68,14 @@ impl<L: Launch> Sim<L> {
     /// If one of them is in a [home](crate::Place::Home), and the other is not in the same.
     #[track_caller]
     pub fn swap_addresses(&mut self, one: NodeId, other: NodeId) {
+        note!(self, "swap_addresses({one:?}, {other:?})");
         assert!(self.world.routes.can_swap(one, other), "an address cannot leave its home");
         self.redeploy(one, Redeployment::SwapAddresses(other));
     }
 
     /// Crashes a node. Its later boots know every address, their own too, in its IPv4-mapped IPv6 form.
     pub fn map_address(&mut self, node: NodeId) {
+        note!(self, "map_address({node:?})");
         self.redeploy(node, Redeployment::MapAddress);
     }
 
@@ -84,6 +91,7 @@ impl<L: Launch> Sim<L> {
     where
         M: Launch<Command = L::Command, Event = L::Event>,
     {
+        note!(self, "offer_upgrade_as({node:?})");
         self.world.upgrades.entry(node).or_default().push_back(M::program(config));
         *self.upgrades_left.entry(node).or_default() += 1;
     }
@@ -94,6 +102,7 @@ impl<L: Launch> Sim<L> {
     /// If the scenario has asked for more upgrades of the node than it has offered.
     #[track_caller]
     pub fn upgrade(&mut self, node: NodeId) {
+        note!(self, "upgrade({node:?})");
         let Some(left @ 1..) = self.upgrades_left.get_mut(&node) else {
             panic!("no upgrade has been offered for {}, or none is left", self.view().name(node))
         };

@@ -7,6 +7,7 @@ use seedbed_format::NodeId;
 impl<L: Launch> Sim<L> {
     /// Sets the base latency of the links that have none of their own, and how long a sync takes.
     pub fn set_links(&mut self, links: Links) {
+        note!(self, "set_links({links:?})");
         self.world.set_links(links);
     }
 
@@ -29,6 +30,7 @@ impl<L: Launch> Sim<L> {
     /// If the loss is not from 0 to 1.
     #[track_caller]
     pub fn set_link_one_way(&mut self, from: &[NodeId], to: &[NodeId], quality: LinkQuality) {
+        note!(self, "set_link_one_way({from:?}, {to:?}, {quality:?})");
         let loss = quality.loss;
         assert!((0.0..=1.0).contains(&loss), "a link's loss must be from 0 to 1, but it is {loss}");
         self.world.network.set_quality(from, to, &quality);
@@ -52,6 +54,7 @@ impl<L: Launch> Sim<L> {
     /// If the pattern has [`first`](Packets::first), or the faults include `FAILED_SEND`, which fails every send of its node.
     #[track_caller]
     pub fn spare(&mut self, packets: Packets, faults: Faults) {
+        note!(self, "spare({packets}, {faults:?})");
         assert!(
             packets.quota == u64::MAX,
             "`spare` spares every datagram that matches, and cannot take `.first(…)`"

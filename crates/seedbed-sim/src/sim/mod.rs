@@ -1,5 +1,8 @@
 //! The handle that a scenario's code holds. Each file here adds one family of methods.
 
+#[macro_use]
+mod script;
+
 mod choices;
 mod disks;
 mod dispatch;
@@ -40,7 +43,7 @@ use crate::world::World;
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
-    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, VirtualTime,
+    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Parameter, Script, Sketch, VirtualTime,
 };
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -87,12 +90,12 @@ pub struct Sim<L: Launch> {
     choice_counts: BTreeMap<String, u64>,
     /// For each node, how many more upgrades the scenario has offered than it has asked for.
     upgrades_left: BTreeMap<NodeId, u32>,
-    pace: Pace,
+    script: Script,
     uses_scenarios_heap: bool,
 }
 
 impl<L: Launch> Sim<L> {
-    pub(crate) fn new(Stage { scenario, attempt, host, waits }: Stage<'_>) -> Self {
+    pub(crate) fn new(Stage { scenario, attempt, host, waits, source }: Stage<'_>) -> Self {
         let run = &attempt.run;
         let root = EventId(Dice::new(run.seed, "events").bits());
         let (strategy, error) = match host.run_outside(|| strategy::of(run, &attempt.choices)) {
@@ -127,7 +130,7 @@ impl<L: Launch> Sim<L> {
             actions: 0,
             choice_counts: BTreeMap::new(),
             upgrades_left: BTreeMap::new(),
-            pace: Pace::default(),
+            script: Script { source, ..Script::default() },
             uses_scenarios_heap: false,
         };
         if let Choices::Recorded(schedule)
@@ -190,6 +193,7 @@ impl<L: Launch> Sim<L> {
     // know what your node needs. The gain was not measured, and no journal entry has it.
     /// Sets how much each node may send and hold from now on. A node that does more fails `no-runaway`.
     pub fn set_bounds(&mut self, bounds: crate::Bounds) {
+        note!(self, "set_bounds({bounds:?})");
         self.world.usage.bounds = bounds;
     }
 
@@ -258,6 +262,7 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn judge(&mut self, name: &str, complaint: Option<String>) -> Outcome {
+        note!(self, "check({name})");
         self.proceed()?;
         *self.coverage.exercised.entry(name.into()).or_default() += 1;
         match complaint {

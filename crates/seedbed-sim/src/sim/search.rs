@@ -14,6 +14,7 @@ impl<L: Launch> Sim<L> {
     /// Sets how many faults the `exhaustive` strategy places at once, and how many attempts it may make. Call it first.
     /// Other strategies ignore it.
     pub fn limit_search(&mut self, limits: SearchLimits) {
+        note!(self, "limit_search({limits:?})");
         if let Some(recorder) = &mut self.world.recorder {
             recorder.set_limits(limits);
         }
@@ -40,11 +41,13 @@ impl<L: Launch> Sim<L> {
     /// The start of [`search_within`](Self::search_within), for code that cannot be put in a closure. Says whether a part
     /// had begun already.
     pub fn begin_searched_part(&mut self) -> bool {
+        note!(self, "begin_searched_part()");
         self.inside(|sim| sim.world.scheduler.set_in_searched_part(true) | sim.world.begin_searched_part())
     }
 
     /// Ends the part that [`begin_searched_part`](Self::begin_searched_part) began.
     pub fn end_searched_part(&mut self) {
+        note!(self, "end_searched_part()");
         self.inside(|sim| {
             sim.world.scheduler.set_in_searched_part(false);
             sim.world.end_searched_part();

@@ -27,7 +27,8 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_for(&mut self, duration: Duration) -> Outcome {
-        self.pass_time(TimeLimit::Time(self.now() + duration))
+        note!(self, "run_for({duration:?})");
+        self.advance(TimeLimit::Time(self.now() + duration), || false)
     }
 
     /// As [`run_for`](Self::run_for). It handles every event before `time`, and none at it.
@@ -35,19 +36,11 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
-        self.pass_time(TimeLimit::FixedTime(time))
+        note!(self, at time, "run_until()");
+        self.advance(TimeLimit::FixedTime(time), || false)
     }
 
     /// Lets a time pass that the scenario has chosen, and notes it as a pause.
-    fn pass_time(&mut self, until: TimeLimit) -> Outcome {
-        let (began, is_pause) = (self.now(), self.proceed().is_ok() && self.pace.returned_at.is_none());
-        let outcome = self.advance(until, || false);
-        if is_pause {
-            self.pace.paused += self.now() - began;
-        }
-        outcome
-    }
-
     /// Lets time pass for an action that cannot happen before `time`.
     pub(super) fn pass_time_for_action(&mut self, time: VirtualTime, basis: Basis) {
         if time > self.now() {

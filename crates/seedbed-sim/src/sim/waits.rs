@@ -4,7 +4,7 @@ use super::stepping::TimeLimit;
 use super::{Outcome, Sim, Stopped, Watch, failure};
 use crate::record::RecordKind;
 use crate::{Condition, Interest, Launch};
-use seedbed_format::{Failure, Former, Leg, Location, NodeId, Pace, VirtualTime};
+use seedbed_format::{Failure, Former, Location, NodeId, VirtualTime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -60,10 +60,6 @@ impl<L: Launch> Sim<L> {
         deadline: VirtualTime,
     ) -> Outcome<Option<T>> {
         self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some())?;
-        if self.pace.legs.len() <= Pace::LEGS_MAX {
-            let (paused, is_met) = (std::mem::take(&mut self.pace.paused), watched.borrow().result.is_some());
-            self.pace.legs.push(Leg { paused, ended_at: self.now(), is_met });
-        }
         let Some((output, position)) = watched.borrow_mut().result.take() else { return Ok(None) };
         self.missed.end_wait();
         self.use_up(position);
@@ -129,6 +125,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// Fails the run, showing the nearest miss, if it has not held by the end of `limit`.
     pub fn within(self, limit: Duration) -> Outcome<C::Output> {
         let Self { sim, name, is_named, condition, location } = self;
+        note!(sim, "wait({}).within({limit:?})", condition.describe());
         let outline = (!is_named).then(|| condition.outline());
         outline.iter().for_each(|outline| sim.wait_names.add(outline, &name, &location));
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
@@ -165,6 +162,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// If another check fails meanwhile.
     pub fn at_most(self, limit: Duration) -> Outcome<Option<C::Output>> {
         let Self { sim, name, condition, location, .. } = self;
+        note!(sim, "wait({}).at_most({limit:?})", condition.describe());
         let watch = sim.begin_wait(&name, condition, &location);
         let output = sim.await_watch(&name, &watch, sim.now() + limit)?;
         if output.is_none() {

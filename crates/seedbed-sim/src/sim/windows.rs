@@ -34,6 +34,7 @@ impl<L: Launch> Sim<L> {
     /// Checks that something is not so on entry to a window, and does not happen at any instant of it.
     #[track_caller]
     pub fn never(&mut self, name: &str, violation: impl Condition<L::Event>) -> Window<'_, L> {
+        note!(self, "never({name}, {})", violation.describe());
         let location = self.begin_check();
         Window { sim: self, name: name.into(), location, violation: test(violation), witnesses: Vec::new() }
     }
@@ -84,6 +85,7 @@ impl<L: Launch> Sim<L> {
 impl<L: Launch> Window<'_, L> {
     /// Fails the check unless `witness` occurs inside the window, so that silence is not a pass.
     pub fn witnessed_by(mut self, witness: impl Condition<L::Event>) -> Self {
+        note!(self.sim, "witnessed_by({})", witness.describe());
         if !self.sim.refuse_if_empty(&self.name, &witness, &self.location) {
             self.witnesses.push(test(witness));
         }
@@ -114,15 +116,13 @@ impl<L: Launch> Window<'_, L> {
             Bound::Excluded(&end) => now + end,
             Bound::Unbounded => VirtualTime::NEVER,
         };
-        if end != VirtualTime::NEVER {
-            self.sim.pace.windows_end = self.sim.pace.windows_end.max(end);
-        }
+        note!(self.sim, "over({:?}, {:?})", stretch.start_bound(), stretch.end_bound());
         self.install(Phase::Scheduled(start), end - start);
     }
 
     /// Checks for `length` from the first time that `opener` holds, while the scenario carries on.
     pub fn after(self, opener: impl Condition<L::Event>, length: Duration) {
-        self.sim.pace.opened_by_condition.insert(self.name.clone());
+        note!(self.sim, "after({}, {length:?})", opener.describe());
         self.install(Phase::Awaiting(test(opener)), length);
     }
 

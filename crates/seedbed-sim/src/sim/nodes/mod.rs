@@ -40,6 +40,7 @@ impl<L: Launch> Sim<L> {
     }
 
     fn start_program(&mut self, name: &str, program: Program) -> NodeId {
+        note!(self, "start({name})");
         let node = self.add_node(name.into(), false, Some(program));
         self.action_id();
         self.act_between_turns(|world| world.boot(node, world.nodes[node.index()].boot_id));
@@ -79,6 +80,7 @@ impl<L: Launch> Sim<L> {
     where
         M: Launch<Command = L::Command, Event = L::Event>,
     {
+        note!(self, at start, "background({name})");
         let present = self.absent.binary_search(&self.next_node()).is_err();
         let node = self.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
@@ -102,6 +104,7 @@ impl<L: Launch> Sim<L> {
     /// If the scenario itself has taken the node down, or leaves it paused, the run fails, since it is not what its script says.
     #[track_caller]
     pub fn command(&mut self, node: NodeId, command: L::Command) {
+        note!(self, "command({node:?})");
         self.refuse_if_taken_down(node, "a command");
         self.boot_if_due(node);
         let id = self.action_id();
@@ -125,6 +128,7 @@ impl<L: Launch> Sim<L> {
     /// If the node has not been declared.
     #[track_caller]
     pub fn command_within(&mut self, node: NodeId, command: L::Command, span: Range<Duration>) {
+        note!(self, "command_within({node:?}, {span:?})");
         assert!(node.index() < self.world.nodes.len(), "a command needs a node that has been declared");
         let (id, span) = (self.action_id(), self.now() + span.start..self.now() + span.end);
         if self.view().is_present(node) {
@@ -137,6 +141,7 @@ impl<L: Launch> Sim<L> {
     /// does. Without a handler for it, the node's process ends.
     #[track_caller]
     pub fn signal(&mut self, node: NodeId, signal: Signal) {
+        note!(self, "signal({node:?}, {signal:?})");
         self.refuse_if_taken_down(node, "a signal");
         self.boot_if_due(node);
         let id = self.action_id();
@@ -148,6 +153,7 @@ impl<L: Launch> Sim<L> {
     /// Lets any node exit from now on, which otherwise fails `no-escape`. With a `downtime`, it boots again after that
     /// long, as under a service manager. An exit ends only the process, as a [`kill`](Self::kill) does.
     pub fn allow_exits(&mut self, downtime: Option<Duration>) {
+        note!(self, "allow_exits({downtime:?})");
         (self.world.exits.are_allowed, self.world.exits.downtime) = (true, downtime);
     }
 
@@ -156,6 +162,7 @@ impl<L: Launch> Sim<L> {
     /// The datagrams that it has sent stay in flight. This is a loss of power, so it also takes the unsynced writes of
     /// a node that is down after a [`kill`](Self::kill).
     pub fn crash(&mut self, node: NodeId) {
+        note!(self, "crash({node:?})");
         let id = self.action_id();
         self.world.nodes.note_down_by_script(node);
         self.act(|world| world.crash(node, id, false));
@@ -163,6 +170,7 @@ impl<L: Launch> Sim<L> {
 
     /// As [`crash`](Self::crash), but only the node's process ends. Its writes stay visible, and stay unsynced.
     pub fn kill(&mut self, node: NodeId) {
+        note!(self, "kill({node:?})");
         let id = self.action_id();
         self.world.nodes.note_down_by_script(node);
         self.act(|world| world.kill(node, id, false));
@@ -170,6 +178,7 @@ impl<L: Launch> Sim<L> {
 
     /// Boots a node again, crashing it first if it is up. Time passes until 1 ms after the crash.
     pub fn restart(&mut self, node: NodeId) {
+        note!(self, "restart({node:?})");
         if self.view().is_up(node) {
             self.crash(node)
         } else {
@@ -185,6 +194,7 @@ impl<L: Launch> Sim<L> {
 
     /// Crashes a node and empties its disk.
     pub fn wipe(&mut self, node: NodeId) {
+        note!(self, "wipe({node:?})");
         self.crash(node);
         let id = self.action_id();
         self.act(|world| world.wipe(node, id, false));
@@ -192,6 +202,7 @@ impl<L: Launch> Sim<L> {
 
     /// Crashes a node and gives its next boot another address.
     pub fn relocate(&mut self, node: NodeId) {
+        note!(self, "relocate({node:?})");
         self.crash(node);
         self.world.relocate(node);
     }
@@ -199,6 +210,7 @@ impl<L: Launch> Sim<L> {
     /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of
     /// its turn, and its datagrams, timers and commands, wait. If it is down, its boot waits.
     pub fn pause(&mut self, node: NodeId) {
+        note!(self, "pause({node:?})");
         self.boot_if_due(node);
         let id = self.action_id();
         self.act(|world| world.pause_by_script(node, id));
@@ -210,17 +222,20 @@ impl<L: Launch> Sim<L> {
     /// Lets a resumed node's threads run after each datagram that waited for it. Otherwise, as on Linux, all are in its
     /// sockets first. Call this if your checks take what a node does to be its answer to the latest delivery.
     pub fn split_backlogs(&mut self) {
+        note!(self, "split_backlogs()");
         self.world.nodes.splits_backlogs = true;
     }
 
     /// Lets a paused node carry on. It has handled everything that waited by the time that this returns.
     pub fn resume(&mut self, node: NodeId) {
+        note!(self, "resume({node:?})");
         self.action_id();
         self.act_between_turns(|world| world.resume_by_script(node));
     }
 
     /// Loses every datagram that arrives across the cut, in either direction, until [`heal`](Self::heal).
     pub fn partition(&mut self, one: &[NodeId], other: &[NodeId]) {
+        note!(self, "partition({one:?}, {other:?})");
         let id = self.action_id();
         self.act(|world| {
             world.network.partition(id, [one, other], false, VirtualTime::NEVER, false, &mut world.timeline)
@@ -229,6 +244,7 @@ impl<L: Launch> Sim<L> {
 
     /// Like [`partition`](Self::partition), but datagrams from `to` still reach `from`.
     pub fn partition_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
+        note!(self, "partition_one_way({from:?}, {to:?})");
         let id = self.action_id();
         self.act(|world| {
             world.network.partition(id, [from, to], true, VirtualTime::NEVER, false, &mut world.timeline)
@@ -237,6 +253,7 @@ impl<L: Launch> Sim<L> {
 
     /// Ends every partition.
     pub fn heal(&mut self) {
+        note!(self, "heal()");
         self.action_id();
         self.act(|world| {
             while let Some(id) = world.network.cuts().oldest_open() {

@@ -17,18 +17,21 @@ impl<L: Launch> Sim<L> {
     /// A run is rejected if a place has no room for a node, or if a node does not get the address that
     /// [`View::address`](crate::View::address) foretold.
     pub fn set_place(&mut self, place: Place) {
+        note!(self, "set_place({place:?})");
         self.world.routes.set_place(place);
     }
 
     /// Like [`set_place`](Self::set_place), for a kit. It does nothing if the scenario or the run has named a place, or
     /// the scenario has asked for the address of a node that has yet to be declared.
     pub fn set_default_place(&mut self, place: Place) {
+        note!(self, "set_default_place({place:?})");
         self.world.routes.set_default_place(place);
     }
 
     /// Gives the nodes that are declared from here on these versions of IP. Until then they have both, except at
     /// [`Place::Loopback`], which has only IPv4.
     pub fn set_families(&mut self, families: Families) {
+        note!(self, "set_families({families:?})");
         self.world.routes.set_families(families);
     }
 
@@ -44,6 +47,7 @@ impl<L: Launch> Sim<L> {
     /// the place's again. Its subnet is the place's if the address lies in that, and otherwise a /24. The run is
     /// rejected if another node has the IP address, or no machine could.
     pub fn set_address(&mut self, node: NodeId, address: impl Into<SocketAddr>) {
+        note!(self, "set_address({node:?})");
         let address = address.into();
         if self.world.nodes.get(node.index()).is_some_and(|node| node.up) {
             self.crash(node);

@@ -87,9 +87,6 @@ impl Scheduler {
         let is_unsearched = self.is_past_searched_part() && !matches!(fate, Fate::Arrive(_));
         let limit = self.allowance.flight_limit(fate, latencies.end, spared).filter(|_| !is_unsearched);
         let Some(longest) = asked.or(limit) else {
-            if !is_unsearched {
-                self.refuse(network.flight(slot).id);
-            }
             return false;
         };
         let flight = network.flight(slot);
@@ -147,11 +144,8 @@ impl Scheduler {
     pub fn admit_stream_fault(&mut self, slot: u32, fault: StreamFault, network: &Network) -> bool {
         let (flight, fate) = (network.flight(slot), Fate::Stream(fault));
         let is_allowed = self.allowance.flight_limit(fate, Duration::ZERO, network.spared(slot)).is_some();
-        match flight.receiver {
-            Some(to) if is_allowed => {
-                self.applied.push(Decision::Datagram { id: flight.id, from: flight.datagram.from, to, fate })
-            }
-            _ => self.refuse(flight.id),
+        if let Some(to) = flight.receiver.filter(|_| is_allowed) {
+            self.applied.push(Decision::Datagram { id: flight.id, from: flight.datagram.from, to, fate });
         }
         is_allowed
     }

@@ -20,8 +20,6 @@ pub(super) struct Replay {
     by_time: FxHashMap<VirtualTime, Vec<EventId>>,
     /// The steps that the scenario has declared too. Each is taken once, as the declared step.
     pub(super) declared: FxHashSet<EventId>,
-    /// The steps, and the datagrams with fates, that were not allowed at their moment.
-    refused: FxHashSet<EventId>,
     /// The writes that survive a crash.
     pub(super) kept: FxHashMap<EventId, ListedWrite>,
     /// Unless it is 0, each crash draws its writes with this, and `kept` is not used.
@@ -132,18 +130,6 @@ impl Scheduler {
     pub fn unmatched(&self) -> usize {
         let Some(replay) = &self.replay else { return 0 };
         replay.decisions.saturating_sub(self.applied.len() - self.applied.unlisted) + self.held.unreleased
-    }
-
-    /// Notes that the schedule's fault with this id is not allowed now.
-    pub(super) fn refuse(&mut self, id: EventId) {
-        if let Some(replay) = &mut self.replay {
-            replay.refused.insert(id);
-        }
-    }
-
-    /// How many of the schedule's faults the scenario has neither allowed nor declared.
-    pub fn refused(&self) -> usize {
-        self.replay.as_ref().map_or(0, |replay| replay.refused.difference(&replay.declared).count())
     }
 
     pub(super) fn is_control(&self) -> bool {

@@ -123,9 +123,6 @@ impl Scheduler {
                 self.allowance.admit(&mut step.action)
             }
         };
-        if !is_allowed && source == StepSource::Replayed && !self.is_past_searched_part() {
-            self.refuse(step.id);
-        }
         is_allowed.then_some(AdmittedStep { step, source, wanted, start: now, has_tied })
     }
 

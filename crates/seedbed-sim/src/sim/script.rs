@@ -1,0 +1,30 @@
+//! Recording what a scenario asks of the simulator, by which a later build shows that it is the same test.
+//!
+//! Every method that acts on the world, lets time pass or adds a check notes itself. Kept regressions hold digests of
+//! these notes, so other words make them stale.
+
+use seedbed_format::{Script, ScriptCall, VirtualTime};
+
+use super::Sim;
+use crate::Launch;
+
+/// Notes a call, in the words of a `format!` that is evaluated only if the attempt is logged.
+macro_rules! note {
+    ($sim:expr, at $moment:expr, $($words:tt)+) => { $sim.note_call(Some($moment), || format!($($words)+)) };
+    ($sim:expr, $($words:tt)+) => { $sim.note_call(None, || format!($($words)+)) };
+}
+
+impl<L: Launch> Sim<L> {
+    #[inline]
+    pub(crate) fn note_call(&mut self, moment: Option<VirtualTime>, text: impl FnOnce() -> String) {
+        // The simulator's own calls are made on its own heap.
+        if self.entries.is_none() || !self.uses_scenarios_heap || self.proceed().is_err() {
+            return;
+        }
+        self.script.count += 1;
+        if self.script.calls.len() < Script::CALLS_MAX {
+            let moment = moment.map_or([0; 2], |it| [it.0, it.0.saturating_sub(self.now().0)]);
+            self.inside(|sim| sim.script.calls.push(ScriptCall { text: text(), moment }));
+        }
+    }
+}

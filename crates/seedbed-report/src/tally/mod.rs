@@ -19,7 +19,7 @@ pub use saved::Saved;
 use crate::Status;
 use crate::text::clipped;
 use groups::{FailureGroups, MESSAGE_MAX};
-use seedbed_format::{Extent, RunOutcome};
+use seedbed_format::{Extent, RunOutcome, Tables};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -230,6 +230,32 @@ impl Tally {
             .entry(reason)
             .or_insert(UnfinishedAttempts { attempts: 0, first_run: number })
             .attempts += 1;
+    }
+
+    /// Gives it all the tables of a sweep that has a time limit. Each needs a verdict for the sweep to pass.
+    #[must_use]
+    pub fn with_tables(mut self, tables: Tables) -> Self {
+        self.left_out.tables = tables;
+        self
+    }
+
+    /// Notes that the time was up before this many runs had started. They are not pending.
+    pub fn not_started(&mut self, runs: u64) {
+        self.left_out.not_started = runs;
+    }
+
+    /// Notes that the sweep was ended by its limit on this thing.
+    pub fn stopped_by(&mut self, limit: &'static str) {
+        self.left_out.stopped_by = Some(limit);
+    }
+
+    /// The tables of which nothing ran, counted from 1. It is empty while a run is pending.
+    pub fn tables_not_run(&self) -> Vec<usize> {
+        self.left_out.tables(self.pending())
+    }
+
+    pub(crate) fn left_out_clause(&self) -> String {
+        self.left_out.clause(self.pending())
     }
 
     /// Replaces the counts of audits.

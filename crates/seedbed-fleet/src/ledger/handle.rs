@@ -192,7 +192,8 @@ impl Ledger {
             status.term = metrics.current_term;
             status.applied = metrics.last_applied.next_index();
             status.purged = metrics.purged.next_index();
-            status.retired = Roster::of_stored(&metrics.membership_config).voters.absentee();
+            status.retired =
+                Roster::of_stored(&metrics.membership_config).absentee_to_report(metrics.last_applied);
         }
         status
     }

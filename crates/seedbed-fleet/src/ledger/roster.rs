@@ -83,6 +83,12 @@ impl Roster {
         Roster { entry: *stored.log_id(), voters: Voters::of(stored.membership()) }
     }
 
+    /// The coordinator that an operator is told is retired, given the last entry that is `applied`. The operator may then
+    /// restart another, so a retirement counts only once that one is sure to find it.
+    pub fn absentee_to_report(self, applied: Option<LogId>) -> Option<CoordinatorId> {
+        self.voters.absentee().filter(|_| self.retired().is_none() || self.entry <= applied)
+    }
+
     /// The coordinator that this roster retires.
     pub fn retired(self) -> Option<CoordinatorId> {
         let Voters::Retired(id) = self.voters else { return None };
@@ -99,4 +105,12 @@ fn every_set_of_voters_survives_the_trip_through_raft() {
             assert_eq!((Voters::of(&membership), cluster_size(&membership)), (voters, size));
         }
     }
+}
+
+#[test]
+fn a_retirement_is_not_reported_while_it_is_only_proposed() {
+    let at = |index| Some(LogId::new(super::raft_types::Ballot { term: 1, node_id: 1 }, index));
+    let reported = |voters, applied| Roster { entry: at(7), voters }.absentee_to_report(at(applied));
+    assert_eq!([6, 7].map(|applied| reported(Voters::Retired(3), applied)), [None, Some(3)]);
+    assert_eq!(reported(Voters::Recalled(3), 6), Some(3));
 }

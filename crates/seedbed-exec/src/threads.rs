@@ -154,6 +154,7 @@ impl Thread {
                 Some(Look::RunsOn) | None => stub.resume(registers),
             };
             if !stop.is_tick() {
+                stub.child.count_call();
                 return Some(stop);
             }
             ticks += 1;

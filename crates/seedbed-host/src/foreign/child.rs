@@ -73,6 +73,11 @@ impl Child {
         self.pid as u64
     }
 
+    /// Counts one of its calls in the [cost](seedbed_format::Ending::calls_of_executables) of the attempt.
+    pub fn count_call(&self) {
+        children::CALLS.update(|calls| calls + 1);
+    }
+
     /// Counts its processor time against the attempt's limit, and returns both.
     pub fn count_cpu(&self) -> (Duration, Duration) {
         let used = children::cpu_time(self.pid).max(self.cpu.get());

@@ -38,6 +38,9 @@ pub(super) fn open(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     };
     let flags = if flags & O_PATH == 0 { flags | O_LARGEFILE } else { flags & PATH_FLAGS };
     let mode = mode as u32 & PERMISSION_BITS & !kernel.files.umask;
+    if kernel.files.runs_image && path.text == b"/dev/stdin" {
+        return Ok(kernel.descriptors.duplicate(0, 0, flags & libc::O_CLOEXEC != 0)?);
+    }
     kernel.note_look_at(&path);
     let object = match device(&path.text) {
         Some(device) => device,

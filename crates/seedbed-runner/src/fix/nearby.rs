@@ -35,7 +35,7 @@ const ATTEMPT_COST: u64 = 600;
 
 /// What an attempt is charged.
 pub(super) fn cost(ending: &Ending) -> u64 {
-    ending.events + ATTEMPT_COST
+    ending.events + ending.calls_of_executables() + ATTEMPT_COST
 }
 
 impl Runner {

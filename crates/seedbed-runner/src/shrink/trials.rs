@@ -261,6 +261,7 @@ impl<'a, E> Trials<'a, E> {
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.budget =
             self.budget.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / DECISIONS_PER_EVENT);
+        self.budget = self.budget.saturating_sub(ending.as_ref().map_or(0, Ending::calls_of_executables));
         Ok(ending)
     }
 }

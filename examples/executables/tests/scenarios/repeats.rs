@@ -67,3 +67,20 @@ fn a_spin_is_stopped_at_the_same_place_in_its_cycle_wherever_the_tick_falls() {
 fn a_long_computation_is_not_taken_for_a_spin() {
     assert_eq!(attempt(&mut runner(), &lines("c", "compute")).unwrap().1, ["ready", "100000000", "done"]);
 }
+
+#[test]
+#[ignore = "it takes minutes, and says most on a busy machine"]
+fn each_language_gives_one_log_in_a_thousand_repeats() {
+    let echoes = ["c++", "go", "node"].map(|images| run("echo", &[("images", images)]));
+    let runs =
+        echoes.into_iter().chain([lines("c", "machine,threads,signals,spin"), lines("go", "spin,nil")]);
+    std::thread::scope(|scope| {
+        for run in runs {
+            scope.spawn(move || {
+                let mut runner = runner();
+                let hashes = (0..1000).map(|_| attempt(&mut runner, &run).unwrap().0.log_hash.to_string());
+                assert_eq!(BTreeSet::from_iter(hashes).len(), 1, "{run:?}");
+            });
+        }
+    });
+}

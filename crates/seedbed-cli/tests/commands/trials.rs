@@ -578,6 +578,6 @@ fn the_search_near_a_schedule_has_no_more_faults_than_its_test() {
     let project = Project::new();
     project.run("one_loss --strategy exhaustive --set questions=2").exits(0);
     for file in failures(&project, "one_loss --strategy exhaustive --seeds 0..3", 3) {
-        adapt(&project, &file, "questions=2").exits(0);
+        adapt(&project, &file, "questions=2").exits(106).says("its scenario now does `command(");
     }
 }

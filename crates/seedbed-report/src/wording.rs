@@ -108,7 +108,7 @@ impl Names {
                 write!(out, "{label} sent to all at {destination}")
             }
             What::Send(Datagram { label, length: length @ 1.., tcp: Some(_), .. }, _) => {
-                write!(out, "{label} sent, length {length}")
+                write!(out, "{label} of length {length} sent")
             }
             What::Send(Datagram { label, .. }, _) => write!(out, "{label} sent"),
             What::Deliver(Datagram { label, .. }) => write!(out, "{label} delivered"),

@@ -77,7 +77,9 @@ fn clash_with_connection(socket: &InetSocket, (ip, settings): (IpAddr, Settings)
     let is_on = |option| socket.options.is_on(libc::SOL_SOCKET, option);
     let may_share = settings.reuses_port && is_on(libc::SO_REUSEPORT)
         || settings.reuses_address && is_on(libc::SO_REUSEADDR);
-    !may_share && socket.covers(ip.into())
+    !may_share
+        && (socket.covers(ip.into())
+            || !socket.is_v6 && socket.local.ip == Ip::ANY_V4 && !settings.is_only_v6)
 }
 
 fn overlap(one: &InetSocket, other: &InetSocket) -> bool {

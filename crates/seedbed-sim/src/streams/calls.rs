@@ -62,22 +62,14 @@ impl Stack {
         }
     }
 
-    /// Starts a connection, unless there is one between these ends. `shut` says whether the socket's reading and
-    /// writing have been shut down already.
-    pub fn dial(
-        &mut self,
-        owner: Owner,
-        ends: Ends,
-        settings: Settings,
-        shut: (bool, bool),
-    ) -> Option<ConnectionId> {
+    /// Starts a connection, unless there is one between these ends.
+    pub fn dial(&mut self, owner: Owner, ends: Ends, settings: Settings) -> Option<ConnectionId> {
         if let Some(&old) = self.by_ends.get(&ends) {
             self.change(old, |old, _| (old.phase == Phase::TimeWait).then(|| old.phase = Phase::Closed))?;
         }
         let id = self.open(ends, settings);
         self.call(id, |connection, out| {
             connection.owner = Some(owner);
-            (connection.is_reading_shut, connection.was_shut_before_dial) = shut;
             connection.signal(SegmentKind::Syn, out);
         });
         Some(id)

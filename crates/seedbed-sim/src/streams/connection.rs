@@ -27,6 +27,9 @@ pub struct Settings {
     pub reuses_address: bool,
     pub reuses_port: bool,
     pub is_only_v6: bool,
+    /// A socket can be shut down before it has a connection. That then ends its stream only if it answers a dial.
+    pub is_reading_shut: bool,
+    pub is_writing_shut: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +101,8 @@ pub(super) struct Connection {
     pub owner: Option<Owner>,
     /// The listener that has yet to accept it.
     pub listener: Option<Owner>,
+    /// Whether that was closed during the handshake. Linux forgets such a connection when it next looks at it.
+    pub is_stranded: bool,
     pub failure: Option<Failure>,
 
     /// The first number that the peer has not acknowledged, and the first that has not been sent.
@@ -127,8 +132,6 @@ pub(super) struct Connection {
     pub early: BTreeMap<u64, Vec<u8>>,
     pub has_peer_finished: bool,
     pub is_reading_shut: bool,
-    /// Whether its writing was. Linux then ends the stream only if the dial is crossed.
-    pub was_shut_before_dial: bool,
 
     /// When it last heard from its peer, or was closed.
     pub quiet_since: VirtualTime,
@@ -146,6 +149,7 @@ impl Connection {
             has_small_buffers: false,
             owner: None,
             listener: None,
+            is_stranded: false,
             failure: None,
             acknowledged: first,
             sent: first + 1,
@@ -162,8 +166,7 @@ impl Connection {
             unread: VecDeque::new(),
             early: BTreeMap::new(),
             has_peer_finished: false,
-            is_reading_shut: false,
-            was_shut_before_dial: false,
+            is_reading_shut: settings.is_reading_shut,
             quiet_since: now,
             unanswered_probes: 0,
             latest_probe: now,
@@ -316,6 +319,9 @@ impl Connection {
         } else if self.settings.resets_on_close || self.phase == Phase::SynSent {
             self.abort(out);
         } else {
+            if self.phase == Phase::SynReceived {
+                self.phase = Phase::Open;
+            }
             self.finish(out);
         }
     }

@@ -21,7 +21,12 @@ impl Connection {
                 self.receive_while_open(segment, out);
             }
             _ if is_handshaking && segment.acknowledged != Some(self.sent) => out.reject(self.ends, segment),
-            SegmentKind::SynAck => self.signal(SegmentKind::Ack, out),
+            SegmentKind::SynAck => {
+                if self.is_from_this_peer(segment) {
+                    self.take_acknowledgement(segment, out);
+                }
+                self.signal(SegmentKind::Ack, out);
+            }
             _ if self.phase == Phase::Open && self.is_from_this_peer(segment) => {
                 self.receive_while_open(segment, out)
             }
@@ -81,7 +86,7 @@ impl Connection {
         self.has_small_buffers |= dial.has_small_buffers;
         self.lost.clear();
         self.signal(SegmentKind::SynAck, out);
-        if self.was_shut_before_dial {
+        if self.settings.is_writing_shut {
             self.finish(out);
         }
     }

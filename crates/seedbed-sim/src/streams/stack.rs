@@ -129,6 +129,10 @@ impl Stack {
 
     fn dispatch(&mut self, ends: Ends, segment: &Segment) {
         let known = self.by_ends.get(&ends).map(|id| (*id, &self.connections[id]));
+        if let Some((stranded, _)) = known.filter(|(_, connection)| connection.is_stranded) {
+            self.change(stranded, |connection, out| connection.end(None, out));
+            return self.dispatch(ends, segment);
+        }
         if segment.kind == SegmentKind::Syn
             && known.is_none_or(|(_, old)| old.phase == Phase::TimeWait && segment.sequence > old.received)
             && let Some(listener) = self.listener_for(ends)
@@ -293,7 +297,7 @@ impl Stack {
         self.listeners.retain(|listener| listener.listening.owner != owner);
         for id in self.ids_where(|connection| connection.listener == Some(owner)) {
             self.change(id, |connection, out| match connection.phase {
-                Phase::SynReceived => connection.end(None, out),
+                Phase::SynReceived => connection.is_stranded = true,
                 _ => _ = connection.abort(out),
             });
         }

@@ -39,7 +39,7 @@ impl Connection {
     pub(super) fn take_back(&mut self, segment: Segment, sent: VirtualTime, now: VirtualTime) {
         let is_needed = match (segment.kind, self.phase) {
             (SegmentKind::Syn, Phase::SynSent)
-            | (SegmentKind::SynAck, Phase::SynReceived)
+            | (SegmentKind::SynAck, Phase::SynReceived | Phase::Open)
             | (SegmentKind::Data | SegmentKind::Fin, Phase::Open) => {
                 (self.acknowledged + 1..=self.sent).contains(&segment.end())
             }
@@ -85,6 +85,9 @@ impl Connection {
     fn next_duty(&self) -> Option<(VirtualTime, Duty)> {
         if self.phase == Phase::Closed {
             return None;
+        }
+        if self.is_stranded {
+            return Some((self.quiet_since + HANDSHAKE_INTERVAL, Duty::Vanish));
         }
         if self.is_remnant() {
             return Some((self.quiet_since + REMNANT_LIFETIME, Duty::Vanish));

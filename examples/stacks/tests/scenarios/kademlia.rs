@@ -1,4 +1,4 @@
-//! libp2p's Kademlia over QUIC, with aws-lc. The nodes know only the scenario's own bootnode.
+//! libp2p's Kademlia over QUIC, with aws-lc, and over TCP, Noise and Yamux. The nodes know only the scenario's own bootnode.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use futures::StreamExt;
 use libp2p::identity::Keypair;
 use libp2p::kad::{self, QueryResult, store::MemoryStore};
 use libp2p::swarm::NetworkBehaviour;
-use libp2p::{Multiaddr, PeerId, StreamProtocol, Swarm, SwarmBuilder, identify};
+use libp2p::{Multiaddr, PeerId, StreamProtocol, Swarm, SwarmBuilder, identify, noise, tcp, yamux};
 use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,11 @@ fn peer_id(node: NodeId) -> PeerId {
     key(node).public().to_peer_id()
 }
 
-fn multiaddr(address: SocketAddr) -> Multiaddr {
-    format!("/ip4/{}/udp/{}/quic-v1", address.ip(), address.port()).parse().unwrap()
+fn multiaddr(address: SocketAddr, tcp: bool) -> Multiaddr {
+    let (ip, port) = (address.ip(), address.port());
+    if tcp { format!("/ip4/{ip}/tcp/{port}") } else { format!("/ip4/{ip}/udp/{port}/quic-v1") }
+        .parse()
+        .unwrap()
 }
 
 fn swarm(node: NodeId) -> Swarm<Behaviour> {
@@ -55,6 +58,8 @@ fn swarm(node: NodeId) -> Swarm<Behaviour> {
     };
     SwarmBuilder::with_existing_identity(key(node))
         .with_tokio()
+        .with_tcp(tcp::Config::default(), noise::Config::new, yamux::Config::default)
+        .unwrap()
         .with_quic()
         .with_behaviour(behaviour)
         .unwrap()
@@ -64,19 +69,19 @@ fn swarm(node: NodeId) -> Swarm<Behaviour> {
 struct Kademlia;
 
 impl TokioNode for Kademlia {
-    /// The node itself, and the bootnode.
-    type Config = (NodeId, Option<(NodeId, SocketAddr)>);
+    /// The node itself, the bootnode, and whether to use TCP.
+    type Config = (NodeId, Option<(NodeId, SocketAddr)>, bool);
     /// The node to look for.
     type Command = NodeId;
     type Event = Found;
 
-    async fn run((own, boot): Self::Config, link: Link<Self>) {
+    async fn run((own, boot, tcp): Self::Config, link: Link<Self>) {
         link.classify_with(seedbed_quic::classify);
         let (mut swarm, mut lookups) = (swarm(own), HashMap::new());
         swarm.behaviour_mut().kad.set_mode(Some(kad::Mode::Server));
-        swarm.listen_on(multiaddr(link.address())).unwrap();
+        swarm.listen_on(multiaddr(link.address(), tcp)).unwrap();
         if let Some((boot, address)) = boot {
-            swarm.behaviour_mut().kad.add_address(&peer_id(boot), multiaddr(address));
+            swarm.behaviour_mut().kad.add_address(&peer_id(boot), multiaddr(address, tcp));
         }
         loop {
             tokio::select! {
@@ -102,11 +107,20 @@ impl TokioNode for Kademlia {
 /// Restarts are left out, since a bootnode that restarts forgets its peers, and a lookup may then rightly miss.
 #[seedbed::test(seeds = 32, faults = [drop, duplicate, reorder, delay, pause], params(nodes = 5))]
 fn kademlia(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
-    let boot = sim.start("boot", (sim.next_node(), None));
+    find_after_faults(sim, false)
+}
+
+#[seedbed::test(seeds = 32, faults = [drop, reorder, delay, pause, split, small_buffers], params(nodes = 5))]
+fn kademlia_over_tcp(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
+    find_after_faults(sim, true)
+}
+
+fn find_after_faults(sim: &mut Sim<Tokio<Kademlia>>, tcp: bool) -> Outcome {
+    let boot = sim.start("boot", (sim.next_node(), None, tcp));
     let boot = Some((boot, sim.view().address(boot)));
-    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, (sim.next_node(), boot)));
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, (sim.next_node(), boot, tcp)));
     for index in 3..sim.param("nodes")? {
-        sim.background(format!("n{index}"), || (NodeId(index), boot), sim.now() + millis(100) * index);
+        sim.background(format!("n{index}"), || (NodeId(index), boot, tcp), sim.now() + millis(100) * index);
     }
     sim.run_for(secs(10))?;
 
@@ -123,8 +137,8 @@ fn kademlia(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
 /// No fault is needed. The end that answered closes first, and Kademlia does not ask again on a new connection.
 #[seedbed::test(seeds = 2)]
 fn a_lookup_misses_a_peer_that_is_closing_their_idle_connection(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
-    let bob = sim.start("bob", (sim.next_node(), None));
-    let ada = sim.start("ada", (sim.next_node(), Some((bob, sim.view().address(bob)))));
+    let bob = sim.start("bob", (sim.next_node(), None, false));
+    let ada = sim.start("ada", (sim.next_node(), Some((bob, sim.view().address(bob))), false));
     let mut finds_after = |gap| -> Outcome<bool> {
         sim.run_for(gap)?;
         sim.command(ada, bob);

@@ -4,7 +4,7 @@ use seedbed_sim::SendError;
 use seedbed_sim::streams::{Ends, Phase};
 use syscalls::Errno;
 
-use super::{EVERY_EVENT, has_ended, is_handshaking};
+use super::state::{EVERY_EVENT, has_ended, is_handshaking};
 use crate::Kernel;
 use crate::calls::{Call, Outcome, Stop};
 use crate::descriptors::ObjectId;
@@ -84,8 +84,8 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     let socket = kernel.inet_mut(id);
     socket.local.ip = source;
     let ends = Ends { local: socket.local.unmapped(), remote: peer.unmapped(), is_internal };
-    let (settings, shut) = (socket.options.stream_settings(), (socket.reading_shut, socket.writing_shut));
-    let connection = kernel.stack().dial(id.into(), ends, settings, shut);
+    let settings = socket.stream_settings();
+    let connection = kernel.stack().dial(id.into(), ends, settings);
     let mtu = kernel.network.mtu(&route) as i32;
     let socket = kernel.inet_mut(id);
     if connection.is_none() {

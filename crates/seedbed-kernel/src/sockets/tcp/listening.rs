@@ -1,11 +1,11 @@
 //! Listening for connections, and accepting them.
 
-use seedbed_sim::streams::Listening;
 use syscalls::Errno;
 
 use crate::Kernel;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::{Object, ObjectId};
+use crate::network::Device;
 use crate::sockets::address::{Endpoint, Name, Protocol};
 use crate::sockets::inet::{Career, InetSocket};
 
@@ -28,16 +28,6 @@ pub(in crate::sockets) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32
     Ok(())
 }
 
-pub(super) fn describe(id: ObjectId, listener: &InetSocket) -> Listening {
-    Listening {
-        owner: id.into(),
-        address: listener.local.unmapped(),
-        is_v6: listener.is_v6,
-        backlog: listener.backlog.into(),
-        settings: listener.options.stream_settings(),
-    }
-}
-
 /// Gives a new socket with these flags the connection that has waited longest, if any has.
 pub(in crate::sockets) fn accept(
     kernel: &mut Kernel,
@@ -54,8 +44,11 @@ pub(in crate::sockets) fn accept(
         asked: Endpoint { port: 0, ..listener.asked },
         keeps_address: listener.keeps_address,
         peer: Some(peer),
+        device: listener.device.or(peer.ip.needs_scope().then_some(Device::Ethernet)),
         options: listener.options.clone(),
         path_mtu: kernel.network.route(local.ip, peer.ip, None).ok().map(|it| kernel.network.mtu(&it) as i32),
+        reading_shut: listener.reading_shut,
+        writing_shut: listener.writing_shut,
         career: Career::Connected,
         connection: Some(connection),
         ..InetSocket::new(listener.options.domain, Protocol::Tcp)

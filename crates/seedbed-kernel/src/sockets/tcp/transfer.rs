@@ -6,7 +6,7 @@ use libc::{MSG_ERRQUEUE, MSG_MORE, MSG_NOSIGNAL, MSG_OOB, MSG_PEEK, MSG_TRUNC, M
 use seedbed_sim::streams::Phase;
 use syscalls::{Errno, Sysno};
 
-use super::is_handshaking;
+use super::state::is_handshaking;
 use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome, Stop, refuse};

@@ -3,9 +3,11 @@
 //! Linux and the model acknowledge and pack bytes in their own ways, so only what calls see is compared. No time passes
 //! for the model, so what Linux repeats after a timeout is left out. The timers have tests of their own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use seedbed_format::VirtualTime;
+use seedbed_kernel::Sysno;
 use seedbed_sim::Input;
 use seedbed_sim::streams::Segment;
 
@@ -14,6 +16,7 @@ use super::{HOSTS, host_at};
 use crate::differential::Side;
 use crate::machine::Machine;
 
+const SYN: u8 = 2;
 const SYN_OR_FIN: u8 = 3;
 
 enum Carried {
@@ -27,21 +30,42 @@ pub struct Segments {
     links: [[Vec<Carried>; HOSTS.len()]; HOSTS.len()],
     /// The ends, numbers and lengths of the segments that Linux could repeat.
     seen: BTreeSet<String>,
+    /// When each of Linux's hosts last dialled from one port to another.
+    dials: BTreeMap<(usize, u16, u16), Instant>,
+    /// Every segment, to explain a difference.
+    history: Vec<String>,
+}
+
+impl Drop for Segments {
+    fn drop(&mut self) {
+        if std::thread::panicking() && !self.history.is_empty() {
+            eprintln!("The segments of one side:\n{}", self.history.join("\n"));
+        }
+    }
 }
 
 impl Segments {
     /// Takes a packet whose payload is a whole segment, with its header.
+    #[expect(clippy::disallowed_methods, reason = "Linux takes its sequence numbers from the real clock")]
     pub fn send_real(&mut self, sender: usize, packet: Packet) {
         let (header, bytes) = packet.payload.split_at(usize::from(packet.payload[12] >> 4) * 4);
         let (sequence, flags, length) = (&header[4..8], header[13], bytes.len());
-        let key = format!("{} {} {sequence:?} {} {length}", packet.from, packet.to, flags & 0x13);
-        let is_repetition = (flags & SYN_OR_FIN != 0 || length > 0) && !self.seen.insert(key);
+        let key = format!("{} {} {sequence:x?} {} {length}", packet.from, packet.to, flags & 0x13);
+        let is_repetition = (flags & SYN_OR_FIN != 0 || length > 0) && !self.seen.insert(key.clone());
+        self.history.push(format!("{key} flags {flags:x}, repeated: {is_repetition}"));
+        if flags == SYN {
+            self.dials.insert((sender, packet.from.port(), packet.to.port()), Instant::now());
+        }
         if let Some(receiver) = packet.receiver().filter(|_| !is_repetition) {
             self.links[sender][receiver].push(Carried::Real(packet));
         }
     }
 
     pub fn send_model(&mut self, sender: usize, segment: Segment) {
+        self.history.push(format!(
+            "{} {} {:?} {:x}",
+            segment.ends.local, segment.ends.remote, segment.kind, segment.sequence
+        ));
         if let Some(receiver) = host_at(segment.ends.remote.ip()) {
             self.links[sender][receiver].push(Carried::Model(segment));
         }
@@ -55,6 +79,19 @@ impl Segments {
 }
 
 impl Side {
+    /// Call this before a socket dials a name. Linux takes a connection's first number from its clock, and mistakes a dial
+    /// for part of the previous one between the same ports until that has moved on by a window. A dial out of
+    /// `TIME_WAIT` starts a window ahead already.
+    pub fn let_sequence_numbers_advance(&mut self, socket: usize, name: &[u8]) {
+        const TWO_WINDOWS: Duration = Duration::from_millis(10);
+        if let (Ok(Some(own)), &[_, _, high, low, ..]) = (self.machine.name(Sysno::getsockname, socket), name)
+            && let Some(then) =
+                self.wire.segments.dials.get(&(self.host, own.port(), u16::from_be_bytes([high, low])))
+        {
+            std::thread::sleep(TWO_WINDOWS.saturating_sub(then.elapsed()));
+        }
+    }
+
     /// Delivers what waits on one link.
     pub fn carry_link(&mut self, from: usize, to: usize) {
         let present = self.host;

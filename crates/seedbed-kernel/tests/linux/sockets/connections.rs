@@ -3,15 +3,15 @@
 //! Most steps are those of any socket. The ones here make connections likely, and carry their segments.
 
 use libc::*;
-use seedbed_kernel::Errno;
+use seedbed_kernel::{Errno, Sysno};
 
 use super::messages::{receive, send};
 use super::names::Place::*;
 use super::names::{bind, connect, describe_name, disconnect, listen, names, pick_name, shutdown};
 use super::options::{Group, get_option, set_option};
 use super::{Choices, Subject, TCP, visit};
-use crate::differential::{CLOSED, Side, compare_connections, look};
-use crate::hosts::isolated;
+use crate::differential::{CLOSED, Side, Step, compare_connections, look};
+use crate::hosts::{HOSTS, isolated};
 use crate::machine::call;
 use crate::streams::{control_epoll, open_epoll, wait_on_epoll};
 
@@ -60,6 +60,7 @@ fn dial(side: &mut Side, choices: &Choices) -> String {
         (open_stream(side, choices), false)
     };
     let name = pick_name(side, socket, choices.reached);
+    side.let_sequence_numbers_advance(socket, &name);
     format!("dial {is_bound} {:?}", call!(side.machine, connect, socket, name.as_ptr(), name.len()))
 }
 
@@ -99,8 +100,11 @@ fn take_error(side: &mut Side, _: &Choices) -> String {
 fn count_unacknowledged(side: &mut Side, _: &Choices) -> String {
     let (socket, mut count) = (side.descriptor(), 0i32);
     side.carry_everything();
-    // Linux goes on counting what a connection had to throw away at its end.
-    let is_connected = side.machine.name(seedbed_kernel::Sysno::getpeername, socket).is_ok();
+    // Linux goes on counting what a connection had to throw away at its end. A socket that is its own peer may
+    // put off its acknowledgement.
+    let [own, peer] =
+        [Sysno::getsockname, Sysno::getpeername].map(|number| side.machine.name(number, socket));
+    let is_connected = peer.is_ok() && peer != own;
     format!(
         "queued {:?} {count}",
         is_connected.then(|| call!(side.machine, ioctl, socket, TIOCOUTQ, &raw mut count))
@@ -115,6 +119,88 @@ fn close(side: &mut Side, _: &Choices) -> String {
     }
     let close = |side: &mut Side| side.replace(slot, Ok(CLOSED));
     if how == "vanish" { side.silently(close) } else { close(side) }
+}
+
+/// Fills a new connection, and drains it. How much fits varies on Linux, so only what must hold is compared.
+fn flood(side: &mut Side, _: &Choices) -> String {
+    let (writing_host, reading_host) = (side.host, side.pick(&[0, 1, 2]));
+    let open = |side: &mut Side, name| {
+        let socket = call!(side.machine, socket, AF_INET, SOCK_STREAM | SOCK_NONBLOCK).unwrap();
+        side.pick(&[None, Some(100_000)])
+            .map(|size| side.machine.set_option(socket, (SOL_SOCKET, name), size));
+        socket
+    };
+    let (writer, epoll) = (open(side, SO_SNDBUF), call!(side.machine, epoll_create1).unwrap());
+    side.visit(reading_host);
+    let listener = open(side, SO_RCVBUF);
+    let address = listen_anywhere(side, listener, 1);
+    side.visit(writing_host);
+    _ = side.machine.with_name(Sysno::connect, writer, address);
+    side.carry_everything();
+
+    let mut event = epoll_event { events: (EPOLLOUT | EPOLLET) as u32, u64: 0 };
+    call!(side.machine, epoll_ctl, epoll, EPOLL_CTL_ADD, writer, &raw const event).unwrap();
+    let mut edges = |side: &mut Side| call!(side.machine, epoll_wait, epoll, &raw mut event, 1, 0);
+    let (bytes, mut written) = (Vec::from_iter((0..300_000).map(|index| (index % 251) as u8)), Vec::new());
+    let error = loop {
+        match call!(side.machine, write, writer, bytes.as_ptr(), bytes.len()) {
+            Ok(count) => written.extend_from_slice(&bytes[..count]),
+            Err(error) => break error,
+        }
+    };
+    let when_full = (error, side.machine.readiness(writer), edges(side));
+    side.settle();
+
+    side.visit(reading_host);
+    let (reader, mut read) =
+        (call!(side.machine, accept4, listener, 0, 0, SOCK_NONBLOCK).unwrap(), Vec::new());
+    side.carry_everything();
+    while let Ok(more) = side.machine.read(reader, 1 << 20) {
+        read.extend(more);
+        side.carry_everything();
+    }
+    [reader, listener].into_iter().for_each(|socket| _ = call!(side.machine, close, socket));
+    side.settle();
+    side.visit(writing_host);
+    let when_drained = (read == written, edges(side));
+    [writer, epoll].into_iter().for_each(|socket| _ = call!(side.machine, close, socket));
+    side.carry_everything();
+    assert_eq!((when_full, when_drained), ((Errno::EAGAIN, 0, Ok(0)), (true, Ok(1))));
+    "flood".into()
+}
+
+/// Dials a listener of another host more often than its backlog allows, in turn or all at once.
+fn crowd(side: &mut Side, _: &Choices) -> String {
+    let (server, backlog, is_at_once) = (side.host, side.pick(&[0, 1, 2]), side.pick(&[true, false]));
+    let open = |side: &mut Side| call!(side.machine, socket, AF_INET, SOCK_STREAM | SOCK_NONBLOCK).unwrap();
+    let listener = open(side);
+    let address = listen_anywhere(side, listener, backlog);
+    side.visit((server + 1) % HOSTS.len());
+    let diallers = [(); 4].map(|()| {
+        let socket = open(side);
+        side.wire.begin_step();
+        _ = side.machine.with_name(Sysno::connect, socket, address);
+        if !is_at_once {
+            side.carry_everything();
+        }
+        socket
+    });
+    side.carry_everything();
+    let (readiness, client) = (diallers.map(|socket| side.machine.readiness(socket)), side.host);
+    side.visit(server);
+    let accepted = Vec::from_iter(std::iter::from_fn(|| call!(side.machine, accept, listener).ok()));
+    for (host, sockets) in [(server, &accepted[..]), (server, &[listener]), (client, &diallers)] {
+        side.visit(host);
+        sockets.iter().for_each(|&socket| _ = call!(side.machine, close, socket));
+        side.carry_everything();
+    }
+    format!("crowd {readiness:x?}, {} accepted", accepted.len())
+}
+
+fn listen_anywhere(side: &mut Side, listener: usize, backlog: i32) -> std::net::SocketAddr {
+    side.machine.with_name(Sysno::bind, listener, (HOSTS[side.host].ip, 0).into()).unwrap();
+    call!(side.machine, listen, listener, backlog).unwrap();
+    side.machine.name(Sysno::getsockname, listener).unwrap().unwrap()
 }
 
 fn carry_link(side: &mut Side, _: &Choices) -> String {
@@ -158,14 +244,28 @@ macro_rules! steps {
     };
 }
 
+pub const WITHIN_A_HOST: Subject = (
+    Choices {
+        kinds: TCP,
+        bound: &[Any, Any, Any, AnyV6, AnyV6, Own, Localhost, LocalhostV6],
+        reached: &[Localhost, Localhost, Own, Any, AnyV6, OtherLoopback, LocalhostV6],
+        options: &[],
+    },
+    steps!(2, 0),
+);
+
+/// Dials cross, and meet what earlier connections have left behind.
+pub const HANDSHAKES: Subject =
+    (Choices { kinds: &[TCP[0]], bound: &[Any], ..BETWEEN_HOSTS.0 }, steps!(12, 12));
+
 pub const BETWEEN_HOSTS: Subject =
     (Choices { kinds: TCP, bound: &[Any, Any, AnyV6, Own], reached: &[Peer], options: &[] }, steps!(1, 4));
 
 const OVER_IPV6: Subject = (
     Choices {
         kinds: &[TCP[1]],
-        bound: &[AnyV6, AnyV6, AnyV6, OwnV6],
-        reached: &[PeerV6, PeerV6, Peer],
+        bound: &[AnyV6, AnyV6, AnyV6, OwnV6, OwnLinkLocal],
+        reached: &[PeerV6, PeerV6, Peer, PeerLinkLocal],
         options: &[],
     },
     BETWEEN_HOSTS.1,
@@ -213,6 +313,22 @@ pub const DIALS: Subject = (
         (3, wait_on_epoll),
     ],
 );
+
+#[test]
+fn tcp_fills_buffers_and_backlogs_as_linux_does() {
+    let steps: &[Step<Choices>] = &[(40, visit), (1, flood), (2, crowd)];
+    isolated(|| compare_connections(1, &BETWEEN_HOSTS.0, steps));
+}
+
+#[test]
+fn tcp_within_a_host_answers_as_linux_does() {
+    isolated(|| compare_connections(SEEDS, &WITHIN_A_HOST.0, WITHIN_A_HOST.1));
+}
+
+#[test]
+fn tcp_handshakes_end_as_on_linux() {
+    isolated(|| compare_connections(SEEDS, &HANDSHAKES.0, HANDSHAKES.1));
+}
 
 #[test]
 fn tcp_between_hosts_answers_as_linux_does() {

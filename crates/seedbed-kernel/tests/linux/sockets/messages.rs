@@ -125,7 +125,8 @@ pub fn send(side: &mut Side, choices: &Choices) -> String {
         (side.descriptor(), side.pick(&[sendto, sendmsg, sendmsg, sendmsg, sendmmsg, write, writev]));
     let pick_message = |_| {
         // The longer ones just fit a frame, just do not, and are too long for IPv4, for IPv6 and for any datagram.
-        let is_long = side.random.u8(..5) == 0 && !choices.reached.is_empty();
+        let is_long =
+            side.random.u8(..5) == 0 && !choices.reached.is_empty() && choices.kinds[0].1 != SOCK_STREAM;
         let length =
             side.pick(if is_long { &[600, 1472, 1473, 4500, 65_528, 70_000] } else { &[0, 1, 7, 30] });
         let first = side.random.u8(..);

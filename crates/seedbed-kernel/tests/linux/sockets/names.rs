@@ -205,6 +205,7 @@ pub fn connect(side: &mut Side, choices: &Choices) -> String {
     let slot = side.slot();
     let socket = side.slots[slot];
     let name = pick_name(side, socket, choices.reached);
+    side.let_sequence_numbers_advance(socket, &name);
     let outcome = give_name(side, Sysno::connect, slot, &name);
     format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)))
 }

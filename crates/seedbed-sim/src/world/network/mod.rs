@@ -3,13 +3,14 @@
 //! A datagram is named by the slot of its [`Flight`]. The network chooses no fault, and carries out those it is given.
 //! A parameter called `decided` is true if a decision of the schedule is the cause, and false if the scenario is.
 
+pub(super) mod carried;
 mod closed_ports;
 mod cuts;
 mod forgeries;
 mod gates;
 mod links;
 mod order;
-pub(super) mod segments;
+mod segments;
 pub(super) mod unheard;
 
 pub(crate) use gates::Treatment;
@@ -47,7 +48,7 @@ pub(crate) struct Network {
     /// Patterns, each with the faults that its datagrams are spared.
     spared: Vec<(Packets, Faults)>,
     flights: Flights,
-    pub(super) segments: segments::Segments,
+    pub(super) segments: carried::Segments,
     cuts: Cuts,
     gates: Vec<GateState>,
     /// The indices of those that may still catch something, oldest first.

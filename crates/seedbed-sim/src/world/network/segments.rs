@@ -1,56 +1,15 @@
 //! The flights that carry segments of TCP. They travel like datagrams, but each is handed back to its sender at its end.
 
+use super::carried::{Carried, Segments};
 use super::{Network, TICK};
 use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::{Segment, SegmentKind};
+use crate::streams::SegmentKind;
 use crate::world::timeline::Timeline;
+use seedbed_format::NodeId;
 use seedbed_format::streams::StreamFault;
-use seedbed_format::{NodeId, VirtualTime};
-
-/// What a flight of TCP has besides its datagram.
-pub(in crate::world) struct Carried {
-    pub segment: Segment,
-    /// Whether it is the first part of a split flight, of which its sender knows nothing.
-    pub is_head: bool,
-    /// Whether its connection's next flight has had to wait for it, so that the two are read together.
-    pub is_followed: bool,
-}
-
-#[derive(Default)]
-pub(in crate::world) struct Segments {
-    by_slot: Vec<Option<Carried>>,
-    /// The slot of the flight that left last.
-    latest: usize,
-    /// Those that have been lost, each with its sender and the time of its send.
-    lost: Vec<(NodeId, Segment, VirtualTime)>,
-}
-
-impl Segments {
-    pub fn load(&mut self, slot: u32, segment: Segment, is_head: bool) {
-        self.by_slot.resize_with(self.by_slot.len().max(slot as usize + 1), || None);
-        self.by_slot[slot as usize] = Some(Carried { segment, is_head, is_followed: false });
-    }
-
-    pub fn get(&mut self, slot: u32) -> &mut Segment {
-        &mut self.by_slot[slot as usize].as_mut().expect("the flight is under way").segment
-    }
-
-    pub fn unload(&mut self, slot: u32) -> Carried {
-        self.by_slot[slot as usize].take().expect("a flight ends once")
-    }
-
-    pub fn forget_latest_loss(&mut self) {
-        self.lost.pop();
-    }
-
-    /// Takes what this node has lost.
-    pub fn take_lost(&mut self, node: NodeId) -> impl Iterator<Item = (Segment, VirtualTime)> {
-        self.lost.extract_if(.., move |lost| lost.0 == node).map(|(_, segment, sent)| (segment, sent))
-    }
-}
 
 impl Network {
     /// Whether the flight repeats a segment. A strategy has had its say on the first, which may have had the same id.

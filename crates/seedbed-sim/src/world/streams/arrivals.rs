@@ -5,7 +5,7 @@ use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
 use crate::streams::{Ends, Segment};
 use crate::world::World;
-use crate::world::network::segments::Carried;
+use crate::world::network::carried::Carried;
 use crate::world::turns::{Handled, InputKind};
 use crate::{Datagram, Loss};
 use seedbed_format::NodeId;

@@ -1,5 +1,6 @@
 //! How a segment leaves its machine.
 
+use super::Leaving;
 use crate::dice::{Branch, follow, mix};
 use crate::record::{LogRecord, RecordKind};
 use crate::streams::{Segment, SegmentKind, Stack};
@@ -7,16 +8,6 @@ use crate::world::World;
 use crate::{Datagram, Faults, Loss};
 use seedbed_format::streams::TcpHeader;
 use seedbed_format::{EventId, Label, NodeId};
-
-/// A segment that is about to start its flight.
-pub(super) struct Leaving {
-    pub node: NodeId,
-    id: EventId,
-    cause: EventId,
-    /// The event that is being handled.
-    event: EventId,
-    segment: Segment,
-}
 
 impl World {
     /// Lets a machine's stack take `cause`, and queues what it sends. Says whether the node has more to learn than before.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use seedbed::prelude::*;
 use seedbed::{Link, LinkQuality, Tokio, TokioNode};
 use seedbed_format::log::Filter;
-use seedbed_format::{Attempt, Choices, Conclusion, Run, Strategy};
+use seedbed_format::{Attempt, Choices, Conclusion, Evidence, Run, Strategy};
 use serde::{Deserialize, Serialize};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -67,7 +67,9 @@ fn mirrors(sim: &mut Sim<Tokio<Mirror>>) -> Outcome {
         | (Faults::SMALL_BUFFERS | Faults::DAMAGE | Faults::SPOOF | Faults::MTU | Faults::PREEMPT);
     sim.allow(if breaks { Faults::every() } else { harmless });
     for (index, length) in [1, 50, 3000, 20, 300_000, 9000, 700, 2, 40_000].into_iter().enumerate() {
-        sim.command(nodes[index % 3], (sim.view().address(nodes[(index / 3 + 1) % 3]), length));
+        let peer = nodes[(index / 3 + 1) % 3];
+        let address = if index % 2 == 0 { sim.view().address(peer) } else { sim.view().address_v6(peer) };
+        sim.command(nodes[index % 3], (address, length));
     }
     if breaks {
         return sim.run_for(secs(30));
@@ -81,7 +83,7 @@ fn mirrors(sim: &mut Sim<Tokio<Mirror>>) -> Outcome {
 
 #[test]
 fn bytes_stay_whole_and_in_order_under_every_strategy_and_each_run_replays() {
-    let mut runner = runner();
+    let (mut runner, mut unseen) = (runner(), vec!["split", "reset", "small_buffers"]);
     let strategies = [Strategy::Guided, Strategy::Dense, Strategy::Pct, Strategy::Plain];
     for (seed, breaks) in (0..24).flat_map(|seed| [(seed, "false"), (seed, "true")]) {
         let run =
@@ -94,8 +96,19 @@ fn bytes_stay_whole_and_in_order_under_every_strategy_and_each_run_replays() {
         };
         let (ending, log) = play(Choices::Strategy);
         assert_eq!(ending.conclusion, Conclusion::Passed, "{run:?}");
+        unseen.retain(|&fault| ending.coverage.faults.get(fault) != Some(&true));
         let (replay, again) = play(Choices::Recorded(ending.schedule.unwrap()));
         let difference = log.iter().zip(&again).find(|(one, other)| one != other);
         assert_eq!(replay.log_hash, ending.log_hash, "{run:?}: {difference:#?}");
     }
+    assert!(unseen.is_empty(), "{unseen:?} never occurred");
+}
+
+#[test]
+fn a_search_names_tcp_as_a_gap() {
+    let run = Run { strategy: Strategy::Exhaustive, ..run("the_scenario_resets_both_ends", &[]) };
+    let Evidence::Inconclusive(reasons) = runner().run(&run).unwrap().trace.evidence else {
+        panic!("it passed")
+    };
+    assert!(reasons[0].contains("it cannot vary how TCP"), "{reasons:?}");
 }

@@ -1,0 +1,49 @@
+# TCP as a stack that belongs to the machine
+
+## The problem
+
+Every dial was refused. Fifty libp2p nodes on TCP never connected, and two reported bugs that we had rebuilt, crossed dials in reth and an observed port in
+rust-libp2p, failed in their set-up with and without the fix.
+
+## Options
+
+Only the last was built, so the others have no numbers.
+
+| Option | Why not |
+| --- | --- |
+| Packets, through a library such as smoltcp | Linux's socket rules would remain to be written, and each acknowledgement would be a flight with a fate |
+| Connections in the kernel | A kernel ends with its process and stands still in a pause. Connections do neither |
+| Connections in the world, with a copy of buffers and queues in the kernel | This was the plan. Two copies must agree, and a dial to `localhost` could not finish within its call, as it does on Linux |
+| One stack for each machine, which the kernel calls directly | Chosen. The comparison with Linux runs the very code that the world runs |
+
+The price is that a call changes the stack before the world has come to that effect. So what a call sends is staged, and a kill takes back what is still staged.
+A `listen` or a `read` is not staged: if the scenario pauses a node in the middle of a turn, a peer can already meet a listener that the rest of that turn opens.
+
+## Decisions within it
+
+- **No timer runs for a segment under way.** The world hands each back when its flight ends. With real timers, any delay over 200 ms would be overtaken by a repetition, and so do nothing.
+- **An acknowledgement is no flight.** It takes no time and meets no fate, which halves the log. The news of room is a flight, since it is rare.
+- **A repetition keeps the lost segment's id,** so deleting the loss leaves later ids alone. So a strategy is asked only about the first sending. A segment that was delivered gets a new id.
+- **A split sends a head in front** and leaves the whole segment to its own fate. It needs no duration, and combines with a delay or a loss.
+- **Joined reads.** Taking segments out of their link's order would have joined them too, but would have reordered connections without the fault. A segment that queues behind its predecessor is read with it instead.
+- **A home's NAT keeps TCP for 124 minutes,** the least of RFC 5382. With UDP's two, every idle connection to a relay would be stranded.
+
+## What went wrong
+
+- A reset and the receipt of the same flight numbered their segments from one id. One of the first 18 runs with every fault then failed to replay.
+- Bytes that arrived behind a hole were sent again, and would have timed out behind a held segment. Receipts are now selective.
+- The shrinker asks whether a failure also comes when its delayed datagrams are lost. TCP sent them again, so the answer was yes and nodes stayed. In that one trial a loss is now final.
+
+The comparison with Linux 7.3 corrected these guesses:
+
+| We assumed | Linux |
+| --- | --- |
+| A dial may take over the ends of a closed socket in `FIN_WAIT2` | Only in `TIME_WAIT` |
+| Closing a listener ends its half-made connections | They hold their ends until they are next looked at |
+| A crossed dial that is closed waits for its handshake | It sends `FIN` at once |
+| A `shutdown` without a connection affects only the socket | Its later connections inherit it, accepted ones too |
+| IPv4's wildcard clashes only with connections of IPv4 | With any whose socket lacked `IPV6_V6ONLY` |
+
+Linux's own answers had to be steadied. Routes get `quickack` and a long `rto_min`, and repetitions are filtered out. Its first sequence numbers come from a clock, so the test waits
+10 ms between two dials with the same ports. How much a buffer holds varies, so long writes have a step of their own. So have small backlogs, after one difference with a backlog of 0,
+among resets and vanished peers, that we did not explain.

@@ -10,7 +10,7 @@ traffic, and made the run inconclusive. That guess had four bugs of its own (YD1
 | Option | Verdict |
 | --- | --- |
 | A second set of tables for IPv6 | Moves, swaps, chosen addresses, promises to undeclared nodes and ids would each need a twin |
-| The IPv6 address ends in the IPv4 one, and its /64 follows from that | Chosen. One function maps it back, and every table serves both. A node with IPv6 alone keeps an IPv4 address that it cannot use. The price is that a scenario cannot choose an IPv6 address |
+| The IPv6 address ends in the IPv4 one, and its /64 follows from that | Chosen. One function maps it back, and every table serves both. A node with IPv6 alone keeps an IPv4 address that it cannot use. An IPv6 address that the scenario chooses is paired with such an address in a table |
 
 An endpoint has no scope, since only `eth0` has link-local addresses. A socket remembers the interface that a scoped `bind` or `connect` tied it to, as on Linux.
 

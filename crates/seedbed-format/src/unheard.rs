@@ -10,11 +10,8 @@ pub struct Unheard {
     pub kind: String,
     /// How often it happened.
     pub count: u64,
-    /// The sender of one example: the first that a node would have received, or else the very first.
+    /// The sender of the first, which serves as an example.
     pub from: NodeId,
     /// The address or the name that the example was for.
     pub to: String,
-    /// The node that would have received the example, if the simulated network carried this kind. The attempt then
-    /// cannot pass.
-    pub missed_by: Option<NodeId>,
 }

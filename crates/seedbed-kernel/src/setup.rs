@@ -1,9 +1,9 @@
 //! What a kernel knows from its start.
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use seedbed_format::NodeId;
-use seedbed_sim::SplitMix64;
+use seedbed_sim::{Ipv6Addresses, SplitMix64};
 
 /// What a kernel is told when it starts.
 #[derive(Clone, Copy, Debug)]
@@ -19,8 +19,8 @@ pub struct Setup {
     pub address: SocketAddr,
     /// The length of the prefix of its IPv4 subnet.
     pub prefix: u8,
-    /// Its IPv6 address, in a /64. Its link-local address has the same lower half.
-    pub ipv6: Option<Ipv6Addr>,
+    /// Its addresses of IPv6, if it has that family.
+    pub ipv6: Option<Ipv6Addresses>,
     /// The kind of code that makes the calls.
     pub role: Role,
 }

@@ -70,7 +70,7 @@ pub use host::{Activation, Host, HostedBoot, Offer, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};
-pub use place::{Families, Place};
+pub use place::{Families, Ipv6Addresses, Place};
 pub use points::PointCounts;
 pub use port::{Conditions, Port, Resumption};
 pub use process::{ClosedPort, Input, Launch, Process, Program};

@@ -53,6 +53,15 @@ impl Families {
     }
 }
 
+/// The addresses that a machine has for IPv6, each in a /64.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Ipv6Addresses {
+    /// The one at which its peers look for it.
+    pub routable: Ipv6Addr,
+    /// The one that only its neighbours can reach.
+    pub link_local: Ipv6Addr,
+}
+
 /// The IPv6 address that goes with one of IPv4. It ends in that, so the two move and change hands together, and only
 /// IPv4 needs tables. Neighbours share a /64.
 pub(crate) fn ipv6_for(ip: Ipv4Addr) -> Ipv6Addr {
@@ -64,14 +73,19 @@ pub(crate) fn ipv6_for(ip: Ipv4Addr) -> Ipv6Addr {
     Ipv6Addr::from_bits(u128::from(network) << 64 | u128::from(ip.to_bits()))
 }
 
-/// The IPv4 address that this is, or goes with. A link-local address has the same lower half as the node's other one.
+/// The link-local address that goes with one of IPv4.
+pub(crate) fn link_local_for(ip: Ipv4Addr) -> Ipv6Addr {
+    Ipv6Addr::from_bits(0xfe80 << 112 | u128::from(ip.to_bits()))
+}
+
+/// The IPv4 address that this is, or goes with.
 #[inline]
 pub(crate) fn ipv4_of(ip: IpAddr) -> Option<Ipv4Addr> {
     match ip.to_canonical() {
         IpAddr::V4(ip) => Some(ip),
         IpAddr::V6(ip) => {
             let end = Ipv4Addr::from_bits(ip.to_bits() as u32);
-            let is_given = ip == ipv6_for(end) || ip.to_bits() >> 32 == 0xfe80 << 80;
+            let is_given = ip == ipv6_for(end) || ip == link_local_for(end);
             (is_given && !is_of_a_nat(end)).then_some(end)
         }
     }

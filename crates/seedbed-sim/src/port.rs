@@ -11,7 +11,7 @@ use seedbed_format::{EventId, Exit, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
 use serde::{Deserialize, Serialize};
 use std::fmt::{Display, Write};
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The [`Driver`] that a [`Process`](crate::Process) gets for one input. Only plain data passes through it.
@@ -31,8 +31,8 @@ pub trait Port: Driver {
     /// The length of the prefix that the node's address shares with its subnet.
     fn prefix(&self) -> u8;
 
-    /// The node's IPv6 address, if it has one.
-    fn ipv6(&self) -> Option<Ipv6Addr>;
+    /// The node's addresses of IPv6, if it has that family.
+    fn ipv6(&self) -> Option<crate::Ipv6Addresses>;
 
     /// Reports traffic that was meant for another machine, and cannot leave this one.
     fn report_stray(&mut self, to: SocketAddr);
@@ -151,9 +151,8 @@ impl Port for TurnPort<'_> {
         self.boot.prefix
     }
 
-    fn ipv6(&self) -> Option<Ipv6Addr> {
-        let ipv4 = crate::place::ipv4_of(self.boot.address.ip())?;
-        (self.boot.families != crate::Families::V4).then(|| crate::place::ipv6_for(ipv4))
+    fn ipv6(&self) -> Option<crate::Ipv6Addresses> {
+        self.boot.ipv6
     }
 
     fn report_stray(&mut self, to: SocketAddr) {

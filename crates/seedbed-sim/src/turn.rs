@@ -41,7 +41,7 @@ pub(crate) struct Boot {
     pub address: SocketAddr,
     /// The length of its subnet's prefix.
     pub prefix: u8,
-    pub families: crate::Families,
+    pub ipv6: Option<crate::Ipv6Addresses>,
 }
 
 /// Something that a node did. Its spans lie in [`Effects::bytes`].

@@ -51,7 +51,7 @@ impl<T: Linked> Link<T> {
 
     /// The same for IPv6, if the node has that.
     pub fn address_v6(self) -> Option<SocketAddr> {
-        with_port(|_, port| Some((port.ipv6()?, port.address().port()).into()))
+        with_port(|_, port| Some((port.ipv6()?.routable, port.address().port()).into()))
     }
 
     /// The virtual time.

@@ -42,7 +42,7 @@ impl Port for Boundary<'_> {
         self.0.prefix()
     }
 
-    fn ipv6(&self) -> Option<std::net::Ipv6Addr> {
+    fn ipv6(&self) -> Option<seedbed_sim::Ipv6Addresses> {
         self.0.ipv6()
     }
 

@@ -11,6 +11,7 @@ impl Ip {
     pub const ANY_V6: Self = Self(0);
     pub const LOCALHOST_V4: Self = Self::v4(Ipv4Addr::LOCALHOST);
     pub const LOCALHOST_V6: Self = Self(1);
+    pub const ROUTER_V6: Self = Self(0xfe80 << 112 | 1);
     /// The broadcast address of whichever link a datagram leaves by.
     pub const BROADCAST: Self = Self::v4(Ipv4Addr::BROADCAST);
 
@@ -67,11 +68,6 @@ impl Ip {
     /// Whether it is of IPv6, and means something only together with an interface.
     pub fn needs_scope(self) -> bool {
         self.to_v6().is_unicast_link_local() || matches!(self.group_scope(), Some(1 | 2))
-    }
-
-    /// The link-local address that has the same lower half.
-    pub fn link_local(self) -> Self {
-        Self(0xfe80 << 112 | self.0 & u128::from(u64::MAX))
     }
 }
 

@@ -46,8 +46,8 @@ pub(crate) struct Network {
     /// It has the node's IPv4 address.
     pub ethernet: Option<Subnet>,
     pub gateway: Option<Ip>,
-    /// The node's IPv6 address, besides the link-local one.
-    pub own_v6: Option<Ip>,
+    /// The node's IPv6 address, and its link-local one.
+    pub own_v6: Option<[Ip; 2]>,
     own: Ip,
     /// Whether the node knows its address in the mapped form of IPv6.
     pub is_mapped: bool,
@@ -65,7 +65,7 @@ impl Network {
             loopback: Subnet { own: Ip::LOCALHOST_V4, prefix: if is_in_loopback { 16 } else { 8 } },
             ethernet,
             gateway: ethernet.and_then(Subnet::router).filter(|&router| !is_in_loopback && router != own),
-            own_v6: setup.ipv6.map(Ip::v6),
+            own_v6: setup.ipv6.map(|it| [it.routable, it.link_local].map(Ip::v6)),
             own,
             is_mapped: setup.address.is_ipv6() && own.is_v4(),
             hardware_address: [2, 0, a, b, c, d],
@@ -87,12 +87,12 @@ impl Network {
 
     /// The subnets of IPv6 on `eth0`. The link-local one is last.
     pub fn subnets_v6(&self) -> impl Iterator<Item = Subnet> + use<> {
-        self.own_v6.into_iter().flat_map(|own| [own, own.link_local()]).map(|own| Subnet { own, prefix: 64 })
+        self.own_v6.into_iter().flatten().map(|own| Subnet { own, prefix: 64 })
     }
 
     /// The router by which a packet for another machine leaves, unless that is a neighbour.
     pub fn gateway_for(&self, to: Ip) -> Option<Ip> {
-        let gateway = if to.is_v4() { self.gateway } else { Some(Ip::LOCALHOST_V6.link_local()) };
+        let gateway = if to.is_v4() { self.gateway } else { Some(Ip::ROUTER_V6) };
         gateway.filter(|_| !self.subnets_v6().chain(self.ethernet).any(|subnet| subnet.contains(to)))
     }
 
@@ -107,7 +107,7 @@ impl Network {
 
     /// The interface that has this address.
     pub fn device_of(&self, ip: Ip) -> Option<Device> {
-        match ip == self.own || self.own_v6.is_some_and(|own| ip == own || ip == own.link_local()) {
+        match ip == self.own || self.own_v6.is_some_and(|own| own.contains(&ip)) {
             true => Some(Device::Ethernet),
             false => (self.is_loopback(ip) && !self.is_broadcast(ip)).then_some(Device::Loopback),
         }
@@ -187,7 +187,9 @@ impl Network {
     fn route_v6(&self, bound: Ip, destination: Ip, chosen: Option<Device>) -> Result<Route, Errno> {
         let (device, usual_source) = match self.own_v6.filter(|_| chosen != Some(Device::Loopback)) {
             _ if destination == Ip::LOCALHOST_V6 => (Device::Loopback, destination),
-            Some(own) => (Device::Ethernet, if destination.needs_scope() { own.link_local() } else { own }),
+            Some([own, link_local]) => {
+                (Device::Ethernet, if destination.needs_scope() { link_local } else { own })
+            }
             None => return Err(Errno::ENETUNREACH),
         };
         if bound.is_v4() {

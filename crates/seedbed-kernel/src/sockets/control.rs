@@ -192,7 +192,12 @@ fn describe_header(
 }
 
 /// Adds the messages about an entry of the queue of errors. The last says what went wrong, and which machine said so.
-pub(super) fn describe_error(socket: &InetSocket, returned: &Returned, messages: &mut Vec<Message>) {
+pub(super) fn describe_error(
+    socket: &InetSocket,
+    returned: &Returned,
+    network: &Network,
+    messages: &mut Vec<Message>,
+) {
     let (errno, origin, info, offender) = match returned {
         Returned::PortClosed(datagram @ Datagram { from, to, .. }) => {
             describe_time(socket, datagram.arrival, messages);
@@ -200,7 +205,7 @@ pub(super) fn describe_error(socket: &InetSocket, returned: &Returned, messages:
             let origin =
                 if to.ip.is_v4() { [SO_EE_ORIGIN_ICMP, 3, 3, 0] } else { [SO_EE_ORIGIN_ICMP6, 1, 4, 0] };
             // A machine does not answer itself from its link-local address, unless it answers to that.
-            let ip = if to.ip == from.ip.link_local() { from.ip } else { to.ip };
+            let ip = if to.ip.needs_scope() && network.is_local(to.ip) { from.ip } else { to.ip };
             (ECONNREFUSED, origin, 0, Name::of(Endpoint { ip, port: 0 }, socket.is_v6).bytes().to_vec())
         }
         Returned::TooLong { to, mtu, at } => {

@@ -297,7 +297,7 @@ fn receive_error(
     buffers: &[Buffer],
     envelope: &mut Envelope,
 ) -> Outcome<usize> {
-    let socket = kernel.inet_mut(id);
+    let (network, socket) = (kernel.network, kernel.inet_mut(id));
     let returned = socket.returned.pop_front().ok_or(Errno::EAGAIN)?;
     match (&returned, socket.returned.front()) {
         (_, Some(Returned::PortClosed(_))) => socket.error = Some(Errno::ECONNREFUSED),
@@ -309,7 +309,7 @@ fn receive_error(
         Returned::TooLong { to, .. } => (None, *to, &[][..]),
     };
     (envelope.name, envelope.is_error) = (Some(Name::on(scope, to, socket.is_v6)), true);
-    control::describe_error(socket, &returned, &mut envelope.control);
+    control::describe_error(socket, &returned, &network, &mut envelope.control);
     if !socket.returned.is_empty() {
         kernel.notify(id, EPOLLERR);
     }

@@ -171,14 +171,8 @@ fn failure(artifact: &Artifact) -> String {
 /// A note for each kind of traffic that went nowhere. The log shows little of it, and it may be why a check failed.
 fn unheard(Reproduction { unheard, participants, .. }: &Reproduction) -> String {
     let names = Names::new(participants);
-    let note = |Unheard { kind, count, from, to, missed_by }: &Unheard| {
-        let mut note = format!("Went nowhere: {kind} ({count}), such as {}'s for {to}.", names.of(*from));
-        if let Some(node) = missed_by {
-            note += &format!(
-                " It would have reached {}, but the simulated network does not carry it.",
-                names.of(*node)
-            );
-        }
+    let note = |Unheard { kind, count, from, to }: &Unheard| {
+        let note = format!("Went nowhere: {kind} ({count}), such as {}'s for {to}.", names.of(*from));
         format!("{}\n", printable(&note))
     };
     unheard.iter().map(note).collect()

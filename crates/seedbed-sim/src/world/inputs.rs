@@ -201,7 +201,7 @@ impl World {
             id: state.boot_id,
             address: self.routes.address(node),
             prefix: self.routes.prefix(node),
-            families: self.routes.families(node),
+            ipv6: self.routes.ipv6_addresses(node),
         };
         let skew = self.impairments.skew(node);
         let may_exit = self.exits.are_allowed || state.is_signalled;

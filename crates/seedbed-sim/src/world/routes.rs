@@ -4,12 +4,12 @@
 //! address that it goes with, which a node has here even if it cannot use it.
 
 use crate::place::{self, Origin};
-use crate::{Datagram, Families, Place, address};
+use crate::{Datagram, Families, Ipv6Addresses, Place, address};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Forgery;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 
 /// Where a node is.
 #[derive(Clone, Copy)]
@@ -21,6 +21,8 @@ struct Site {
     address: SocketAddrV4,
     /// The length of its subnet's prefix.
     prefix: u8,
+    /// The address that goes with `address`.
+    ipv6: Ipv6Addr,
     families: Families,
     /// Whether it knows addresses in their IPv4-mapped IPv6 form.
     is_mapped: bool,
@@ -38,6 +40,11 @@ pub(crate) struct Routes {
     members: BTreeMap<Place, Vec<NodeId>>,
     /// The addresses that the scenario has chosen for nodes that have yet to be declared.
     chosen: BTreeMap<NodeId, SocketAddrV4>,
+    /// Those of such nodes for which it has chosen one of IPv6.
+    only_v6: BTreeSet<NodeId>,
+    /// The IPv4 address that each chosen one of IPv6 goes with, and the reverse.
+    ipv4_by_chosen: BTreeMap<Ipv6Addr, Ipv4Addr>,
+    chosen_by_ipv4: BTreeMap<Ipv4Addr, Ipv6Addr>,
     /// The addresses that the scenario has been told such nodes will have.
     promised: RefCell<BTreeMap<NodeId, SocketAddrV4>>,
     /// Whom each address was made for, if it does not tell that itself.
@@ -46,15 +53,6 @@ pub(crate) struct Routes {
     reused: BTreeMap<Ipv4Addr, NodeId>,
     /// For each home and public port of its NAT, the last node to send through that.
     forwarded: BTreeMap<(u8, u16), NodeId>,
-}
-
-#[inline]
-fn ipv4(address: SocketAddr) -> Option<Ipv4Addr> {
-    place::ipv4_of(address.ip())
-}
-
-fn ipv6(address: SocketAddrV4) -> SocketAddr {
-    (place::ipv6_for(*address.ip()), address.port()).into()
 }
 
 /// Giving out addresses.
@@ -87,7 +85,16 @@ impl Routes {
             None => self.unused_address(node, place, member, 0),
         };
         let (prefix, families) = (place.prefix(*address.ip()), self.families(node));
-        Site { place, member, moves, address, prefix, families, is_mapped: false }
+        Site {
+            place,
+            member,
+            moves,
+            address,
+            prefix,
+            ipv6: self.ipv6_for(*address.ip()),
+            families,
+            is_mapped: false,
+        }
     }
 
     /// The node's first address from so many moves on that the scenario has not chosen for another, with its moves.
@@ -151,8 +158,9 @@ impl Routes {
     /// # Errors
     /// Why it cannot have it.
     pub fn choose(&mut self, node: NodeId, address: SocketAddr) -> Result<(), String> {
-        let IpAddr::V4(ip) = address.ip().to_canonical() else {
-            return Err("choose one of IPv4, from which its IPv6 address follows".into());
+        let ip = match address.ip().to_canonical() {
+            IpAddr::V4(ip) => ip,
+            IpAddr::V6(ip) => return self.choose_v6(node, ip, address.port()),
         };
         let holder = self.sites.iter().map(|site| &site.address).zip((0..).map(NodeId));
         let mut holder = holder.chain(self.chosen.iter().map(|(&node, address)| (address, node)));
@@ -177,6 +185,31 @@ impl Routes {
         Ok(())
     }
 
+    /// The same for IPv6. The address goes with a fresh one of IPv4, which the node cannot use.
+    fn choose_v6(&mut self, node: NodeId, ip: Ipv6Addr, port: u16) -> Result<(), String> {
+        let address = SocketAddr::from((ip, port));
+        let has_it = |&other: &NodeId| other != node && self.address_v6(other).ip() == ip;
+        if ip.to_bits() >> 64 == 0 || ip.is_multicast() || ip.is_unicast_link_local() {
+            return Err("it is not the address of one machine on a network".into());
+        } else if let Some(ipv4) = place::ipv4_of(ip.into()) {
+            return Err(format!("it goes with {ipv4}, so choose that"));
+        } else if let Some(other) = self.owner(address).or_else(|| self.made_for(address)).filter(has_it) {
+            return Err(format!("node {} has that IP address", other.0));
+        }
+        if node.index() < self.sites.len() {
+            self.relocate(node);
+        }
+        let site = self.sites.get(node.index()).copied().unwrap_or_else(|| self.future_site(node));
+        self.ipv4_by_chosen.insert(ip, *site.address.ip());
+        self.chosen_by_ipv4.insert(*site.address.ip(), ip);
+        self.choose(node, (*site.address.ip(), port).into())?;
+        match self.sites.get_mut(node.index()) {
+            Some(site) => (site.families, site.is_mapped) = (Families::V6, false),
+            None => _ = self.only_v6.insert(node),
+        }
+        Ok(())
+    }
+
     /// Gives the node an address that it has never had.
     pub fn relocate(&mut self, node: NodeId) {
         let Site { place, member, moves, .. } = self.sites[node.index()];
@@ -198,8 +231,8 @@ impl Routes {
         if self.owner(address.into()) != Some(node) {
             self.reused.insert(*address.ip(), node);
         }
-        let site = &mut self.sites[node.index()];
-        (site.address, site.prefix) = (address, prefix);
+        let (ipv6, site) = (self.ipv6_for(*address.ip()), &mut self.sites[node.index()]);
+        (site.address, site.prefix, site.ipv6) = (address, prefix, ipv6);
     }
 
     /// Whether each of two declared nodes could be reached at the other's address.
@@ -242,6 +275,36 @@ fn objection_at(place: Place, ip: Ipv4Addr) -> Option<String> {
 
 /// Finding nodes.
 impl Routes {
+    /// The IPv4 address that this one is, or goes with.
+    #[inline]
+    fn ipv4(&self, address: SocketAddr) -> Option<Ipv4Addr> {
+        match address.ip().to_canonical() {
+            IpAddr::V4(ip) => Some(ip),
+            IpAddr::V6(ip) => self.ipv4_for(ip),
+        }
+    }
+
+    fn ipv4_for(&self, ip: Ipv6Addr) -> Option<Ipv4Addr> {
+        let ipv4 = self.ipv4_by_chosen.get(&ip).copied().or_else(|| place::ipv4_of(ip.into()));
+        ipv4.filter(|&ipv4| ip.is_unicast_link_local() || self.ipv6_for(ipv4) == ip)
+    }
+
+    fn ipv6_for(&self, ip: Ipv4Addr) -> Ipv6Addr {
+        self.chosen_by_ipv4.get(&ip).copied().unwrap_or_else(|| place::ipv6_for(ip))
+    }
+
+    fn ipv6(&self, address: SocketAddrV4) -> SocketAddr {
+        (self.ipv6_for(*address.ip()), address.port()).into()
+    }
+
+    /// What a declared node's machine knows of its addresses of IPv6, if it has any.
+    #[inline]
+    pub fn ipv6_addresses(&self, node: NodeId) -> Option<Ipv6Addresses> {
+        let Site { address, ipv6, families, .. } = &self.sites[node.index()];
+        (*families != Families::V4)
+            .then(|| Ipv6Addresses { routable: *ipv6, link_local: place::link_local_for(*address.ip()) })
+    }
+
     /// Whether any node that the forgery names has been declared.
     pub fn can_forge(&self, forgery: Forgery) -> bool {
         forgery.node().is_none_or(|node| node.index() < self.sites.len())
@@ -260,13 +323,13 @@ impl Routes {
 
     /// The IPv6 address that a node has, unless it lacks that family. It need not have been declared.
     pub fn address_v6(&self, node: NodeId) -> SocketAddr {
-        ipv6(self.sites.get(node.index()).map_or_else(|| self.promise(node), |site| site.address))
+        self.ipv6(self.sites.get(node.index()).map_or_else(|| self.promise(node), |site| site.address))
     }
 
     /// A declared node's address of the family that `other` has. It is not mapped.
     pub fn address_like(&self, node: NodeId, other: SocketAddr) -> SocketAddr {
         let address = self.sites[node.index()].address;
-        if other.ip().to_canonical().is_ipv4() { address.into() } else { ipv6(address) }
+        if other.ip().to_canonical().is_ipv4() { address.into() } else { self.ipv6(address) }
     }
 
     /// The families that a node has, or would have if it were declared now.
@@ -275,6 +338,7 @@ impl Routes {
         match self.sites.get(node.index()) {
             Some(site) => site.families,
             None if self.place == Place::Loopback => Families::V4,
+            None if self.only_v6.contains(&node) => Families::V6,
             None => self.families,
         }
     }
@@ -310,7 +374,7 @@ impl Routes {
     pub fn is_in_home_of(&self, node: NodeId, address: SocketAddr) -> bool {
         let Site { place, address: own, prefix, .. } = self.sites[node.index()];
         let is_in_subnet = |ip: Ipv4Addr| (ip.to_bits() ^ own.ip().to_bits()) >> (32 - prefix) == 0;
-        place.home().is_some() && ipv4(address).is_some_and(is_in_subnet)
+        place.home().is_some() && self.ipv4(address).is_some_and(is_in_subnet)
     }
 
     /// Whether this is a multicast group, or a broadcast address of a declared node's link.
@@ -337,14 +401,14 @@ impl Routes {
     /// Whether this is the address of a NAT.
     #[inline]
     pub fn is_of_a_nat(&self, address: SocketAddr) -> bool {
-        ipv4(address).is_some_and(place::is_of_a_nat)
+        self.ipv4(address).is_some_and(place::is_of_a_nat)
     }
 
     /// The node that this address was made for, which may be one that is declared later. Ids derive from this, so that a
     /// swap of addresses does not change them. A port of a home's NAT is for its latest user, or else the first member.
     #[inline]
     pub fn made_for(&self, address: SocketAddr) -> Option<NodeId> {
-        let ip = ipv4(address)?;
+        let ip = self.ipv4(address)?;
         if let Some(&node) = self.given.get(&ip) {
             return Some(node);
         }
@@ -374,13 +438,13 @@ impl Routes {
     /// The declared node that an address belongs to, whether or not the node is there now.
     #[inline]
     pub fn owner(&self, address: SocketAddr) -> Option<NodeId> {
-        let reused = self.reused.get(&ipv4(address)?).copied();
+        let reused = self.reused.get(&self.ipv4(address)?).copied();
         reused.or_else(|| self.made_for(address).filter(|node| node.index() < self.sites.len()))
     }
 
     /// Whether a declared node has or had this address, or could be behind a NAT that has it.
     pub fn has_been_given(&self, address: SocketAddr) -> bool {
-        let (Some(ip), Some(owner)) = (ipv4(address), self.owner(address)) else { return false };
+        let (Some(ip), Some(owner)) = (self.ipv4(address), self.owner(address)) else { return false };
         let is_for_a_later_move = matches!(Origin::of(ip), Some(Origin::Node { moves, .. }) if moves > self.sites[owner.index()].moves);
         self.families(owner).include(address.ip())
             && (!is_for_a_later_move || self.given.contains_key(&ip) || self.reused.contains_key(&ip))
@@ -390,7 +454,7 @@ impl Routes {
     #[inline]
     pub fn leads_to(&self, address: SocketAddr, owner: NodeId) -> bool {
         let site = &self.sites[owner.index()];
-        (ipv4(address) == Some(*site.address.ip()) || self.is_of_a_nat(address))
+        (self.ipv4(address) == Some(*site.address.ip()) || self.is_of_a_nat(address))
             && site.families.include(address.ip())
     }
 }

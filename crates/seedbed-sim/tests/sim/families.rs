@@ -118,3 +118,32 @@ fn loopback_has_no_ipv6() {
     };
     is_rejected(script, "has no IPv6");
 }
+
+#[test]
+fn a_chosen_address_of_ipv6_is_the_nodes_only_one_until_it_moves() {
+    passes(|sim| {
+        let (chosen, ada) = (at("[2001:db8::1]:30303"), sim.start("ada", ()));
+        sim.set_address(sim.next_node(), chosen);
+        assert_eq!(sim.view().address(sim.next_node()), chosen);
+        let (bob, cy) = (sim.start("bob", ()), sim.start("cy", ()));
+        assert_eq!((sim.view().address(bob), reached(sim, ada, chosen)?), (chosen, Some(bob)));
+        for usual in ["10.0.1.1:30303", "[fd5e:edbe:d000::a00:101]:30303"] {
+            assert_eq!(reached(sim, ada, at(usual))?, None);
+        }
+        sim.swap_addresses(bob, cy);
+        sim.restart(cy);
+        assert_eq!((sim.view().address_v6(cy), reached(sim, ada, chosen)?), (chosen, Some(cy)));
+        sim.relocate(cy);
+        sim.restart(cy);
+        assert_eq!(reached(sim, ada, chosen)?, None);
+        sim.set_address(bob, chosen);
+        sim.restart(bob);
+        assert_eq!(reached(sim, ada, chosen)?, Some(bob));
+        Ok(())
+    });
+    let twice = |sim: &mut Sim<Puppet>| {
+        (0..2).for_each(|node| sim.set_address(NodeId(node), at("[2001:db8::1]:1")));
+        Ok(())
+    };
+    is_rejected(twice, "node 0 has that IP address");
+}

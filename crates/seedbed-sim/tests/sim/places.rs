@@ -186,7 +186,7 @@ fn what_no_network_could_have_is_rejected() {
         Ok(())
     }
     is_rejected(|sim| choose(sim, "10.0.0.1:1"), "node 0 has that IP address");
-    is_rejected(|sim| choose(sim, "[2001:db8::1]:1"), "choose one of IPv4");
+    is_rejected(|sim| choose(sim, "[ff02::1]:1"), "not the address of one machine");
     is_rejected(|sim| choose(sim, "127.1.0.1:1"), "not the address of one machine");
     is_rejected(|sim| choose(sim, "224.0.0.251:1"), "not the address of one machine");
     is_rejected(|sim| choose(sim, "192.168.1.255:1"), "its broadcasts");

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 pub use namespaces::isolated;
 use seedbed_format::NodeId;
 use seedbed_kernel::{Setup, Sysno};
-use seedbed_sim::Families;
+use seedbed_sim::{Families, Ipv6Addresses};
 pub use wire::{Wire, carry, show};
 
 use crate::machine::{Machine, usual_setup};
@@ -104,7 +104,8 @@ impl Host {
 
     fn model_with(self, seed: u64) -> Machine {
         let ip = self.addresses()[usize::from(FAMILIES.get() == Families::V6)];
-        let ipv6 = (FAMILIES.get() != Families::V4).then(|| self.ipv6());
+        let ipv6 = (FAMILIES.get() != Families::V4)
+            .then(|| Ipv6Addresses { routable: self.ipv6(), link_local: self.link_local() });
         let (node, address) = (Some(NodeId(self.number.into())), (ip, 9000).into());
         let mut machine =
             Machine::booted(Setup { seed, node, address, prefix: self.prefix, ipv6, ..usual_setup() });

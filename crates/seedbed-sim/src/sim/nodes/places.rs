@@ -40,8 +40,11 @@ impl<L: Launch> Sim<L> {
         self.world.routes.place()
     }
 
-    /// Gives a node this IPv4 address and port from its next boot on, and crashes it if it is up. For its first boot,
-    /// call this with [`next_node`](Self::next_node) before starting it. Its IPv6 address follows from it.
+    /// Gives a node this address and port from its next boot on, and crashes it if it is up. For its first boot,
+    /// call this with [`next_node`](Self::next_node) before starting it.
+    ///
+    /// An IPv4 address brings one of IPv6 with it. An IPv6 address leaves the node with only that family, and with its
+    /// place's neighbours.
     ///
     /// The node stays at its place, so in a [home](Place::Home) this is its private address, and a move gives it one of
     /// the place's again. Its subnet is the place's if the address lies in that, and otherwise a /24. The run is

@@ -32,7 +32,7 @@ impl Kind {
 
     /// Its count before the first, which serves as the example.
     fn none_yet(self, from: NodeId, to: impl Display) -> Unheard {
-        Unheard { kind: self.name().into(), count: 0, from, to: format!("{to:.255}"), missed_by: None }
+        Unheard { kind: self.name().into(), count: 0, from, to: format!("{to:.255}") }
     }
 }
 

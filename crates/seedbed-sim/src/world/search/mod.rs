@@ -473,6 +473,7 @@ impl World {
             // An address can pass to another node while a datagram is on its way there. At a shared NAT, whom it reaches
             // depends on the sends of every member.
             if routes.owner(destination) != flight.receiver
+                && !routes.is_group(destination, flight.datagram.from)
                 || routes.is_of_a_nat(destination)
                     && flight.receiver.is_some_and(|to| routes.shares_a_nat(to))
             {

@@ -34,6 +34,7 @@ pub struct Kernel {
     pub(crate) alarms: Alarms,
     pub(crate) network: Network,
     pub(crate) ports: Ports,
+    pub(crate) forwarded: crate::sockets::Forwarded,
     /// The machine's TCP, from the first socket that could use it.
     pub(crate) stack: Option<SharedStack>,
     /// What the host has yet to take.
@@ -62,6 +63,7 @@ impl Kernel {
             network: Network::new(&setup),
             ports: Ports::new(&setup),
             stack: None,
+            forwarded: Default::default(),
             traffic: VecDeque::new(),
             reports_reads: false,
             has_main_opened_socket: false,

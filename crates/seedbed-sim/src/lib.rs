@@ -89,4 +89,4 @@ pub use stand_in::{StandIn, StandIns};
 pub use strategy::Strategy;
 pub use view::View;
 pub use wording::Wording;
-pub use world::Bounds;
+pub use world::{Bounds, NameAnswer, NameQuery};

@@ -99,6 +99,8 @@ pub trait Port: Driver {
 pub struct Conditions {
     /// The error with which its sends fail, if they do.
     pub send_error: Option<SendError>,
+    /// Where its machine forwards DNS queries, if there is a name server.
+    pub name_server: Option<std::net::IpAddr>,
     /// Whether it has just resumed, and datagrams that arrived during its pause are still to come.
     pub has_backlog: bool,
     /// Present in its first turn after a pause, with the time at which that ended.

@@ -45,8 +45,18 @@ impl<'a> View<'a> {
             .map_or(nodes.len(), |position| nodes.partition_point(|node| node.declared_at < position))
     }
 
-    /// Every node that the schedule has not left out, up or not.
+    /// Every node that the schedule has not left out, up or not, apart from the [name server](crate::Sim::name_server).
     pub fn nodes(self) -> impl Iterator<Item = NodeId> + 'a {
+        self.participants().filter(move |&node| Some(node) != self.name_server())
+    }
+
+    /// The name server, if the scenario has started it.
+    pub fn name_server(self) -> Option<NodeId> {
+        self.0.names.server
+    }
+
+    /// The nodes and the name server.
+    pub(crate) fn participants(self) -> impl Iterator<Item = NodeId> + 'a {
         (0..self.declared() as u32).map(NodeId).filter(move |&node| self.is_present(node))
     }
 

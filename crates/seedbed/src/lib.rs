@@ -62,7 +62,9 @@ pub use seedbed_sim::{
     Outcome, Parameter, Place, Setup, Signal, Sim, Stopped, View, Wait, Watch, Window,
 };
 // A hostile network and unreliable machines.
-pub use seedbed_sim::{Damage, Forgery, Impairment, MachineChange, Nat, NatKind, Redeployment, SendError};
+pub use seedbed_sim::{
+    Damage, Forgery, Impairment, MachineChange, NameAnswer, NameQuery, Nat, NatKind, Redeployment, SendError,
+};
 // TCP.
 pub use seedbed_sim::{StreamFault, TcpHeader, tcp};
 // Conditions.

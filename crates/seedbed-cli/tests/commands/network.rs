@@ -37,7 +37,7 @@ fn dialling(sim: &mut Sim<Blocking<Dialler>>) -> Outcome {
 }
 
 #[test]
-fn runs_and_sweeps_count_what_went_nowhere_and_name_what_a_node_missed() {
+fn runs_and_sweeps_count_what_went_nowhere() {
     let project = Project::new();
     let suite = "[[runs]]\nscenario = 'dialling'\nseeds = '0..2'\n\
                  [[runs]]\nscenario = 'dialling'\nseeds = 1\nset = { listens = true }";
@@ -46,11 +46,9 @@ fn runs_and_sweeps_count_what_went_nowhere_and_name_what_a_node_missed() {
     let ran = project.run("dialling --seeds 0..3 --set listens=true");
     let swept = project.sh("seedbed sweep suite.toml --build ./build --json");
 
-    for (said, inconclusive) in [(ran, 3), (swept, 1)] {
-        let said = said.exits(106).says(&format!("{inconclusive} × IPv6 traffic would have reached a node"));
-        let summary = said.says("Went nowhere").last("summary");
-        assert_eq!(summary["inconclusive"], inconclusive);
-        assert_eq!(summary["unheard"], json!({"ipv6 sends": 3, "unknown names": 3}));
+    for said in [ran, swept] {
+        let summary = said.exits(0).says("Went nowhere").last("summary");
+        assert_eq!(summary["unheard"], json!({"multicast sends": 3, "unknown names": 3}));
     }
 }
 
@@ -59,7 +57,7 @@ fn a_story_mentions_what_went_nowhere() {
     Project::new()
         .run("dialling --seed 0 --set listens=true --set fragile=true --set default_place=loopback")
         .exits(100)
-        .says("Went nowhere: ipv6 sends (1), such as ada's for [ff02::1]:9000. It would have reached ada,")
+        .says("Went nowhere: ipv6 sends (1), such as ada's for [ff02::1]:9000.")
         .says("Went nowhere: unknown names (1), such as ada's for seed.example.");
 }
 

@@ -14,7 +14,7 @@ impl Kernel {
             "/dev/sysgenid" => return Some(0u32.to_ne_bytes().into()),
             "/etc/hostname" | "/proc/sys/kernel/hostname" => name,
             "/etc/hosts" => format!("127.0.0.1 localhost\n::1 localhost\n{} {name}", self.setup.address.ip()),
-            // This is the node's own machine, where no name server listens unless the node starts one.
+            // This is the node's own machine, which forwards queries to the name server.
             "/etc/resolv.conf" => "nameserver 127.0.0.1".into(),
             "/etc/machine-id" => format!("{:032x}", self.setup.machine_key()),
             "/etc/os-release" => "NAME=\"Linux\"\nID=linux".into(),

@@ -10,6 +10,7 @@ use syscalls::Errno;
 use super::address::{Endpoint, Name, Protocol};
 use super::datagram::{Datagram, Returned, Traffic, memory_for};
 use super::envelope::Envelope;
+use super::forwarder::FORWARDER;
 use super::inet::InetSocket;
 use super::options::HOPS;
 use super::{control, multicast};
@@ -107,13 +108,17 @@ impl Kernel {
 
     /// Takes a datagram from the network, and says whether a socket is there for it.
     pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> bool {
-        if !self.network.is_local(to.ip().into()) {
-            return self.arrive_for_group(&Datagram::new(from.into(), to.into(), payload.into()));
+        let mut datagram = Datagram::new(from.into(), to.into(), payload.into());
+        if !self.network.is_local(datagram.to.ip) {
+            return self.arrive_for_group(&datagram);
         }
-        let in_v6_form = to.is_ipv6() && self.network.can_stand_for_v6(to.ip().into());
-        let Some(receiver) = self.socket_for(from.into(), to.into(), in_v6_form) else { return false };
+        if from.port() == FORWARDER.port {
+            self.restore_answer(&mut datagram);
+        }
+        let in_v6_form = to.is_ipv6() && self.network.can_stand_for_v6(datagram.to.ip);
+        let Some(receiver) = self.socket_for(datagram.from, datagram.to, in_v6_form) else { return false };
         self.ports.latest_receiver = Some(receiver);
-        self.deliver(receiver, Datagram::new(from.into(), to.into(), payload.into()));
+        self.deliver(receiver, datagram);
         true
     }
 

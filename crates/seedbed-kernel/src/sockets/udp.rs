@@ -11,6 +11,7 @@ use super::address::{Endpoint, Name, Protocol};
 use super::control::Settings;
 use super::datagram::{Datagram, Returned};
 use super::envelope::Envelope;
+use super::forwarder::FORWARDER;
 use super::inet::InetSocket;
 use crate::Kernel;
 use crate::abi::Buffer;
@@ -149,10 +150,13 @@ pub(super) fn send(
     let (from, Settings { class, hops, segment, .. }) =
         (Endpoint { ip: route.source, ..kernel.inet(id).local }, settings);
     let segment = if length > segment.into() { segment } else { 0 };
-    kernel.transmit(
-        id,
-        Datagram { device: route.device, class, hops, segment, ..Datagram::new(from, to, payload) },
-    );
+    let datagram =
+        Datagram { device: route.device, class, hops, segment, ..Datagram::new(from, to, payload) };
+    if to.port != FORWARDER.port
+        || !call.host.port().is_some_and(|port| kernel.forward_query(&datagram, port))
+    {
+        kernel.transmit(id, datagram);
+    }
     Ok(length)
 }
 

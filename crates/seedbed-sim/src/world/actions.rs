@@ -109,6 +109,12 @@ impl World {
     pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
         let Some(mut admitted) = self.scheduler.admit_step(number, &self.timeline) else { return };
         let step = &mut admitted.step;
+        if !self.names.permit(&mut step.action) {
+            if admitted.has_tied {
+                self.scheduler.record_step(admitted);
+            }
+            return;
+        }
         if let Action::Prompt(prompt) = &mut step.action {
             // A strategy can hear of a peer from a datagram that was sent before the peer was declared.
             if prompt.peer.is_some_and(|peer| peer.index() >= self.nodes.len()) {

@@ -171,7 +171,7 @@ impl World {
         if self.recorder.is_some() {
             self.record_turn(node, matches!(input, InputKind::Timer(..)));
         }
-        let returned;
+        let (returned, answer);
         let input = match input {
             InputKind::Boot => Input::Boot,
             InputKind::Datagram(slot) if self.network.flight(slot).datagram.tcp.is_some() => Input::Streams,
@@ -182,7 +182,12 @@ impl World {
                     (flight.datagram, self.routes.address(node));
                 let from = if own.is_ipv6() { address::mapped(source) } else { source };
                 let to = flight.local_port.map_or(destination, |port| (own.ip(), port).into());
-                Input::Datagram { from, to, payload: &flight.payload }
+                if self.names.server == Some(node) && to.port() == own.port() {
+                    answer = self.answer_query(slot);
+                    Input::Datagram { from, to, payload: &answer }
+                } else {
+                    Input::Datagram { from, to, payload: &flight.payload }
+                }
             }
             InputKind::Timer(token, _) => Input::Timer(token),
             InputKind::Synced(token) => Input::Synced(token),
@@ -207,6 +212,7 @@ impl World {
         let may_exit = self.exits.are_allowed || state.is_signalled;
         let conditions = Conditions {
             send_error: self.impairments.send_error(node),
+            name_server: self.name_server_for(node),
             has_backlog: self.nodes.has_backlog(node),
             resumption: self.nodes.take_resumption(node),
         };

@@ -69,6 +69,19 @@ impl Routes {
         self.families = families;
     }
 
+    /// Has the next node declared where every other can reach it. Returns what [`restore`](Self::restore) takes.
+    pub fn make_way_for_name_server(&mut self) -> (Place, Families) {
+        let usual = (self.place, std::mem::take(&mut self.families));
+        self.place = if self.place == Place::Loopback { Place::Loopback } else { Place::Internet };
+        usual
+    }
+
+    /// Undoes that, once the name server has been declared, and gives it the port of DNS.
+    pub fn restore(&mut self, server: NodeId, usual: (Place, Families)) {
+        self.sites[server.index()].address.set_port(53);
+        (self.place, self.families) = usual;
+    }
+
     /// Changes the place, unless it has been named, or the scenario has been told an address that follows from it.
     pub fn set_default_place(&mut self, place: Place) {
         if !self.is_place_chosen && self.promised.get_mut().is_empty() {

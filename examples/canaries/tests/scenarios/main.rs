@@ -12,6 +12,7 @@ mod isolation;
 mod logging;
 mod machine;
 mod memory;
+mod names;
 mod on_linux;
 mod outside;
 mod panics;

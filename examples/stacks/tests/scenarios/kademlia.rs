@@ -33,13 +33,13 @@ struct Found {
     hit: bool,
 }
 
-fn key(node: NodeId) -> Keypair {
+pub fn key(node: NodeId) -> Keypair {
     let mut secret = [7; 32];
     secret[..4].copy_from_slice(&node.0.to_le_bytes());
     Keypair::ed25519_from_bytes(secret).unwrap()
 }
 
-fn peer_id(node: NodeId) -> PeerId {
+pub fn peer_id(node: NodeId) -> PeerId {
     key(node).public().to_peer_id()
 }
 

@@ -1,6 +1,7 @@
 //! Published stacks and a production-style node, with no patch, pinned version or variable.
 
 mod allocator;
+mod finding_peers;
 mod gossip;
 mod kademlia;
 mod quic;

@@ -7,5 +7,6 @@ pub(crate) mod libc_state;
 pub(super) mod loader;
 pub(super) mod math;
 pub(super) mod names;
+mod resolver;
 pub(super) mod sorting;
 pub(crate) mod startup;

@@ -1,15 +1,17 @@
 //! Looking up hosts and users. The C library would ask the real machine's services, and cache their answers for all nodes.
 //!
-//! A host's name is found only in the node's own `/etc/hosts`. There is one user.
+//! A host's name is looked for in the node's own `/etc/hosts`, and then at its name servers. There is one user.
 
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::{mem, ptr};
 
 use seedbed_kernel::{HOME, Host as _, USER_ID, USER_NAME};
+use simple_dns::TYPE;
 use socket2::SockAddr;
 
 use super::interpose::interpose;
+use super::resolver;
 use crate::entry::with_kernel;
 
 /// glibc's error for a numeric host of another family than was asked for.
@@ -74,26 +76,41 @@ fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> 
         Some(name) => {
             let hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
             let entries = entries_in(&hosts, name);
-            let Some(&(_, canonical)) = entries.first() else {
-                report_unknown(name);
-                return Err(libc::EAI_NONAME);
+            let entries = match entries[..] {
+                [] => ask_name_servers(name, hints)?,
+                _ => entries.into_iter().map(|(ip, name)| (ip, name.into())).collect(),
             };
-            (entries.iter().map(|entry| entry.0).collect(), canonical.into())
+            (entries.iter().map(|entry| entry.0).collect(), entries[0].1.clone())
         }
     };
     let addresses = of_family(ips.into_iter().map(|ip| (ip, 0).into()).collect(), hints);
     if addresses.is_empty() { Err(libc::EAI_NONAME) } else { Ok(Host(addresses, canonical)) }
 }
 
-/// Tells the simulator of a name for which Linux would have asked a name server.
-fn report_unknown(name: &str) {
-    with_kernel(|_, seal| {
-        if !seal.is_outside()
-            && let Some(port) = seal.port()
-        {
-            port.report_unknown_name(name);
-        }
+/// The addresses that DNS has for a name, each with its canonical name. There is at least one. Those that the node has no route to
+/// come last, and otherwise IPv4 comes first, as `/etc/gai.conf` can ask.
+fn ask_name_servers(name: &str, hints: &libc::addrinfo) -> Result<Vec<(IpAddr, String)>, c_int> {
+    let machine = with_kernel(|kernel, seal| {
+        let port = if seal.is_outside() { None } else { seal.port() }?;
+        let has_server = port.conditions().name_server.is_some() || kernel.serves_names();
+        Some((port.address().ip().to_canonical().is_ipv4(), port.ipv6().is_some(), has_server))
     });
+    let (has_v4, has_v6, has_server) = machine.ok_or(libc::EAI_NONAME)?;
+    let config = resolver::configuration();
+    if !has_server && config.nameservers.iter().all(|server| IpAddr::from(server) == Ipv4Addr::LOCALHOST) {
+        with_kernel(|_, seal| seal.port().map(|port| port.report_unknown_name(name)));
+        return Err(libc::EAI_NONAME);
+    }
+    let has_flag = |flag| hints.ai_flags & flag != 0;
+    let wanted = [
+        (TYPE::A, has_v4, hints.ai_family != libc::AF_INET6 || has_flag(libc::AI_V4MAPPED)),
+        (TYPE::AAAA, has_v6, hints.ai_family != libc::AF_INET),
+    ];
+    let types =
+        wanted.iter().filter(|&&(_, has, is_wanted)| is_wanted && (has || !has_flag(libc::AI_ADDRCONFIG)));
+    let mut entries = resolver::resolve(name, &Vec::from_iter(types.map(|it| it.0)), &config)?;
+    entries.sort_by_key(|(ip, _)| ip.is_ipv4() != has_v4);
+    Ok(entries)
 }
 
 /// One result of `getaddrinfo`, and the address and the name that it points to.

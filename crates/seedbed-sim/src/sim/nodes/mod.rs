@@ -1,5 +1,6 @@
 //! Starting nodes, and the scenario's own actions on them. Shrinking never removes these actions.
 
+mod names;
 mod places;
 
 use super::Sim;
@@ -42,6 +43,10 @@ impl<L: Launch> Sim<L> {
     fn start_program(&mut self, name: &str, program: Program) -> NodeId {
         note!(self, "start({name})");
         let node = self.add_node(name.into(), false, Some(program));
+        self.boot_now(node)
+    }
+
+    fn boot_now(&mut self, node: NodeId) -> NodeId {
         self.action_id();
         self.act_between_turns(|world| world.boot(node, world.nodes[node.index()].boot_id));
         node

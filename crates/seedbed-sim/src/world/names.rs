@@ -1,0 +1,166 @@
+//! The name server: the names that the scenario has defined, and the answers to queries for them.
+//!
+//! The server is a node, so that it can be slow, cut off or down as any other. But an answer depends on where nodes are
+//! now, which only the world knows. So the world works it out when a query is delivered, and the node sends it back.
+
+use super::World;
+use super::network::unheard::Kind;
+use crate::Families;
+use seedbed_format::schedule::{Action, Impairment, Redeployment};
+use seedbed_format::{Conclusion, NodeId};
+use seedbed_node::{Context, Node};
+use simple_dns::rdata::{OPT, RData, TXT};
+use simple_dns::{CLASS, Name, OPCODE, Packet, PacketFlag, RCODE, ResourceRecord};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+
+/// For how many seconds an answer may be cached.
+const LIFETIME: u32 = 60;
+/// The longest answer, unless the query offers more room.
+const ANSWER_MAX: u16 = 512;
+
+seedbed_node::kinds! {
+    /// The label of a query that a node's machine forwards to the [name server](crate::Sim::name_server).
+    NameQuery,
+    /// The label of that server's answers.
+    NameAnswer,
+}
+
+/// The server's code. It is given each query's answer in place of the query.
+pub(crate) struct NameServer;
+
+impl Node for NameServer {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        Self
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<()>, from: SocketAddr, answer: &[u8]) {
+        if !answer.is_empty() {
+            cx.send(from, answer, NameAnswer);
+        }
+    }
+}
+
+/// What a name stands for.
+#[derive(PartialEq)]
+pub(crate) enum Meaning {
+    Node(NodeId),
+    Text(String),
+}
+
+#[derive(Default)]
+pub(crate) struct Names {
+    pub server: Option<NodeId>,
+    meanings: BTreeMap<String, Vec<Meaning>>,
+}
+
+/// Names are the same in any case, and with or without a final dot.
+fn key(name: &str) -> String {
+    name.strip_suffix('.').unwrap_or(name).to_ascii_lowercase()
+}
+
+impl Names {
+    /// Gives a name a further meaning, and says whether DNS allows that name.
+    pub fn add(&mut self, name: &str, meaning: Meaning) -> bool {
+        let name = key(name);
+        let is_label = |label: &str| {
+            !label.is_empty() && label.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+        };
+        let is_valid = name.split('.').all(is_label) && Name::new(&name).is_ok();
+        let meanings = self.meanings.entry(name).or_default();
+        if !meanings.contains(&meaning) {
+            meanings.push(meaning);
+        }
+        is_valid
+    }
+
+    /// Whether a step may take this action. The server keeps its address and stays within reach of it, and knows no commands.
+    pub(super) fn permit(&self, action: &mut Action) -> bool {
+        let Some(server) = self.server else { return true };
+        match action {
+            Action::Restart { node, moved, .. } => *moved &= *node != server,
+            Action::Prompt(prompt) => return prompt.node != server && prompt.peer != Some(server),
+            Action::Redeploy { how: Redeployment::SwapAddresses(other), .. } if *other == server => {
+                return false;
+            }
+            Action::Redeploy { node, .. } | Action::Impair { node, impairment: Impairment::Nat(_), .. } => {
+                return *node != server;
+            }
+            _ => {}
+        }
+        true
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.meanings.remove(&key(name));
+    }
+}
+
+impl World {
+    /// The address at which a node's machine reaches the name server, if there is one.
+    #[inline]
+    pub(super) fn name_server_for(&self, node: NodeId) -> Option<IpAddr> {
+        Some(self.routes.address_like(self.names.server?, self.routes.address(node)).ip())
+    }
+
+    /// The answer to the query in `slot`. It is empty if that is no query.
+    #[cold]
+    pub(super) fn answer_query(&mut self, slot: u32) -> Vec<u8> {
+        let flight = self.network.flight(slot);
+        let (asker, bytes) = (flight.datagram.from, flight.payload.clone());
+        let Some(query) = Packet::parse(&bytes).ok().filter(|it| !it.has_flags(PacketFlag::RESPONSE)) else {
+            return Vec::new();
+        };
+        let mut answer = Packet::new_reply(query.id());
+        answer.set_flags(PacketFlag::RECURSION_AVAILABLE);
+        if query.has_flags(PacketFlag::RECURSION_DESIRED) {
+            answer.set_flags(PacketFlag::RECURSION_DESIRED);
+        }
+        *answer.opt_mut() = query.opt().map(|it| OPT { opt_codes: Vec::new(), version: 0, flags: 0, ..*it });
+        let ([question], OPCODE::StandardQuery) = (&query.questions[..], query.opcode()) else {
+            *answer.rcode_mut() = RCODE::NotImplemented;
+            return answer.build_bytes_vec().unwrap_or_default();
+        };
+        let name = key(&question.qname.to_string());
+        answer.questions.push(question.clone());
+        if let Some(meanings) = self.names.meanings.get(&name) {
+            let data = meanings.iter().flat_map(|meaning| self.data_of(meaning));
+            let records =
+                data.map(|data| ResourceRecord::new(question.qname.clone(), CLASS::IN, LIFETIME, data));
+            answer.answers.extend(records.filter(|record| record.match_qtype(question.qtype)));
+        } else {
+            *answer.rcode_mut() = RCODE::NameError;
+            self.network.unheard.count(Kind::UnknownName, asker, &name);
+        }
+        let room = query.opt().map_or(ANSWER_MAX, |it| it.udp_packet_size.max(ANSWER_MAX));
+        let answer = answer.build_bytes_vec_compressed().ok().filter(|answer| answer.len() <= room.into());
+        answer.unwrap_or_else(|| {
+            self.conclusion.get_or_insert(Conclusion::Rejected(format!(
+                "the answer for `{name}` exceeds the {room} bytes that its query allows, and the name server has no TCP; \
+                 give that name fewer nodes or less text"
+            )));
+            Vec::new()
+        })
+    }
+
+    fn data_of(&self, meaning: &Meaning) -> Vec<RData<'static>> {
+        match *meaning {
+            Meaning::Text(ref text) => {
+                Vec::from_iter(TXT::try_from(text.as_str()).map(|it| RData::TXT(it.into_owned())))
+            }
+            Meaning::Node(node) => {
+                let second =
+                    (self.routes.families(node) == Families::Both).then(|| self.routes.address_v6(node));
+                let data = |address: SocketAddr| match address.ip().to_canonical() {
+                    IpAddr::V4(ip) => RData::A(ip.into()),
+                    IpAddr::V6(ip) => RData::AAAA(ip.into()),
+                };
+                [self.routes.address(node)].into_iter().chain(second).map(data).collect()
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Looking names up at the scenario's name server.
+
+use std::net::{IpAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Link, NameAnswer, Setup};
+
+use crate::fixture::{run, runner};
+
+/// Looks up each name that it is given.
+struct Asker;
+
+type Answer = Result<Vec<IpAddr>, String>;
+type Askers = Sim<Blocking<Asker>>;
+
+impl BlockingNode for Asker {
+    type Config = ();
+    type Command = String;
+    type Event = Answer;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        loop {
+            let found = (link.blocking_command(), 0).to_socket_addrs();
+            link.emit(&found.map(|all| all.map(|it| it.ip()).collect()).map_err(|error| error.to_string()));
+        }
+    }
+}
+
+/// What the node finds, and how long that takes.
+fn look_up(sim: &mut Askers, node: NodeId, name: &str) -> Outcome<(Answer, Duration)> {
+    let start = sim.now();
+    sim.command(node, name.into());
+    let seen = sim.wait(event!(_).on(node)).within(secs(60))?;
+    Ok((seen.event, seen.time - start))
+}
+
+fn both(sim: &Askers, node: NodeId) -> Answer {
+    Ok(vec![sim.view().address(node).ip(), sim.view().address_v6(node).ip()])
+}
+
+fn says(answer: &Answer, words: &str) -> bool {
+    answer.as_ref().is_err_and(|error| error.contains(words))
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_name_follows_its_node_until_it_is_removed(sim: &mut Askers) -> Outcome {
+    let [ada, seed] = ["ada", "seed"].map(|name| sim.start(name, ()));
+    let (answer, time) = look_up(sim, ada, "seed.example")?;
+    assert!(says(&answer, "not known") && time.is_zero());
+    sim.add_name("Seed.example.", seed);
+    assert_eq!(Vec::from_iter(sim.view().nodes()), [ada, seed]);
+    assert_eq!(look_up(sim, ada, "seed.EXAMPLE")?.0, both(sim, seed));
+    sim.relocate(seed);
+    assert_eq!(look_up(sim, ada, "seed.example")?.0, both(sim, seed));
+    sim.remove_name("seed.example");
+    assert!(says(&look_up(sim, ada, "seed.example")?.0, "not known"));
+    sim.add_text("seed.example", "only text");
+    assert!(says(&look_up(sim, ada, "seed.example")?.0, "No address"));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_node_of_one_family_in_a_home_gets_its_own_family_first(sim: &mut Askers) -> Outcome {
+    let seed = sim.start("seed", ());
+    sim.set_place(Place::Home(0));
+    for families in [Families::V6, Families::V4] {
+        sim.set_families(families);
+        let ada = sim.start(&format!("{families:?}"), ());
+        sim.add_name("seed.example", seed);
+        let found = look_up(sim, ada, "seed.example")?.0.unwrap();
+        assert_eq!((found.len(), found[0].is_ipv6()), (2, families == Families::V6));
+    }
+    Ok(())
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_lookup_tries_twice_for_five_seconds(sim: &mut Askers) -> Outcome {
+    let (ada, server) = (sim.start("ada", ()), sim.name_server());
+    sim.add_name("ada.example", ada);
+    let _gate = sim.hold(packet!(NameAnswer).first(2));
+    let (answer, time) = look_up(sim, ada, "ada.example")?;
+    assert_eq!((answer, time.as_secs()), (both(sim, ada), 5));
+    sim.crash(server);
+    let (answer, time) = look_up(sim, ada, "ada.example")?;
+    assert!(says(&answer, "Temporary failure") && time.as_secs() == 10, "{answer:?} after {time:?}");
+    sim.restart(server);
+    assert_eq!(look_up(sim, ada, "ada.example")?.0, both(sim, ada));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_node_can_have_its_own_servers_and_domains(sim: &mut Askers) -> Outcome {
+    let server = sim.name_server();
+    let ip = sim.view().address_v6(server).ip();
+    let file = format!("nameserver 192.0.2.1\r\nnameserver {ip}\r\nsearch example\r\noptions timeout:1\r\n");
+    let ada = sim.start_with("ada", (), Setup::new().file("/etc/resolv.conf", file));
+    sim.add_name("seed.example", ada);
+    let (answer, time) = look_up(sim, ada, "seed")?;
+    sim.check_eq("the second server answers", (answer, time.as_secs()), (both(sim, ada), 1))
+}
+
+#[seedbed::scenario(faults = [drop], params(name = "seed.example", nodes = 1))]
+fn trusts_its_resolver(sim: &mut Askers) -> Outcome {
+    let (name, ada) = (sim.param::<String>("name")?, sim.start("ada", ()));
+    (0..sim.param("nodes")?).for_each(|node| sim.add_name(&name, NodeId(node)));
+    for _ in 0..200 {
+        let time = look_up(sim, ada, "seed.example")?.1;
+        sim.check("a lookup is quick", time < secs(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_query_is_a_decision_that_shrinks() {
+    let mut runner = runner();
+    let mut runs = (0..20)
+        .map(|seed| runner.run(&seedbed_format::Run { seed, ..run("trusts_its_resolver", &[]) }).unwrap());
+    let failed = runs.find(|run| run.verdict.failure().is_some()).unwrap();
+    assert_eq!(failed.verdict.failure().unwrap().check, "a lookup is quick");
+    assert_eq!(failed.trace.artifact().unwrap().shrunk.schedule.decisions(), 1);
+}
+
+#[test]
+fn a_name_that_dns_cannot_carry_is_rejected() {
+    for (setting, words) in
+        [(("name", "two..dots"), "not a name that DNS allows"), (("nodes", "40"), "exceeds the 512 bytes")]
+    {
+        let error = runner().run(&run("trusts_its_resolver", &[setting])).err().unwrap().to_string();
+        assert!(error.contains(words), "{error}");
+    }
+}

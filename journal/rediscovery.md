@@ -56,6 +56,17 @@ Calls are recorded only in attempts that are logged. They leave out the values o
 
 The price is that a harmless edit of a scenario needs `keep --confirm`, as does a fix that ends a poll or skips a branch, and a failure that only a build of 0.3.0 has.
 
+`benches/fixes/run --jobs 8` now also starves the workload, with a crash, a pause, a partition or a gate. The list was not run on those edits.
+
+| Change | Trials | Fail | Stale | Pass |
+| --- | --- | --- | --- | --- |
+| Edit | 312 | 312 | 0 | **0** |
+| Starved | 108 | 44 | 64 | **0** |
+| Fix | 108 | 0 | 0 | 108 |
+| Fix and edit | 108 | 0 | 74 | 34 |
+
+Of the 74, the scenario starts more nodes in 59, and a decision finds no event in 15. With the list, 47 of those 108 passed.
+
 ## Decisions that find no event
 
 All 61 stale answers of the first "fix and edit" had such a decision, and `--adapt` promises to call that stale. A kept regression would be red after every second harmless edit, so it is green if fresh runs rule the failure out, and the kinds of datagram that it

@@ -181,7 +181,11 @@ fn a_scenario_that_meddles_replays_exactly_with_or_without_its_log() {
         let unlogged = Attempt { log: None, ..attempt(seed, strategy, Choices::Strategy) };
         let (first, _) = play_attempt(&unlogged, meddle);
         let recorded = Choices::Recorded(first.schedule.clone().unwrap());
-        let (again, _) = play_attempt(&attempt(seed, strategy, recorded), meddle);
+        let (mut again, _) = play_attempt(&attempt(seed, strategy, recorded), meddle);
+        // Only a logged attempt reports its script.
+        let (logged, _) = play_attempt(&attempt(seed, strategy, Choices::Strategy), meddle);
+        assert!(logged == again, "{strategy} {seed}");
+        assert!(again.script.take().is_some());
         assert!(first == again, "{strategy} {seed}");
         assert!(first.datagrams > 100, "{strategy} {seed} ended early: {:?}", first.conclusion);
     }

@@ -5,14 +5,17 @@
 //! must not use it, since no real node has one. Outside a run it stays empty.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
 
 use crate::seal::interruptibility::uninterrupted;
 use crate::seal::outside::outside;
 use crate::seal::state::{is_sealed, seal_state};
 
 seal_state! {
-    static NOTES: RefCell<BTreeMap<Vec<u8>, Vec<u8>>> = RefCell::new(BTreeMap::new());
+    static NOTES: RefCell<HashMap<Box<[u8]>, Vec<u8>, FixedState>> =
+        RefCell::new(HashMap::with_hasher(FixedState::with_seed(0)));
 }
 
 /// Replaces the note under `name`.

@@ -77,6 +77,14 @@ impl Busy {
         }
     }
 
+    /// Counts a call if it takes no time, and says whether it does not.
+    #[inline]
+    pub fn count_free_call(&mut self) -> bool {
+        let is_free = self.calls < FREE_CALLS;
+        self.calls += u32::from(is_free);
+        is_free
+    }
+
     /// Notes that a thread is given the processor.
     #[inline]
     pub fn begin_slice(&mut self, thread: ThreadId) {

@@ -10,7 +10,7 @@ use syscalls::{Errno, Sysno};
 
 use crate::abi::{Timespec, Timeval};
 use crate::calls::{Call, Handler, Outcome};
-use crate::{Kernel, Setup};
+use crate::{Host, Kernel, Setup};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::clock_gettime, clock_gettime),
@@ -52,6 +52,7 @@ impl Clocks {
         Duration::from_nanos((self.calendar.as_nanos() as u64).saturating_add_signed(self.skew))
     }
 
+    #[inline]
     fn origin(&self, clock: libc::clockid_t) -> Result<Duration, Errno> {
         use libc::*;
         match clock {
@@ -68,8 +69,16 @@ impl Clocks {
 
 impl Kernel {
     /// Sets the calendar this many nanoseconds ahead of the true time. The scenario's own calendar is always right.
+    #[inline]
     pub fn skew_calendar(&mut self, nanos: i64) {
         self.clocks.skew = if self.setup.node.is_some() { nanos } else { 0 };
+    }
+
+    /// What `clock_gettime` would store, unless that call would do more: fail, take time or meet a signal.
+    #[inline]
+    pub fn read_clock_for_free(&mut self, clock: libc::clockid_t, host: &impl Host) -> Option<Duration> {
+        let reading = self.read_clock(clock).ok()?;
+        (host.is_outside() || !self.has_pending_signals() && self.busy.count_free_call()).then_some(reading)
     }
 
     /// The reading of the monotonic clock.
@@ -82,6 +91,7 @@ impl Kernel {
         self.clocks.calendar() + self.now.elapsed()
     }
 
+    #[inline]
     fn read_clock(&self, clock: libc::clockid_t) -> Result<Duration, Errno> {
         match clock {
             // Negative ids name the processor time of a given process or thread.

@@ -101,13 +101,17 @@ impl Occurrences {
 
     /// Keeps track of the datagrams on each link, and says whether this one is delivered before an older one.
     fn overtakes(&mut self, record: &LogRecord, datagram: &Datagram) -> bool {
-        let link = self.under_way.entry((datagram.from, datagram.destination)).or_default();
+        let ends = (datagram.from, datagram.destination);
+        let link = self.under_way.entry(ends).or_default();
         match record.kind {
             RecordKind::Send(_) => link.push_back((record.id, datagram.to)),
             RecordKind::Deliver(_) | RecordKind::Drop(..) => {
                 let Some(place) = link.iter().position(|sent| sent.0 == record.id) else { return false };
                 link.remove(place);
                 let is_early = link.range(..place).any(|older| older.1.is_none() || older.1 == datagram.to);
+                if link.is_empty() {
+                    self.under_way.remove(&ends);
+                }
                 return is_early && matches!(record.kind, RecordKind::Deliver(_));
             }
             _ => {}

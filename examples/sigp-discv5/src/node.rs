@@ -19,6 +19,7 @@ use super::release::talk_target;
 
 /// How often the whole table is compared with what has been reported.
 const TABLE_INTERVAL: Duration = Duration::from_secs(10);
+const USUAL_RECORD_LENGTH: usize = 150;
 
 /// A running `Discv5` service. Start it as `Tokio<Sigp>`.
 #[derive(Clone)]
@@ -65,7 +66,7 @@ impl Sigp {
         let node = Sigp { service: Arc::new(service), reporter };
         let table = RefCell::new(TableReporter::new(link));
         let look_at = |id: NodeId| {
-            table.borrow_mut().observe(PeerId(id.raw()), node.service.find_enr(&id).map(alloy_rlp::encode));
+            table.borrow_mut().observe(PeerId(id.raw()), node.service.find_enr(&id).as_ref().map(bytes_of));
         };
         let look_at_all = || {
             let reported = table.borrow().peers().into_iter().map(|peer| NodeId::new(&peer.0));
@@ -193,5 +194,12 @@ fn decode(record: &[u8]) -> Enr {
 }
 
 fn encode(records: Vec<Enr>) -> Vec<Vec<u8>> {
-    records.iter().map(alloy_rlp::encode).collect()
+    records.iter().map(bytes_of).collect()
+}
+
+/// `alloy_rlp::encode` would encode the record twice, to learn its length first.
+fn bytes_of(record: &Enr) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(USUAL_RECORD_LENGTH);
+    alloy_rlp::Encodable::encode(record, &mut bytes);
+    bytes
 }

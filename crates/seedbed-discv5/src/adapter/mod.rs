@@ -113,7 +113,9 @@ impl<T: Linked<Event = Event>> Reporter<T> {
         self.with_state(|state| state.reads_log = true);
         let reporter = self.clone();
         let hear = move |event: &tracing::Event<'_>| {
-            if let Some(logged) = log.read(event) {
+            if reporter.with_state(|state| !state.unlogged.is_empty())
+                && let Some(logged) = log.read(event)
+            {
                 reporter.with_state(|state| {
                     state.started(&logged).iter().for_each(|event| reporter.link.emit(event))
                 });
@@ -194,7 +196,7 @@ impl<T: Linked<Event = Event>> Reporter<T> {
     fn with_tap<R>(&self, act: impl FnOnce(&mut Tap) -> R) -> R {
         self.with_state(|State { tap, .. }| {
             let result = act(tap);
-            tap.events().iter().for_each(|event| self.link.emit(event));
+            tap.drain_events().for_each(|event| self.link.emit(&event));
             result
         })
     }

@@ -41,7 +41,11 @@ impl Keyring {
 
     /// A guess at who has this address.
     pub(super) fn likely_owner(&self, address: SocketAddr) -> Option<Id> {
-        self.entries.get(Place::likely_owner(address.ip())?.index()).map(|entry| Id(entry.id))
+        self.likely_entry(address).map(|entry| Id(entry.id))
+    }
+
+    fn likely_entry(&self, address: SocketAddr) -> Option<&Entry> {
+        self.entries.get(Place::likely_owner(address.ip())?.index())
     }
 
     /// Adds the node that an address names, if `accept` makes something of its id.
@@ -54,8 +58,13 @@ impl Keyring {
         accept(Id(entry.id)).inspect(|_| self.entries.push(entry))
     }
 
-    pub(super) fn key_of(&self, node: Id) -> Option<KeyPair> {
-        self.entries.iter().find(|entry| entry.id == node.0).map(|entry| KeyPair::new(entry.secret))
+    /// The key of a node, which is probably the one at this address.
+    pub(super) fn key_of(&self, node: Id, address: SocketAddr) -> Option<KeyPair> {
+        self.likely_entry(address)
+            .into_iter()
+            .chain(&self.entries)
+            .find(|entry| entry.id == node.0)
+            .map(|entry| KeyPair::new(entry.secret))
     }
 }
 

@@ -4,7 +4,8 @@ mod keyring;
 mod replies;
 mod sessions;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, SocketAddr};
 
 use seedbed::Label;
@@ -25,6 +26,9 @@ const CHALLENGES_MAX: usize = 32;
 /// How many addresses are kept for each peer.
 const ADDRESSES_MAX: usize = 32;
 
+/// Its hasher has no keys, which would be taken from those of the node's own maps.
+type Map<K, V> = HashMap<K, V, BuildHasherDefault<DefaultHasher>>;
+
 /// Decrypts the traffic of one boot of a node. It sees only bytes, so it works with any implementation.
 ///
 /// It reports `Answered`, `Ponged`, `HandshakeAccepted`, `Encrypted` and `Wire`. A [`Reporter`](crate::Reporter) runs one for a
@@ -37,7 +41,9 @@ pub struct Tap {
     keyring: Keyring,
     /// The protocol id and version of the node's network, which its first packet shows.
     protocol: Option<[u8; 8]>,
-    peers: BTreeMap<Id, Peer>,
+    peers: Map<Id, Box<Peer>>,
+    /// The peers that have each address among their own.
+    asked_at: Map<(IpAddr, u16), Vec<Id>>,
     /// The data of the latest challenges from an unknown address. A challenge does not say who sent it.
     stray_challenges: VecDeque<Vec<u8>>,
     replies_sent: Replies,
@@ -74,7 +80,8 @@ impl Tap {
             key,
             keyring,
             protocol: None,
-            peers: BTreeMap::new(),
+            peers: Map::default(),
+            asked_at: Map::default(),
             stray_challenges: VecDeque::new(),
             replies_sent: Replies::default(),
             replies_received: Replies::default(),
@@ -91,11 +98,12 @@ impl Tap {
     /// passed over, since a session is bound to an address.
     pub fn received_from(&mut self, from: SocketAddr, datagram: &[u8]) {
         let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) else { return };
-        let was_asked_there = |peer: &Peer| peer.was_asked_at(from);
         match packet.header.auth {
-            Auth::Message { source } if !self.peers.get(&source).is_some_and(was_asked_there) => {}
-            Auth::Challenge { .. } if self.peers.values().any(was_asked_there) => {
-                for peer in self.peers.values_mut().filter(|peer| was_asked_there(peer)) {
+            Auth::Message { source }
+                if !self.peers.get(&source).is_some_and(|peer| peer.was_asked_at(from)) => {}
+            Auth::Challenge { .. } if self.asked_at.contains_key(&canonical(&from)) => {
+                for id in &self.asked_at[&canonical(&from)] {
+                    let peer = self.peers.get_mut(id).expect("no peer is forgotten");
                     push_once(&mut peer.challenges_received, packet.header_bytes.clone(), CHALLENGES_MAX);
                 }
             }
@@ -144,6 +152,11 @@ impl Tap {
         std::mem::take(&mut self.events)
     }
 
+    /// The same, without giving up their room.
+    pub(crate) fn drain_events(&mut self) -> impl Iterator<Item = Event> {
+        self.events.drain(..)
+    }
+
     /// Returns an event if the packet completes a reply to the node.
     fn read_reply(&mut self, source: Id, packet: &Packet, decrypted: &Decrypted) -> Option<WireEvent> {
         let Message { request_id, body } = Message::decode(&decrypted.plaintext).ok()?;
@@ -163,9 +176,25 @@ impl Tap {
     fn read_sent(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<Label> {
         let (recipient, packet) = self.unmask(to, datagram)?;
         self.protocol = Some(packet.protocol());
-        let Peer { addrs, challenges_sent, challenges_received, sessions } =
-            self.peers.entry(recipient).or_insert_with(|| Peer::new(Sessions::new(self.id, recipient)));
-        push_once(addrs, to, ADDRESSES_MAX);
+        let known = self
+            .peers
+            .entry(recipient)
+            .or_insert_with(|| Peer::new(Sessions::new(self.id, recipient)).into());
+        if known.addrs.back() != Some(&to) {
+            if !known.was_asked_at(to) {
+                self.asked_at.entry(canonical(&to)).or_insert_with(|| Vec::with_capacity(1)).push(recipient);
+            }
+            let oldest = known.addrs.front().copied();
+            push_once(&mut known.addrs, to, ADDRESSES_MAX);
+            if let Some(dropped) =
+                oldest.filter(|&oldest| !known.was_asked_at(oldest)).as_ref().map(canonical)
+                && let Some(mut others) = self.asked_at.remove(&dropped)
+            {
+                others.retain(|&other| other != recipient);
+                self.asked_at.extend((!others.is_empty()).then_some((dropped, others)));
+            }
+        }
+        let Peer { challenges_sent, challenges_received, sessions, .. } = &mut **known;
         let peer = recipient.tag();
         match &packet.header.auth {
             Auth::Challenge { .. } => {
@@ -174,7 +203,7 @@ impl Tap {
                 return Some(kind::Challenge.into());
             }
             Auth::Handshake(handshake) => {
-                let key = self.keyring.key_of(recipient)?;
+                let key = self.keyring.key_of(recipient, to)?;
                 let challenges = challenges_received.iter().rev().chain(self.stray_challenges.iter().rev());
                 sessions.add_handshake(Direction::Sent(to), &packet, handshake, &key, challenges);
             }
@@ -252,6 +281,8 @@ fn push_bounded<T>(items: &mut VecDeque<T>, item: T, limit: usize) {
     if items.len() == limit {
         items.pop_front();
     }
+    // Most of these lists never have a second item.
+    items.reserve_exact(usize::from(items.capacity() == 0));
     items.push_back(item);
 }
 
@@ -280,7 +311,7 @@ mod tests {
             tap.received_from(address, &challenge.encode(&tap.id));
             tap.received(&challenge.encode(&tap.id));
         }
-        let Peer { challenges_sent, challenges_received, .. } = &tap.peers[&bob];
+        let Peer { challenges_sent, challenges_received, .. } = &*tap.peers[&bob];
         assert_eq!([challenges_sent, challenges_received, &tap.stray_challenges].map(VecDeque::len), [2; 3]);
     }
 

@@ -147,7 +147,8 @@ impl Sessions {
 
     /// Whether a message from the node answers the request of a handshake whose keys it has not used.
     fn answers_offer(&mut self, plaintext: &[u8]) -> bool {
-        let Some((id, false)) = id_of(plaintext) else { return false };
+        let has_offer = self.recent.iter().any(|session| session.offered);
+        let Some((id, false)) = has_offer.then(|| id_of(plaintext)).flatten() else { return false };
         let offer = self.recent.iter_mut().find(|session| session.request == Some(id));
         offer.is_some_and(|session| std::mem::take(&mut session.offered))
     }

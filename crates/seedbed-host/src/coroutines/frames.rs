@@ -10,6 +10,9 @@ use seedbed_sim::prefetch::prefetch;
 
 use crate::seal::memory::layout::Region;
 
+/// The C library copies more than this with `rep movsb`, which is slow to start.
+const PIECE: usize = 2048;
+
 /// A copy of the part of the stack that a runtime is using.
 pub(super) struct Frames {
     top: usize,
@@ -35,7 +38,8 @@ impl Frames {
         let lowest = if stack.contains(&pointer) { pointer } else { stack.start };
         self.bytes.clear();
         // SAFETY: the caller's promise.
-        self.bytes.extend_from_slice(unsafe { slice::from_raw_parts(lowest as _, self.top - lowest) });
+        let frames = unsafe { slice::from_raw_parts(lowest as _, self.top - lowest) };
+        frames.chunks(PIECE).for_each(|piece| self.bytes.extend_from_slice(piece));
     }
 
     /// Puts the frames back where they were.
@@ -44,7 +48,9 @@ impl Frames {
     /// The stack must be unused.
     pub(super) unsafe fn restore(&self) {
         let lowest = (self.top - self.bytes.len()) as *mut MaybeUninit<u8>;
-        // SAFETY: the caller's promise.
-        unsafe { lowest.copy_from_nonoverlapping(self.bytes.as_ptr(), self.bytes.len()) };
+        for (offset, piece) in (0..).step_by(PIECE).zip(self.bytes.chunks(PIECE)) {
+            // SAFETY: the caller's promise.
+            unsafe { lowest.add(offset).copy_from_nonoverlapping(piece.as_ptr(), piece.len()) };
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use seedbed_kernel::{Errno, Memory, MemoryChange};
 
-use crate::seal::memory::mapped_files;
+use crate::seal::memory::{layout, mapped_files};
 use crate::seal::traps::probe::probe;
 
 /// Nothing is ever mapped below this address. Programs pass a null pointer to learn whether a call exists.
@@ -18,9 +18,17 @@ impl OwnMemory {
     }
 }
 
+/// `nodes` is whichever address is the node's.
+///
 /// # Safety
 /// What is mapped at either address must be the caller's, and the two must not overlap.
-unsafe fn copy(from: *const u8, to: *mut u8, length: usize) -> Result<(), Errno> {
+#[inline]
+unsafe fn copy(from: *const u8, to: *mut u8, length: usize, nodes: u64) -> Result<(), Errno> {
+    if layout::is_always_mapped(nodes as usize, length) {
+        // SAFETY: the caller's promise.
+        unsafe { from.copy_to_nonoverlapping(to, length) };
+        return Ok(());
+    }
     let may_be_mapped = from.addr().min(to.addr()) as u64 >= MAPPED_MIN;
     // SAFETY: the caller's promise. A copy can be abandoned anywhere.
     let is_copied =
@@ -31,12 +39,12 @@ unsafe fn copy(from: *const u8, to: *mut u8, length: usize) -> Result<(), Errno>
 impl Memory for OwnMemory {
     fn read(&self, at: u64, to: &mut [u8]) -> Result<(), Errno> {
         // SAFETY: the promise made to `new`. The kernel's buffers are apart from the node's.
-        unsafe { copy(at as _, to.as_mut_ptr(), to.len()) }
+        unsafe { copy(at as _, to.as_mut_ptr(), to.len(), at) }
     }
 
     fn write(&mut self, at: u64, from: &[u8]) -> Result<(), Errno> {
         // SAFETY: as for `read`.
-        unsafe { copy(from.as_ptr(), at as _, from.len()) }
+        unsafe { copy(from.as_ptr(), at as _, from.len(), at) }
     }
 
     fn change(&mut self, change: MemoryChange) -> Result<u64, Errno> {

@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use seedbed_format::Exit;
 use seedbed_format::schedule::Point;
-use seedbed_kernel::{Answer, Errno, Host, Sysno, Traffic};
+use seedbed_kernel::{Answer, Errno, Host, Kernel, Sysno, Traffic};
 
 use crate::coroutines::{self};
 use crate::hosted::classifier;
 use crate::seal::current;
 use crate::seal::memory::heap::Lent;
-use crate::seal::memory::{anonymous_memory, mapped_files, mmap};
+use crate::seal::memory::{anonymous_memory, layout, mapped_files, mmap};
 use crate::seal::state::seal_state;
 use crate::seal::traps::fault::refuse;
 use crate::seal::traps::{containment, spins};
@@ -57,9 +57,36 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
         points::pass(Point::Call);
     }
     // SAFETY: the caller's promise.
-    let result = unsafe { answer(number, arguments) };
+    let result =
+        unsafe { read_clock_quickly(number, arguments).unwrap_or_else(|| answer(number, arguments)) };
     points::pass(if is_clock_read { Point::ClockRead } else { Point::Return });
     result
+}
+
+/// Answers a plain reading of a clock, which is half of a runtime's calls, without the steps that other calls need.
+///
+/// # Safety
+/// As for [`call`].
+#[inline]
+unsafe fn read_clock_quickly(number: Sysno, [clock, at, ..]: [u64; 6]) -> Option<i64> {
+    let is_plain = number == Sysno::clock_gettime
+        && layout::is_always_mapped(at as usize, size_of::<libc::timespec>())
+        && !containment::is_contained();
+    let reading = is_plain.then(|| {
+        with_kernel(|kernel, seal| {
+            tell_time(kernel);
+            kernel.read_clock_for_free(clock as _, seal)
+        })
+    })??;
+    // SAFETY: the caller's promise.
+    unsafe { (at as *mut [u64; 2]).write_unaligned([reading.as_secs(), reading.subsec_nanos().into()]) };
+    Some(0)
+}
+
+#[inline]
+fn tell_time(kernel: &mut Kernel) {
+    kernel.advance(current::NOW.get());
+    kernel.skew_calendar(current::SKEW.get());
 }
 
 /// [`call`], without its points.
@@ -83,8 +110,7 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
     }
     loop {
         let (answer, has_traffic, has_looked_at_disk, signal) = with_kernel(|kernel, seal| {
-            kernel.advance(current::NOW.get());
-            kernel.skew_calendar(current::SKEW.get());
+            tell_time(kernel);
             // SAFETY: the caller's promise.
             let answer = kernel.call(number, arguments, &mut unsafe { OwnMemory::new() }, seal);
             let signal = if matches!(answer, Answer::Blocked) || seal.is_outside() {

@@ -81,6 +81,12 @@ pub(crate) fn wait_in_spin() -> bool {
     })
 }
 
+/// Whether passing a point can have any effect in this turn.
+#[inline]
+pub(crate) fn are_counted() -> bool {
+    IS_COUNTING.get()
+}
+
 /// Passes a point, and stalls the thread if that is planned.
 #[inline]
 pub(crate) fn pass(point: Point) {

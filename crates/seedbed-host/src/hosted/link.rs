@@ -227,6 +227,6 @@ fn watch(interest: Interest) -> AsyncFd<OwnedFd> {
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    uninterrupted(|| postcard::to_stdvec(value))
+    uninterrupted(|| postcard::to_extend(value, Vec::with_capacity(120)))
         .expect("events and published values must be encodable with postcard")
 }

@@ -22,6 +22,7 @@ use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::containment::is_contained;
 use crate::seal::traps::fault::refuse;
+use crate::seal::traps::spins;
 
 /// The size of a stack unless another is asked for, as under Linux's default limit.
 pub(super) const STACK_SIZE: usize = 8 << 20;
@@ -131,6 +132,7 @@ interpose! {
         if !is_thread() {
             refuse("started a thread", || "only a `TokioNode` or a `BlockingNode` can have threads".into());
         }
+        spins::note_new_thread();
         let (stack_size, is_detached) = read_attributes(attributes);
         let Ok(id) = with_kernel(|kernel, _| kernel.start_thread()) else { return libc::EAGAIN };
         with_kernel(|kernel, _| *kernel.thread_name(id) = UNNAMED.into());

@@ -3,7 +3,7 @@
 //! Invariant: nothing that the node allocates is used outside its own turns. A [`Program`] is a function and
 //! bytes, its process is reached only here, and the [`Boundary`] lets only bytes out.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 
@@ -24,6 +24,9 @@ use crate::coroutines::Coroutines;
 use crate::entry;
 use crate::hosted::waits;
 
+/// The state of this many nodes stays in the processor's cache.
+const CACHED_NODES: u32 = 8;
+
 seal_state! {
     /// The time on each node's clocks when its latest boot ended. A busy wait can take them ahead of the run.
     static LAST_READINGS: RefCell<BTreeMap<NodeId, VirtualTime>> = RefCell::new(BTreeMap::new());
@@ -41,6 +44,8 @@ pub(crate) struct SealedBoot {
     is_abandoned: bool,
     /// Whether it has ended, as far as the run is concerned.
     has_left_run: bool,
+    /// Whether its state has been prefetched since its last turn. That happens only while events are dense.
+    is_fetched: Cell<bool>,
     process: ManuallyDrop<Option<Box<dyn Process>>>,
 }
 
@@ -55,8 +60,21 @@ impl SealedBoot {
             coroutines: Coroutines::default(),
             is_abandoned: false,
             has_left_run: false,
+            is_fetched: Cell::new(false),
             process: ManuallyDrop::new(None),
         }
+    }
+
+    /// A node that has no threads makes hardly any calls to its kernel.
+    fn busy_kernel(&self) -> Option<&RefCell<Kernel>> {
+        self.kernel.as_deref().filter(|_| !self.coroutines.is_empty())
+    }
+
+    fn prefetch_parts(&self) {
+        self.memory.prefetch();
+        self.coroutines.prefetch();
+        self.busy_kernel().into_iter().for_each(prefetch);
+        self.process.as_deref().into_iter().for_each(prefetch);
     }
 
     /// Its kernel, unless a turn that was cut short has left that borrowed.
@@ -80,6 +98,9 @@ impl HostedBoot for SealedBoot {
         input: Input<'_>,
         port: &mut dyn Port,
     ) -> Result<(), Box<Failure>> {
+        if !self.is_fetched.take() && self.node.0 >= CACHED_NODES {
+            self.prefetch_parts();
+        }
         let kernel = self.kernel.get_or_insert_with(|| {
             let (seed, node, boot) = (current::SEED.get(), Some(activation.node), activation.boot);
             let (address, prefix, ipv6) = (port.address(), port.prefix(), port.ipv6());
@@ -124,19 +145,15 @@ impl HostedBoot for SealedBoot {
     }
 
     fn prefetch(&self, depth: Depth) {
-        // A node that has no threads makes hardly any calls to its kernel.
-        let kernel = || self.kernel.as_deref().filter(|_| !self.coroutines.is_empty());
         match depth {
             Depth::Entry | Depth::Boot => prefetch(self),
             Depth::Parts => {
-                self.memory.prefetch();
-                self.coroutines.prefetch();
-                kernel().into_iter().for_each(prefetch);
-                self.process.as_deref().into_iter().for_each(prefetch);
+                self.is_fetched.set(true);
+                self.prefetch_parts();
             }
             Depth::Kernel => {
                 // A turn that was cut short may have left it borrowed.
-                if let Some(Ok(kernel)) = kernel().map(RefCell::try_borrow) {
+                if let Some(Ok(kernel)) = self.busy_kernel().map(RefCell::try_borrow) {
                     kernel.prefetch();
                 }
             }

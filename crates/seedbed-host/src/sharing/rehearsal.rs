@@ -4,7 +4,7 @@
 //! node that is spared the call would differ from one that is not, once it read the table itself. A node's own call cannot
 //! show that there is no such table, since the node may have filled it before. A fresh process has filled none.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -27,7 +27,7 @@ use crate::seal::state::seal_state;
 use crate::seal::traps::containment::{FAULT_ADDRESS, contain};
 use crate::seal::traps::writes::{self, WRITES_MAX};
 
-const HEAP_SIZE: usize = 4 << 30;
+const HEAP_SIZE: usize = 2 << 30;
 const STACK_SIZE: usize = 8 << 20;
 const TABLES_SIZE: usize = 1 << 30;
 /// How long `prepare` may compute. The node's own says nothing, since it may have found its tables filled.
@@ -38,8 +38,10 @@ const CALL_TIME_FACTOR: u32 = 10;
 const CALL_TIME_SLACK: Duration = Duration::from_millis(100);
 
 seal_state! {
-    /// The heap and the tops of the two stacks that all rehearsals use.
-    static MEMORY: OnceCell<(Heap, [usize; 2])> = OnceCell::new();
+    /// The tops of the two stacks that all rehearsals use.
+    static STACKS: OnceCell<[usize; 2]> = OnceCell::new();
+    /// Their heap. One that is abandoned does not put it back, since it may have been allocating.
+    static HEAP: Cell<Option<Heap>> = Cell::new(None);
 }
 
 /// The statics, the thread-locals and the kernel with which one function is rehearsed, once there are any.
@@ -78,13 +80,11 @@ impl Stage {
         may_write: bool,
         call: impl Fn() -> bool,
     ) -> Result<(), Obstacle> {
-        let &(heap, [outer_top, stack_top]) = MEMORY.get_or_init(|| {
+        let &[outer_top, stack_top] = STACKS.get_or_init(|| {
             budget::prepare();
-            (
-                Heap::SIMULATOR.split_off(HEAP_SIZE),
-                [(); 2].map(|()| private::reserve_stack_in(Heap::SIMULATOR, STACK_SIZE).end),
-            )
+            [(); 2].map(|()| private::reserve_stack_in(Heap::SIMULATOR, STACK_SIZE).end)
         });
+        let heap = HEAP.take().unwrap_or_else(|| Heap::SIMULATOR.split_off(HEAP_SIZE));
         let mut process = self.0.borrow_mut();
         let is_new = process.is_none();
         let Process { image, kernel, tables, locks } = &mut **process.get_or_insert_with(|| {
@@ -136,6 +136,7 @@ impl Stage {
             private::as_no_node(image, || outside_on(heap, guarded))
         });
         budget::stop();
+        HEAP.set(result.map(|_| heap));
         result.unwrap_or_else(|| {
             current::IN_CONSTRUCTORS.set(false);
             super::hook::put_back();

@@ -140,6 +140,11 @@ impl Kernel {
         Some(self.begin_signal(signal, sent_to.is_some()))
     }
 
+    #[inline]
+    pub(crate) fn has_pending_signals(&self) -> bool {
+        !self.signals.pending.is_empty()
+    }
+
     /// Takes the signal for a fault of the running thread. As on Linux, it finds no handler if it is blocked or ignored.
     pub fn take_fault(&mut self, signal: i32) -> Delivery {
         if self.threads.running().signal_mask & bit(signal) != 0 || self.signals.is_ignored(signal) {

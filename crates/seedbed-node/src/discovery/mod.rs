@@ -78,3 +78,11 @@ pub trait DiscoveryConfig {
     /// The kit uses it to name bootnodes, and to fill tables with nodes that take no part in a run.
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record;
 }
+
+/// Whether `T` is [`Command`] or [`Event`]. They are most of a storm's messages, and serde skips nothing in them.
+#[doc(hidden)]
+#[inline]
+pub fn is_own_message<T: 'static>() -> bool {
+    [std::any::TypeId::of::<Command>(), std::any::TypeId::of::<Event>()]
+        .contains(&std::any::TypeId::of::<T>())
+}

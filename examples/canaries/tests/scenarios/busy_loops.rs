@@ -248,9 +248,12 @@ impl BlockingNode for Poller {
         fn pause() {
             hint::spin_loop();
         }
+        if way == "alone-first" {
+            pause();
+        }
         let (routine, threads, length): (fn(), _, _) = match way.as_str() {
             "count" => (count, 1, 100),
-            "yield" => (yield_once, 1, 10),
+            "yield" | "alone-first" => (yield_once, 1, 10),
             "delay" => (delay, 1, 0),
             "jobs" => (work, 1, 10),
             _ => (work, 8, 1500),
@@ -338,4 +341,10 @@ fn a_stall_does_not_end_an_endless_loop() {
         listen("nothing", vec![Decision::Stall { node: turn.node.unwrap(), event: turn.id, stall }]);
     assert!(log.iter().any(|entry| matches!(entry.what, What::Stall { .. })));
     assert_eq!(conclusion.failure().expect("it still fails").check, "no-escape");
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_spin_that_ran_before_there_were_threads_lets_them_run(sim: &mut Sim<Blocking<Poller>>) -> Outcome {
+    sim.start("ada", "alone-first".into());
+    sim.wait(event!(())).within(millis(15)).map(drop)
 }

@@ -3,7 +3,10 @@
 use std::alloc::{self, Layout};
 
 use canaries::canary::Canary;
-use seedbed::{Outcome, Sim};
+use seedbed::{Link, Outcome, Sim, Tokio, TokioNode, secs};
+use seedbed_format::{Attempt, Choices, Conclusion};
+
+use crate::fixture::{run, runner_with};
 
 /// A block, filled with its mark.
 struct Block {
@@ -49,4 +52,62 @@ fn blocks_are_aligned_zeroed_and_never_overlap(sim: &mut Sim<Canary>) -> Outcome
         }
     }
     Ok(())
+}
+
+/// Allocates 3 MB of buckets in a row, fills as many as its configuration says, and then reuses some for aligned blocks.
+struct Table;
+
+impl TokioNode for Table {
+    type Config = usize;
+    type Command = ();
+    type Event = ();
+
+    async fn run(filled: usize, link: Link<Self>) {
+        let allocate = |size, align, mark| {
+            let layout = Layout::from_size_align(size, align).unwrap();
+            // SAFETY: no size is zero.
+            Block { start: std::hint::black_box(unsafe { alloc::alloc_zeroed(layout) }), layout, mark }
+        };
+        let fill = |block: &Block| {
+            assert!(block.holds(0, block.layout.size()));
+            // SAFETY: the block is live.
+            unsafe { block.start.write_bytes(block.mark, block.layout.size()) };
+        };
+        let mark = |number: usize| if number < filled { number as u8 | 1 } else { 0 };
+        let mut buckets = Vec::from_iter((0..1000).map(|number| allocate(3000, 8, mark(number))));
+        buckets.push(allocate(200_000, 8, 7));
+        buckets.iter().for_each(fill);
+        for bucket in buckets[..100].iter_mut().step_by(3) {
+            for align in [256, 8] {
+                // SAFETY: it is live, and is replaced at once.
+                unsafe { alloc::dealloc(bucket.start, bucket.layout) };
+                *bucket = allocate(3000 - align, align, 2);
+                fill(bucket);
+            }
+        }
+        assert!(buckets.iter().all(|bucket| bucket.holds(bucket.mark, bucket.layout.size())));
+        link.command().await;
+    }
+}
+
+#[seedbed::scenario(params(filled = 0))]
+fn tables(sim: &mut Sim<Tokio<Table>>) -> Outcome {
+    let filled: usize = sim.param("filled")?;
+    let nodes = Vec::from_iter((0..20).map(|number| sim.start(&format!("node{number}"), filled)));
+    sim.run_for(secs(1))?;
+    nodes.into_iter().for_each(|node| sim.restart(node));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn empty_buckets_do_not_count_against_the_memory_limit_and_full_ones_do() {
+    let attempt = |filled, limit: u64| {
+        let attempt = Attempt::new(run("tables", &[("filled", filled)]), Choices::Strategy);
+        runner_with(|options| options.memory_limit = limit << 20)
+            .attempt(&attempt, drop)
+            .map(|ending| ending.conclusion)
+    };
+    assert_eq!(attempt("50", 40).unwrap(), Conclusion::Passed);
+    assert_eq!(attempt("1000", 100).unwrap(), Conclusion::Passed);
+    assert!(attempt("1000", 40).unwrap_err().to_string().contains("memory"));
 }

@@ -35,8 +35,14 @@ macro_rules! interpose {
                 {
                     $($body)*
                 } else {
-                    let real = $crate::seal::libc::interpose::resolve(&REAL, concat!(stringify!($name), "\0"));
-                    std::mem::transmute::<usize, unsafe extern "C" fn($($type),*) -> $output>(real)($($argument),*)
+                    // It is apart so that the body needs no frame for its sake.
+                    #[inline(never)]
+                    unsafe extern "C" fn pass_on($($argument: $type),*) -> $output {
+                        let real = $crate::seal::libc::interpose::resolve(&REAL, concat!(stringify!($name), "\0"));
+                        // SAFETY: as above.
+                        unsafe { std::mem::transmute::<usize, unsafe extern "C" fn($($type),*) -> $output>(real)($($argument),*) }
+                    }
+                    pass_on($($argument),*)
                 }
             }
         }

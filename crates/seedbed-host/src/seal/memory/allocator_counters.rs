@@ -70,10 +70,12 @@ pub(super) fn has(word: usize) -> bool {
 /// Runs `code`, and then puts the counters back.
 #[inline]
 pub(crate) fn unchanged_by<R>(code: impl FnOnce() -> R) -> R {
-    let saved = COUNTERS.get().filter(|counters| !counters.is_empty()).map(|counters| Saved::new(counters));
-    let result = code();
-    drop(saved);
-    result
+    // It is large, and is never moved.
+    let _saved;
+    if let Some(counters @ [_, ..]) = COUNTERS.get().map(Vec::as_slice) {
+        _saved = Saved::new(counters);
+    }
+    code()
 }
 
 struct Saved {

@@ -5,6 +5,7 @@
 //!
 //! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s state outlives a call.
 
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::cell::Cell;
 use std::ops::{Deref, Range};
 use std::ptr;
@@ -13,6 +14,7 @@ use seedbed_sim::prefetch::prefetch;
 
 use super::allocator_counters;
 use super::layout::{self, Stripes};
+use super::slabs::{self, Slabs};
 use crate::seal::state::seal_state;
 use crate::seal::stop;
 use crate::seal::traps::probe;
@@ -26,6 +28,9 @@ const ADDRESS_BITS: u32 = 48;
 const INTERIOR: usize = 0xffff;
 /// Free blocks of this size go back to the kernel.
 const LARGE: usize = 4 << 20;
+/// After this many new blocks of one class and of at least this size, further ones go in [`slabs`].
+const RUN_MIN: usize = 16;
+const RUN_SIZE_MIN: usize = 2048;
 const FULL: &str = "a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB";
 
 seal_state! {
@@ -34,18 +39,51 @@ seal_state! {
     static ALLOWANCE: Cell<usize> = Cell::new(usize::MAX);
 }
 
+#[repr(C)]
 struct HeapState {
+    /// The bytes of the blocks that are in use.
+    live: usize,
+    free: FreeLists,
+    room: Room,
+}
+
+/// For each class, the block that was freed last, or zero. Each free block starts with the address of the one before.
+struct FreeLists([usize; CLASSES]);
+
+impl FreeLists {
+    #[inline]
+    fn take(&mut self, class: usize) -> Option<usize> {
+        let latest = self.0.get_mut(class).filter(|latest| **latest != 0)?;
+        // SAFETY: the block is free. A prefetch reads nothing.
+        unsafe {
+            let block = std::mem::replace(latest, *(*latest as *const usize));
+            // Among many nodes, the next block has left the processor's cache.
+            _mm_prefetch::<_MM_HINT_T0>(if *latest == 0 { block } else { *latest } as _);
+            Some(block)
+        }
+    }
+
+    /// # Safety
+    /// The block must be dead.
+    #[inline]
+    unsafe fn add(&mut self, class: usize, block: usize) {
+        // SAFETY: the caller's promise, and every block has room for an address.
+        unsafe { *(block as *mut usize) = std::mem::replace(&mut self.0[class], block) };
+    }
+}
+
+/// Where new blocks come from.
+struct Room {
     unused: Range<usize>,
     /// Where small blocks go once `unused` is full.
     stripes: Option<Stripes>,
     /// For the blocks that fit in neither.
     reserve: Range<usize>,
-    /// The bytes of the blocks that are in use.
-    live: usize,
+    /// The class of the latest new block, and how many such there have been in a row.
+    run: (usize, usize),
     /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
     /// still counts.
     charged: usize,
-    free: [usize; CLASSES],
 }
 
 /// A handle to a heap.
@@ -76,10 +114,9 @@ impl Heap {
     ) -> Self {
         let heap = Self::at(first.start);
         let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
-        // SAFETY: the caller's promise.
-        unsafe {
-            heap.0.write(HeapState { unused, stripes, reserve, live: 0, charged: 0, free: [0; CLASSES] })
-        };
+        let room = Room { unused, stripes, reserve, run: (0, 0), charged: 0 };
+        // SAFETY: the caller's promise. The rest of the state starts as zeros.
+        unsafe { (&raw mut (*heap.0.as_ptr()).room).write(room) };
         heap
     }
 
@@ -89,7 +126,10 @@ impl Heap {
     /// None of its blocks may be used again.
     pub(super) unsafe fn clear_stripes(self) {
         // SAFETY: the caller's promise, and the module's invariants.
-        unsafe { self.0.as_ref().stripes.iter().for_each(|stripes| stripes.clear()) };
+        unsafe {
+            let room = &self.0.as_ref().room;
+            room.stripes.iter().for_each(|stripes| stripes.clear(room.unused.start))
+        };
     }
 
     /// The heap that serves `malloc`, if the C library's does not.
@@ -116,7 +156,7 @@ impl Heap {
     /// The bytes of this heap that count against the attempt's limit.
     pub(super) fn charged(self) -> usize {
         // SAFETY: see the module's invariants.
-        unsafe { self.0.as_ref() }.charged
+        unsafe { self.0.as_ref() }.room.charged
     }
 
     /// The bytes of the blocks that are in use, with their headers and rounding.
@@ -125,10 +165,16 @@ impl Heap {
         unsafe { self.0.as_ref() }.live
     }
 
-    /// Where its next block would begin, if that fitted in no stripe.
-    pub(super) fn reserve_start(self) -> usize {
+    /// Where its next small block would begin.
+    pub(super) fn unused_start(self) -> usize {
         // SAFETY: see the module's invariants.
-        unsafe { self.0.as_ref() }.reserve.start
+        unsafe { self.0.as_ref() }.room.unused.start
+    }
+
+    /// What is left of its reserve.
+    pub(super) fn reserve(self) -> Range<usize> {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.room.reserve.clone()
     }
 
     /// Prefetches the count that [`live`](Self::live) reads.
@@ -139,56 +185,41 @@ impl Heap {
 
     /// A block of at least `size` bytes, and whether it is known to be zero.
     #[inline]
-    pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
-        let class = class_of(size);
-        // SAFETY: see the module's invariants.
-        let state = unsafe { self.0.as_mut() };
-        match state.free.get(class) {
-            None => stop::out_of_memory(),
-            Some(0) => (self.carve(class), true),
-            Some(&block) => {
-                // SAFETY: a free block starts with the address of the next.
-                state.free[class] = unsafe { *(block as *const usize) };
-                state.live += size_of_class(class);
-                if size_of_class(class) >= LARGE {
-                    state.charged += charge(size_of_class(class));
-                }
-                (block as _, false)
-            }
-        }
+    pub(super) fn allocate(self, size: usize) -> (*mut u8, bool) {
+        self.reuse(size).map_or_else(|| self.allocate_slowly(class_of(size)), |block| (block, false))
     }
 
-    /// An untouched block, for a class that has no free one.
-    #[cold]
-    fn carve(mut self, class: usize) -> *mut u8 {
-        let header = self.0.addr().get() | class << ADDRESS_BITS;
+    /// A free block of at least `size` bytes, if there is one that is not large.
+    #[inline]
+    pub(super) fn reuse(mut self, size: usize) -> Option<*mut u8> {
+        let class = (size < LARGE / 2).then(|| class_of(size))?;
         // SAFETY: see the module's invariants.
         let state = unsafe { self.0.as_mut() };
-        let size = size_of_class(class);
-        state.charged += charge(size);
+        let block = state.free.take(class)?;
+        state.live += size_of_class(class);
+        Some(block as _)
+    }
+
+    #[cold]
+    fn allocate_slowly(mut self, class: usize) -> (*mut u8, bool) {
+        if class >= CLASSES {
+            stop::out_of_memory();
+        }
+        let (header, size) = (self.0.addr().get() | class << ADDRESS_BITS, size_of_class(class));
+        // SAFETY: see the module's invariants.
+        let state = unsafe { self.0.as_mut() };
         state.live += size;
-        // A larger block would waste too much of a stripe.
-        if size > state.unused.len()
-            && size <= layout::STRIPE / 4
-            && let Some(stripe) = state.stripes.as_mut().and_then(Stripes::take)
-        {
-            state.unused = aligned(stripe);
+        let Some(block) = state.free.take(class) else { return (state.room.carve(header, class) as _, true) };
+        if size >= LARGE {
+            state.room.charged += charge(size);
         }
-        let room = if size <= state.unused.len() { &mut state.unused } else { &mut state.reserve };
-        if size > room.len() {
-            stop::die(FULL);
-        }
-        let start = room.start;
-        room.start += size;
-        // SAFETY: `start` is unused memory of this heap.
-        unsafe { *(start as *mut usize) = header };
-        (start + HEADER) as _
+        (block as _, false)
     }
 
     /// Gives up `size` bytes of whole pages for good. Only `charged` bytes of them count against the limit.
     pub(crate) fn reserve_pages(mut self, size: usize, charged: usize) -> Range<usize> {
         // SAFETY: see the module's invariants.
-        let state = unsafe { self.0.as_mut() };
+        let state = &mut unsafe { self.0.as_mut() }.room;
         if size > state.reserve.len() {
             stop::die(FULL);
         }
@@ -213,6 +244,38 @@ impl Heap {
         // SAFETY: `block` is between `ALIGNMENT` and `alignment` bytes into the outer block.
         unsafe { *((block - HEADER) as *mut usize) = outer | INTERIOR << ADDRESS_BITS };
         block as _
+    }
+}
+
+impl Room {
+    /// An untouched block.
+    fn carve(&mut self, header: usize, class: usize) -> usize {
+        let size = charge(size_of_class(class));
+        self.run = (class, if self.run.0 == class { self.run.1 + 1 } else { 1 });
+        // A larger block would waste too much of a stripe.
+        if let Some(stripes) = self.stripes.as_mut().filter(|_| size <= layout::STRIPE / 4) {
+            if size >= RUN_SIZE_MIN
+                && self.run.1 > RUN_MIN
+                && let Some(block) = Slabs::of(stripes.node()).and_then(|it| it.carve(header, size))
+            {
+                return block;
+            }
+            if size > self.unused.len()
+                && let Some(stripe) = stripes.take()
+            {
+                self.unused = aligned(stripe);
+            }
+        }
+        let room = if size <= self.unused.len() { &mut self.unused } else { &mut self.reserve };
+        if size > room.len() {
+            stop::die(FULL);
+        }
+        let start = room.start;
+        room.start += size;
+        self.charged += size;
+        // SAFETY: `start` is unused memory of this heap.
+        unsafe { *(start as *mut usize) = header };
+        start + HEADER
     }
 }
 
@@ -255,16 +318,20 @@ impl Block {
     /// `pointer` must be null, or have come from `malloc` and not been freed.
     #[inline]
     pub(super) unsafe fn of(pointer: *mut u8) -> Option<Self> {
-        let header = |block: usize| {
-            // SAFETY: a header precedes each block.
-            let word = unsafe { *((block - HEADER) as *const usize) };
-            (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS)
-        };
+        let split = |word: usize| (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS);
+        // SAFETY: a header precedes each block that is in no slab.
+        let header = |block: usize| split(unsafe { *((block - HEADER) as *const usize) });
         // Without the seal's heaps, as in an ordinary test, the C library's memory can be anywhere.
         (Heap::current().is_some() && layout::ALL.contains(&pointer.addr())).then(|| {
-            let (start, (heap, class)) = match header(pointer.addr()) {
-                (outer, INTERIOR) => (outer, header(outer)),
-                plain => (pointer.addr(), plain),
+            // SAFETY: the caller's promise.
+            let (start, (heap, class)) = match unsafe { slabs::find(pointer.addr()) } {
+                Some((slab, word)) => {
+                    (pointer.addr() - (pointer.addr() - slab) % size_of_class(split(word).1), split(word))
+                }
+                None => match header(pointer.addr()) {
+                    (outer, INTERIOR) => (outer, header(outer)),
+                    plain => (pointer.addr(), plain),
+                },
             };
             let capacity = start + size_of_class(class) - HEADER - pointer.addr();
             Self { heap: Heap::at(heap), class, start, capacity }
@@ -285,13 +352,21 @@ impl Block {
         let size = size_of_class(self.class);
         state.live -= size;
         if size >= LARGE {
-            state.charged -= refund(size);
-            // SAFETY: the block is dead, and the range excludes both neighbouring headers.
-            unsafe { layout::discard(self.start..self.start + size - HEADER) };
+            return Self::free_large(state, self.start, self.class);
         }
         // SAFETY: the block is dead, and has room for an address.
-        unsafe { *(self.start as *mut usize) = state.free[self.class] };
-        state.free[self.class] = self.start;
+        unsafe { state.free.add(self.class, self.start) };
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn free_large(state: &mut HeapState, start: usize, class: usize) {
+        state.room.charged -= refund(size_of_class(class));
+        // SAFETY: the block is dead, and the range excludes both neighbouring headers.
+        unsafe {
+            layout::discard(start..start + size_of_class(class) - HEADER);
+            state.free.add(class, start);
+        }
     }
 }
 
@@ -311,6 +386,9 @@ pub(crate) fn allow(bytes: usize) {
 
 /// Counts `bytes` against the limit and returns them, or ends the attempt.
 pub(crate) fn charge(bytes: usize) -> usize {
+    if bytes > ALLOWANCE.get() {
+        refund(slabs::recount());
+    }
     ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
     bytes
 }

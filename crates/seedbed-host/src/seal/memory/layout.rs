@@ -4,13 +4,15 @@
 //! they differ as those of real processes do, yet none varies with the machine, the server's past or another
 //! node. The kernel places nothing of its own in [`ALL`], once the server has given itself the usual layout.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
 
 use seedbed_format::NodeId;
 
-use crate::seal::state::unsealed;
+use crate::seal::state::{seal_state, unsealed};
 use crate::seal::stop;
 
 pub(crate) const PAGE: usize = 4096;
@@ -37,6 +39,13 @@ const FIRST_CHUNK: usize = (48 << 10) + 64;
 /// for each node would be mostly empty.
 pub(super) const STRIPE: usize = 128 << 10;
 const STRIPES_PER_NODE: usize = 16;
+/// The first nodes share each of their huge pages among fewer, so that the smallest attempts clear only one.
+const FIRST_GROUP: usize = 4;
+/// Each node's room for [slabs](super::slabs), and that of all. It is where [`Region::RUNTIMES`] has no use for a heap.
+pub(super) const SLAB_ROOM: usize = 4 << 20;
+pub(super) const SLAB_ROOMS: Range<usize> = Region::RUNTIMES.boundary + SMALL_PAGES..Region::RUNTIMES.end;
+/// A crash keeps the pages of a span for the node's next boot, if no heap has used more of it than this.
+const KEPT_MAX: usize = 1 << 20;
 /// There is not enough address space to give every possible node the large span, so only the first have it.
 const LARGE_NODES: usize = 512;
 const LARGE_SPAN: usize = 16 << 30;
@@ -53,6 +62,11 @@ pub(super) const ALL_FILE_ROOMS: Range<usize> = FILE_ROOMS..FILE_ROOMS + LARGE_N
 const STACK_SHIFT_MAX: usize = 64 << 10;
 const FIRST_CHUNK_SHIFT_MAX: usize = 16 << 10;
 const SPAN_SHIFT_MAX: usize = 16 << 20;
+
+seal_state! {
+    /// The nodes that are down, and whose heaps are still mapped.
+    static KEPT: RefCell<BTreeSet<NodeId>> = RefCell::new(BTreeSet::new());
+}
 
 /// A stack that grows down from `boundary`, and a heap that grows up from it. Either may go unused.
 #[derive(Clone, Copy)]
@@ -90,7 +104,8 @@ impl Region {
     /// Reserves the region. Its heap gets huge pages, beyond the first [`SMALL_PAGES`].
     pub(crate) fn map(self) -> io::Result<()> {
         map(self.stack().start..self.end)?;
-        advise(self.boundary + SMALL_PAGES..self.end, libc::MADV_HUGEPAGE);
+        let advice = if self.end == SLAB_ROOMS.end { libc::MADV_NOHUGEPAGE } else { libc::MADV_HUGEPAGE };
+        advise(self.boundary + SMALL_PAGES..self.end, advice);
         if self.heap().contains(&SIMULATORS_HEAP[1].end) {
             advise(SIMULATORS_HEAP[1].end - SPLIT_OFF_ROOM..SIMULATORS_HEAP[1].end, libc::MADV_NOHUGEPAGE);
         }
@@ -126,6 +141,10 @@ impl AddressSpace {
         space
     }
 
+    pub(super) fn node(self) -> NodeId {
+        self.node
+    }
+
     /// A distance below `limit` that the key chooses, using its bits from `first_bit` up.
     fn shift(self, first_bit: u32, limit: usize, step: usize) -> usize {
         (self.key >> first_bit) as usize % (limit / step) * step
@@ -135,7 +154,7 @@ impl AddressSpace {
         let (index, large_before) = (self.node.index(), self.node.index().min(LARGE_NODES));
         let start = Region::RUNTIMES.end + large_before * LARGE_SPAN + (index - large_before) * SMALL_SPAN;
         let end = start + if index < LARGE_NODES { LARGE_SPAN } else { SMALL_SPAN };
-        start + self.shift(32, SPAN_SHIFT_MAX, PAGE)..end
+        start..end
     }
 
     /// Where the boot's frames begin on the stack of `region`.
@@ -151,18 +170,17 @@ impl AddressSpace {
 
     /// Its stripes, which are always mapped. They lie in the upper half of [`Region::NODES`].
     pub(super) fn stripes(self) -> Stripes {
-        let (group, place) =
-            (self.node.index() / (HUGE_PAGE / STRIPE), self.node.index() % (HUGE_PAGE / STRIPE));
-        let start =
-            Region::NODES.end - REGION_SPAN / 2 + group * STRIPES_PER_NODE * HUGE_PAGE + place * STRIPE;
-        Stripes { first: start + self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16)..start + STRIPE, taken: 0 }
+        Stripes { node: self.node, shift: self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16), taken: 0 }
     }
 
     /// The rest of its heap, its side heap, and the room for its mappings.
     pub(super) fn parts(self) -> [Range<usize>; 3] {
         let Range { start, end } = self.span();
         let eighth = (end - start) / 8 / PAGE * PAGE;
-        [start..start + 6 * eighth, start + 6 * eighth..start + 7 * eighth, start + 7 * eighth..end]
+        // The heaps start nearly where the last boot's did, whose pages may have been kept.
+        let (near, far) = (self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16), self.shift(32, SPAN_SHIFT_MAX, PAGE));
+        let [side, mappings] = [6, 7].map(|eighths| start + eighths * eighth);
+        [start + near..side - far, side + near..mappings, mappings + far..end]
     }
 
     /// The room for the mappings that do not fit in its span.
@@ -171,37 +189,64 @@ impl AddressSpace {
         if self.node.index() < LARGE_NODES { start..start + FILE_ROOM } else { 0..0 }
     }
 
-    /// Reserves both heaps.
+    fn heaps(self) -> Range<usize> {
+        self.span().start..self.parts()[1].end
+    }
+
+    /// Reserves both heaps, unless the last boot's have been kept.
     pub(super) fn map(self) -> io::Result<()> {
-        let [heap, side_heap, _] = self.parts();
-        map(heap.start..side_heap.end)?;
-        // Some kernels use huge pages unasked, which would cost a boot 2 MiB for its first byte there.
-        advise(heap.start..side_heap.end, libc::MADV_NOHUGEPAGE);
+        if !KEPT.borrow_mut().remove(&self.node) {
+            map(self.heaps())?;
+            // Some kernels use huge pages unasked, which would cost a boot 2 MiB for its first byte there.
+            advise(self.heaps(), libc::MADV_NOHUGEPAGE);
+        }
         Ok(())
     }
 
-    /// Clears the first chunk, and gives back all that is mapped in the span.
+    /// Clears the first chunk, and gives back all that is mapped in the span. If the boot has only `used` a little of its heaps
+    /// there, that is cleared instead, since faulting it in again would be most of the cost of a boot.
     ///
     /// # Safety
     /// Nothing may refer to any of it again.
-    pub(super) unsafe fn release(self) {
+    pub(super) unsafe fn release(self, used: Option<&[Range<usize>]>) {
         // SAFETY: the caller's promise.
         unsafe {
             (self.first_chunk().start as *mut u8).write_bytes(0, self.first_chunk().len());
-            unsealed(|| libc::munmap(self.span().start as _, self.span().len()));
+            if let Some(used) = used.filter(|used| used.iter().all(|part| part.len() <= KEPT_MAX)) {
+                used.iter()
+                    .cloned()
+                    .flat_map(used_pages)
+                    .for_each(|page| (page.start as *mut u8).write_bytes(0, PAGE));
+                KEPT.borrow_mut().insert(self.node);
+            } else {
+                unsealed(|| libc::munmap(self.span().start as _, self.span().len()));
+            }
         }
     }
 }
 
-/// The stripes of one boot, a huge page apart.
+/// The stripes of one boot.
 pub(crate) struct Stripes {
-    first: Range<usize>,
+    node: NodeId,
+    shift: usize,
     taken: usize,
 }
 
 impl Stripes {
+    pub(super) fn node(&self) -> NodeId {
+        self.node
+    }
+
     fn numbered(&self, number: usize) -> Range<usize> {
-        self.first.start + number * HUGE_PAGE..self.first.end + number * HUGE_PAGE
+        let per_page = HUGE_PAGE / STRIPE;
+        let (group, size, place) = match self.node.index().checked_sub(FIRST_GROUP) {
+            None => (0, FIRST_GROUP, self.node.index()),
+            Some(later) => (1 + later / per_page, per_page, later % per_page),
+        };
+        let start = Region::NODES.end - REGION_SPAN / 2
+            + group * STRIPES_PER_NODE * HUGE_PAGE
+            + (number * size + place) * STRIPE;
+        start + self.shift..start + STRIPE
     }
 
     /// The next stripe, if one is left.
@@ -212,14 +257,14 @@ impl Stripes {
         })
     }
 
-    /// Clears the stripes that were taken, for the node's next boot.
+    /// Clears the stripes that were taken, up to `end` in the last, for the node's next boot.
     ///
     /// # Safety
     /// Nothing may refer to any of them again.
-    pub(super) unsafe fn clear(&self) {
+    pub(super) unsafe fn clear(&self, end: usize) {
         for stripe in (0..self.taken).map(|number| self.numbered(number)) {
             // SAFETY: the caller's promise.
-            unsafe { (stripe.start as *mut u8).write_bytes(0, stripe.len()) };
+            unsafe { (stripe.start as *mut u8).write_bytes(0, stripe.end.min(end) - stripe.start) };
         }
     }
 }
@@ -231,6 +276,21 @@ fn map(range: Range<usize>) -> io::Result<()> {
     // SAFETY: `MAP_FIXED_NOREPLACE` fails rather than replace another mapping.
     let at = unsealed(|| unsafe { libc::mmap(range.start as _, range.len(), access, flags, -1, 0) });
     if at.addr() == range.start { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Whether these bytes lie in one of the stacks that nodes share, or among their first chunks and stripes.
+#[inline]
+pub(crate) fn is_always_mapped(start: usize, length: usize) -> bool {
+    let parts = [Region::RUNTIMES.stack(), Region::NODES.stack().start..Region::NODES.end];
+    parts.iter().any(|part| part.contains(&start) && length <= part.end - start)
+}
+
+/// The pages of a heap that `range` touches, and that are not all zeros.
+pub(super) fn used_pages(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    // SAFETY: a heap's pages can be read.
+    let is_used = |&page: &usize| unsafe { &*(page as *const [u8; PAGE]) } != &[0; PAGE];
+    let pages = if range.is_empty() { range } else { pages_of(range) };
+    pages.step_by(PAGE).filter(is_used).map(|page| page..page + PAGE)
 }
 
 /// The pages that `range` touches.

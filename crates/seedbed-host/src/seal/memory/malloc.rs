@@ -45,10 +45,25 @@ pub(crate) fn has_just_refused() -> bool {
     REFUSED_AT.get() == Some((current::NODE.get(), current::NOW.get()))
 }
 
+/// Serves a request as [`grant`] would, in the usual case that nothing watches and a block is free.
+#[inline]
+fn grant_quickly(heap: Heap, size: usize) -> Option<*mut u8> {
+    let block =
+        (!points::are_counted() && hindsight::ON_ALLOCATION.get().is_none()).then(|| heap.reuse(size))??;
+    count_request();
+    Some(block)
+}
+
+#[inline]
+fn count_request() {
+    REQUESTS.set(REQUESTS.get() + u64::from(Heap::current() != Some(Heap::SIMULATOR)));
+}
+
 /// Passes a point, and allocates unless the size is beyond any heap.
+#[inline(never)]
 fn grant(size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     points::pass(Point::Allocation);
-    REQUESTS.set(REQUESTS.get() + u64::from(Heap::current() != Some(Heap::SIMULATOR)));
+    count_request();
     if size <= REQUEST_MAX || current::NODE.get().is_none() {
         let block = allocate();
         if let Some(tell) = hindsight::ON_ALLOCATION.get() {
@@ -95,7 +110,7 @@ interpose! {
     exported: false;
 
     fn malloc(size: usize) -> *mut u8 where Some(heap) = Heap::current() => {
-        grant(size, || heap.allocate(size).0)
+        grant_quickly(heap, size).unwrap_or_else(|| grant(size, move || heap.allocate(size).0))
     }
 
     fn calloc(count: usize, each: usize) -> *mut u8 where Some(heap) = Heap::current() => {

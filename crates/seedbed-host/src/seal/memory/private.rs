@@ -12,6 +12,7 @@ use seedbed_format::NodeId;
 use super::heap::{self, Heap};
 use super::layout::{self, AddressSpace, PAGE, Region};
 use super::mappings::Mappings;
+use super::slabs::Slabs;
 use super::statics::{self, Image};
 use super::thread_record::Record;
 use crate::seal::outside::outside_on;
@@ -100,11 +101,21 @@ impl Drop for PrivateMemory {
         let Allocations { space, heap, side_heaps, mappings } = &mut self.allocations;
         let on_side: usize = side_heaps.iter().filter_map(OnceCell::get).map(|heap| heap.charged()).sum();
         heap::refund(heap.charged() + on_side + mappings.get_mut().bytes());
+        let [rest_of_heap, ..] = space.parts();
+        let on_side = |side: Side| {
+            let start = side.room(*space).start;
+            start..side_heaps[side as usize].get().map_or(start, |heap| heap.unused_start())
+        };
+        // The reserve starts with room for a header.
+        let end = Some(heap.reserve().start).filter(|end| end - rest_of_heap.start > size_of::<usize>());
+        let used = [rest_of_heap.start..end.unwrap_or(0), on_side(Side::Scratch), on_side(Side::Prepared)];
+        let has_stacks = heap.reserve().end != rest_of_heap.end;
         // SAFETY: by the contract of `enter`, nothing outside refers to the memory.
         unsafe {
             heap.clear_stripes();
             super::mapped_files::release(mappings.get_mut());
-            space.release();
+            heap::refund(Slabs::of(space.node()).map_or(0, |slabs| slabs.release()));
+            space.release((!has_stacks).then_some(&used));
         }
     }
 }
@@ -130,15 +141,23 @@ pub(crate) enum Side {
     Prepared,
 }
 
+impl Side {
+    fn room(self, space: AddressSpace) -> Range<usize> {
+        let [_, both, _] = space.parts();
+        let middle = both.start + both.len().next_power_of_two() / 2;
+        match self {
+            Self::Scratch => both.start..middle,
+            Self::Prepared => middle..both.end,
+        }
+    }
+}
+
 /// [`on_side_heap`], with either of them.
 pub(crate) fn on_side<R>(side: Side, code: impl FnOnce() -> R) -> R {
     let side_heap = with_running(|running| {
-        let [_, both, _] = running.space.parts();
-        let size = both.len() / 2 / PAGE * PAGE;
-        let start = both.start + side as usize * size;
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
         *running.side_heaps[side as usize]
-            .get_or_init(|| unsafe { Heap::create(start..start + size, None, 0..0) })
+            .get_or_init(|| unsafe { Heap::create(side.room(running.space), None, 0..0) })
     });
     outside_on(side_heap.unwrap_or(Heap::SIMULATOR), code)
 }
@@ -167,7 +186,8 @@ pub(crate) fn pages_of_running() -> impl Iterator<Item = Range<usize>> {
         let [rest_of_heap, ..] = running.space.parts();
         [
             Region::NODES.stack().start..Region::NODES.heap().end,
-            rest_of_heap.start..running.heap.reserve_start(),
+            rest_of_heap.start..running.heap.reserve().start,
+            Slabs::of(running.space.node()).map_or(0..0, Slabs::room),
         ]
     });
     both.into_iter().flatten().map(layout::pages_of)
@@ -224,8 +244,10 @@ impl FloatMode {
         let mut before = Self::DEFAULT;
         // SAFETY: the places are valid, and each mode is in force only for the code that chose it.
         unsafe {
-            asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut before.mxcsr, in(reg) &self.mxcsr);
-            asm!("fnstcw [{}]", "fldcw [{}]", in(reg) &raw mut before.x87_control, in(reg) &self.x87_control);
+            asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut before.mxcsr, in(reg) &raw mut before.x87_control);
+            if (before.mxcsr, before.x87_control) != (self.mxcsr, self.x87_control) {
+                asm!("ldmxcsr [{}]", "fldcw [{}]", in(reg) &self.mxcsr, in(reg) &self.x87_control);
+            }
         }
         before
     }

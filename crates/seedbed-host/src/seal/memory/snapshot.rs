@@ -184,23 +184,47 @@ macro_rules! routines {
 
         #[target_feature(enable = $feature)]
         fn differs(snapshot: &Snapshot) -> bool {
-            let mut changes = vectors(ZEROS);
-            let mut compare = |live: *mut Words, copy: &Words, watched: &Words| {
-                // SAFETY: the promise made to `of`.
-                let (live, copy, watched) = (vectors(unsafe { *live }), vectors(*copy), vectors(*watched));
-                for index in 0..changes.len() {
-                    changes[index] =
-                        $or(changes[index], $and($xor(live[index], copy[index]), watched[index]));
+            let or = |mut one: Vectors, other: Vectors| {
+                for index in 0..one.len() {
+                    one[index] = $or(one[index], other[index]);
                 }
+                one
             };
-            for &live in &snapshot.blank {
-                compare(live, &ZEROS, &ONES);
+            let change = |live: *mut Words, copy: &Words| -> Vectors {
+                // SAFETY: the promise made to `of`.
+                let (mut live, copy) = (vectors(unsafe { *live }), vectors(*copy));
+                for index in 0..live.len() {
+                    live[index] = $xor(live[index], copy[index]);
+                }
+                live
+            };
+            // Four lines are joined before they join the rest, so that each does not wait for the one before.
+            let of_four = |[a, b, c, d]: [*mut Words; 4], copies: &[Words; 4]| {
+                or(
+                    or(change(a, &copies[0]), change(b, &copies[1])),
+                    or(change(c, &copies[2]), change(d, &copies[3])),
+                )
+            };
+            let mut changes = vectors(ZEROS);
+            let (blank, (whole, copies)) = (snapshot.blank.as_chunks(), &snapshot.whole);
+            let (whole, copies) = (whole.as_chunks(), copies.as_chunks());
+            for &lines in blank.0 {
+                changes = or(changes, of_four(lines, &[ZEROS; 4]));
             }
-            for (&live, copy) in snapshot.whole.0.iter().zip(&snapshot.whole.1) {
-                compare(live, copy, &ONES);
+            for &live in blank.1 {
+                changes = or(changes, change(live, &ZEROS));
+            }
+            for (&lines, copies) in whole.0.iter().zip(copies.0) {
+                changes = or(changes, of_four(lines, copies));
+            }
+            for (&live, copy) in whole.1.iter().zip(copies.1) {
+                changes = or(changes, change(live, copy));
             }
             for line in &snapshot.partial {
-                compare(line.live, &line.copy, &line.watched);
+                let (change, watched) = (change(line.live, &line.copy), vectors(line.watched));
+                for index in 0..changes.len() {
+                    changes[index] = $or(changes[index], $and(change[index], watched[index]));
+                }
             }
             words(changes).0.into_iter().fold(0, |all, word| all | word) != 0
         }

@@ -28,7 +28,8 @@ pub(crate) fn functions<'a>(
     }))
 }
 
-/// Writes instructions at `address`, unless the kernel forbids that.
+/// Writes instructions at `address`, unless the kernel forbids that. Its page stays writable, since a shared function may
+/// start on it.
 ///
 /// # Safety
 /// No thread may be executing the code there, and what results must be valid code.
@@ -36,9 +37,8 @@ pub(crate) unsafe fn overwrite(address: usize, code: &[u8]) {
     let place = address..address + code.len();
     // SAFETY: the caller's promise.
     unsafe {
-        if protect(place.clone(), libc::PROT_READ | libc::PROT_WRITE).is_ok() {
+        if protect(place, libc::PROT_READ | libc::PROT_WRITE).is_ok() {
             (address as *mut u8).copy_from_nonoverlapping(code.as_ptr(), code.len());
-            _ = protect(place, libc::PROT_READ);
         }
     }
 }

@@ -3,7 +3,8 @@
 //! That is the instruction `pause`, which the server replaces with an illegal one. A loop that comes back to the same
 //! registers and stack can only be waiting, so its thread is suspended at once. Any other may be counting towards its end,
 //! and is suspended only now and then. A trap is slow, so the instruction is put back in a
-//! loop that goes on to block or yield by itself, as those of locks and channels do.
+//! loop that goes on to block or yield by itself, as those of locks and channels do. Until some node starts a thread, there
+//! is nobody to wait for, so each instruction is taken out when it is first met.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,8 @@ use crate::seal::state::{is_sealed, seal_state, unsealed};
 pub(super) const PAUSE: [u8; 2] = [0xf3, 0x90];
 /// `ud2`.
 const TRAPPED_PAUSE: [u8; 2] = [0x0f, 0x0b];
+/// `xchg ax, ax`.
+const NOTHING: [u8; 2] = [0x66, 0x90];
 const ROUNDS_PER_SUSPENSION: u32 = 1000;
 /// An instruction with fewer rounds before a wait may be a worker's, which then happened to need a lock.
 const LOCK_ROUNDS_MIN: u32 = 32;
@@ -41,6 +44,8 @@ struct Streak {
 
 seal_state! {
     static TRAPPED: OnceCell<Vec<usize>> = OnceCell::new();
+    /// The instructions that have been taken out. It is `None` once a node has started a thread.
+    static TAKEN_OUT: RefCell<Option<Vec<usize>>> = RefCell::new(Some(Vec::new()));
     static STREAK: RefCell<Option<Streak>> = RefCell::new(None);
     /// The instructions that have been seen to wait, and so are never put back for others' sake.
     static WAITING: RefCell<BTreeSet<usize>> = RefCell::new(BTreeSet::new());
@@ -57,6 +62,14 @@ pub(super) unsafe fn trap(addresses: Vec<usize>) {
 pub(super) fn pause(registers: &[libc::greg_t]) -> bool {
     let address = registers[libc::REG_RIP as usize] as usize;
     let is_pause = TRAPPED.get().is_some_and(|all| all.contains(&address));
+    if is_pause
+        && is_sealed()
+        && let Some(taken_out) = &mut *TAKEN_OUT.borrow_mut()
+    {
+        Heap::SIMULATOR.during(|| taken_out.push(address));
+        replace(address, NOTHING);
+        return true;
+    }
     let Some(progress) = (is_pause && is_sealed()).then(points::progress).flatten() else { return is_pause };
     let stack = (registers[libc::REG_RSP as usize] as usize - RED_ZONE) as *const [u8; STACK_COMPARED];
     // SAFETY: a thread's first frames take more than that, and the signal's frame lies below the red zone.
@@ -102,7 +115,17 @@ pub(crate) fn note_giving_way() {
     });
 }
 
+/// Traps every instruction again, since a node is starting a thread.
+pub(crate) fn note_new_thread() {
+    Heap::SIMULATOR
+        .during(|| TAKEN_OUT.take().into_iter().flatten().for_each(|at| replace(at, TRAPPED_PAUSE)));
+}
+
 fn restore(address: usize) {
-    // SAFETY: these are the instruction's own bytes.
-    unsealed(|| unsafe { patch::overwrite(address, &PAUSE) });
+    replace(address, PAUSE);
+}
+
+fn replace(address: usize, instruction: [u8; 2]) {
+    // SAFETY: a `pause` does nothing, and this module answers its trap.
+    unsealed(|| unsafe { patch::overwrite(address, &instruction) });
 }

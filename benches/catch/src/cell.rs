@@ -133,7 +133,7 @@ impl Cell {
         let fixed = Attempt { run: self.run(run.seed, "none"), ..shrunk };
         Ok(Shrinking {
             seconds: judged.verdict.shrink_cpu.as_secs_f64(),
-            shrunk: failure.shrunk,
+            shrunk: failure.shrunk.expect("no failure is known"),
             fails_without_defect: runner.attempt(&fixed, drop)?.conclusion != Conclusion::Passed,
         })
     }

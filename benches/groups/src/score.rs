@@ -58,7 +58,7 @@ impl Score {
             .cloned()
             .collect();
 
-        let sizes = failures.iter().map(|failure| failure.summary.shrunk);
+        let sizes = failures.iter().filter_map(|failure| failure.summary.shrunk);
         let traced = || failures.iter().filter(|failure| failure.original_shows.len() == 1);
         let strayed = traced()
             .filter(|each| {

@@ -145,10 +145,13 @@ impl TraceArgs {
         if self.shrunk { Which::Shrunk } else { Which::Original }
     }
 
-    /// Reads the file, and starts its build.
+    /// Reads the file, and starts its build. If the shrunk schedule is asked for, the trace has one.
     pub fn open(&self) -> anyhow::Result<(Trace, Runner)> {
-        let trace = Trace::read(&self.file)?;
-        let runner = self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?;
+        let mut trace = Trace::read(&self.file)?;
+        let mut runner = self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?;
+        if self.shrunk {
+            runner.shrink_if_counted(&mut trace)?;
+        }
         Ok((trace, runner))
     }
 }

@@ -50,6 +50,11 @@ impl Args {
     /// Whether the failure in `file` also happens with the build and the parameters of another sweep.
     fn try_on(&self, file: &Path, sweep: &SweepFolder, search: Search) -> anyhow::Result<Trial> {
         let (mut stored, options) = (Trace::read(file)?, self.effort.options(&self.limits));
+        if stored.artifact().is_some_and(|artifact| artifact.is_counted) {
+            let own =
+                Build::beside(file, &stored)?.context("it was only counted, and its own build is gone")?;
+            Runner::start(&own, options.clone())?.shrink_if_counted(&mut stored)?;
+        }
         let mut trace = stored.clone();
         let subject = &sweep.record.subject;
         let build = Build::kept_in(&sweep.path, subject.build.parse()?)?;

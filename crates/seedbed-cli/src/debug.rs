@@ -55,7 +55,7 @@ enum Point {
 impl Args {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, build, .. } = &self.trace;
-        let (trace, which) = (Trace::read(file)?, self.trace.which());
+        let (mut trace, which) = (Trace::read(file)?, self.trace.which());
         if self.at.is_some() && trace.artifact().is_none() {
             return Err(BadInput(format!(
                 "there is no failure to stop at, since the run's verdict is `{}`",
@@ -65,6 +65,7 @@ impl Args {
         }
         let build = build.resolve_for(file, &trace)?;
         let mut runner = limits.start(&build)?;
+        runner.restore(&mut trace, which)?;
         let filter = self.selection.filter(&mut runner, &trace, which)?;
         let (attempt, log) = runner.recorded(&trace, which)?;
         let version = runner.version();

@@ -72,9 +72,13 @@ impl Args {
 
     /// The build beside a file comes first, since the one that the user names can be right for only one of two builds.
     fn open<'a>(&self, path: &'a Path) -> anyhow::Result<OpenFile<'a>> {
-        let trace = Trace::read(path)?;
+        let mut trace = Trace::read(path)?;
         let build = Build::beside(path, &trace)?.map_or_else(|| self.build.resolve_for(path, &trace), Ok)?;
-        Ok(OpenFile { path, runner: self.limits.start(&build)?, trace })
+        let mut runner = self.limits.start(&build)?;
+        if !self.original {
+            runner.shrink_if_counted(&mut trace)?;
+        }
+        Ok(OpenFile { path, runner, trace })
     }
 
     /// The schedules of `trace` that may be compared. Of two that agree equally long, the later is shown.

@@ -18,6 +18,7 @@ mod keep;
 mod list;
 mod log;
 mod out;
+mod polish;
 mod replay;
 mod run;
 mod shrink;

@@ -119,8 +119,14 @@ impl Args {
             Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() }).about(subject);
         let (uncalled, planned, mut has_failed_fast) = (options.uncalled.clone(), plan.len(), false);
         let stopping = jobs.clone();
-        let ended =
-            execute_until_stopped(jobs, &build, options, plan, &mut reporter, |reporter, number, judged| {
+        let ended = execute_until_stopped(
+            jobs,
+            &build,
+            options,
+            plan,
+            &folder,
+            &mut reporter,
+            |reporter, number, judged| {
                 let JudgedRun { verdict, trace, unfinished, .. } = &judged;
                 has_failed_fast |= stopping.stops_at(&judged);
                 unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
@@ -131,7 +137,8 @@ impl Args {
                     reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
                 }
                 Ok(())
-            })?;
+            },
+        )?;
         if (ended == Ended::Interrupted || has_failed_fast) && reporter.tally().totals().done() < planned {
             reporter.stop_early();
         }
@@ -161,13 +168,14 @@ enum Ended {
     Interrupted,
 }
 
-/// Like [`Jobs::execute`], but also returns on Ctrl-C or SIGTERM. Runs in progress then end with the process.
+/// Like [`Jobs::execute`], but then polishes the examples, and returns early on Ctrl-C or SIGTERM. Runs in progress then end with the process.
 #[tokio::main(flavor = "current_thread")]
 async fn execute_until_stopped(
     jobs: Jobs,
     build: &Build,
     options: Options,
     plan: Plan,
+    folder: &OutFolder,
     reporter: &mut Reporter,
     mut on_verdict: impl FnMut(&mut Reporter, u64, JudgedRun) -> anyhow::Result<()>,
 ) -> anyhow::Result<Ended> {
@@ -177,6 +185,7 @@ async fn execute_until_stopped(
     let (progress, long_runs) = std::sync::mpsc::channel();
     let options = Options { progress: Some(progress), ..options };
     let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
+    let count = jobs.count;
     let executing = thread::spawn(move || jobs.execute(&build, &options, &plan, send));
     loop {
         tokio::select! {
@@ -195,9 +204,13 @@ async fn execute_until_stopped(
     }
     let executed = executing.join().unwrap_or_else(|panic| resume_unwind(panic));
     // Ctrl-C reaches the builds too, and one's death can be heard of before the signal.
-    if executed.is_err() && tokio::time::timeout(SIGNAL_DELAY_MAX, stop).await.is_ok() {
+    if executed.is_err() && tokio::time::timeout(SIGNAL_DELAY_MAX, &mut stop).await.is_ok() {
         return Ok(Ended::Interrupted);
     }
     executed?;
-    Ok(Ended::Finished)
+    tokio::select! {
+        biased;
+        () = stop => Ok(Ended::Interrupted),
+        () = crate::polish::examples(reporter, folder, count) => Ok(Ended::Finished),
+    }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use seedbed_format::{Artifact, FailureSummary, Shrunk, Trace};
+use seedbed_format::{Artifact, Shrunk, Trace};
 use seedbed_report::{json, say, story};
 
 use crate::args::{BuildArgs, LimitArgs, positive_duration};
@@ -39,7 +39,9 @@ impl Args {
         let build = self.build.resolve_for(&self.file, &trace)?;
         let deadline = Instant::now().checked_add(self.time_limit);
         let deadline = deadline.ok_or_else(|| BadInput("--for is longer than the clock can count".into()))?;
-        let artifact = self.limits.start(&build)?.shrink_further(&trace, deadline, |smaller| {
+        let mut runner = self.limits.start(&build)?;
+        runner.shrink_if_counted(&mut trace)?;
+        let artifact = runner.shrink_further(&trace, deadline, |smaller| {
             let Shrunk { nodes, decisions } = size(smaller);
             say(&format!("Smaller: nodes {nodes}, decisions {decisions}"));
         })?;
@@ -63,5 +65,5 @@ impl Args {
 }
 
 fn size(artifact: &Artifact) -> Shrunk {
-    FailureSummary::from(artifact).shrunk
+    Shrunk { nodes: artifact.shrunk.log.nodes, decisions: artifact.shrunk.schedule.decisions() as u32 }
 }

@@ -44,13 +44,15 @@ pub struct Args {
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        let trace = Trace::read(&self.file)?;
+        let mut trace = Trace::read(&self.file)?;
         spare_input(&self.file, Some(&self.out), "--out")?;
-        let start = || anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?);
+        let start =
+            |trace: &Trace| anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, trace)?)?);
         let timelines = match &trace.evidence {
-            Evidence::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],
+            Evidence::Passed(_) => vec![self.timeline(&mut start(&trace)?, &trace, Which::Original)?],
             Evidence::Failed(_) => {
-                let mut runner = start()?;
+                let mut runner = start(&trace)?;
+                runner.shrink_if_counted(&mut trace)?;
                 let shrunk = self.timeline(&mut runner, &trace, Which::Shrunk)?;
                 vec![shrunk, self.timeline(&mut runner, &trace, Which::Original)?]
             }

@@ -46,6 +46,7 @@ fn canary(run: u64, case: &str) -> Lease {
         audited: None,
         at_once: false,
         unshared: false,
+        known: [].into(),
     }
 }
 

@@ -12,7 +12,8 @@ use crate::{
     Horizon, LogSummary, Participant, Rate, Run, Shrunk, StoredSchedule, Until,
 };
 
-/// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
+/// A failure, twice: as it was found, and shrunk. Both were replayed before this was written, unless it
+/// [was only counted](Self::is_counted).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Artifact {
     /// The decisions that the strategy made.
@@ -44,6 +45,12 @@ pub struct Artifact {
     /// Present if a user has confirmed its fix.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acceptance: Option<Acceptance>,
+    /// Whether it is a known failure that was neither replayed nor shrunk. Its shrunk schedule is then the original.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_counted: bool,
+    /// Whether shrinking stopped early to save time, so that polishing may make it smaller.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rough: bool,
 }
 
 /// A schedule, and the failure that it produces.
@@ -144,6 +151,8 @@ impl Artifact {
             exposure: None,
             rate: None,
             acceptance: None,
+            is_counted: false,
+            is_rough: false,
         }
     }
 
@@ -159,6 +168,11 @@ impl Artifact {
         let mut events = [&self.key_events[..], &self.last_events].concat();
         events.sort_by_key(|event| event.index);
         events
+    }
+
+    /// Whether its run spared it some of the shrinker's passes, or all of them.
+    pub fn is_unpolished(&self) -> bool {
+        self.is_counted || self.is_rough
     }
 
     /// The group that the failure belongs to.
@@ -201,7 +215,8 @@ impl From<&Artifact> for FailureSummary {
             is_follower: artifact.is_follower,
             former: former.clone(),
             message,
-            shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 },
+            shrunk: (!artifact.is_counted)
+                .then(|| Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 }),
         }
     }
 }

@@ -6,8 +6,8 @@ use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
 use crate::stored::clipped;
 use crate::{
-    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Run, Schedule, Script, Signature, Unheard,
-    Until, Vec1, VirtualTime,
+    Digest, EventId, Extent, Former, Label, LogSummary, Measurement, NodeId, Run, Schedule, Script,
+    Signature, Unheard, Until, Vec1, VirtualTime,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -217,6 +217,9 @@ pub struct Ending {
     /// The traffic that went nowhere, by kind.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<Unheard>,
+    /// One for each distinct failure, if it was to go on to the end. Builds before 0.4.0 have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sightings: Vec<Sighting>,
 }
 
 impl Ending {
@@ -232,6 +235,15 @@ impl Ending {
             Some(Workload::Any) | None => None,
         }
     }
+}
+
+/// Where an attempt that went on past a failure would have stopped for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The log up to the failure.
+    pub log: LogSummary,
+    /// What earlier releases called the failure, if that was something else.
+    pub former: Option<Former>,
 }
 
 /// Whether a scenario's checks may rely on the nodes and steps that it declares.

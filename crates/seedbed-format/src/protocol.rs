@@ -29,6 +29,7 @@ use crate::encoding::{Malformed, tagged};
 use crate::log::Entry;
 use crate::{Attempt, Ending, Failure, Parameter, Strategy, VirtualTime, suggest, v1};
 
+pub use crate::attempt::Sighting;
 pub use output::without_ci_commands;
 
 /// The environment variable that turns a build into a fork server. Its value is ignored.

@@ -40,6 +40,9 @@ impl Parameter {
     /// The setting, in any scenario that has no parameter of this name itself, of where nodes are until it says otherwise.
     pub const DEFAULT_PLACE: &str = "default_place";
 
+    /// The value by which a parameter leaves the choice to the seed.
+    pub const ANY: &str = "any";
+
     /// A parameter with this default.
     pub fn new(name: &str, default: impl fmt::Display) -> Self {
         Self { name: name.into(), default: default.to_string() }

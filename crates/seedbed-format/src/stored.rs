@@ -22,6 +22,11 @@ pub enum StoredSchedule {
         /// How many decisions it has.
         decisions: u64,
     },
+    /// The same, of a failure at which no attempt of the strategy has stopped. The hash of its log checks it.
+    Seeded {
+        /// How many decisions took effect, or 0 if the failure was only counted.
+        decisions: u64,
+    },
 }
 
 impl StoredSchedule {
@@ -42,7 +47,7 @@ impl StoredSchedule {
     pub fn whole(&self) -> Option<&Schedule> {
         match self {
             Self::Whole(schedule) => Some(schedule),
-            Self::Digested { .. } => None,
+            Self::Digested { .. } | Self::Seeded { .. } => None,
         }
     }
 
@@ -50,7 +55,7 @@ impl StoredSchedule {
     pub fn decisions(&self) -> u64 {
         match self {
             Self::Whole(schedule) => schedule.decisions.len() as u64,
-            Self::Digested { decisions, .. } => *decisions,
+            Self::Digested { decisions, .. } | Self::Seeded { decisions } => *decisions,
         }
     }
 
@@ -59,6 +64,7 @@ impl StoredSchedule {
         match self {
             Self::Whole(whole) => whole == schedule,
             Self::Digested { digest, .. } => *digest == schedule.digest(),
+            Self::Seeded { .. } => true,
         }
     }
 }

@@ -5,6 +5,7 @@
 //! executions, such as a date or a processor time, so two workers that finish the same run write
 //! the same bytes.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,8 +15,8 @@ use crate::encoding::compact;
 use crate::log::Executed;
 use crate::protocol::Limits;
 use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, Recipe, Reproduction,
-    Run, RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, GroupId, Recipe,
+    Reproduction, Run, RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
 };
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -47,6 +48,9 @@ pub struct Trace {
     /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
+    /// The ids that were listed as known, if the run failed. They decide which failures were only counted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub known: BTreeSet<GroupId>,
 }
 
 /// Those of a run's limits that the user set above the usual ones.
@@ -126,6 +130,7 @@ impl Trace {
             recipe: None,
             executed: None,
             has_places: false,
+            known: BTreeSet::new(),
         }
     }
 

@@ -105,8 +105,8 @@ pub struct FailureSummary {
     pub former: Option<Former>,
     /// The shrunk failure's message.
     pub message: String,
-    /// The size of the shrunk schedule.
-    pub shrunk: Shrunk,
+    /// The size of the shrunk schedule. A known failure that was only counted has none.
+    pub shrunk: Option<Shrunk>,
 }
 
 impl FailureSummary {

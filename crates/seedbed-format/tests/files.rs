@@ -128,7 +128,10 @@ fn assert_meaning(samples: [&[u8]; 4]) {
     assert!((2..log.events).contains(&log.datagrams));
 
     let summary = fail.verdict().0.failures[0].clone();
-    assert_eq!((&*summary.check, summary.shrunk), ("answered-once", Shrunk { nodes: 2, decisions: 1 }));
+    assert_eq!(
+        (&*summary.check, summary.shrunk.unwrap()),
+        ("answered-once", Shrunk { nodes: 2, decisions: 1 })
+    );
     let artifact = fail.artifact().unwrap();
     let shrunk = artifact.shrunk.schedule.whole().unwrap();
     assert_eq!(shrunk.absent, [2, 3, 4, 5].map(NodeId));

@@ -26,7 +26,7 @@ fn main() -> std::io::Result<()> {
         extent: Extent::Whole,
         coverage,
     };
-    let shrunk = Shrunk { nodes: 2, decisions: 3 };
+    let shrunk = Some(Shrunk { nodes: 2, decisions: 3 });
     let failure = FailureSummary {
         is_follower: false,
         former: None,

@@ -79,6 +79,20 @@ impl Tally {
         unjudged.chain(open).chain(ended).chain(outdated).collect()
     }
 
+    /// How many groups are not known, if any are, as a sentence.
+    pub(crate) fn distinct_failures(&self) -> Option<String> {
+        let new = self.new_and_known_groups().0;
+        let followers = new.iter().filter(|group| group.is_follower()).count();
+        let leading = counted((new.len() - followers) as u64, "distinct failure");
+        let damage = if followers > 0 {
+            format!(", and {followers} more that may be only damage")
+        } else {
+            String::new()
+        };
+        let overlap = if new.len() > 1 { " A run can have several." } else { "" };
+        (!new.is_empty()).then(|| format!("{leading}{damage}.{overlap}"))
+    }
+
     /// The work done, in one line.
     pub(crate) fn effort(&self) -> String {
         format!(
@@ -148,7 +162,11 @@ impl fmt::Display for Tally {
         }
         writeln!(f, "Work: {}\n", self.effort())?;
 
-        write_some(f, self.new_and_known_groups().0.into_iter(), write_group)?;
+        let (followers, leading): (Vec<_>, Vec<_>) =
+            self.new_and_known_groups().0.into_iter().partition(|it| it.is_follower());
+        self.distinct_failures().iter().try_for_each(|line| writeln!(f, "{line}\n"))?;
+        write_some(f, leading.into_iter(), write_group)?;
+        write_some(f, followers.into_iter(), write_follower)?;
         if self.groups.ungrouped > 0 {
             writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
         }
@@ -194,6 +212,17 @@ fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result 
     writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;
     writeln!(f, "  {}", printable(&group.smallest.command()))?;
     writeln!(f, "  group: {}\n", group.ids())
+}
+
+fn write_follower(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result {
+    writeln!(
+        f,
+        "  FAIL {} ({}); it may be only an earlier failure's damage",
+        printable(&group.title()),
+        group.size()
+    )?;
+    writeln!(f, "    {}", printable(&group.smallest.command()))?;
+    writeln!(f, "    group: {}\n", group.ids())
 }
 
 /// Writes the first few items, and says so if there are more.

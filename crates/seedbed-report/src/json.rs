@@ -72,7 +72,7 @@ struct FailureFields<'a> {
     cause: &'a str,
     circumstances: &'a [String],
     message: &'a str,
-    shrunk: Shrunk,
+    shrunk: Option<Shrunk>,
     #[serde(skip_serializing_if = "Option::is_none")]
     artifact: Option<String>,
 }
@@ -162,6 +162,8 @@ pub struct GroupLine<'a> {
     circumstances: &'a [String],
     runs: u64,
     known: bool,
+    follower: bool,
+    shrunk: Option<Shrunk>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
     run: u64,
@@ -179,6 +181,8 @@ impl<'a> GroupLine<'a> {
             circumstances: &group.signature.circumstances,
             runs: group.runs,
             known: group.known.is_some(),
+            follower: group.is_follower(),
+            shrunk: group.smallest.failure.as_ref().and_then(|failure| failure.shrunk),
             reason: group.known.as_deref(),
             run: group.smallest.number,
             artifact: group.smallest.artifact.as_deref().map(Path::to_string_lossy),

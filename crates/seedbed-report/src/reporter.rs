@@ -7,7 +7,7 @@ use crate::progress::{Progress, say};
 use crate::tally::Example;
 use crate::text::printable;
 use crate::{Audits, Saved, Status, Subject, Tally, story};
-use seedbed_format::{RunOutcome, VirtualTime};
+use seedbed_format::{GroupId, RunOutcome, Trace, VirtualTime};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -113,6 +113,11 @@ impl Reporter {
             }
         }
         if self.output.json { json::print(&VerdictLine::from(saved)) } else { Ok(()) }
+    }
+
+    /// Makes the polished failure in `file` the example of its group.
+    pub fn polished(&mut self, group: GroupId, trace: &Trace, file: &Path) {
+        self.tally.polished(group, trace, file).inspect(|warning| self.say(warning));
     }
 
     /// See [`Tally::unfinished`].

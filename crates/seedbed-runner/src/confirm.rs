@@ -5,8 +5,8 @@
 
 use seedbed_format::log::Filter;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Divergence, Ending, Evidence, Reproduction, Run, Schedule, StoredSchedule,
-    Until,
+    Artifact, Attempt, Choices, Divergence, Ending, Evidence, Failure, Reproduction, Run, Schedule,
+    StoredSchedule, Until,
 };
 
 use crate::divergence::Execution;
@@ -34,21 +34,37 @@ impl Runner {
         failed: &Ending,
         separation: Option<&mut Separation>,
     ) -> Result<Confirmed, Error> {
-        let (Some(failure), Some(recorded)) = (failed.conclusion.failure(), &failed.schedule) else {
-            return Err(Error::Unfinished("no schedule was recorded".into()));
-        };
+        let failure = failed.conclusion.failure().ok_or_else(no_schedule)?;
+        self.confirm_from(&Execution::new("the run", attempt, failed), failed, failure, separation, u64::MAX)
+    }
+
+    /// The same for the `failure` at which `execution` stops. `failed` has its decisions, and may have gone on past it.
+    pub(crate) fn confirm_from(
+        &mut self,
+        execution: &Execution,
+        failed: &Ending,
+        failure: &Failure,
+        separation: Option<&mut Separation>,
+        hasty_budget: u64,
+    ) -> Result<Confirmed, Error> {
+        let (attempt, recorded) = (&execution.attempt, failed.schedule.as_ref().ok_or_else(no_schedule)?);
         let replay = Attempt {
             survey: first_survey(failed, failure).filter(|_| separation.is_some()),
             ..replay_of(&attempt.run, recorded.clone(), attempt.until.clone())
         };
-        let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
-        let execution = Execution::new("the run", attempt, failed);
+        let mut replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
         if let Some(divergence) =
-            self.compare(&execution, &Execution::new("its replay", &replay, &replayed))?
+            self.compare(execution, &Execution::new("its replay", &replay, &replayed))?
         {
             return Ok(Confirmed::Diverged(divergence));
         }
+        let (survey, went_on) = (replayed.survey.take(), !failed.sightings.is_empty());
+        let failed = if went_on { &replayed } else { failed };
+        let recorded = failed.schedule.as_ref().ok_or_else(no_schedule)?;
         let stored = match attempt.choices {
+            Choices::Strategy if went_on => {
+                StoredSchedule::Seeded { decisions: recorded.decisions.len() as u64 }
+            }
             Choices::Strategy => StoredSchedule::original(recorded),
             // The schedule came from a search, so the seed cannot regenerate it.
             _ => StoredSchedule::Whole(recorded.clone()),
@@ -56,14 +72,16 @@ impl Runner {
         let original = Reproduction::new(stored, failed, failure).with_every_declared_step();
         let Some(separation) = separation else { return Ok(unshrunk(original, true)) };
 
-        let (effort, mut cache) =
-            (Effort { budget: self.options.shrink_budget, salt: 0 }, EndingCache::default());
+        let (effort, mut cache) = (
+            Effort { budget: self.options.shrink_budget, salt: 0, hasty_budget: Some(hasty_budget) },
+            EndingCache::default(),
+        );
         let mut try_candidate = |candidate: &Attempt| {
             let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
             self.unless_hopeless(ending)
         };
-        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps } =
-            shrink(&attempt.run, failed, replayed.survey, effort, separation, &mut try_candidate)?;
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, is_rough } =
+            shrink(&attempt.run, failed, survey, effort, separation, &mut try_candidate)?;
         if is_follower && schedule == *recorded && failed.events > TOLD_EVENTS_MAX {
             return Ok(unshrunk(original, true));
         }
@@ -89,11 +107,12 @@ impl Runner {
                     false => Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() },
                 };
                 let is_follower = is_follower || (is_too_long && comes_after_others);
-                let artifact = Artifact { original, shrunk, is_out_of_budget, is_follower, ..artifact };
+                let artifact =
+                    Artifact { original, shrunk, is_out_of_budget, is_follower, is_rough, ..artifact };
                 Ok(Confirmed::Failure(artifact.into()))
             }
             Evidence::Diverged(divergence) => Ok(Confirmed::Diverged(divergence)),
-            _ => self.confirm_unshrunk(&execution, replay),
+            _ => self.confirm_unshrunk(execution, replay),
         }
     }
 
@@ -155,6 +174,10 @@ impl Runner {
         let ending = Ending { schedule: ending.schedule.or(again.schedule), ..ending };
         Ok((ending, evidence))
     }
+}
+
+fn no_schedule() -> Error {
+    Error::Unfinished("no schedule was recorded".into())
 }
 
 /// A failure whose original schedule has been replayed, and stands for the shrunk one too.

@@ -150,10 +150,10 @@ impl Runner {
                     let theirs = side("the run with its failures", *digest);
                     let mut found =
                         theirs.divergence_from(&side("its audit, with other failures", digest_of(&again)));
-                    if found.is_none() && unshared && may_be_green(&again) {
+                    if found.is_none() && may_be_green(&again) {
                         let run = side("the run", log.hash);
                         found = self
-                            .differs_unshared(&run, Duration::MAX, true, "its audit")?
+                            .differs_unshared(&run, Duration::MAX, unshared, "its audit")?
                             .map(|found| *found);
                     }
                     (found, None)

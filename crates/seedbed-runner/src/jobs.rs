@@ -20,7 +20,7 @@ pub struct Jobs {
     /// Whether to stop at the first run that does not pass. Verdicts then come in the plan's order,
     /// so that the run found is the same on every machine.
     pub fail_fast: bool,
-    /// The failures at which `fail_fast` does not stop.
+    /// The failures that are mostly only counted, and at which `fail_fast` does not stop.
     pub known: KnownFailures,
     /// Whether to end with [`Error::Unconfirmed`] as soon as any run fails a check, and with [`Error::Unfinished`] as
     /// soon as one hangs. No failure is then replayed, shrunk or tried again, and `known` excuses none.
@@ -69,6 +69,7 @@ impl Jobs {
                 }
                 let index = next.fetch_add(1, Ordering::Relaxed);
                 let Some(run) = plan.run(index) else { return Ok(()) };
+                runner.set_known(self.known.ids_for(&run.scenario));
                 let judged = if self.stop_at_alarm {
                     // The collector cancels this try, and every other, once it has the error.
                     let judged = runner.try_run_with_alarm(&run, |alarm| {

@@ -1,15 +1,16 @@
 //! From attempts to a verdict.
 //!
 //! A run first stops at its first failure, which is [confirmed](crate::confirm) before the
-//! [later ones](crate::later_failures) are. An attempt that does not finish decides nothing, but a run in which a
-//! check has failed can no longer pass.
+//! [later ones](crate::later_failures) are. A run that has a list of known failures is expected to fail, so it goes on to its
+//! end at once. An attempt that does not finish decides nothing, but a run in which a check has failed can no longer pass.
 
 use std::time::Duration;
 
 use seedbed_format::log::Executed;
-use seedbed_format::protocol::Usage;
+use seedbed_format::protocol::{Usage, Version};
 use seedbed_format::{
-    Attempt, Choices, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
+    Attempt, Choices, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Until,
+    Verdict,
 };
 
 use crate::confirm::Confirmed;
@@ -102,7 +103,13 @@ impl Runner {
             return self.try_search(run, on_alarm);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
-        let ending = self.execute(On::First, &attempt, &mut drop)?;
+        let (whole, has_failed) = self.execute_to_the_end(&attempt)?;
+        let ending = whole.map_or_else(|| self.execute(On::First, &attempt, &mut drop), Ok)?;
+        if has_failed && ending.conclusion.failure().is_none() {
+            let alarm = FailureAlarm::of_repeat(&ending);
+            on_alarm(&alarm, Vec::new());
+            return Err(Error::Unfinished(alarm.to_string()));
+        }
         let cpu = self.usage.cpu;
         let ending = decided(ending)?;
 
@@ -113,8 +120,10 @@ impl Runner {
                 Some(divergence) => Evidence::Diverged(divergence),
                 None => Evidence::Passed((&ending).into()),
             },
-            Some(failure) => {
-                let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
+            Some(last) => {
+                let first = ending.conclusion.earlier_failures().first().unwrap_or(last);
+                let log_hash = ending.sightings.first().map_or(ending.log_hash, |first| first.log.hash);
+                let alarm = FailureAlarm { check: Some(first.check.clone()), log_hash };
                 on_alarm(&alarm, Vec::new());
                 self.has_differed = false;
                 let confirmed = self.confirm_all(&attempt, ending, |later| on_alarm(&alarm, later));
@@ -131,6 +140,22 @@ impl Runner {
             }
         };
         Ok(self.judged(self.trace(run, evidence), ending, cpu))
+    }
+
+    /// If there are known failures, executes `attempt` past them, and says whether a check failed. It gives no ending if
+    /// it did not finish behind its failures, or if its build does not say where they were.
+    fn execute_to_the_end(&mut self, attempt: &Attempt) -> Result<(Option<Ending>, bool), Error> {
+        if self.known.is_empty() || self.version() == Version::First {
+            return Ok((None, false));
+        }
+        self.sent_failures.clear();
+        let ending = self.execute(On::First, &Attempt { until: Until::End, ..attempt.clone() }, &mut drop);
+        let has_failed = !self.sent_failures.is_empty();
+        match ending {
+            Ok(ending) => Ok((Some(ending).filter(|it| !has_failed || !it.sightings.is_empty()), has_failed)),
+            Err(Error::Unfinished(_)) if has_failed => Ok((None, true)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Repeats an attempt if it has used the processor's entropy or the kernel withholds a guard, and says how the logs
@@ -178,29 +203,43 @@ impl Runner {
         Trace { limits, recipe, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
-    /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones.
+    /// Confirms or counts the failures of `attempt`'s run. `failed` ended at the first of them, or else at the run's end.
     fn confirm_all(
         &mut self,
         attempt: &Attempt,
         failed: Ending,
         on_later: impl FnOnce(Vec<LaterFailure>),
     ) -> Result<JudgedRun, Error> {
-        self.extend_time_limit(&attempt.run.scenario);
-        let continuation = failed.could_go_on.then(|| self.go_on(&attempt.run)).transpose()?;
+        let run = &attempt.run;
+        self.extend_time_limit(&run.scenario);
+        let (stopped, continuation) = match failed.sightings.is_empty() {
+            false => (None, Some(Continuation::of_whole(run, failed))),
+            true if failed.could_go_on => (Some(failed), Some(self.go_on(run)?)),
+            true => (Some(failed), None),
+        };
         if let Some(later) = continuation.as_ref().map(Continuation::later).filter(|later| !later.is_empty())
         {
             on_later(later);
         }
         let cpu = self.usage.cpu;
-        self.extend_time_limit(&attempt.run.scenario);
-        let first = self.confirm(attempt, &failed, Some(&mut Separation::default()))?;
-        let (evidence, extent) = match (first, &continuation) {
-            (Confirmed::Diverged(divergence), _) => (Evidence::Diverged(divergence), Extent::Unknown),
-            (Confirmed::Failure(first), None) => (Evidence::failed(*first), extent_of(&failed)),
-            (Confirmed::Failure(first), Some(continuation)) => self.confirm_later(*first, continuation)?,
+        self.extend_time_limit(&run.scenario);
+        let budget = self.leading_budget(continuation.as_ref());
+        let first =
+            stopped.as_ref().and_then(|it| Some((it, it.conclusion.failure()?))).map(|(ending, failure)| {
+                let execution = Execution::new("the run", attempt, ending);
+                self.confirm_from(&execution, ending, failure, Some(&mut Separation::default()), budget)
+            });
+        let (evidence, extent) = match (first.transpose()?, &continuation) {
+            (Some(Confirmed::Diverged(divergence)), _) => (Evidence::Diverged(divergence), Extent::Unknown),
+            (Some(Confirmed::Failure(first)), None) => {
+                (Evidence::failed(*first), stopped.as_ref().map(extent_of).unwrap_or_default())
+            }
+            (Some(Confirmed::Failure(first)), Some(rest)) => self.confirm_rest(Some(*first), rest)?,
+            (None, all) => self.confirm_rest(None, all.as_ref().expect("it did not stop, so it went on"))?,
         };
         let executed = continuation.as_ref().map_or(Some(Executed::ToFirstFailure), Continuation::executed);
-        let furthest = continuation.and_then(|each| each.ending.ok()).unwrap_or(failed);
-        Ok(self.judged(Trace { extent, executed, ..self.trace(&attempt.run, evidence) }, furthest, cpu))
+        let furthest = continuation.and_then(|each| each.ending.ok()).or(stopped).expect("one of them ended");
+        let known = self.known.clone();
+        Ok(self.judged(Trace { extent, executed, known, ..self.trace(run, evidence) }, furthest, cpu))
     }
 }

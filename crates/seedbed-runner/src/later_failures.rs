@@ -1,33 +1,29 @@
 //! Seeing behind a run's first failure, so that a common bug does not hide a rare one.
 //!
-//! A run that has failed is executed once more, and this time goes on past its failures. Every later one is replayed and
-//! reported. A few are chosen to be shrunk like the first. The choice follows the run's seed, so it depends on no other
-//! run, and over a sweep every kind of failure gets its turn.
+//! A run that has failed goes on past its failures. Each is then replayed and shrunk, unless it is a known one that is
+//! [only counted](crate::counting).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fastrand::Rng;
 use seedbed_format::log::Executed;
 use seedbed_format::{
-    Artifact, Attempt, Checkpoint, Choices, Conclusion, Ending, Evidence, Extent, Failure, Run, Until, Vec1,
+    Artifact, Attempt, Checkpoint, Choices, Conclusion, Ending, Evidence, Extent, Failure, Run,
+    StoredSchedule, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
+use crate::counting::{self, Treatment};
 use crate::dispute::digest_of;
 use crate::divergence::Execution;
 use crate::runner::On;
 use crate::shrink::Separation;
 use crate::{Error, LaterFailure, Runner};
 
-/// How many of a run's later failures are shrunk, at most.
-const CHOSEN_MAX: usize = 3;
-/// Their replays may have this many events in all, even if the run is shorter.
-const REPLAY_BUDGET_MIN: u64 = 100_000;
-/// They share this fraction of one failure's budget, until each is free of the failures that came before it.
-const SEPARATION_DIVISOR: u64 = 8;
-/// One run in this many, and any that has few later failures, goes on shrinking those that need many nodes.
-const THOROUGH_EVERY: u32 = 16;
+/// Each failure that is not known gets this fraction of the whole budget, and a known one half of that.
+const BUDGET_DIVISOR: u64 = 8;
+/// The first that is not known gets a third, or this many times the events of its run, if that is more. Where runs are cheap, a stubborn
+/// failure must not keep the next from being found.
+const LEADING_RUNS: u64 = 8;
 
 /// What an attempt found when it went on past its failures.
 pub(crate) struct Continuation {
@@ -39,6 +35,13 @@ pub(crate) struct Continuation {
 }
 
 impl Continuation {
+    /// That of a run whose first attempt went on to this end.
+    pub(crate) fn of_whole(run: &Run, whole: Ending) -> Self {
+        let conclusion = &whole.conclusion;
+        let failures = conclusion.earlier_failures().iter().chain(conclusion.failure()).cloned().collect();
+        Self { attempt: to_the_end(run), ending: Ok(whole), failures }
+    }
+
     /// The failures after the first.
     pub(crate) fn later(&self) -> Vec<LaterFailure> {
         LaterFailure::each_of(&self.failures).into_iter().skip(1).collect()
@@ -54,51 +57,37 @@ impl Continuation {
         self.ending.as_ref().map_or_else(|why| Extent::CutShort(why.clone()), extent_of)
     }
 
-    /// The positions of the later failures, in the order in which they are to be shrunk.
-    ///
-    /// A failure that fills this run will be in many others too, so one that happened seldom is likelier to come first.
-    /// And since one bug often has several signatures, the failures of one check share that check's chance.
-    fn by_priority(&self) -> Vec<usize> {
-        let instances = self.ending.as_ref().map_or(&[][..], |ending| &ending.instances);
-        let mut rng = Rng::with_seed(self.attempt.run.seed);
-        let mut positions: Vec<_> = (1..self.failures.len()).collect();
-        positions.sort_by_cached_key(|&position| {
-            let repeats = instances.get(position).map_or(1, |count| count.isqrt());
-            let alike =
-                self.failures.iter().filter(|other| other.check == self.failures[position].check).count();
-            u64::from(rng.u32(..)) * repeats * alike as u64
-        });
-        positions
-    }
-
-    /// Whether there are so few later failures that none has to give way to another.
-    fn has_few(&self) -> bool {
-        self.failures.len() <= CHOSEN_MAX
-    }
-
-    fn is_thorough(&self) -> bool {
-        self.has_few() || Rng::with_seed(!self.attempt.run.seed).u32(..THOROUGH_EVERY) == 0
-    }
-
     /// The hash of the log up to one of the failures.
     fn checkpoint(&self, position: usize) -> Option<&Checkpoint> {
         self.ending.as_ref().ok()?.failure_checkpoints.get(position)
     }
 }
 
+fn to_the_end(run: &Run) -> Attempt {
+    Attempt { until: Until::End, ..Attempt::new(run.clone(), Choices::Strategy) }
+}
+
 impl Runner {
     /// Executes a run that has failed, and goes on for as long as it can.
     pub(crate) fn go_on(&mut self, run: &Run) -> Result<Continuation, Error> {
-        let attempt = Attempt { until: Until::End, ..Attempt::new(run.clone(), Choices::Strategy) };
+        let attempt = to_the_end(run);
         let ending = self.execute(On::First, &attempt, &mut drop);
         let ending = self.or_why_hopeless(ending)?;
         Ok(Continuation { attempt, ending, failures: std::mem::take(&mut self.sent_failures) })
     }
 
-    /// Adds to the artifact of a run's first failure those of all its later ones, and says how far the run was judged.
-    pub(crate) fn confirm_later(
+    /// The budget in haste of a run's first failure that is not known.
+    pub(crate) fn leading_budget(&self, continuation: Option<&Continuation>) -> u64 {
+        let whole = continuation.and_then(|continuation| continuation.ending.as_ref().ok());
+        whole.map_or(u64::MAX, |whole| {
+            (LEADING_RUNS * whole.events).max(self.options.shrink_budget / 3)
+        })
+    }
+
+    /// Makes the artifacts of a run's failures, apart from the `first` if that is given, and says how far the run was judged.
+    pub(crate) fn confirm_rest(
         &mut self,
-        first: Artifact,
+        first: Option<Artifact>,
         continuation: &Continuation,
     ) -> Result<(Evidence, Extent), Error> {
         // No replay covers what comes after the last failure, and a list of known failures may make this run green.
@@ -107,36 +96,50 @@ impl Runner {
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
-        if let Some(whole) = continuation.ending.as_ref().ok().filter(|whole| may_be_green(whole))
+        let mut extent = continuation.extent();
+        if let Some(first) = &first
+            && continuation
+                .failures
+                .first()
+                .is_none_or(|again| again.location != first.original.failure.location)
+        {
+            extent = Extent::CutShort("it did not fail in the same way when it was repeated".into());
+        }
+        let mut artifacts = Vec::from_iter(first);
+        let (seed, whole) = (continuation.attempt.run.seed, continuation.ending.as_ref());
+        let mut treatments =
+            whole.map(|whole| counting::treatments(&self.known, seed, whole)).unwrap_or_default();
+        treatments.resize_with(continuation.failures.len(), || Treatment::Shrink);
+        let leading = treatments.iter().position(|treatment| matches!(treatment, Treatment::Shrink));
+        // A run with known failures only is repeated as often as a pass is.
+        if leading.is_some()
+            && let Some(whole) = whole.ok().filter(|whole| may_be_green(whole))
             && let run = Execution::new("the run", &continuation.attempt, whole)
             // Only its events say whether it is short, so that every try and every machine decides alike.
             && let Some(divergence) = self.differs_unshared(&run, Duration::MAX, false, "its repeat")?
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
-        // The chosen failures may together be as long as the run, so any one fits.
-        let mut replay_budget =
-            continuation.ending.as_ref().map_or(0, |ending| ending.events).max(REPLAY_BUDGET_MIN);
-        let mut separation = Separation {
-            budget: self.options.shrink_budget / SEPARATION_DIVISOR,
-            is_thorough: continuation.is_thorough(),
-            shrinks_followers: false,
-        };
-        let (mut confirmed, mut chosen, mut extent) = (BTreeMap::new(), 0, continuation.extent());
-        if continuation.failures.first().is_none_or(|again| again.location != first.original.failure.location)
-        {
-            extent = Extent::CutShort("it did not fail in the same way when it was repeated".into());
-        }
-        for position in continuation.by_priority() {
-            let events = continuation.checkpoint(position).map_or(0, |checkpoint| checkpoint.events);
-            let is_chosen = continuation.has_few()
-                || (chosen < CHOSEN_MAX && events <= replay_budget && separation.budget > 0);
-            if is_chosen {
-                (chosen, replay_budget) = (chosen + 1, replay_budget.saturating_sub(events));
-            }
-            let result = self.confirm_one(continuation, position, is_chosen.then_some(&mut separation));
-            match self.or_why_hopeless(result)? {
-                Ok(Confirmed::Failure(artifact)) => _ = confirmed.insert(position, *artifact),
+        for (position, treatment) in treatments.into_iter().enumerate().skip(artifacts.len()) {
+            let share = self.options.shrink_budget / BUDGET_DIVISOR;
+            let (is_new, budget) = match treatment {
+                Treatment::Count(artifact) => {
+                    artifacts.push(*artifact);
+                    continue;
+                }
+                Treatment::Separate => (false, share / 2),
+                Treatment::Shrink if Some(position) == leading => {
+                    (true, self.leading_budget(Some(continuation)))
+                }
+                Treatment::Shrink => (true, share),
+            };
+            let separation =
+                &mut Separation { budget: share, is_thorough: is_new, shrinks_followers: is_new };
+            let result = self.confirm_one(continuation, position, separation, budget);
+            // A verdict's hash is that of its first failure, so it cannot do without that one.
+            let result = if position == 0 { Ok(result?) } else { self.or_why_hopeless(result)? };
+            match result {
+                Ok(Confirmed::Failure(artifact)) => artifacts.push(*artifact),
                 Ok(Confirmed::Diverged(divergence)) => {
                     return Ok((Evidence::Diverged(divergence), Extent::Unknown));
                 }
@@ -148,37 +151,53 @@ impl Runner {
                 }
             }
         }
-        let mut artifacts = Vec1::new(first);
-        artifacts.extend(confirmed.into_values());
-        Ok((Evidence::Failed(artifacts), extent))
+        Ok((Evidence::Failed(Vec1::try_from_vec(artifacts).expect("the first failure is there")), extent))
     }
 
-    /// Confirms one of the later failures, and shrinks it if it is given a `separation`.
+    /// Replays and shrinks one of the failures.
     ///
     /// The run is executed again up to that failure, to record its schedule. A part of the whole run's schedule would
-    /// not do: a strategy amends decisions that it has made, so the seed could not regenerate that part.
+    /// not do: a strategy amends decisions that it has made, so the seed could not regenerate that part. But one that is
+    /// too long to store need not be recorded.
     fn confirm_one(
         &mut self,
         continuation: &Continuation,
         position: usize,
-        separation: Option<&mut Separation>,
+        separation: &mut Separation,
+        budget: u64,
     ) -> Result<Confirmed, Error> {
-        let until = Until::Failure(continuation.failures[position].signature());
-        let attempt = Attempt { until, ..continuation.attempt.clone() };
+        let failure = &continuation.failures[position];
+        let attempt =
+            Attempt { until: Until::reaching(failure, position > 0), ..continuation.attempt.clone() };
+        let whole = continuation.ending.as_ref().ok();
+        let sighting = whole.and_then(|whole| whole.sightings.get(position));
+        let sighted = sighting.map(|sighting| Execution::new("the run", &attempt, sighting.log.clone()));
+        if let (Some(whole @ Ending { schedule: Some(schedule), .. }), Some(run)) = (whole, &sighted)
+            && schedule.bytes() as u64 * run.log.events / whole.events
+                > StoredSchedule::ORIGINAL_BYTES_MAX as u64
+        {
+            return self.confirm_from(run, whole, failure, Some(separation), budget);
+        }
         let ending = self.attempt(&attempt, drop)?;
-        if let Ok(whole) = &continuation.ending
-            && ending.failure_checkpoints.last() != continuation.checkpoint(position)
-            && let Some(divergence) = self.compare(
-                &Execution::new("the run", &continuation.attempt, whole),
-                &Execution::new("its repeat", &attempt, &ending),
-            )?
+        // An earlier release's build gives only a checkpoint.
+        let differing =
+            whole.filter(|_| ending.failure_checkpoints.last() != continuation.checkpoint(position));
+        if let Some(run) =
+            sighted.or(differing.map(|whole| Execution::new("the run", &continuation.attempt, whole)))
+            && let Some(divergence) = self.compare(&run, &Execution::new("its repeat", &attempt, &ending))?
         {
             return Ok(Confirmed::Diverged(divergence));
         }
         if !ending.has_reached(&attempt.until) {
             return Err(Error::Unfinished("it did not fail when it was repeated".into()));
         }
-        self.confirm(&attempt, &ending, separation)
+        self.confirm_from(
+            &Execution::new("the run", &attempt, &ending),
+            &ending,
+            failure,
+            Some(separation),
+            budget,
+        )
     }
 }
 

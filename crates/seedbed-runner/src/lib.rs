@@ -20,6 +20,7 @@
 mod build;
 mod cargo;
 mod confirm;
+mod counting;
 mod dispute;
 mod divergence;
 mod ending_cache;

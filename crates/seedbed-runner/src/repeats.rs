@@ -1,6 +1,6 @@
 //! Executing some of a plan's passes twice, to compare their event logs.
 //!
-//! A pass proves little if its run is not deterministic. A failure needs no such check, since it is always replayed.
+//! A pass proves little if its run is not deterministic. Nor does a run with known failures only, which is treated alike.
 //! Every try [repeats a pass that is suspect](Runner::repeat_if_suspect), wherever it executes, and these are a sample of the rest.
 //! A short pass is repeated with sharing off, which also shows that sharing hid nothing in it.
 
@@ -8,8 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOutcome, Verdict};
+use seedbed_format::log::Executed;
+use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOutcome, Until, Verdict};
 
+use crate::counting::is_listed;
 use crate::divergence::Execution;
 use crate::runner::On;
 use crate::unshared::{SHORT_EVENTS, is_short};
@@ -105,12 +107,26 @@ impl Runner {
         self.compare(&first, &second)
     }
 
+    /// The attempt of a run that passed, or that went on to its end past failures that are all known.
+    fn green_execution(&self, JudgedRun { trace, verdict, .. }: &JudgedRun) -> Option<Execution> {
+        let is_known = |failure| is_listed(&self.known, failure);
+        let (until, log) = match (&trace.evidence, &trace.executed) {
+            (Evidence::Passed(log), _) => (Until::FirstFailure, log),
+            (Evidence::Failed(_), Some(Executed::Continued { log, .. }))
+                if verdict.shortfall().is_none() && verdict.failures.iter().all(is_known) =>
+            {
+                (Until::End, log)
+            }
+            _ => return None,
+        };
+        let attempt = Attempt { until, ..Attempt::new(trace.run.clone(), Choices::Strategy) };
+        Some(Execution::new("the run", &attempt, log.clone()))
+    }
+
     /// Repeats a pass with sharing off if it is short or `even_if_long`, as an [audit](Self::audit) does. This is for an
     /// audit that has executed the run anew.
     pub fn check_unshared(&mut self, judged: JudgedRun, even_if_long: bool) -> Result<JudgedRun, Error> {
-        let Evidence::Passed(log) = &judged.trace.evidence else { return Ok(judged) };
-        let run = &judged.trace.run;
-        let pass = Execution::new("the run", &Attempt::new(run.clone(), Choices::Strategy), log.clone());
+        let (Some(pass), run) = (self.green_execution(&judged), &judged.trace.run) else { return Ok(judged) };
         Ok(match self.differs_unshared(&pass, judged.verdict.cpu, even_if_long, "its audit")? {
             Some(divergence) => self.trace(run, Evidence::Diverged(divergence)).into(),
             None => judged,
@@ -124,10 +140,10 @@ impl Runner {
         judged: JudgedRun,
         mut repeat: Option<Ending>,
     ) -> Result<JudgedRun, Error> {
-        let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == RunOutcome::Pass) else {
-            return Ok(judged);
-        };
-        let attempt = Attempt::new(judged.trace.run.clone(), Choices::Strategy);
+        let Some(first) = self.green_execution(&judged) else { return Ok(judged) };
+        let (attempt, log) = (first.attempt.clone(), &first.log);
+        // One that is given stopped at the first failure.
+        repeat = repeat.filter(|_| judged.verdict.outcome == RunOutcome::Pass);
         // A repeat that is given had sharing on, which is enough only if it differs.
         let is_unshared = is_short(judged.verdict.cpu, log)
             && repeat.as_ref().is_none_or(|given| given.log_hash == log.hash);
@@ -144,7 +160,6 @@ impl Runner {
             }
         }
         let unfinished = [&judged.unfinished[..], &tries.reasons].concat();
-        let first = Execution::new("the run", &attempt, log.clone());
         let second = repeat.map(|repeat| Execution::new("its repeat", &attempt, &repeat));
         let evidence = match second.map(|second| if is_unshared { self.unshared(second) } else { second }) {
             Some(second) => match self.compare(&first, &second) {

@@ -71,6 +71,9 @@ impl Runner {
 
     /// Puts one of a failure's schedules in place of its digest, so that other builds can use it.
     pub fn restore(&mut self, trace: &mut Trace, which: Which) -> Result<(), Error> {
+        if which == Which::Shrunk {
+            self.shrink_if_counted(trace)?;
+        }
         let Some(of) = trace.digested(which) else { return Ok(()) };
         let schedule = self.schedule(trace, of)?;
         if let Some(artifact) = trace.artifact_mut() {

@@ -4,6 +4,7 @@
 //! as its addresses where the kernel randomises them, so a repeat there would prove little. Every
 //! attempt that checks another therefore goes to the second server, which starts when first needed.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::num::NonZeroUsize;
 use std::sync::mpsc::Sender;
@@ -14,7 +15,7 @@ use seedbed_format::protocol::{
     Guard, Hello, Limits, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
 };
 use seedbed_format::{
-    Attempt, Conclusion, Ending, Failure, Parameter, RaisedLimits, Run, Strategy, Trace, VirtualTime,
+    Attempt, Conclusion, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace, VirtualTime,
 };
 
 use crate::interruption::Progress;
@@ -111,6 +112,8 @@ pub struct Runner {
     pub(crate) was_interrupted: bool,
     /// Whether two attempts have differed since this was last reset.
     pub(crate) has_differed: bool,
+    /// The ids that are listed as known.
+    pub(crate) known: BTreeSet<GroupId>,
 }
 
 impl Runner {
@@ -132,7 +135,13 @@ impl Runner {
             sent_failures: Vec::new(),
             was_interrupted: false,
             has_differed: false,
+            known: BTreeSet::new(),
         })
+    }
+
+    /// Gives the following runs the ids that are listed as known. Failures that have one are mostly only counted.
+    pub fn set_known(&mut self, known: BTreeSet<GroupId>) {
+        self.known = known;
     }
 
     /// The build's scenarios, sorted by name.
@@ -173,10 +182,19 @@ impl Runner {
         self.hello.has_places
     }
 
-    /// A stored run as this build must be given it, for its nodes to have the addresses that they had.
+    /// A stored run as this build must be given it, for its nodes to have the addresses that they had. A parameter that
+    /// the seed now draws keeps the default that it had.
     pub(crate) fn run_of(&self, trace: &Trace) -> Run {
         const LOOPBACK: &str = "loopback";
         let (mut run, name) = (trace.run.clone(), Parameter::DEFAULT_PLACE);
+        let now = self.defaults(&run).unwrap_or_default();
+        let mut former = trace
+            .artifact()
+            .and_then(|it| it.exposure.as_ref())
+            .map(|it| it.defaults.clone())
+            .unwrap_or_default();
+        former.retain(|name, was| now.get(name).is_some_and(|is| is == Parameter::ANY && is != was));
+        run.parameters.extend(former);
         if self.scenario(&run.scenario).is_ok_and(|listing| listing.declares(name)) {
             return run;
         }

@@ -5,9 +5,9 @@
 
 use std::time::Instant;
 
-use seedbed_format::{Artifact, Attempt, Ending, Evidence, Reproduction, StoredSchedule, Trace};
+use seedbed_format::{Artifact, Attempt, Choices, Ending, Evidence, Reproduction, StoredSchedule, Trace};
 
-use crate::confirm::replay_of;
+use crate::confirm::{Confirmed, replay_of};
 use crate::dispute::expect_log;
 use crate::replay::only_failures;
 use crate::runner::On;
@@ -16,10 +16,45 @@ use crate::{Error, Runner};
 
 /// Shrinking ends early after this many rounds in a row that had budget to spare and gained nothing.
 const FRUITLESS_ROUNDS_MAX: u32 = 3;
+/// Polishing a small schedule may take this fraction of one failure's budget. Any other gets half.
+const POLISHING_DIVISOR: u64 = 16;
 
 impl Runner {
+    /// Replays and shrinks the first failure of `trace`, if it was only counted. The result is the same on any machine.
+    pub fn shrink_if_counted(&mut self, trace: &mut Trace) -> Result<(), Error> {
+        let Some(Artifact { original, is_counted: true, .. }) = trace.artifact() else { return Ok(()) };
+        self.adopt(trace)?;
+        let attempt = original.attempt(&trace.run, Choices::Strategy);
+        let failed = self.attempt(&attempt, drop)?;
+        expect_log(original.log.hash, failed.log_hash)?;
+        match self.confirm(&attempt, &failed, Some(&mut thorough(self.options.shrink_budget)))? {
+            Confirmed::Failure(shrunk) => *trace.artifact_mut().expect("it has a failure") = *shrunk,
+            Confirmed::Diverged(both) => expect_log(both.first.log.hash, both.second.log.hash)?,
+        }
+        Ok(())
+    }
+
+    /// A trace of the first failure of `trace` alone, with all the passes that its run spared it.
+    pub fn polish(&mut self, trace: &Trace) -> Result<Trace, Error> {
+        let mut trace = trace.of_failure(0).ok_or_else(|| only_failures(trace, "a schedule to polish"))?;
+        self.shrink_if_counted(&mut trace)?;
+        let mut best = trace.artifacts()[0].clone();
+        if std::mem::take(&mut best.is_rough) {
+            self.adopt(&trace)?;
+            let budget =
+                self.options.shrink_budget / if best.is_out_of_budget { 2 } else { POLISHING_DIVISOR };
+            let effort = Effort { budget, salt: 1, hasty_budget: None };
+            if let (Some(found), is_out_of_budget) = self.shrink_once(&trace, &best.shrunk, effort, None)?
+                && size(&found.shrunk) <= size(&best.shrunk)
+            {
+                best = Artifact { original: best.original, is_out_of_budget, ..found };
+            }
+        }
+        Ok(trace.with_evidence(Evidence::failed(best)))
+    }
+
     /// The first artifact of `trace`, with the smallest schedule that can be found by `deadline`. The original stays.
-    /// `on_gain` is told of each smaller one.
+    /// `on_gain` is told of each smaller one. A failure that was only counted needs [shrinking](Self::shrink_if_counted) first.
     pub fn shrink_further(
         &mut self,
         trace: &Trace,
@@ -28,10 +63,12 @@ impl Runner {
     ) -> Result<Artifact, Error> {
         let mut best = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to shrink"))?.clone();
         self.adopt(trace)?;
-        let (mut effort, mut fruitless) = (Effort { budget: self.options.shrink_budget, salt: 0 }, 0);
+        let (mut effort, mut fruitless) =
+            (Effort { budget: self.options.shrink_budget, salt: 0, hasty_budget: None }, 0);
         while Instant::now() < deadline && fruitless < FRUITLESS_ROUNDS_MAX {
-            effort = Effort { budget: effort.budget.saturating_mul(2), salt: effort.salt + 1 };
-            let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, deadline)?;
+            effort = Effort { budget: effort.budget.saturating_mul(2), salt: effort.salt + 1, ..effort };
+            let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, Some(deadline))?;
+            best.is_rough = false;
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
                 Some(Artifact { shrunk, last_events, key_events, exposure, is_follower, .. }) => {
@@ -53,22 +90,21 @@ impl Runner {
         trace: &Trace,
         start: &Reproduction,
         effort: Effort,
-        deadline: Instant,
+        deadline: Option<Instant>,
     ) -> Result<(Option<Artifact>, bool), Error> {
         let failed = self.replay_with_survey(trace, start)?;
         // An attempt that gives no ending is charged most of the budget, so the round ends soon after the deadline.
         let mut try_candidate = |candidate: &Attempt| {
-            if Instant::now() >= deadline {
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(None);
             }
             let ending = self.execute(On::First, candidate, &mut drop);
             self.unless_hopeless(ending)
         };
-        let separation =
-            &mut Separation { budget: effort.budget, is_thorough: true, shrinks_followers: true };
+        let separation = &mut thorough(effort.budget);
         let shrunk =
             shrink(&trace.run, &failed, failed.survey.clone(), effort, separation, &mut try_candidate)?;
-        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps } = shrunk;
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, .. } = shrunk;
         if schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX {
             return Ok((None, is_out_of_budget));
         }
@@ -94,6 +130,10 @@ impl Runner {
             survey => self.attempt(&Attempt { survey, ..replay }, drop),
         }
     }
+}
+
+fn thorough(budget: u64) -> Separation {
+    Separation { budget, is_thorough: true, shrinks_followers: true }
 }
 
 /// Like the shrinker, this counts a node as four decisions. A failure that comes after others is larger than any that does not.

@@ -71,9 +71,8 @@ impl LogHash {
         Checkpoint { events: self.entries, hash }
     }
 
-    pub fn finish(&mut self) -> (Digest, Vec<Checkpoint>) {
-        self.hasher.update(self.block.as_flattened());
-        self.block.clear();
-        (self.hasher.finalize().into(), std::mem::take(&mut self.checkpoints))
+    /// The hash of the log if it ends here, and its checkpoints.
+    pub fn finish(&self) -> (Digest, Vec<Checkpoint>) {
+        (self.hasher.clone().update(self.block.as_flattened()).finalize().into(), self.checkpoints.clone())
     }
 }

@@ -143,6 +143,10 @@ impl<'a> Following<'a> {
                 Err(_) => {}
             }
         }
+        // Following a sweep must not execute a build that someone else submitted.
+        if let Some(Files { folder, local_build: Some(_), .. }) = &self.files {
+            crate::polish::examples(reporter, folder, std::thread::available_parallelism()?).await;
+        }
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Known failures, in suites, in `seedbed run` and in `cargo test`.
 
+mod counted;
 mod evidence;
 mod needs;
 mod sites;
@@ -20,11 +21,11 @@ fn listing(said: &Said, more: &str) -> String {
     said.all("group").into_iter().map(table).collect()
 }
 
-fn checksums(said: &Said) -> Vec<String> {
-    let mut checksums =
-        Vec::from_iter(said.all("verdict").iter().map(|verdict| verdict["checksum"].to_string()));
-    checksums.sort();
-    checksums
+/// One field of each verdict, in the order of the runs.
+fn each(said: &Said, field: &str) -> Vec<serde_json::Value> {
+    let mut verdicts = said.all("verdict");
+    verdicts.sort_by_key(|verdict| verdict["run"].as_u64());
+    verdicts.into_iter().map(|mut verdict| verdict[field].take()).collect()
 }
 
 #[test]
@@ -38,7 +39,11 @@ fn a_suite_is_green_with_its_known_failures_and_its_verdicts_are_unchanged() {
     let unseen = format!("[[known]]\ngroup = '{UNSEEN}'\nreason = 'long gone'");
     let green = sweep(&format!("{RUNS}{}{unseen}", listing(&red, ""))).exits(0);
     let green = green.says("KNOWN").says(&format!("no run had the known failure {UNSEEN} (long gone)"));
-    assert_eq!(checksums(&red), checksums(&green));
+    for field in ["outcome", "log_hash", "check", "datagrams"] {
+        assert_eq!(each(&red, field), each(&green, field));
+    }
+    let local = project.run("polls --strategy dense --seeds 12 --known suite.toml");
+    assert_eq!(each(&local, "checksum"), each(&green, "checksum"));
     let summary = green.last("summary");
     assert_eq!([&summary["fail"], &summary["known"]], [&red.last("summary")["fail"]; 2]);
     assert_eq!(summary["unmatched_known"][0], UNSEEN);
@@ -101,7 +106,10 @@ fn cargo_test_goes_on_past_known_failures_and_reports_idle_entries() {
         fs::write(&list, text).unwrap();
         project.test_at("", "pollers::polls")
     };
-    let (known, runs) = (listing(&seen, "scenario = 'polls'"), seen.all("group")[0]["runs"].clone());
+    let known = listing(&seen, "scenario = 'polls'");
+    fs::write(&list, &known).unwrap();
+    let counted = project.run(&format!("polls --strategy dense --seeds 0..30 --known {}", list.display()));
+    let runs = &counted.all("group")[0]["runs"];
     test(&known).exits(0).says("in the kept regression").says(&format!("({runs} runs): next <week>"));
     let idle = format!("{known}[[known]]\ngroup = '{UNSEEN}'\nreason = 'gone'\nscenario = ");
     test(&format!("{idle}'polls'")).exits(0).says(&format!("no run had the known failure {UNSEEN}"));

@@ -74,7 +74,7 @@ fn a_shrink_that_stalls_still_gives_a_small_artifact() {
     let mut runner = Runner::start(&build, Options { shrink_budget: 0, ..Options::default() }).unwrap();
     let stalled = runner.run(&run).unwrap();
 
-    assert_eq!(stalled.verdict.failures[0].clone().shrunk.decisions, 20_000);
+    assert_eq!(stalled.verdict.failures[0].shrunk.unwrap().decisions, 20_000);
     assert!(stalled.file.len() < 128 << 10);
     fs::write(project.path("target/seedbed/stalled"), stalled.file).unwrap();
     every_command_works(&project, "target/seedbed/stalled", Which::Shrunk, 20_000);

@@ -6,11 +6,12 @@
 //! of them, in the session that carried it.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Digest, Run, RunOutcome, Verdict};
+use seedbed_format::{Digest, GroupId, Run, RunOutcome, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -349,6 +350,9 @@ pub struct Lease {
     /// Whether an audit also repeats its run with sharing off however long it is, as it always does a short pass.
     #[serde(default)]
     pub unshared: bool,
+    /// The ids that the sweep lists as known in the run's scenario.
+    #[serde(default)]
+    pub known: BTreeSet<GroupId>,
 }
 
 /// What an audit must do once its run has a verdict.

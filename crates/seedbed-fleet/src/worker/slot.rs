@@ -140,6 +140,7 @@ fn execute(
             Some(started) => started,
             None => Started::new(task, wrapper)?,
         };
+        started.runner.set_known(task.lease.known.clone());
         let result = match &task.lease.audited {
             Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, task.lease.unshared, alarm),
             Some(AuditStage::Dispute(dispute)) => {

@@ -1,8 +1,9 @@
 //! Lists of known failures: the `[[known]]` tables of a suite, or of a file that has only those.
 //!
-//! A list decides how failures are shown and whether they turn a result red. No run ever sees it, so it cannot change a
-//! verdict or a file.
+//! A list decides how failures are shown and whether they turn a result red. Its ids are an input of each run, and
+//! decide which failures are shrunk. They never change its outcome or its log.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,11 @@ impl KnownFailures {
     #[must_use]
     pub fn of_scenario(&self, scenario: &str) -> Self {
         Self(self.0.iter().filter(|entry| entry.applies_to(scenario)).cloned().collect())
+    }
+
+    /// The ids that are listed for one scenario.
+    pub fn ids_for(&self, scenario: &str) -> BTreeSet<GroupId> {
+        self.0.iter().filter(|entry| entry.applies_to(scenario)).map(|entry| entry.group).collect()
     }
 
     /// The entry for the failures of `group` in `scenario`.

@@ -24,6 +24,8 @@ struct Finding {
     status: Status,
     /// The reason that was given, for a known group.
     known: Option<String>,
+    /// Whether it may be only damage, and so is folded.
+    is_follower: bool,
     title: String,
     subtitle: String,
     message: String,
@@ -46,6 +48,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let finding = |example: &Example, title, subtitle| Finding {
         status: example.status(),
         known: None,
+        is_follower: false,
         title,
         subtitle,
         message: example.message().into(),
@@ -67,6 +70,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         let unlisted = group.runs - 1 - other_runs.len() as u64;
         Finding {
             known: group.known.clone(),
+            is_follower: group.known.is_none() && group.is_follower(),
             other_runs,
             unlisted,
             ..finding(&group.smallest, group.title(), subtitle)

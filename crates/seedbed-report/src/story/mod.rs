@@ -149,6 +149,10 @@ fn failure(artifact: &Artifact) -> String {
     for line in message.lines() {
         text += &format!("  {}\n", printable(line));
     }
+    if artifact.is_counted {
+        return text
+            + "\nIt is a known failure, so it was only counted. A replay with --shrunk shrinks it first.\n";
+    }
     let [before, after] = [&artifact.original, &artifact.shrunk].map(|reproduction| {
         let decisions = reproduction.schedule.decisions();
         format!("{} and {}", counted(reproduction.log.nodes, "node"), counted(decisions, "decision"))

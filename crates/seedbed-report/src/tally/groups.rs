@@ -80,6 +80,7 @@ impl Example {
             return format!("{title}, had known failures but was not judged to its end: {why}");
         }
         let Some(FailureSummary { shrunk, is_follower, .. }) = &self.failure else { return title };
+        let Some(shrunk) = shrunk else { return format!("{title}, only counted") };
         let (nodes, decisions) = (counted(shrunk.nodes, "node"), counted(shrunk.decisions, "decision"));
         match is_follower {
             true => {
@@ -138,6 +139,11 @@ pub(crate) struct FailureGroup {
 impl FailureGroup {
     pub fn title(&self) -> String {
         self.signature.to_string()
+    }
+
+    /// Whether each of its failures came after another, and may be only damage. The example is the best that it has.
+    pub fn is_follower(&self) -> bool {
+        self.smallest.failure.as_ref().is_some_and(|failure| failure.is_follower)
     }
 
     /// How many runs have it, as a phrase.
@@ -244,7 +250,7 @@ impl FailureGroups {
             group.first_runs.pop_last();
         }
         // A failure that stands alone is the better example, whatever its size.
-        let size = |failure: &FailureSummary| (failure.is_follower, failure.shrunk);
+        let size = |failure: &FailureSummary| (failure.is_follower, failure.shrunk.is_none(), failure.shrunk);
         if (Some(size(failure)), saved.number)
             < (group.smallest.failure.as_ref().map(size), group.smallest.number)
         {
@@ -259,10 +265,35 @@ impl FailureGroups {
         self.by_id.values().filter(|group| group.known.is_none()).count()
     }
 
-    /// The groups: those that are not known first, and then the commonest.
+    /// The groups: those that are not known first, followers last among them, and otherwise the commonest first.
     pub fn sorted(&self) -> Vec<&FailureGroup> {
         let mut groups: Vec<_> = self.by_id.values().collect();
-        groups.sort_by_key(|group| (group.known.is_some(), Reverse(group.runs)));
+        groups.sort_by_key(|group| (group.known.is_some(), group.is_follower(), Reverse(group.runs)));
         groups
+    }
+}
+
+#[cfg(feature = "cli")]
+impl super::Tally {
+    /// The file of each group's smallest example, those that are not known first.
+    pub fn example_files(&self) -> Vec<(GroupId, PathBuf)> {
+        let groups = self.groups.sorted().into_iter();
+        groups.filter_map(|group| Some((group.id, group.smallest.artifact.clone()?))).collect()
+    }
+
+    /// Puts the failure in `file` in the place of a group's example, unless polishing has moved it to another group. Gives a
+    /// warning if it has thereby left the list of known failures.
+    pub(crate) fn polished(&mut self, id: GroupId, trace: &Trace, file: &Path) -> Option<String> {
+        let (group, failure) = (self.groups.by_id.get_mut(&id)?, FailureSummary::from(trace.artifact()?));
+        if group.known.is_some() && self.known.list.entry_for(&trace.run.scenario, &failure).is_none() {
+            return Some(format!(
+                "warning: the example of the known group {id} shrinks to a failure that is not listed\n  {} --shrunk",
+                crate::text::printable(&command("replay", file))
+            ));
+        }
+        if failure.group() == id {
+            (group.smallest.failure, group.smallest.artifact) = (Some(failure), Some(file.into()));
+        }
+        None
     }
 }

@@ -14,7 +14,7 @@ fn verdict(outcome: RunOutcome) -> Verdict {
 }
 
 fn failure(cause: &str, nodes: u32) -> Verdict {
-    let shrunk = Shrunk { nodes, decisions: 1 };
+    let shrunk = Some(Shrunk { nodes, decisions: 1 });
     let failure = FailureSummary {
         is_follower: false,
         former: None,

@@ -8,6 +8,10 @@ use std::time::Duration;
 /// A run with more events than this is long.
 const LONG_EVENTS: u64 = 100_000;
 
+/// A result this small is easy to read, so no more of the budget goes on looking for another.
+const READABLE_NODES: u32 = 5;
+pub(super) const READABLE_DECISIONS: usize = 12;
+
 /// Removing a datagram can move those that were queued behind it by this much.
 const SAME_MOMENT: Duration = Duration::from_micros(1);
 
@@ -110,6 +114,14 @@ impl Case {
     /// earlier failure as much as four nodes.
     pub fn size(&self) -> usize {
         16 * self.earlier.len() + 4 * self.nodes as usize + self.schedule.decisions.len()
+    }
+
+    pub fn is_readable(&self) -> bool {
+        (self.nodes <= READABLE_NODES || self.removable.is_empty()) && self.has_few_decisions()
+    }
+
+    pub fn has_few_decisions(&self) -> bool {
+        self.undeclared() <= READABLE_DECISIONS
     }
 
     /// Whether listing every datagram of the run would cost more than it could gain.

@@ -18,6 +18,7 @@ mod deletion;
 mod draft;
 mod edits;
 mod extraction;
+mod haste;
 mod latency;
 mod nodes;
 mod search;
@@ -28,22 +29,21 @@ mod strays;
 mod trials;
 mod walk;
 
-use case::Case;
+use case::{Case, READABLE_DECISIONS};
 use control::AllowedChanges;
 use fastrand::Rng;
+use haste::Haste;
 use nodes::Suspects;
 pub(crate) use nodes::first_survey;
 use search::Search;
 use seedbed_format::{Attempt, Ending, EventId, Run, Schedule, Survey, Until};
 use stalls::Length;
 use std::collections::BTreeSet;
+pub(crate) use trials::ATTEMPT_COST;
 use trials::{LAST_PASS, MAIN_PASS, ORDINARY_PASS, QUICK_PASS, Trials};
 use walk::walk;
 
-/// A result this small is easy to read, so no more of the budget goes on looking for another.
-const READABLE_NODES: u32 = 5;
-const READABLE_DECISIONS: usize = 12;
-/// While the result is larger than that, the shrinker starts again from another instance of the failure, this often.
+/// While the result is not readable, the shrinker starts again from another instance of the failure, this often.
 const RESTARTS: usize = 3;
 /// How many events each restart may spend on finding that instance.
 const RESTART_SEARCH_EVENTS: u64 = 700_000;
@@ -65,6 +65,9 @@ pub(crate) struct Effort {
     pub budget: u64,
     /// Varies the random edits.
     pub salt: u64,
+    /// If there is one, this is the budget instead, and shrinking is in [`haste`]. That holds only for a failure whose
+    /// group does not depend on how far it is shrunk.
+    pub hasty_budget: Option<u64>,
 }
 
 /// The effort that may go into getting rid of the failures that come before the one that is being shrunk.
@@ -90,6 +93,8 @@ pub(crate) struct Shrunk {
     pub is_follower: bool,
     /// The declared faults that it keeps although the failure does not need them.
     pub spare_steps: BTreeSet<EventId>,
+    /// Whether haste ended it.
+    pub is_rough: bool,
 }
 
 /// What the passes left of a failure.
@@ -111,7 +116,7 @@ pub(crate) fn shrink<E>(
     run: &Run,
     failed: &Ending,
     survey: Option<Survey>,
-    Effort { budget, salt }: Effort,
+    Effort { budget, salt, hasty_budget }: Effort,
     separation: &mut Separation,
     attempt: &mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
 ) -> Result<Shrunk, E> {
@@ -119,6 +124,13 @@ pub(crate) fn shrink<E>(
     let trials = &mut Trials::new(run, &original, budget, attempt);
     let (allowed, standard) = control::examine(trials, &original)?;
     trials.standard = standard;
+    if let Some(hasty_budget) = hasty_budget
+        && matches!(allowed, AllowedChanges::Anything)
+        && !original.failure.is_of_own_check()
+    {
+        trials.haste.insert(Haste::default()).notice(&original);
+        trials.budget -= budget.saturating_sub(hasty_budget);
+    }
     // A missed wait that no control passes may be a wait for the declared fault itself.
     let may_wait_for_its_faults = standard.is_none() && control::is_overdue(&original);
     let rng = &mut Rng::with_seed(run.seed ^ salt);
@@ -157,12 +169,26 @@ pub(crate) fn shrink<E>(
         }
         trials.wording = None;
     }
-    let Reduced { case, is_given_up } = reduced;
+    let is_rough = trials.haste.is_some() && (trials.is_spent() || !reduced.case.is_readable());
+    let Reduced { mut case, mut is_given_up } = reduced;
+    if let Some(small) = trials.haste.take().and_then(|haste| haste.smallest)
+        && haste::rank(&small) < haste::rank(&case)
+        && is_rough
+    {
+        (case, is_given_up) = (small, false);
+    }
     let is_follower = is_given_up || damage::blame_near(trials, &case)?;
     let spare_steps =
         if is_follower || may_wait_for_its_faults { BTreeSet::new() } else { spare::steps(trials, &case)? };
     let is_out_of_budget = is_given_up || trials.is_spent();
-    Ok(Shrunk { until: case.until(), schedule: case.schedule, is_out_of_budget, is_follower, spare_steps })
+    Ok(Shrunk {
+        until: case.until(),
+        schedule: case.schedule,
+        is_out_of_budget,
+        is_follower,
+        spare_steps,
+        is_rough,
+    })
 }
 
 /// Applies the passes that are allowed.
@@ -192,7 +218,7 @@ fn as_allowed<E>(
         }
         AllowedChanges::AnyWholeRun => {
             let search = &mut Search::of_whole_runs();
-            let few = if original.nodes <= 2 || is_readable(&original) {
+            let few = if original.nodes <= 2 || original.is_readable() {
                 Some(original.clone())
             } else {
                 trials.within_share(MAIN_PASS, |trials| search.next(trials, &original))?
@@ -223,7 +249,8 @@ fn every_pass<E>(
         case = nodes::delete(trials, case)?;
         return decisions::delete(trials, case).map(Reduced::from);
     }
-    if !case.earlier.is_empty() {
+    // In haste, the other passes get rid of earlier failures as they go.
+    if !(case.earlier.is_empty() || trials.haste.is_some() && separation.shrinks_followers) {
         let small =
             trials.charging(&mut separation.budget, |trials| separate(trials, &case, suspects, rng))?;
         // Most followers are damage, which few will read. `seedbed shrink` can go on with one.
@@ -299,7 +326,7 @@ fn smallest<E>(
     }
     let mut best = reduce(trials, case, rng)?;
     for _ in 0..RESTARTS {
-        if is_readable(&best) {
+        if best.is_readable() {
             break;
         }
         let found = trials.within(RESTART_SEARCH_EVENTS, |trials| search.next(trials, &best))?;
@@ -310,10 +337,6 @@ fn smallest<E>(
         }
     }
     Ok(best)
-}
-
-fn is_readable(case: &Case) -> bool {
-    (case.nodes <= READABLE_NODES || case.removable.is_empty()) && case.undeclared() <= READABLE_DECISIONS
 }
 
 /// How many events the random walk may spend without a gain. A short schedule gets fewer, since it has few
@@ -330,8 +353,8 @@ fn reduce<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Resul
     case = trials.within(share, |trials| decisions::delete(trials, case))?;
     case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
     // Making the latency constant may list every datagram, which is costly in a long run. So a walk shortens it first.
-    if case.schedule.latency.is_none() && !is_readable(&case) {
-        let until_readable = |case: &Case| if is_readable(case) { 0 } else { walk_limit(case) / 2 };
+    if case.schedule.latency.is_none() && !case.is_readable() {
+        let until_readable = |case: &Case| if case.is_readable() { 0 } else { walk_limit(case) / 2 };
         case = trials.within_share(MAIN_PASS, |trials| walk(trials, case, rng, until_readable))?;
     }
     case =

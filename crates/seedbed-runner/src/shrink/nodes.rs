@@ -5,20 +5,22 @@ use super::deletion;
 use super::extraction::extract;
 use super::search::Search;
 use super::trials::{QUICK_PASS, Trials};
-use seedbed_format::{Ending, Failure, NodeId, Schedule, Survey};
+use seedbed_format::{Ending, Failure, NodeId, Schedule, Survey, Workload};
 
-/// With this few removable nodes, deletion is as quick as anything.
+/// With this few removable nodes and events, deletion is as quick as anything.
 const FEW: usize = 4;
+const FEW_EVENTS: u64 = 5000;
 /// How many of the failing nodes' latest contacts are kept with them, in successive tries.
 const CONTACTS: [usize; 4] = [1, 3, 8, 24];
 /// A search this short is tried before the larger extractions, which need another replay of the whole run.
 const FIRST_SEARCH_EVENTS: u64 = 100_000;
 
-/// The nodes whose conversation the shrinker begins with, unless the network is small already. The replay that confirms
+/// The nodes whose conversation the shrinker begins with, unless the run is small and short. The replay that confirms
 /// the failure surveys them, which saves another.
 pub(crate) fn first_survey(failed: &Ending, failure: &Failure) -> Option<Vec<NodeId>> {
     let fixed = Vec::from_iter(failed.participants.iter().filter(|node| !node.removable).map(|node| node.id));
-    (failed.participants.len() - fixed.len() > FEW).then(|| [&fixed[..], &failure.nodes].concat())
+    let is_long = failed.workload == Some(Workload::Any) && failed.events > FEW_EVENTS;
+    (is_long || failed.participants.len() - fixed.len() > FEW).then(|| [&fixed[..], &failure.nodes].concat())
 }
 
 /// The nodes that [`first_survey`] names, and their conversation.

@@ -2,6 +2,7 @@
 
 use super::case::{Case, is_alike};
 use super::constraints::{Needs, Standard};
+use super::haste::Haste;
 use seedbed_format::{
     Attempt, Choices, Conclusion, Control, Ending, Failure, Horizon, NodeId, Run, Schedule, Signature,
     Sketch, Strategy, Survey, Until, VirtualTime,
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
-const ATTEMPT_COST: u64 = 600;
+pub(crate) const ATTEMPT_COST: u64 = 600;
 /// The least that an attempt which hangs or dies costs, in events.
 const HANG_COST: u64 = 1_000_000;
 /// Loading this many decisions costs as much as one event.
@@ -55,6 +56,8 @@ pub(super) struct Trials<'a, E> {
     horizon: Option<Horizon>,
     /// The latest control that passed. Most candidates differ only in their faults, and so have the same one.
     passed: Option<Attempt>,
+    /// Present if shrinking is to stop soon after it has a small case.
+    pub haste: Option<Haste>,
     attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
 }
 
@@ -77,12 +80,13 @@ impl<'a, E> Trials<'a, E> {
             standard: None,
             horizon: original.horizon.map(|_| Horizon::default()),
             passed: None,
+            haste: None,
             attempt,
         }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.budget == 0
+        self.budget == 0 || self.haste.as_ref().is_some_and(Haste::is_content)
     }
 
     /// Whether a candidate may have faults that the original did not. An exhaustive search has limits of its own, and
@@ -227,6 +231,7 @@ impl<'a, E> Trials<'a, E> {
             Some(case) if self.wording.as_ref().is_some_and(|wording| *wording != case.wording) => Ok(None),
             Some(case) if self.passes_control(&case)? => {
                 self.wanted = case.failure.clone();
+                self.haste.iter_mut().for_each(|haste| haste.notice(&case));
                 Ok(Some(case))
             }
             _ => Ok(None),
@@ -259,9 +264,10 @@ impl<'a, E> Trials<'a, E> {
         let cost = ending.as_ref().map_or(self.budget / 2 + HANG_COST, |ending| ending.events);
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
-        self.budget =
-            self.budget.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / DECISIONS_PER_EVENT);
-        self.budget = self.budget.saturating_sub(ending.as_ref().map_or(0, Ending::calls_of_executables));
+        let cost = cost + ATTEMPT_COST + decisions as u64 / DECISIONS_PER_EVENT;
+        let cost = cost + ending.as_ref().map_or(0, Ending::calls_of_executables);
+        self.budget = self.budget.saturating_sub(cost);
+        self.haste.iter_mut().for_each(|haste| haste.charge(cost));
         Ok(ending)
     }
 }

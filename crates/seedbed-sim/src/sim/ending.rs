@@ -2,11 +2,11 @@
 
 use super::stepping::TimeLimit;
 use super::{Outcome, Sim};
-use crate::record::{COUNTED, SEND_TAG};
+use crate::record::COUNTED;
 use crate::world::World;
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
-use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
+use seedbed_format::{Conclusion, Ending, Failure, LogSummary, Participant, Schedule, VirtualTime};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -182,7 +182,7 @@ impl<L: Launch> Sim<L> {
         let participants = participants.collect();
         let world = &mut self.world;
         let path = world.take_path();
-        let (log_hash, checkpoints) = world.timeline.log.hash.finish();
+        let LogSummary { hash: log_hash, checkpoints, events, datagrams, nodes, time } = world.log_summary();
         world.scheduler.record_unreached_moments();
         let unmatched = world.scheduler.unmatched() as u32;
         world.drop_strategy();
@@ -197,10 +197,10 @@ impl<L: Launch> Sim<L> {
             conclusion,
             log_hash,
             checkpoints,
-            events: world.log().hash.entries(),
-            datagrams: world.log().counts[SEND_TAG],
-            time: world.now(),
-            nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
+            events,
+            datagrams,
+            time,
+            nodes,
             participants,
             unmatched,
             schedule: is_described.then(|| Schedule {
@@ -221,6 +221,7 @@ impl<L: Launch> Sim<L> {
             former: world.failures.former(),
             instances: world.failures.instances(),
             failure_checkpoints: std::mem::take(&mut world.failures.checkpoints),
+            sightings: std::mem::take(&mut world.failures.sightings),
         }
     }
 }

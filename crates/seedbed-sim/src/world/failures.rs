@@ -6,8 +6,9 @@
 use super::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::{Branch, follow};
-use crate::record::{NO_NODE, RecordKind};
-use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Former, Signature, Until, Vec1};
+use crate::record::{NO_NODE, RecordKind, SEND_TAG};
+use seedbed_format::protocol::Sighting;
+use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Former, LogSummary, Signature, Until, Vec1};
 use std::time::Duration;
 
 /// How long a node stays down after a panic, as if a supervisor restarted it.
@@ -28,6 +29,8 @@ pub(crate) struct Failures {
     pub could_go_on: bool,
     /// The hash of the log up to each distinct failure, unless the attempt stops at its first.
     pub checkpoints: Vec<Checkpoint>,
+    /// One for each distinct failure, if the attempt goes on to its end.
+    pub sightings: Vec<Sighting>,
 }
 
 struct Distinct {
@@ -146,6 +149,21 @@ impl World {
         }
     }
 
+    /// The hashes and totals of the log so far.
+    pub fn log_summary(&self) -> LogSummary {
+        let log = self.log();
+        let (hash, checkpoints) = log.hash.finish();
+        let nodes = self.nodes.iter().filter(|node| node.boots > 0).count() as u32;
+        LogSummary {
+            hash,
+            checkpoints,
+            events: log.hash.entries(),
+            datagrams: log.counts[SEND_TAG],
+            nodes,
+            time: self.now(),
+        }
+    }
+
     /// The kind of datagram that a node is handling, as a circumstance. Other inputs are not told apart, because the
     /// shrinker puts prompts in the place of timers.
     fn last_input(&self) -> Option<String> {
@@ -173,6 +191,7 @@ impl World {
         }
         if self.failures.until == Until::End {
             self.host.failed(&failure);
+            self.failures.sightings.push(Sighting { log: self.log_summary(), former: former.clone() });
         }
         self.failures.distinct.push(Distinct { failure, signature, former, instances: 1 });
         is_wanted

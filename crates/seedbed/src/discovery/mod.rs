@@ -24,6 +24,7 @@ mod prompts;
 mod races;
 mod rules;
 mod shape;
+mod sizes;
 mod wording;
 mod workload;
 

@@ -2,6 +2,7 @@
 
 use super::checks::CheckSet;
 use super::shape::Shape;
+use super::sizes;
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Faults, Launch, Outcome, Parameter, Sim};
 use std::time::Duration;
@@ -92,12 +93,20 @@ impl Network {
     };
 
     /// The parameters to declare for a scenario that has these values as its defaults.
+    ///
+    /// If it has the stock number of nodes and any shape, the default of `nodes` is `any`. Each seed then draws from 3 to
+    /// 50. A `duration` of `any` is drawn with it, and is the stock one for a given number of nodes.
     pub fn parameters(&self) -> Vec<Parameter> {
         let time = humantime::format_duration;
+        let is_mixed = (self.nodes, self.shape) == (Self::STOCK.nodes, Shape::Any);
+        let any_if = |is_any, value: String| if is_any { Parameter::ANY.into() } else { value };
         vec![
-            Parameter::new("nodes", self.nodes),
+            Parameter::new("nodes", any_if(is_mixed, self.nodes.to_string())),
             Parameter::new("bootnodes", self.bootnodes),
-            Parameter::new("duration", time(self.duration)),
+            Parameter::new(
+                "duration",
+                any_if(is_mixed && self.duration == Self::STOCK.duration, time(self.duration).to_string()),
+            ),
             Parameter::new("calm", self.calm),
             Parameter::new("joining", time(self.joining)),
             Parameter::new("lookup_interval", time(self.lookup_interval)),
@@ -117,10 +126,16 @@ impl Network {
     /// # Errors
     /// Rejects the run if one makes no sense.
     pub fn read<L: Launch>(sim: &mut Sim<L>) -> Outcome<Network> {
+        let is_any =
+            |sim: &mut Sim<L>, name| sim.param::<String>(name).map(|text| text.trim() == Parameter::ANY);
+        let (nodes, duration) = match is_any(sim, "nodes")? {
+            true => sizes::draw(sim.seed()),
+            false => (sim.param("nodes")?, Self::STOCK.duration),
+        };
         let network = Network {
-            nodes: sim.param("nodes")?,
+            nodes,
             bootnodes: sim.param("bootnodes")?,
-            duration: sim.duration_param("duration")?,
+            duration: if is_any(sim, "duration")? { duration } else { sim.duration_param("duration")? },
             calm: sim.param("calm")?,
             joining: sim.duration_param("joining")?,
             lookup_interval: sim.duration_param("lookup_interval")?,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
 use seedbed_report::{Saved, Tally, UnreachedEnd, shell_word, story, waiver_of, without_ci_commands};
-use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner};
 
 use crate::discovery::Network;
 use environment::Environment;
@@ -146,7 +146,15 @@ impl Test {
                 environment.kept.known.entry_for(self.scenario, &artifact.into()).is_none()
             };
             let later = trace.artifacts().iter().position(is_new).filter(|&index| index > 0);
-            let trace = later.and_then(|index| trace.of_failure(index)).unwrap_or(trace);
+            let mut trace = later.and_then(|index| trace.of_failure(index)).unwrap_or(trace);
+            if trace.artifact().is_some_and(|artifact| artifact.is_rough) {
+                let polished = Runner::start(&environment.build, Options::default())?.polish(&trace)?;
+                if let Some((rough, polished)) = trace.artifact_mut().zip(polished.artifact())
+                    && rough.group() == polished.group()
+                {
+                    rough.clone_from(polished);
+                }
+            }
             let (story, rerun) =
                 (self.tell(environment, &trace)?, self.rerun(environment, path, trace.run.seed));
             let shortfall = verdict.shortfall().filter(|_| tally.cut_short_runs() > 0).map(|why| {

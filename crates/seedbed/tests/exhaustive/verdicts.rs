@@ -93,7 +93,7 @@ fn three_bugs(sim: &mut Sim<Scribe>) -> Outcome {
 fn each_group_is_reported_and_shrunk_with_the_fewest_faults_first() {
     let verdict = runner().run(&run("three_bugs", &[])).unwrap().verdict;
     let found: Vec<_> =
-        verdict.failures.iter().map(|each| (each.check.as_str(), each.shrunk.decisions)).collect();
+        verdict.failures.iter().map(|each| (each.check.as_str(), each.shrunk.unwrap().decisions)).collect();
     assert_eq!(found[0], ("the letters are not reversed", 2));
     let later: BTreeSet<_> = found[1..].iter().copied().collect();
     assert_eq!(later, [("no letter is lost", 1), ("no letter is repeated", 1)].into());

@@ -33,7 +33,7 @@ fn a_refusal_at_boot_names_the_dependency_and_is_shrunk() {
     assert!(failure.message.contains("(setpgid) in the dependency rustix-1."), "{}", failure.message);
     assert!(failure.message.contains("\nTurn off the feature"), "{}", failure.message);
     assert!(failure.location.as_ref().unwrap().file.ends_with("refusals.rs"));
-    assert_eq!(judged.verdict.failures[0].shrunk.nodes, 1);
+    assert_eq!(judged.verdict.failures[0].shrunk.unwrap().nodes, 1);
 }
 
 #[test]

@@ -148,6 +148,7 @@ impl Leader {
             job,
             build,
             build_file,
+            known: submission.sweep.spec.known.ids_for(&run.scenario),
             run,
             wall_limit,
             memory_limit,

@@ -153,7 +153,7 @@ fn describe(view: &LedgerView) -> Result<String, QueryError> {
             write!(text, "{number} {} {} {} {log_hash} ", run.scenario, run.seed, verdict.outcome).unwrap();
             write!(text, "{} {} {}", Digest::of(&trace), verdict.nodes, verdict.datagrams).unwrap();
             for failure in &verdict.failures {
-                let (check, shrunk) = (&failure.check, failure.shrunk);
+                let (check, shrunk) = (&failure.check, failure.shrunk.unwrap());
                 write!(text, " {check}/{}/{}/{}", failure.group(), shrunk.nodes, shrunk.decisions).unwrap();
             }
             text.push('\n');

@@ -1,0 +1,53 @@
+//! The second stage of shrinking: once the verdicts are in, each group's smallest example is polished.
+//!
+//! The result is a file of its own beside the run's, so no verdict, file or checksum changes.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::thread;
+
+use anyhow::Context;
+use futures_util::{StreamExt, stream};
+use seedbed_format::Trace;
+use seedbed_report::Reporter;
+use seedbed_runner::{Build, Options, Runner};
+use tokio::sync::oneshot;
+
+use crate::out::{OutFolder, save_as};
+
+/// How many groups are polished, starting with those that are not known.
+const GROUPS_MAX: usize = 32;
+
+/// Polishes `jobs` examples at once, and gives each to the report. One that cannot be polished stays as it is.
+pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, jobs: NonZeroUsize) {
+    let examples = reporter.tally().example_files().into_iter().take(GROUPS_MAX);
+    let polishing = stream::iter(examples).map(|(group, file)| async move {
+        // The runtime would wait for one of its own threads, even after Ctrl-C.
+        let ((sender, polished), own) = (oneshot::channel(), file.clone());
+        thread::spawn(move || _ = sender.send(polish(&own)));
+        (group, file, polished.await.expect("polishing does not panic"))
+    });
+    let mut polishing = polishing.buffer_unordered(jobs.get());
+    while let Some((group, file, polished)) = polishing.next().await {
+        let saved = polished.and_then(|polished| {
+            let Some((trace, build)) = polished else { return Ok(()) };
+            let beside = file.with_extension(format!("polished.{}", Trace::EXTENSION));
+            folder.will_write(&beside)?;
+            save_as(&beside, &trace, &build)?;
+            reporter.polished(group, &trace, &beside);
+            Ok(())
+        });
+        if let Err(error) = saved {
+            reporter.say(&format!("warning: the example of {group} was not polished: {error:#}"));
+        }
+    }
+}
+
+fn polish(file: &Path) -> anyhow::Result<Option<(Trace, Build)>> {
+    let trace = Trace::read(file)?;
+    if !trace.artifact().is_some_and(|artifact| artifact.is_unpolished()) {
+        return Ok(None);
+    }
+    let build = Build::beside(file, &trace)?.context("its build is not beside it")?;
+    Ok(Some((Runner::start(&build, Options::default())?.polish(&trace)?, build)))
+}

@@ -1,0 +1,44 @@
+# Counting known failures, and shrinking in two stages
+
+A default sweep of the `discv5` crate searched for 15% of its time. The rest proved listed failures again, while a new one often stayed a follower with thousands of decisions.
+Figures here are from a busy machine, where one attempt's time varies twofold.
+
+## One execution
+
+A run with a list goes to its end at once. For each failure the build reports the hash that an attempt which stopped there would have had, so the verdict's hash does not depend on the list.
+The file needs no schedule, since the seed regenerates it. A run without a list still stops at its first failure first: it needs that attempt's schedule anyway, and its alarm comes sooner.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Where is the list? | Beside the run, in the lease and the file | In `Run`, the build would see it, and earlier builds refuse unknown fields |
+| A failure that only a wide id covers | Shrink it until it is free or is given up | Counting it would hide any new bug with that cause behind every known failure |
+| A failure of the user's own check | Count it only if every fault of its run leads to a listed id | Its id names the fault that it needs |
+| Which get the tenth? | Each with a chance of its run's events over seven times its expected cost | One seed in ten would give small runs many times a tenth. Events, unlike seconds, are the same for an audit |
+| The repeat without sharing | As often as for a pass | It was made for every short run that failed, which would have been most of a night of small runs |
+
+In 800 runs of the crate, 17 of 793 failures were shrunk, in 12 s beside 126 s of runs.
+
+A long schedule is no longer recorded by executing the run again. The whole run's schedule is replayed up to the failure, which halves the cost of reaching a later one.
+
+## Two stages
+
+Every failure that is not listed is now shrunk, followers too, so each must be cheap. One whose group does not depend on shrinking stops about ten attempts after it is small: a median of 45 attempts,
+over 64 failures of nine defects and the crate, of which 63 came out small. A user's own check keeps every pass, since a spare restart would change its id.
+
+Polishing is done by the command that submitted the sweep. Doing it on workers would need a new kind of job and of record, for a few seconds' work for each group.
+
+## What did not pay
+
+The same 64 failures, by attempts:
+
+| Shrinker | Small | Median | Mean |
+| --- | --: | --: | --: |
+| Chosen | 63 | 45 | 58 |
+| [Probabilistic delta debugging over sketches](../experiments/thinning) before deletion | 62 | 45 | 66 |
+| The same, expecting three needed decisions in place of six | 63 | 46 | 57 |
+| No extraction among four nodes or fewer | 63 | 44 | 59 |
+
+So small networks get extraction only in long runs. Where extraction fails it costs about 35 attempts, and the search after it about 15.
+
+The fork server was profiled and left alone. An attempt of two nodes for one second costs 2.5 ms with the reference node and 11 ms with the crate. Fork is 12% and 5% of those.
+Zeroing huge pages for the heap is 29% of the crate's.

@@ -79,9 +79,7 @@ impl Runner {
     /// The budget in haste of a run's first failure that is not known.
     pub(crate) fn leading_budget(&self, continuation: Option<&Continuation>) -> u64 {
         let whole = continuation.and_then(|continuation| continuation.ending.as_ref().ok());
-        whole.map_or(u64::MAX, |whole| {
-            (LEADING_RUNS * whole.events).max(self.options.shrink_budget / 3)
-        })
+        whole.map_or(u64::MAX, |whole| (LEADING_RUNS * whole.events).max(self.options.shrink_budget / 3))
     }
 
     /// Makes the artifacts of a run's failures, apart from the `first` if that is given, and says how far the run was judged.

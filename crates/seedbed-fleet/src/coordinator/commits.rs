@@ -16,6 +16,8 @@ use crate::wire::encoded_size;
 
 /// One for each stage of a write: syncing here, sending, syncing at the followers, and applying.
 const WRITES_IN_FLIGHT: usize = 4;
+/// Between distant coordinators, one more for each such part of the round trip.
+const TRAVEL_PER_WRITE: Duration = Duration::from_millis(20);
 const BATCH_BYTES: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -28,9 +30,10 @@ pub(super) async fn commit_all(
     on_answer: impl Fn(Ticket, CommandResult),
 ) {
     let mut writes = FuturesUnordered::new();
+    let writes_max = WRITES_IN_FLIGHT + ledger.round_trip().div_duration_f64(TRAVEL_PER_WRITE) as usize;
     loop {
         tokio::select! {
-            Some(first) = queued.recv(), if writes.len() < WRITES_IN_FLIGHT => {
+            Some(first) = queued.recv(), if writes.len() < writes_max => {
                 writes.push(write(ledger, batch(first, &mut queued)));
             }
             Some(answers) = writes.next() => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),

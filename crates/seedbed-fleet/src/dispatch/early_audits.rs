@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
-use super::holder::HeldLease;
+use super::holder::{HeldLease, LeaseHolder};
 use super::location::WorkerKey;
 
 /// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
@@ -20,10 +20,11 @@ impl Dispatcher {
             let is_long = |held: &&HeldLease| !held.job.is_audit() && now - held.since > AUDIT_EARLY_AFTER;
             for HeldLease { job, .. } in holder.running.iter().filter(is_long) {
                 let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
-                // Only on another machine is an early audit sure to be as good as any later one.
-                if backlog.may_audit_early(job.run)
-                    && self.holders.values().any(|other| !other.location.shares_machine_with(holder.location))
-                {
+                // On the only machine, one that took a slot from another run would not end the sweep sooner.
+                let could_take_it = |other: &LeaseHolder| {
+                    !other.location.shares_machine_with(holder.location) || other.has_free_slot(now)
+                };
+                if backlog.may_audit_early(job.run) && self.holders.values().any(could_take_it) {
                     backlog.audit(job.run, holder.location);
                     audited.insert(job.sweep);
                 }

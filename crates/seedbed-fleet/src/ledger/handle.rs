@@ -164,6 +164,11 @@ impl Ledger {
         self.0.peers.pace.is_slow() || !self.0.peers.slack().is_zero()
     }
 
+    /// The round trip to the furthest coordinator, as measured when this one rejoined.
+    pub fn round_trip(&self) -> std::time::Duration {
+        self.0.peers.round_trip()
+    }
+
     /// Follows the latest write that this coordinator has applied.
     pub fn changes(&self) -> watch::Receiver<Position> {
         self.0.changes.subscribe()

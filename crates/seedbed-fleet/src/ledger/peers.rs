@@ -435,7 +435,17 @@ pub struct PeerCall<'a> {
 impl PeerCall<'_> {
     /// Sends a request and waits for its reply.
     pub async fn ask(&mut self, request: PeerRequest) -> Result<PeerReply, PeerError> {
-        let limit = match &request {
+        let reply = within(self.limit_for(&request), async {
+            self.connection.send(&self.peers.stamp(request)).await?;
+            self.connection.recv().await
+        });
+        let reply = reply.await;
+        self.check(reply).await
+    }
+
+    /// How long a request and its reply may take.
+    pub fn limit_for(&self, request: &PeerRequest) -> Duration {
+        let limit = match request {
             PeerRequest::Append(append) => {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
                 CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
@@ -443,13 +453,7 @@ impl PeerCall<'_> {
             PeerRequest::Copy { .. } => TRANSFER_LIMIT,
             _ => CALL_LIMIT,
         };
-        let slack = self.peers.pace.slack().max(*self.peers.peers[&self.to].slack.lock().unwrap());
-        let reply = within(limit + slack, async {
-            self.connection.send(&self.peers.stamp(request)).await?;
-            self.connection.recv().await
-        });
-        let reply = reply.await;
-        self.check(reply).await
+        limit + self.peers.pace.slack().max(*self.peers.peers[&self.to].slack.lock().unwrap())
     }
 
     /// Waits for the reply that follows pages, for as long as the peer sends heartbeats.
@@ -466,7 +470,11 @@ impl PeerCall<'_> {
         }
     }
 
-    async fn check(&mut self, reply: Result<Stamped<PeerReply>, PeerError>) -> Result<PeerReply, PeerError> {
+    /// Takes in what came of a request that was sent on the connection.
+    pub async fn check(
+        &mut self,
+        reply: Result<Stamped<PeerReply>, PeerError>,
+    ) -> Result<PeerReply, PeerError> {
         // What broke one connection has probably broken the idle ones too.
         let reply = reply.inspect_err(|_| self.peers.peers[&self.to].idle.lock().unwrap().clear())?;
         if !self.peers.is_current(self.to, reply.boot).await? {

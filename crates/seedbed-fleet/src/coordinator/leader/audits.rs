@@ -54,12 +54,19 @@ impl Leader {
             }
             None if is_repeatable(saved.verdict.outcome) => {
                 let early = ledger.early_results(sweep, run)?;
-                // One from the machine that gave the verdict after all proves too little. So does one with another
-                // file, which has the digest of all that was executed, and any for a failure, whose file may lack that.
+                let has_one_machine =
+                    !early.is_empty() && !self.has_had_another_machine(job, author, ledger)?;
+                let has_one_worker = || self.sessions.locations().all(|worker| worker == author);
+                let is_far_enough = |auditor: WorkerLocation| {
+                    !auditor.shares_machine_with(author)
+                        || has_one_machine && (auditor != author || has_one_worker())
+                };
+                // One that was nearer to the verdict's worker than a late one would be proves too little. So does one with
+                // another file, which has the digest of all that was executed, and any for a failure, whose file may lack that.
                 let proves = |early: &&EarlyResult| {
                     saved.verdict.outcome != RunOutcome::Fail
                         && early.agrees_with(&saved.verdict)
-                        && !WorkerLocation::named(&early.worker).shares_machine_with(author)
+                        && is_far_enough(WorkerLocation::named(&early.worker))
                 };
                 if let Some(early) = early.iter().find(proves) {
                     let finding = finding_of_match(ledger, job)?;

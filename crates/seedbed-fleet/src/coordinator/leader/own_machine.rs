@@ -66,6 +66,23 @@ impl Leader {
         }
     }
 
+    /// Whether a job's sweep has, or has had, another machine than that of `here`.
+    pub(super) fn has_had_another_machine(
+        &mut self,
+        job: Job,
+        here: WorkerLocation,
+        ledger: &LedgerView,
+    ) -> Result<bool, StoreError> {
+        let is_elsewhere = |other: WorkerLocation| !other.shares_machine_with(here);
+        if self.sessions.locations().any(is_elsewhere) {
+            return Ok(true);
+        }
+        self.forget_machines_of_ended_sweeps();
+        let machines = self.machines.entry(job.sweep).or_default();
+        found(machines.recall(ledger, job))?;
+        Ok(machines.seen.iter().copied().any(is_elsewhere))
+    }
+
     /// Saves that an audit has matched, if that proves enough.
     pub(super) fn take_match(&mut self, report: OpenReport, context: Context) -> Result<(), StoreError> {
         let (job @ Job { sweep, run, .. }, here) = (report.job, report.worker.location);
@@ -79,14 +96,11 @@ impl Leader {
             self.save_finding(report, finding);
             return Ok(());
         }
-        self.forget_machines_of_ended_sweeps();
         let has_another_now = self.sessions.locations().any(is_elsewhere);
-        let machines = self.machines.entry(sweep).or_default();
-        found(machines.recall(context.ledger, job))?;
-        let has_had_another = has_another_now || machines.seen.iter().copied().any(is_elsewhere);
+        let has_had_another = self.has_had_another_machine(job, here, context.ledger)?;
         let may_get_another =
             has_had_another && self.dispatcher.expect_missing_machine(context.now) || has_another_now;
-        if may_get_another && machines.requeued.insert(run) {
+        if may_get_another && self.machines.entry(sweep).or_default().requeued.insert(run) {
             // That machine may have joined, or got well, since this attempt began, or may yet come back.
             self.confirm(report);
             found(self.pursue_audit(job, context))?;

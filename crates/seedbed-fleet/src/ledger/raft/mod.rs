@@ -1,6 +1,7 @@
 //! openraft, fitted to the store and the peers.
 
 mod network;
+mod pipeline;
 mod reachability;
 mod storage;
 pub(super) mod timing;

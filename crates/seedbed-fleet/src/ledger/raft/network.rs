@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::{BoxStream, Stream, StreamExt, try_unfold};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{AppendError, AppendResult, ConflictHint, SnapshotResponse};
@@ -9,6 +11,7 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::sleep;
 
+use super::pipeline::Pipeline;
 use super::reachability::Reachability;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{
@@ -18,6 +21,8 @@ use crate::ledger::roster::Voters;
 use crate::ledger::snapshot::{self, Snapshot};
 use crate::ledger::store::Store;
 use crate::wire::{BEAT_INTERVAL, CoordinatorId};
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone)]
 pub struct PeerNetwork {
@@ -68,6 +73,29 @@ impl PeerClient {
         Ok(theirs)
     }
 
+    /// Fails unless the peer may be sent entries or a heartbeat now.
+    async fn begin_append(&self) -> Result<(), RPCError<Types>> {
+        let PeerNetwork { peers, reachability, .. } = &self.network;
+        if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
+        {
+            return Err(Unreachable::from_string("no majority answers this leader").into());
+        }
+        Ok(())
+    }
+
+    async fn end_append(&self, reply: PeerReply) -> Appended {
+        let appended = match reply {
+            PeerReply::Appended(last) => Ok(last),
+            PeerReply::Conflict { at, hint } => {
+                Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
+            }
+            PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(self.check_vote(vote).await?)),
+            _ => return Err(PeerError::Unexpected.into()),
+        };
+        self.network.reachability.note_reply(self.to);
+        Ok(appended)
+    }
+
     async fn ask_for_vote(&self, request: PeerRequest) -> Result<VoteResponse, RPCError<Types>> {
         let reply = async {
             self.require_voters().await?;
@@ -114,26 +142,39 @@ impl PeerClient {
 impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = Snapshot;
 
-    async fn append_entries(
-        &mut self,
-        request: AppendRequest,
+    async fn append_entries(&mut self, request: AppendRequest, _: RPCOption) -> Appended {
+        self.begin_append().await?;
+        self.end_append(self.network.peers.call(self.to, PeerRequest::Append(request)).await?).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
         _: RPCOption,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let PeerNetwork { peers, reachability, .. } = &self.network;
-        if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
-        {
-            return Err(Unreachable::from_string("no majority answers this leader").into());
-        }
-        let appended = match peers.call(self.to, PeerRequest::Append(request)).await? {
-            PeerReply::Appended(last) => Ok(last),
-            PeerReply::Conflict { at, hint } => {
-                Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
-            }
-            PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(self.check_vote(vote).await?)),
-            _ => return Err(PeerError::Unexpected.into()),
-        };
-        reachability.note_reply(self.to);
-        Ok(appended)
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendRequest> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let pipeline = Pipeline::new(&client.network.peers, client.to);
+        let results =
+            try_unfold((pipeline, requests.fuse()), move |(mut pipeline, mut requests)| async move {
+                loop {
+                    tokio::select! {
+                        biased;
+                        Some(request) = requests.next(), if pipeline.has_room() => {
+                            client.begin_append().await?;
+                            pipeline.send(PeerRequest::Append(request)).await?;
+                        }
+                        Some(arrival) = pipeline.arrival() => {
+                            let appended = client.end_append(pipeline.take(arrival).await?).await?;
+                            return Ok(Some((appended, (pipeline, requests))));
+                        }
+                        else => return Ok(None),
+                    }
+                }
+            });
+        Box::pin(async { Ok(results.boxed()) })
     }
 
     async fn pre_vote(

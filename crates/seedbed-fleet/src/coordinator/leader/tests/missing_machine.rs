@@ -1,4 +1,4 @@
-//! Audits whose other machine has gone. Each waits over a minute, in virtual time.
+//! Audits that have no other machine. They wait over a minute for one that has gone, in virtual time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,4 +128,33 @@ fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_
 
     let (audit, waited) = it.next_lease();
     assert!(matches!(audit.audited, Some(AuditStage::Trace(_))) && waited <= 65);
+}
+
+#[test]
+fn the_only_machine_audits_a_long_run_beside_it_which_counts_unless_another_has_been_there() {
+    for has_visitor in [false, true] {
+        let mut it = Fixture::new(2);
+        let run = it
+            .submit_with(
+                SWEEP.0,
+                "seeds = 1",
+                SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() },
+            )
+            .remove(0);
+        it.sent.clear();
+        let (audit, waited) = it.next_lease();
+        assert!(audit.job.is_audit() && waited <= 1);
+        it.report(audit.job, ended_like(PASS, &audit));
+        if has_visitor {
+            it.join(OTHER, "b", 1);
+            it.handle(LeaderEvent::Lost(OTHER, "it died".into()));
+        }
+        it.report(run.job, ended_like(PASS, &run));
+        it.commit_all();
+
+        assert_eq!(it.ledger.view().sweep(SWEEP).unwrap().totals.audit_matches, u64::from(!has_visitor));
+        if has_visitor {
+            it.match_until_abandoned();
+        }
+    }
 }

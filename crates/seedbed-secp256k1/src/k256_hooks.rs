@@ -77,7 +77,11 @@ hook! {
     pub(crate) static CHECK = ProjectivePoint::mul_by_generator_and_mul_add_vartime => fn(
         a: &Scalar, b: &Scalar, point: &ProjectivePoint,
     ) -> ProjectivePoint {
-        let shortcut = || affine(points::computed_multiple(secret(logarithm(point)? * b + a)?)?);
+        let computed = |scalar| affine(points::computed_multiple(secret(scalar)?)?);
+        let shortcut = || {
+            let scalar = logarithm(point)? * b + a;
+            computed(scalar).or_else(|| Some(-computed(-scalar)?))
+        };
         CHECK.answer(shortcut, || CHECK::real(a, b, point).to_affine()).into()
     }
     trial = trial

@@ -2,7 +2,7 @@
 //!
 //! It inherits from the project's `test` profile, so cargo itself gives every package the debug
 //! assertions and overflow checks that it has under `cargo test`, wherever those were set. Only the
-//! settings that decide speed and debug information are replaced, and the assertions of one library.
+//! settings that decide speed and debug information are replaced, and the simulator's own assertions.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +18,10 @@ const NAME: &str = "seedbed-run";
 /// The settings that are taken from the project's `release` profile.
 const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
 
-/// The library with which the simulator hashes every payload. Its assertions make that about four times slower.
-const PAYLOAD_HASHER: &str = "twox-hash";
+/// The simulator, whose assertions say nothing of a user's code, and the library with which it hashes every payload.
+/// What a node links, `seedbed-node` and `seedbed-discv5`, keeps its own.
+const WITHOUT_ASSERTIONS: [&str; 5] =
+    ["seedbed", "seedbed-host", "seedbed-kernel", "seedbed-sim", "twox-hash"];
 
 /// Seedbed's crates that a command's build spends little or no time in, each with its `opt-level`. The runner and the
 /// reports are linked only for `cargo test`. See `journal/compile-cost.md`.
@@ -95,8 +97,9 @@ pub(super) fn flags(
     for (package, release) in packages(profile("release")) {
         by_package.extend(speed_settings(release).map(|(key, value)| ((package.as_str(), key), value)));
     }
-    by_package
-        .extend(["debug-assertions", "overflow-checks"].map(|key| ((PAYLOAD_HASHER, key), false.into())));
+    for package in WITHOUT_ASSERTIONS {
+        by_package.extend(["debug-assertions", "overflow-checks"].map(|key| ((package, key), false.into())));
+    }
 
     let base = base.iter().map(|(key, value)| format!("{key}={value}"));
     let by_package =
@@ -163,4 +166,6 @@ fn the_harness_is_compiled_cheaply_unless_that_would_slow_the_node_or_the_user_c
     assert!(!has("profile.release.opt-level = 's'", None, unoptimised));
     assert!(!has("profile.release.package.seedbed-runner.opt-level = 2", None, unoptimised));
     assert!(!has("", Some("full"), without_lines));
+    assert!(has("", None, r#""seedbed-sim".overflow-checks=false"#));
+    assert!(!has("", None, r#""seedbed-node".overflow-checks=false"#));
 }

@@ -9,6 +9,7 @@ use seedbed_kernel::Sysno;
 
 use super::{call, call_numbered};
 use crate::seal::libc::interpose::interpose;
+use crate::seal::memory::mmap;
 use crate::seal::state::TRAPS_SYSTEM_CALLS;
 use crate::seal::state::is_sealed;
 
@@ -37,6 +38,24 @@ macro_rules! system_calls {
     };
 }
 
+/// The same for `mmap`, which outside an attempt must also keep clear of where nodes will live.
+macro_rules! mapping_functions {
+    ($($name:ident),*) => {
+        interpose! {$(
+            fn $name(start: u64, b: u64, c: u64, flags: u64, e: u64, f: u64) -> i64
+                where true = is_sealed() || mmap::hints_at_our_room(start as usize, flags as i32) =>
+            {
+                match is_sealed() {
+                    true => with_errno(call(Sysno::mmap, [start, b, c, flags, e, f])),
+                    false => $name(0, b, c, flags, e, f),
+                }
+            }
+        )*}
+    };
+}
+
+mapping_functions!(mmap, mmap64);
+
 system_calls! {
     clock_gettime, clock_getres, gettimeofday, time, times, getrusage, nanosleep,
     getrandom, getpid, gettid, getcpu, sched_yield,
@@ -45,7 +64,7 @@ system_calls! {
     truncate, truncate64 = truncate, ftruncate, ftruncate64 = ftruncate,
     mkdir, mkdirat, rmdir, unlink, unlinkat, rename, renameat, renameat2, link, linkat, symlink, symlinkat,
     readlink, readlinkat, chdir, chmod, chown, lchown, access, faccessat = faccessat2, fchownat, __open_2 = open, __open64_2 = open,
-    mmap, mmap64 = mmap, munmap, mprotect, mremap,
+    munmap, mprotect, mremap,
     statx, statfs, statfs64 = statfs, utimensat,
     read, readv, write, writev, close, dup, dup2, dup3, fcntl, fcntl64 = fcntl, ioctl, pipe, pipe2,
     poll, select, epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait,

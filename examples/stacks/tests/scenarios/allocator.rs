@@ -28,6 +28,13 @@ fn a_leak_is_counted(sim: &mut Sim<Blocking<Leaker>>) -> Outcome {
     sim.check("the leak is counted", sim.live_bytes(ada) >= LEAK)
 }
 
+/// mimalloc asks for its first arena at a random place among these nodes' addresses.
+#[seedbed::test(seeds = 3)]
+fn its_arena_is_in_no_nodes_way(sim: &mut Sim<Blocking<Foreign>>) -> Outcome {
+    let nodes = sim.start_many(300, ());
+    sim.wait(nodes.each(event!(()))).within(secs(1)).map(drop)
+}
+
 #[test]
 fn a_stripped_build_counts_it_too() {
     let stripped = concat!(env!("CARGO_TARGET_TMPDIR"), "/stripped");

@@ -68,7 +68,9 @@ fn swarm(
         identify: identify::Behaviour::new(identify::Config::new("/test/1".into(), key.public())),
         mdns: (role == Role::Mdns).then(|| mdns::tokio::Behaviour::new(multicast, id).unwrap()).into(),
         autonat: (role == Role::AutoNat).then(|| autonat::Behaviour::new(id, Default::default())).into(),
-        relay: (role == Role::Relay).then(|| relay::Behaviour::new(id, Default::default())).into(),
+        relay: (role == Role::Relay)
+            .then(|| relay::Behaviour::new(id, relay::Config { max_circuits: 256, ..Default::default() }))
+            .into(),
         relayed,
         dcutr: dcutr::Behaviour::new(id),
     };

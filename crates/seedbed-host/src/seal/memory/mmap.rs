@@ -9,10 +9,17 @@ use std::ops::Range;
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_NONE};
 use syscalls::{Errno, Sysno};
 
-use super::layout::PAGE;
+use super::layout::{ALL, ALL_FILE_ROOMS, PAGE};
 use super::mappings::Mappings;
 use super::private::with_running;
 use crate::seal::state::unsealed;
+
+/// Whether a call of `mmap` merely suggests an address, and one that an attempt may need. mimalloc does so for its first arena,
+/// before a server can redirect it.
+pub(crate) fn hints_at_our_room(start: usize, flags: c_int) -> bool {
+    flags & (MAP_FIXED | MAP_FIXED_NOREPLACE) == 0
+        && (ALL.contains(&start) || ALL_FILE_ROOMS.contains(&start))
+}
 
 /// Answers a call about the running node's anonymous memory. Any other gives `None`.
 ///

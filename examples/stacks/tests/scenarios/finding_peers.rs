@@ -177,14 +177,19 @@ fn autonat_tells_public_nodes_from_private_ones(sim: &mut Peers) -> Outcome {
     sim.set_place(Place::Home(0));
     let private = start_many(sim, count, Role::AutoNat, uses_tcp);
     // A server answers only so many probes, so the nodes ask different ones.
-    for (node, &server) in Vec::from_iter(sim.view().nodes().zip(servers.iter().cycle().skip(1))) {
-        sim.command(
-            node,
-            Command::Probe(server, multiaddr(sim.view().address(server), uses_tcp).to_string()),
-        );
+    let pairs = Vec::from_iter(sim.view().nodes().zip(servers.iter().cycle().skip(1)));
+    // libp2p forgets a server's address once a dial to it has failed, so it is given again when the faults are over.
+    for _ in 0..2 {
+        for &(node, &server) in &pairs {
+            sim.command(
+                node,
+                Command::Probe(server, multiaddr(sim.view().address(server), uses_tcp).to_string()),
+            );
+        }
+        sim.run_for(secs(20))?;
+        sim.calm();
+        sim.run_for(secs(20))?;
     }
-    sim.run_for(secs(20))?;
-    sim.calm();
     for (nodes, expected) in [(public, true), (private, false)] {
         sim.wait(nodes.each(published("is public", move |&is_public: &bool| is_public == expected)))
             .within(secs(600))?;

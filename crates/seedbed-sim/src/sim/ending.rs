@@ -175,7 +175,7 @@ impl<L: Launch> Sim<L> {
         let failed = matches!(conclusion, Conclusion::Failed(_));
         let is_logged = self.entries.is_some();
         let is_described = failed || is_logged;
-        let participants = self.view().nodes().filter(|_| is_described).map(|id| {
+        let participants = self.view().participants().filter(|_| is_described).map(|id| {
             let node = &self.world.nodes[id.index()];
             Participant { id, name: node.name.clone(), removable: node.removable }
         });

@@ -118,7 +118,8 @@ fn a_lost_query_is_a_decision_that_shrinks() {
         .map(|seed| runner.run(&seedbed_format::Run { seed, ..run("trusts_its_resolver", &[]) }).unwrap());
     let failed = runs.find(|run| run.verdict.failure().is_some()).unwrap();
     assert_eq!(failed.verdict.failure().unwrap().check, "a lookup is quick");
-    assert_eq!(failed.trace.artifact().unwrap().shrunk.schedule.decisions(), 1);
+    let shrunk = &failed.trace.artifact().unwrap().shrunk;
+    assert_eq!((shrunk.schedule.decisions(), shrunk.participants[1].name.as_str()), (1, "names"));
 }
 
 #[test]

@@ -17,10 +17,13 @@ struct Arguments {
     /// The memory limit in GiB, if it is not the default.
     #[arg(long)]
     memory: Option<u64>,
+    /// Print the whole ending instead, which has every failure and count, and no time.
+    #[arg(long)]
+    ending: bool,
 }
 
 fn main() -> Result<()> {
-    let Arguments { build, seed, scenario, parameters, memory } = Arguments::parse();
+    let Arguments { build, seed, scenario, parameters, memory, ending: is_whole } = Arguments::parse();
     let parameters =
         parameters.iter().map(|it| it.split_once('=').map(|(name, value)| (name.into(), value.into())));
     let parameters = Option::from_iter(parameters).context("a parameter lacks its `=`")?;
@@ -30,6 +33,10 @@ fn main() -> Result<()> {
     let attempt =
         Attempt::new(Run { scenario, parameters, strategy: Strategy::default(), seed }, Choices::Strategy);
     let ending = runner.attempt(&Attempt { until: Until::End, ..attempt }, drop)?;
-    println!("{:.3} {} {:.8}", runner.cpu().as_secs_f64(), ending.datagrams, ending.log_hash);
+    if is_whole {
+        println!("{}", serde_json::to_string(&ending)?);
+    } else {
+        println!("{:.3} {} {:.8}", runner.cpu().as_secs_f64(), ending.datagrams, ending.log_hash);
+    }
     Ok(())
 }

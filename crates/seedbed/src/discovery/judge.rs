@@ -32,7 +32,41 @@ impl Judge {
         }
     }
 
+    /// Shows an observation. Each frequent kind has code of its own, in which every `match` on the kind is decided.
+    #[inline]
     pub fn see(&mut self, seen: Observation<'_>) {
+        macro_rules! by_kind {
+            ($($kind:pat,)*) => {
+                match seen {
+                    $($kind => self.see_of_kind(&seen, |seen| matches!(seen, $kind)),)*
+                    _ => self.see_of_kind(&seen, |_| true),
+                }
+            };
+        }
+        by_kind! {
+            Observation::Transmitted { .. },
+            Observation::Sent(_),
+            Observation::Delivered { .. },
+            Observation::Woke { .. },
+            Observation::RequestOver(_),
+        }
+    }
+
+    #[inline(never)]
+    fn see_of_kind(&mut self, &seen: &Observation<'_>, is_of_kind: impl Fn(Observation<'_>) -> bool) {
+        assert!(is_of_kind(seen));
+        self.see_any(seen);
+    }
+
+    /// The same for a node's event. Only as an argument is an event known to keep its kind across calls.
+    #[inline(never)]
+    fn see_event_of_kind(&mut self, node: NodeId, event: &Event, is_of_kind: impl Fn(&Event) -> bool) {
+        assert!(is_of_kind(event));
+        self.see_any(Observation::Emitted { node, event });
+    }
+
+    #[inline(always)]
+    fn see_any(&mut self, seen: Observation<'_>) {
         self.findings.node_type = self.history.member(seen.node()).map_or(0, |member| member.node_type);
         self.checks.see(self.enabled, seen, &self.history, &mut self.findings);
         self.races.see(seen, &self.history);
@@ -43,7 +77,21 @@ impl Judge {
     /// Shows a node's event, and then the end of a request or lookup that it announces.
     pub fn see_event(&mut self, node: NodeId, event: &Event) {
         let now = self.history.now;
-        self.see(Observation::Emitted { node, event });
+        macro_rules! by_kind {
+            ($($kind:pat,)*) => {
+                match event {
+                    $($kind => self.see_event_of_kind(node, event, |event| matches!(event, $kind)),)*
+                    _ => self.see(Observation::Emitted { node, event }),
+                }
+            };
+        }
+        by_kind! {
+            Event::Encrypted { .. },
+            Event::RequestStarted { .. },
+            Event::Answered { .. },
+            Event::RequestEnded { .. },
+            Event::Wire(_),
+        }
         match event {
             Event::RequestEnded { request, reply } => {
                 if let Some(request) = &self.history[node].close_request(*request) {
@@ -96,6 +144,7 @@ impl Judge {
     }
 
     /// Ends a request as failed, if its deadline has just passed with no reply on the wire.
+    #[inline(always)]
     fn end_overdue_request(&mut self, seen: Observation<'_>) {
         let overdue = self.unanswered_on_wire.overdue(seen, &self.history, &mut self.findings);
         if let Some((node, (peer, wire_id))) = overdue

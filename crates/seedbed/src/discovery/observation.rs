@@ -153,6 +153,7 @@ pub(super) enum Observation<'a> {
 
 impl Observation<'_> {
     /// The disturbances of its node that begin with it.
+    #[inline(always)]
     pub fn begins(self) -> &'static [OfNode] {
         match self {
             Observation::Crashed { .. } => &[OfNode::Down],
@@ -164,6 +165,7 @@ impl Observation<'_> {
     }
 
     /// The node that acts, or is acted on.
+    #[inline(always)]
     pub fn node(self) -> NodeId {
         use Observation::*;
         match self {

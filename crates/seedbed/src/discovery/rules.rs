@@ -94,6 +94,7 @@ rules! {
 
 impl Rule {
     /// Whether these events let the rule fail.
+    #[inline(always)]
     fn is_shown_by(self, reports: Reports) -> bool {
         use Rule::*;
         let Reports { table, answers, handshakes, encryptions, .. } = reports;
@@ -140,6 +141,7 @@ impl Rule {
     }
 
     /// Whether the profile makes the promise, if this is a rule that a node need not keep.
+    #[inline(always)]
     fn promise(self, profile: &Profile) -> Option<bool> {
         let upkeep = &profile.upkeep;
         Some(match self {
@@ -162,11 +164,13 @@ impl Rule {
     }
 
     /// Whether a node with this profile is bound by the rule. Most rules bind every node.
+    #[inline(always)]
     pub fn is_promised(self, profile: &Profile) -> bool {
         self.promise(profile).unwrap_or(true)
     }
 
     /// Whether the rule binds a node with this profile, and can fail it.
+    #[inline(always)]
     pub fn judges(self, profile: &Profile) -> bool {
         self.is_promised(profile) && self.is_shown_by(profile.reports)
     }

@@ -21,6 +21,7 @@ impl Default for BootPublishes {
 }
 
 impl Checker for BootPublishes {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Booted { node, .. } => {

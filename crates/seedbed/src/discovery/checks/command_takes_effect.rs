@@ -31,6 +31,7 @@ impl Default for CommandTakesEffect {
 }
 
 impl Checker for CommandTakesEffect {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Commanded { node, command } => self.commanded(node, command, history, findings),
@@ -79,6 +80,7 @@ impl CommandTakesEffect {
         }
     }
 
+    #[inline(always)]
     fn emitted(&mut self, node: NodeId, event: &Event, member: &Member, findings: &mut Findings) {
         let awaited = &mut self.awaited;
         let (rule, done) = match *event {

@@ -9,6 +9,7 @@ const CHECK: Check = Check::DatagramFits;
 pub(super) struct DatagramFits;
 
 impl Checker for DatagramFits {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         let Observation::Transmitted { node, bytes, .. } = seen else { return };
         findings.exercise(Rule::DatagramFits);

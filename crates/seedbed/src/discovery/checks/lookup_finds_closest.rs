@@ -15,6 +15,7 @@ const CHECK: Check = Check::LookupFindsClosest;
 pub(super) struct LookupFindsClosest;
 
 impl Checker for LookupFindsClosest {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::LookupOver { node, lookup, found } = seen
             && !lookup.named.is_empty()

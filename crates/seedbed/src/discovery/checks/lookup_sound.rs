@@ -20,6 +20,7 @@ const ANSWERS_MAX: usize = 2;
 pub(super) struct LookupSound;
 
 impl Checker for LookupSound {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         let (node, lookup, flaws) = match seen {
             Observation::Emitted {

@@ -32,7 +32,6 @@ use super::findings::Findings;
 use super::history::History;
 use super::observation::{EndedRequest, Observation};
 use super::rules::Rule;
-use seedbed_node::discovery::Event;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -40,34 +39,15 @@ use std::time::Duration;
 /// The least time between two [`Observation::Sampled`] of one node.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The observations that come with every datagram. They are most of a run, so a check is shown only those that it lists.
-#[derive(Clone, Copy, PartialEq)]
-enum Traffic {
-    Transmitted,
-    Sent,
-    Delivered,
-    Encrypted,
-}
-
-impl Traffic {
-    fn of(seen: Observation<'_>) -> Option<Traffic> {
-        match seen {
-            Observation::Transmitted { .. } => Some(Traffic::Transmitted),
-            Observation::Sent(_) => Some(Traffic::Sent),
-            Observation::Delivered { .. } => Some(Traffic::Delivered),
-            Observation::Emitted { event: Event::Encrypted { .. }, .. } => Some(Traffic::Encrypted),
-            _ => None,
-        }
-    }
-}
-
 /// The state and logic of one check.
 trait Checker: Default {
+    /// Mark this `#[inline(always)]`, and keep it to a `match` that calls other functions. The judge has a copy of the checks
+    /// for each frequent kind of observation, so a check then costs nothing for the kinds that it ignores.
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings);
 }
 
 macro_rules! checks {
-    ($($(#[$doc:meta])* $name:literal => $module:ident::$check:ident $(sees $($traffic:ident)|+)?,)*) => {
+    ($($(#[$doc:meta])* $name:literal => $module:ident::$check:ident,)*) => {
         /// A stock check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         #[non_exhaustive]
@@ -92,9 +72,10 @@ macro_rules! checks {
         }
 
         impl Checks {
+            #[inline(always)]
             pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, history: &History, findings: &mut Findings) {
-                let (traffic, subject) = (Traffic::of(seen), start_of(seen));
-                $(if (traffic.is_none() $($(|| traffic == Some(Traffic::$traffic))+)?) && enabled.contains(Check::$check) {
+                let subject = start_of(seen);
+                $(if enabled.contains(Check::$check) {
                     findings.subject = subject;
                     self.$module.see(seen, history, findings);
                 })*
@@ -105,7 +86,7 @@ macro_rules! checks {
 
 checks! {
     /// Unless its node goes down, each request and lookup ends exactly once, by its deadline in unpaused time.
-    "request-ends-once" => request_ends_once::RequestEndsOnce sees Transmitted,
+    "request-ends-once" => request_ends_once::RequestEndsOnce,
     /// A request succeeds if neither node nor their link was disturbed during it or shortly before.
     "undisturbed-request-succeeds" => undisturbed_request_succeeds::UndisturbedRequestSucceeds,
     /// In the calm tail, live nodes reach each other again.
@@ -113,15 +94,15 @@ checks! {
     /// A reply goes only to the request that caused it.
     "reply-matches-request" => reply_matches_request::ReplyMatchesRequest,
     /// A reply reported complete holds every record of one answer.
-    "reply-whole" => reply_whole::ReplyWhole sees Delivered,
+    "reply-whole" => reply_whole::ReplyWhole,
     /// A correct answer to an unexpired, unanswered challenge from the same boot is accepted.
-    "valid-handshake-accepted" => valid_handshake_accepted::ValidHandshakeAccepted sees Sent | Delivered,
+    "valid-handshake-accepted" => valid_handshake_accepted::ValidHandshakeAccepted,
     /// No key and nonce encrypt different bytes.
-    "nonce-unique" => nonce_unique::NonceUnique sees Encrypted,
+    "nonce-unique" => nonce_unique::NonceUnique,
     /// No sequence number falls, or is reused for other content.
     "record-monotonic" => record_monotonic::RecordMonotonic,
     /// No datagram exceeds 1,280 bytes.
-    "datagram-fits" => datagram_fits::DatagramFits sees Transmitted,
+    "datagram-fits" => datagram_fits::DatagramFits,
     /// A lookup returns the closest live nodes among those that its table and its replies named.
     "lookup-finds-closest" => lookup_finds_closest::LookupFindsClosest,
     /// Unless it crashes first, every boot publishes a record in time.
@@ -131,9 +112,9 @@ checks! {
     /// An answer holds what was asked for, as the node's table and its own record have it.
     "answer-true" => answer_true::AnswerTrue,
     /// A node acts on each request and each whole reply that reaches it, and waits for the reply.
-    "delivery-handled" => delivery_handled::DeliveryHandled sees Sent | Delivered,
+    "delivery-handled" => delivery_handled::DeliveryHandled,
     /// A challenge is good for one handshake and for a limited time, and a working session is kept.
-    "sessions-sound" => sessions_sound::SessionsSound sees Sent | Delivered,
+    "sessions-sound" => sessions_sound::SessionsSound,
     /// A lookup asks the right things of the right nodes, keeps moving, stops, and returns only what it found.
     "lookup-sound" => lookup_sound::LookupSound,
     /// In the calm tail, lookups return the promised share of the nodes that really are closest.
@@ -145,7 +126,7 @@ checks! {
     /// A node's record gives its real address and its last update.
     "record-true" => record_true::RecordTrue,
     /// In the calm tail, a node's own traffic, its timers and its memory stay within the profile's costs.
-    "settles" => settles::Settles sees Transmitted | Delivered,
+    "settles" => settles::Settles,
 }
 
 impl Checks {

@@ -19,6 +19,7 @@ pub(super) struct RecordMonotonic {
 }
 
 impl Checker for RecordMonotonic {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event: Event::Published(record) } => {

@@ -41,6 +41,7 @@ impl Default for RecordTrue {
 }
 
 impl Checker for RecordTrue {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Commanded { node, command: Command::UpdateRecord(payload) } => {

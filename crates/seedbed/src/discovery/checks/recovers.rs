@@ -41,6 +41,7 @@ impl Default for Recovers {
 }
 
 impl Checker for Recovers {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::RequestOver(ended) if ended.request.started >= history.calm() => {

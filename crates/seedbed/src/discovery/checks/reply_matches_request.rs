@@ -13,6 +13,7 @@ const CHECK: Check = Check::ReplyMatchesRequest;
 pub(super) struct ReplyMatchesRequest;
 
 impl Checker for ReplyMatchesRequest {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::RequestOver(ended) = seen
             && !ended.inferred

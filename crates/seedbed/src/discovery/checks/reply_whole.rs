@@ -30,6 +30,7 @@ pub(super) struct ReplyWhole {
 }
 
 impl Checker for ReplyWhole {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::Delivered { datagram, .. } = seen
             && datagram.label.parts > 1

@@ -36,6 +36,7 @@ impl Default for RequestEndsOnce {
 }
 
 impl Checker for RequestEndsOnce {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event } => self.emitted(node, event, history, findings),
@@ -62,6 +63,7 @@ impl RequestEndsOnce {
             || self.overdue.get_mut(node).extract_if(.., |open| has_ended(open)).next().is_some()
     }
 
+    #[inline(always)]
     fn emitted(&mut self, node: NodeId, event: &Event, history: &History, findings: &mut Findings) {
         let (profile, started) = (&history[node].profile, history.now);
         let (rule, was_open) = match *event {

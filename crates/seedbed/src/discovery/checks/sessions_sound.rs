@@ -14,6 +14,7 @@ const CHECK: Check = Check::SessionsSound;
 pub(super) struct SessionsSound;
 
 impl Checker for SessionsSound {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Delivered { datagram, .. }

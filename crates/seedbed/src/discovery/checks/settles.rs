@@ -61,6 +61,7 @@ struct Usage {
 pub(super) struct Settles(NodeMap<Usage>);
 
 impl Checker for Settles {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if history.now < history.calm() {
             return;

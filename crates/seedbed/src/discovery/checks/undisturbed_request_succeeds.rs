@@ -13,6 +13,7 @@ use crate::discovery::excuses::Excuses;
 pub(super) struct UndisturbedRequestSucceeds;
 
 impl Checker for UndisturbedRequestSucceeds {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::RequestOver(ended) = seen {
             must_succeed(Rule::UndisturbedRequestSucceeds, ended, history, findings);

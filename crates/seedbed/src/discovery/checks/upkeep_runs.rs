@@ -35,6 +35,7 @@ impl Default for UpkeepRuns {
 }
 
 impl Checker for UpkeepRuns {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event } => self.emitted(node, event, history, findings),
@@ -62,6 +63,7 @@ impl Checker for UpkeepRuns {
 }
 
 impl UpkeepRuns {
+    #[inline(always)]
     fn emitted(&mut self, node: NodeId, event: &Event, history: &History, findings: &mut Findings) {
         let member = &history[node];
         match *event {

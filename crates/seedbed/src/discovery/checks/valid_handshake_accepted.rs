@@ -70,6 +70,7 @@ impl Default for ValidHandshakeAccepted {
 }
 
 impl Checker for ValidHandshakeAccepted {
+    #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         let now = history.now;
         match seen {

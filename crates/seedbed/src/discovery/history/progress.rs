@@ -62,6 +62,7 @@ impl History {
     }
 
     /// Brings the progress of the open requests up to date.
+    #[inline(always)]
     pub(super) fn record_progress(&mut self, seen: Observation<'_>) {
         let now = self.now;
         match seen {
@@ -93,6 +94,7 @@ impl History {
         }
     }
 
+    #[inline(always)]
     fn progress_on_event(&mut self, node: NodeId, event: &Event) {
         let now = self.now;
         match *event {

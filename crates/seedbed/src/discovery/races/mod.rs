@@ -53,6 +53,7 @@ impl Races {
         self.counts[race as usize] += u64::from(reached);
     }
 
+    #[inline(always)]
     pub fn see(&mut self, seen: Observation<'_>, history: &History) {
         match seen {
             Observation::Sent(datagram) => self.sent(datagram, history),

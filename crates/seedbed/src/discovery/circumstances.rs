@@ -22,7 +22,7 @@ pub(super) fn stranded_request(
     node: NodeId,
     lookup: &Lookup,
 ) -> Option<(NodeId, &'static str)> {
-    let is_known = |peer: &&PeerTag| lookup.named.contains(peer) || history[node].table.contains_key(peer);
+    let is_known = |peer: &&PeerTag| lookup.named.contains(peer) || history[node].table.contains(**peer);
     let peer = lookup.renewed_sessions.iter().find(is_known)?;
     Some((history.node_of(*peer)?, UNSENT_ON_RENEWAL))
 }

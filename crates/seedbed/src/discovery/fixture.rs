@@ -134,6 +134,13 @@ impl Asked {
     }
 }
 
+/// A tag from a small set, whose members share prefixes of many lengths.
+pub(super) fn any_tag() -> impl proptest::strategy::Strategy<Value = PeerTag> {
+    proptest::strategy::Strategy::prop_map((0..4u8, 0..2u8, 0..4u8), |(high, middle, low)| {
+        PeerTag([high << 6, 0, middle, 0, 0, low])
+    })
+}
+
 pub(super) struct Fixture {
     judge: Judge,
     serial: u32,
@@ -210,8 +217,12 @@ impl Fixture {
     /// Replaces a node by one that has never booted, and whose first record gives this address.
     pub fn redeclare(&mut self, node: NodeId, addr: SocketAddr) -> &mut Fixture {
         let history = &mut self.judge.history;
-        let member =
-            Member::new(history[node].name.clone(), history[node].profile.clone(), Vec::new(), false);
+        let member = Member::new(
+            history[node].name.clone(),
+            Profile::clone(&history[node].profile),
+            Vec::new(),
+            false,
+        );
         history.add_member(node, member);
         history.declare_address(node, addr);
         self

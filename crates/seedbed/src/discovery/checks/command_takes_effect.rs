@@ -122,7 +122,7 @@ pub(super) fn carries(record: &Record, payload: &[u8]) -> bool {
 }
 
 fn must_store(member: &Member, peer: PeerTag, seq: u64) -> bool {
-    match member.table.get(&peer) {
+    match member.table.get(peer) {
         Some(held) => held.seq < seq,
         None => member.tag() != Some(peer) && member.room_for(peer) > 0,
     }

@@ -2,6 +2,7 @@
 //!
 //! `lookup-finds-closest` says what a lookup must return. This check is its converse, and holds during faults too.
 
+use super::answer_true::repeats;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::history::Lookup;
@@ -94,6 +95,7 @@ fn bad_request(
     } else if let Some(limit) = member.profile.lookup_parallelism.filter(|&limit| open().count() >= limit) {
         Some(too_many_open(limit, peer, history))
     } else if !follows_up
+        && lookup.responders.len() >= lookup.size
         && closer(lookup, &lookup.responders, peer).len() >= lookup.size
         && !open().any(|request| is_closer(lookup, request.peer, peer))
     {
@@ -151,8 +153,9 @@ fn bad_result(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &Histo
     }
     let must_have_answered =
         member.profile.lookup_returns_responders && member.profile.reports.shows_lookup_requests();
+    let is_repeated = repeats(found);
     found.iter().map(|record| record.peer()).find_map(|peer| {
-        let (cause, flaw) = if found.iter().filter(|record| record.peer() == peer).count() > 1 {
+        let (cause, flaw) = if is_repeated(peer) {
             ("a lookup returned a node twice", "twice")
         } else if must_have_answered && !lookup.heard_from.contains(&peer) {
             ("a lookup returned a node that did not answer", "though it never answered")

@@ -73,7 +73,7 @@ fn stored(
     history: &History,
     findings: &mut Findings,
 ) {
-    let Some(old) = history[node].table.get(&peer) else { return };
+    let Some(old) = history[node].table.get(peer) else { return };
     findings.exercise(Rule::StoredRecordRises);
     if let Some(regression) = regression((old.seq, old.content), new) {
         let source = history.handled_by(node).map(|handling| handling.from);

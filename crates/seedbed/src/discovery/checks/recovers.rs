@@ -94,7 +94,7 @@ impl Recovers {
         };
         let Some(&Record { seq, .. }) = history[peer].record.as_ref() else { return };
         if history[peer].published_at < request.started
-            && table.get(&request.peer).is_some_and(|held| held.seq < seq)
+            && table.get(request.peer).is_some_and(|held| held.seq < seq)
         {
             let refresh = Recovery::Refresh(Refresh { peer, seq, pinged_at: request.started });
             self.duties.open(node, refresh, 2 * profile.request_deadline, history, findings);
@@ -126,7 +126,7 @@ fn must_find_someone(
         return;
     }
     let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);
-    let mut live = held_before.filter_map(|(&peer, _)| history.live(peer, lookup.started));
+    let mut live = held_before.filter_map(|(peer, _)| history.live(peer, lookup.started));
     if !found.is_empty() {
         if live.next().is_some() {
             findings.exercise(Rule::LookupFindsSomeone);
@@ -158,7 +158,7 @@ fn still_alone(node: NodeId, history: &History, findings: &mut Findings) {
 
 fn refresh_is_due(node: NodeId, refresh: &Refresh, history: &History, findings: &mut Findings) {
     let &Refresh { peer, seq, pinged_at } = refresh;
-    let held = history[peer].tag().and_then(|tag: PeerTag| history[node].table.get(&tag));
+    let held = history[peer].tag().and_then(|tag: PeerTag| history[node].table.get(tag));
     if let Some(held) = held.filter(|held| held.seq < seq && held.since <= pinged_at)
         && !history.is_excused(Rule::RefreshesRecords, node, peer, pinged_at)
     {

@@ -97,7 +97,7 @@ impl Checker for Settles {
                 self.0.get_mut(node).new_peers += 1;
             }
             Observation::Emitted { node, event: Event::Stored { peer, .. } } => {
-                self.0.get_mut(node).new_peers += usize::from(!history[node].table.contains_key(peer));
+                self.0.get_mut(node).new_peers += usize::from(!history[node].table.contains(*peer));
             }
             Observation::Sampled { node, bytes, timers } => {
                 self.0.get_mut(node).sampled(node, Holding { bytes, timers }, history, findings);

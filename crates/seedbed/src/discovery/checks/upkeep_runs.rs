@@ -124,7 +124,7 @@ impl UpkeepRuns {
             }
         }
         let is_worth_saving = |peer| {
-            !is_bootnode(&peer) && member.table.get(&peer).is_some_and(|entry| entry.failures_most == 0)
+            !is_bootnode(&peer) && member.table.get(peer).is_some_and(|entry| entry.failures_most == 0)
         };
         if found.iter().any(|record| is_worth_saving(record.peer())) {
             self.saving.open(node, (), member.profile.command_deadline, history, findings);
@@ -155,7 +155,7 @@ fn has_had_time(rule: Rule, node: NodeId, time: Duration, history: &History) -> 
 
 fn must_need_record(node: NodeId, tag: PeerTag, history: &History, findings: &mut Findings) {
     let member = &history[node];
-    let (Some(entry), Some(peer)) = (member.table.get(&tag), history.node_of(tag)) else { return };
+    let (Some(entry), Some(peer)) = (member.table.get(tag), history.node_of(tag)) else { return };
     if !Rule::FetchesOnlyNewer.judges(&member.profile) {
         return;
     }
@@ -194,10 +194,10 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
                     !history.is_excused(Excuses::UNSEEN_FAILED_CHECK, node, peer, entry.since)
                 }))
     };
-    let neglected = member.table.iter().filter(|&(&peer, entry)| {
+    let neglected = member.table.iter().filter(|&(peer, entry)| {
         history.now > entry.checked_at.max(entry.stored_at) + within && is_owed(peer, entry)
     });
-    if let Some(peer) = neglected.map(|(&peer, _)| peer).min() {
+    if let Some(peer) = neglected.map(|(peer, _)| peer).min() {
         let message = format!(
             "{} has sent no request to {}, in its table, for {within:?}",
             member.name,

@@ -20,6 +20,8 @@ pub(super) struct Hazards {
     deceived_at: FxHashMap<NodeId, VirtualTime>,
     /// The nodes that have had each address, the latest last.
     owners: FxHashMap<IpAddr, Vec<NodeId>>,
+    /// The nodes that have had an address in common with another, whichever had it first.
+    sharers: FxHashSet<NodeId>,
     /// The sender and time of each datagram that may have been meant for an earlier owner of its destination.
     misaddressed: FxHashSet<(NodeId, VirtualTime)>,
     /// The nodes that have been behind a NAT, or have had an address that another node has had too.
@@ -58,7 +60,7 @@ impl Hazards {
                     let tag = judge.history.member(other).and_then(|other| other.tag());
                     sender.zip(tag).is_none_or(|(sender, tag)| sender.may_be_asking(tag, seen.time))
                 };
-                if self.other_owners(datagram).any(may_be_meant) {
+                if self.other_owners(datagram, &judge.history).any(may_be_meant) {
                     self.misaddressed.insert((node, datagram.sent));
                 }
             }
@@ -67,6 +69,7 @@ impl Hazards {
                 owners.retain(|&owner| owner != node);
                 if !owners.is_empty() {
                     self.displaced.insert(node);
+                    self.sharers.extend(owners.iter().chain([&node]));
                 }
                 owners.push(node);
             }
@@ -95,13 +98,16 @@ impl Hazards {
         let receiver = datagram.to.and_then(|to| history.member(to));
         let has_arrived_since = receiver.is_some_and(|receiver| receiver.booted_at >= datagram.sent);
         self.misaddressed.contains(&(datagram.from, datagram.sent))
-            || (has_arrived_since && self.other_owners(datagram).next().is_some())
+            || (has_arrived_since && self.other_owners(datagram, history).next().is_some())
             || view.node_at(datagram.source).is_some_and(|owner| owner != datagram.from)
     }
 
     /// The nodes other than its receiver that have had a datagram's destination.
-    fn other_owners(&self, datagram: &Datagram) -> impl Iterator<Item = NodeId> {
-        let owners = self.owners.get(&datagram.destination.ip().to_canonical()).into_iter().flatten();
+    fn other_owners(&self, datagram: &Datagram, history: &History) -> impl Iterator<Item = NodeId> {
+        let ip = datagram.destination.ip().to_canonical();
+        let receiver = datagram.to.filter(|to| !self.sharers.contains(to)).and_then(|to| history.member(to));
+        let is_only_owner = receiver.and_then(|receiver| receiver.addr).is_some_and(|addr| addr.ip() == ip);
+        let owners = if is_only_owner { None } else { self.owners.get(&ip) }.into_iter().flatten();
         owners.copied().filter(|&owner| Some(owner) != datagram.to)
     }
 

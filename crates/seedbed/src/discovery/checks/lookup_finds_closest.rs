@@ -28,7 +28,7 @@ impl Checker for LookupFindsClosest {
 
 fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, findings: &mut Findings) {
     let member = &history[node];
-    let Profile { request_deadline, lookup_deadline, .. } = member.profile;
+    let Profile { request_deadline, lookup_deadline, .. } = *member.profile;
     if member.has_run_out_of_time(lookup, history.now) {
         return;
     }

@@ -79,11 +79,11 @@ fn bad_request(
     history: &History,
 ) -> Option<Flaw> {
     let member = &history[node];
-    let open = || member.requests_of(lookup.id);
+    let open = || member.awaited_by(lookup.id);
     // The specification lets a lookup go on to ask a peer for the neighbouring distances.
     let follows_up = lookup.responders.contains(&peer)
         || lookup.unanswered.contains(&peer)
-        || open().any(|request| request.peer == peer);
+        || open().any(|asked| asked == peer);
     if Some(peer) == member.tag() {
         Some(("a lookup asked its own node", None, "sent a request to its own node".into()))
     } else if let Query::FindNodes(distances) = query
@@ -97,7 +97,7 @@ fn bad_request(
     } else if !follows_up
         && lookup.responders.len() >= lookup.size
         && closer(lookup, &lookup.responders, peer).len() >= lookup.size
-        && !open().any(|request| is_closer(lookup, request.peer, peer))
+        && !open().any(|asked| is_closer(lookup, asked, peer))
     {
         Some(went_on(lookup, peer, history))
     } else {

@@ -28,7 +28,7 @@ impl Part {
     }
 }
 
-/// Fails if the request ended without what these parts brought in time.
+/// Fails if the request, which is not complete, ended without what these parts brought in time.
 pub(super) fn must_keep_parts(
     ended: &EndedRequest<'_>,
     mut parts: Vec<Part>,
@@ -40,8 +40,7 @@ pub(super) fn must_keep_parts(
     // A timer may overtake a part that is read at the same instant, or during a stall.
     parts.retain(|part| !member.has_just_read(part.arrived_at, history.now));
     let Some(arrived_at) = parts.iter().map(|part| part.arrived_at).min() else { return };
-    if reply.is_complete()
-        || !Rule::PartialReplyKept.judges(&member.profile)
+    if !Rule::PartialReplyKept.judges(&member.profile)
         || history.is_excused(Rule::PartialReplyKept, node, None, arrived_at)
     {
         return;

@@ -7,8 +7,8 @@
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::{Answer, NodeMap, Request};
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{RecordTags, Reply};
-use seedbed_node::{Label, VirtualTime};
 use std::collections::{BTreeSet, VecDeque};
 
 const CHECK: Check = Check::ReplyWhole;
@@ -21,7 +21,10 @@ struct Part {
     from: NodeId,
     sent_at: VirtualTime,
     arrived_at: VirtualTime,
-    label: Label,
+    /// The numbers in its label.
+    part: u8,
+    parts: u8,
+    request: u32,
 }
 
 #[derive(Default)]
@@ -43,7 +46,9 @@ impl Checker for ReplyWhole {
                 from: datagram.from,
                 sent_at: datagram.sent_at,
                 arrived_at: history.now,
-                label: *datagram.label,
+                part: datagram.label.part,
+                parts: datagram.label.parts,
+                request: datagram.label.request,
             });
         }
         if let Observation::RequestOver(&EndedRequest {
@@ -103,8 +108,8 @@ fn judge(
         |part: &&Part| Some(part.from) == peer && answers.iter().any(|answer| answer.at == part.sent_at);
     let mut parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
     // The peer may have answered several requests at one instant.
-    let labelled = parts.last().map(|last| last.label.request);
-    parts.retain(|part| Some(part.label.request) == labelled);
+    let labelled = parts.last().map(|last| last.request);
+    parts.retain(|part| Some(part.request) == labelled);
     // A restart is beside the point if the node stopped at the first part that it got.
     let cause = if parts.len() == 1 || answers.iter().all(|other| other.boot == answer.boot) {
         "a complete reply lacks records"
@@ -122,14 +127,14 @@ fn circumstance(parts: &[&Part], request: &Request) -> &'static str {
         |part: &Part| answers.iter().find(|answer| answer.at == part.sent_at).map(|answer| answer.boot);
     let latest_boot = parts.iter().filter_map(|part| boot_of(part)).max();
     let of_earlier_boots = || parts.iter().filter(|part| boot_of(part) < latest_boot);
-    let numbers: BTreeSet<_> = parts.iter().map(|part| part.label.part).collect();
+    let numbers: BTreeSet<_> = parts.iter().map(|part| part.part).collect();
     if parts.len() == 1 {
         "when the first part arrived"
     } else if of_earlier_boots().any(|part| Some(part.arrived_at) >= request.progress.handshake_sent_at) {
         "when a part from an earlier boot had arrived after the last handshake"
     } else if of_earlier_boots().next().is_some() {
         "when parts from two boots had arrived"
-    } else if parts.len() < usize::from(last.label.parts) {
+    } else if parts.len() < usize::from(last.parts) {
         "when only some parts had arrived"
     } else if numbers.len() < parts.len() {
         "when a part had arrived twice"

@@ -81,17 +81,22 @@ impl History {
 
     fn progress_on_arrival(&mut self, datagram: MemberDatagram<'_>, again: bool) {
         let (MemberDatagram { from, to, label, sent_at, .. }, now) = (datagram, self.now);
-        self.update(to, from, |progress| progress.heard = true);
-        if label.kind == kind::Challenge {
-            self.update(to, from, |progress| progress.challenged = true);
-        } else if label.kind == kind::Opener {
+        if label.kind == kind::Opener {
             self.sessions.opener_arrived(to, from, sent_at);
-        } else if again && label.parts > 1 {
-            self.update(to, from, |progress| progress.part_copied = true);
         }
-        if self[to].profile.reports.wire && self.is_outside_session(from, to, label.kind, sent_at) {
-            self.update(to, from, |progress| _ = progress.outside_packet_at.get_or_insert(now));
-        }
+        let is_challenge = label.kind == kind::Challenge;
+        let is_copied_part = again && label.parts > 1 && !is_challenge && label.kind != kind::Opener;
+        let is_outside =
+            self[to].profile.reports.wire && self.is_outside_session(from, to, label.kind, sent_at);
+        self.update_requests(to, from, |Request { progress, answers, .. }| {
+            progress.heard = true;
+            progress.challenged |= is_challenge;
+            progress.part_copied |= is_copied_part;
+            if is_outside {
+                progress.outside_packet_at.get_or_insert(now);
+            }
+            answers.iter_mut().for_each(|answer| answer.has_arrived |= answer.at == sent_at);
+        });
     }
 
     #[inline(always)]
@@ -135,13 +140,16 @@ impl History {
 
     /// Changes the progress of every request of `node` to `peer`.
     fn update(&mut self, node: NodeId, peer: NodeId, change: impl Fn(&mut Progress)) {
-        self.requests_mut(node, peer).for_each(|request| change(&mut request.progress));
+        self.update_requests(node, peer, |request| change(&mut request.progress));
     }
 
     /// Changes the progress of the request of `node` to `peer` that has this id on the wire.
     fn update_one(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest, change: impl Fn(&mut Progress)) {
         let Some(peer) = self.node_of(peer) else { return };
-        let has_id = |request: &&mut Request| request.wire_id == Some(wire_id);
-        self.requests_mut(node, peer).filter(has_id).for_each(|request| change(&mut request.progress));
+        self.update_requests(node, peer, |request| {
+            if request.wire_id == Some(wire_id) {
+                change(&mut request.progress);
+            }
+        });
     }
 }

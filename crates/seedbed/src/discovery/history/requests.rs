@@ -4,6 +4,7 @@ use super::progress::Progress;
 use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RecordTags, Reply, RequestId};
+use smallvec::SmallVec;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ pub(crate) struct Request {
     pub origin: Origin,
     pub peer: PeerTag,
     pub to: SocketAddr,
-    pub query: Query,
+    pub query: Question,
     pub wire_id: Option<Digest>,
     pub started: VirtualTime,
     /// The position in the event log at which it started.
@@ -25,7 +26,71 @@ pub(crate) struct Request {
     pub shares_wire_id: bool,
     pub progress: Progress,
     /// What the peer said each time that a copy of this request reached it, in order.
-    pub answers: Vec<Answer>,
+    pub answers: SmallVec<[Answer; 1]>,
+}
+
+/// A [`Query`] that holds the usual few distances in place.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Question {
+    Ping,
+    FindNodes(SmallVec<[u16; 8]>),
+    Talk,
+}
+
+impl From<&Query> for Question {
+    fn from(query: &Query) -> Question {
+        match query {
+            Query::Ping => Question::Ping,
+            Query::FindNodes(distances) => Question::FindNodes(SmallVec::from_slice(distances)),
+            Query::Talk => Question::Talk,
+        }
+    }
+}
+
+/// The open requests that a node has reported, oldest first. A search reads only what each is found by.
+#[derive(Default)]
+pub(crate) struct OpenRequests(Vec<Open>);
+
+struct Open {
+    id: RequestId,
+    origin: Origin,
+    peer: PeerTag,
+    request: Box<Request>,
+}
+
+impl OpenRequests {
+    pub fn get(&self, id: RequestId) -> Option<&Request> {
+        Some(&self.0.iter().find(|open| open.id == id)?.request)
+    }
+
+    pub fn peers_asked_by(&self, origin: Origin) -> impl Iterator<Item = PeerTag> {
+        self.0.iter().filter(move |open| open.origin == origin).map(|open| open.peer)
+    }
+
+    pub fn has_any_to(&self, peer: PeerTag) -> bool {
+        self.to(peer).next().is_some()
+    }
+
+    pub fn to(&self, peer: PeerTag) -> impl Iterator<Item = &Request> {
+        self.0.iter().filter(move |open| open.peer == peer).map(|open| &*open.request)
+    }
+
+    pub fn to_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut Request> {
+        self.0.iter_mut().filter(move |open| open.peer == peer).map(|open| &mut *open.request)
+    }
+
+    pub fn push(&mut self, request: Request) {
+        let Request { id, origin, peer, .. } = request;
+        self.0.push(Open { id, origin, peer, request: Box::new(request) });
+    }
+
+    pub fn remove(&mut self, id: RequestId) -> Option<Box<Request>> {
+        Some(self.0.remove(self.0.iter().position(|open| open.id == id)?).request)
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
 }
 
 /// All the parts that a peer sent for one copy of a request.
@@ -112,7 +177,7 @@ impl Lookup {
     }
 
     fn note_distances(&mut self, &Request { peer, ref query, .. }: &Request) {
-        let distances = if let Query::FindNodes(distances) = query { &distances[..] } else { &[] };
+        let distances = if let Question::FindNodes(distances) = query { &distances[..] } else { &[] };
         let asked = distances.iter().map(|&distance| (peer, distance));
         if self.responders.contains(&peer)
             && asked.clone().all(|pair| self.answered_distances.contains(&pair))

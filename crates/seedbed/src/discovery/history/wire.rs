@@ -10,6 +10,9 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,8 +22,11 @@ const FOLLOW_UP_REACH: u16 = 2;
 /// What a tap has shown of one boot of a node.
 #[derive(Default)]
 pub(crate) struct Wire {
-    /// The requests first sent within the last request deadline, oldest first.
-    requests: Vec<SeenRequest>,
+    /// The requests first sent within the last request deadline: those to each peer, and all in one list. Both are oldest first.
+    requests: FxHashMap<PeerTag, Vec<SeenRequest>>,
+    in_order: VecDeque<Listed>,
+    /// Those of them that have no `answered_at`.
+    unanswered: Vec<(PeerTag, Digest)>,
     /// The lookups that ended within the last request deadline.
     ended_lookups: Vec<EndedLookup>,
     /// The latest series of openers to each peer. A series ends when none is sent for the settling time,
@@ -28,6 +34,16 @@ pub(crate) struct Wire {
     openers: FxHashMap<PeerTag, Series>,
     /// When the node last challenged each peer.
     challenges: FxHashMap<PeerTag, VirtualTime>,
+}
+
+/// What finds a request by other means than its peer. None of this changes.
+struct Listed {
+    peer: PeerTag,
+    wire_id: Digest,
+    origin: Origin,
+    started: VirtualTime,
+    /// Its deadline, on the node's unpaused clock.
+    due: VirtualTime,
 }
 
 /// Openers to one peer that follow each other closely.
@@ -48,8 +64,6 @@ struct EndedLookup {
 
 struct SeenRequest {
     request: Request,
-    /// Its deadline, on the node's unpaused clock.
-    due: VirtualTime,
     /// When it was last sent.
     sent_at: VirtualTime,
     resent: bool,
@@ -58,10 +72,6 @@ struct SeenRequest {
 }
 
 impl SeenRequest {
-    fn is_answered(&self) -> bool {
-        self.answered_at.is_some()
-    }
-
     /// Whether a timer of this length, set when it was sent, has fired or may still do so.
     fn may_time_out(&self, timeout: Duration) -> bool {
         self.answered_at.is_none_or(|answered| answered >= self.request.started + timeout)
@@ -69,25 +79,35 @@ impl SeenRequest {
 }
 
 impl Wire {
-    pub(super) fn requests_mut(&mut self) -> impl Iterator<Item = &mut Request> {
-        self.requests.iter_mut().map(|seen| &mut seen.request)
+    fn sent_to(&self, peer: PeerTag) -> impl Iterator<Item = &SeenRequest> {
+        self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default()
+    }
+
+    fn sent_to_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut SeenRequest> {
+        self.requests.get_mut(&peer).map(|list| list.iter_mut()).unwrap_or_default()
+    }
+
+    pub(super) fn requests_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut Request> {
+        self.sent_to_mut(peer).map(|seen| &mut seen.request)
     }
 
     /// Whether a recent request to this peer has had no reply.
     pub(super) fn awaits(&self, peer: PeerTag) -> bool {
-        self.requests.iter().any(|seen| seen.request.peer == peer && !seen.is_answered())
+        self.unanswered.iter().any(|&(asked, _)| asked == peer)
     }
 
     /// Whether an opener or a request to this peer has been sent at this instant.
     pub(super) fn has_sent_to(&self, peer: PeerTag, now: VirtualTime) -> bool {
         self.openers.get(&peer).is_some_and(|series| series.last == now)
-            || self.requests.iter().any(|seen| seen.request.peer == peer && seen.sent_at == now)
+            || self.sent_to(peer).any(|seen| seen.sent_at == now)
     }
 
-    fn position(&self, peer: PeerTag, wire_id: Digest) -> Option<usize> {
-        self.requests
-            .iter()
-            .position(|seen| seen.request.peer == peer && seen.request.wire_id == Some(wire_id))
+    fn find(&self, peer: PeerTag, wire_id: Digest) -> Option<&SeenRequest> {
+        self.sent_to(peer).find(|seen| seen.request.wire_id == Some(wire_id))
+    }
+
+    fn find_mut(&mut self, peer: PeerTag, wire_id: Digest) -> Option<&mut SeenRequest> {
+        self.sent_to_mut(peer).find(|seen| seen.request.wire_id == Some(wire_id))
     }
 }
 
@@ -101,7 +121,7 @@ impl Member {
         self.lookups.iter_mut().for_each(|lookup| lookup.active_at = unpaused);
 
         // A request that never gets a session shows only as openers. Those a deadline apart are for different requests.
-        let is_for_another = self.requests.iter().any(|open| open.peer == peer) || self.wire.awaits(peer);
+        let is_for_another = self.requests.has_any_to(peer) || self.wire.awaits(peer);
         let deadline = self.profile.request_deadline;
         if let [lookup] = &mut self.lookups[..]
             && !is_for_another
@@ -124,16 +144,15 @@ impl Member {
         position: u64,
     ) -> bool {
         self.forget_old(now);
-        if let Some(index) = self.wire.position(peer, wire_id) {
-            let seen = &mut self.wire.requests[index];
+        if let Some(seen) = self.wire.find_mut(peer, wire_id) {
             (seen.sent_at, seen.resent) = (now, true);
             return false;
         }
-        let reported = self.requests.iter().any(|open| open.peer == peer && open.wire_id == Some(wire_id));
+        let reported = self.requests.to(peer).any(|open| open.wire_id == Some(wire_id));
         let mut may_be_reported = false;
-        for open in self.requests.iter_mut().filter(|open| open.peer == peer) {
+        for open in self.requests.to_mut(peer) {
             // An adapter cannot tell a commanded request from an equal one of the node's own, so their ids may be swapped.
-            if !reported && open.query == *query && !matches!(query, Query::FindNodes(_)) {
+            if !reported && open.query == query.into() && !matches!(query, Query::FindNodes(_)) {
                 open.wire_id = None;
             }
             may_be_reported |= open.wire_id.is_none();
@@ -149,23 +168,26 @@ impl Member {
             origin: origin.filter(|_| !may_be_reported).unwrap_or(Origin::Upkeep),
             peer,
             to,
-            query: query.clone(),
+            query: query.into(),
             wire_id: Some(wire_id),
             started: now,
             position,
             over_parts_limit: false,
             shares_wire_id: false,
             progress: Progress::default(),
-            answers: Vec::new(),
+            answers: SmallVec::new(),
         };
         let due = self.unpaused(now) + self.profile.request_deadline;
-        self.wire.requests.push(SeenRequest { request, due, sent_at: now, resent: false, answered_at: None });
+        self.wire.in_order.push_back(Listed { peer, wire_id, origin: request.origin, started: now, due });
+        self.wire.unanswered.push((peer, wire_id));
+        let to_peer = self.wire.requests.entry(peer).or_insert_with(|| Vec::with_capacity(1));
+        to_peer.push(SeenRequest { request, sent_at: now, resent: false, answered_at: None });
         !reported
     }
 
     /// A request that a tap has seen, unless it is older than the request deadline.
     pub fn seen_request(&self, peer: PeerTag, wire_id: Digest) -> Option<&Request> {
-        Some(&self.wire.requests[self.wire.position(peer, wire_id)?].request)
+        Some(&self.wire.find(peer, wire_id)?.request)
     }
 
     /// Whether a request to this peer may have had to wait for a handshake.
@@ -177,9 +199,9 @@ impl Member {
 
     /// Whether a timer for an earlier request to the same peer can have been running when this one started.
     pub fn may_have_waited_before(&self, &Request { peer, started, .. }: &Request) -> bool {
-        let is_earlier = |other: &Request| other.peer == peer && other.started < started;
-        self.requests.iter().any(is_earlier)
-            || self.wire.requests.iter().any(|seen| {
+        let is_earlier = |other: &Request| other.started < started;
+        self.requests.to(peer).any(is_earlier)
+            || self.wire.sent_to(peer).any(|seen| {
                 is_earlier(&seen.request) && (seen.resent || seen.may_time_out(self.profile.reply_timeout))
             })
             || self.opening_since(peer, started).is_some_and(|first| first < started)
@@ -225,7 +247,15 @@ impl Member {
         let is_recent = |time: VirtualTime| now <= time + self.profile.request_deadline;
         self.wire.ended_lookups.retain(|lookup| is_recent(lookup.ended));
         let unpaused = self.unpaused(now);
-        self.wire.requests.retain(|seen| unpaused <= seen.due);
+        while let Some(old) = self.wire.in_order.pop_front_if(|oldest| oldest.due < unpaused) {
+            self.wire.unanswered.retain(|&asked| asked != (old.peer, old.wire_id));
+            if let Entry::Occupied(mut to_peer) = self.wire.requests.entry(old.peer) {
+                to_peer.get_mut().remove(0);
+                if to_peer.get().is_empty() {
+                    to_peer.remove();
+                }
+            }
+        }
     }
 
     /// Completes what is known of a lookup that has just ended.
@@ -234,10 +264,9 @@ impl Member {
     /// as asked in vain, unless it has answered this lookup.
     pub(super) fn finish_lookup_on_wire(&mut self, lookup: &mut Lookup, now: VirtualTime) {
         self.forget_old(now);
-        let Wire { requests, ended_lookups, openers, challenges } = &mut self.wire;
+        let Wire { unanswered, ended_lookups, openers, challenges, .. } = &mut self.wire;
         let openers = openers.iter().map(|(peer, series)| (peer, &series.last));
-        let mut busy: Vec<_> =
-            requests.iter().filter(|seen| !seen.is_answered()).map(|seen| seen.request.peer).collect();
+        let mut busy: Vec<_> = unanswered.iter().map(|&(peer, _)| peer).collect();
         for (&peer, &sent) in openers.chain(challenges.iter()) {
             let settled = sent + self.profile.settling;
             if lookup.started <= settled && !lookup.answered_on_wire.contains(&peer) {
@@ -256,9 +285,11 @@ impl History {
         let may_lack_session = self.is_excused(Excuses::DROPPED_SESSION, node, None, self.now);
         let (now, member) = (self.now, &mut self[node]);
         member.wire.challenges.insert(peer, now);
-        let is_challenged =
-            |seen: &&mut SeenRequest| seen.request.peer == peer && seen.answered_at == Some(now);
-        member.wire.requests.iter_mut().filter(is_challenged).for_each(|seen| seen.answered_at = None);
+        for seen in member.wire.requests.get_mut(&peer).into_iter().flatten() {
+            if seen.answered_at.take_if(|answered| *answered == now).is_some() {
+                member.wire.unanswered.extend(seen.request.wire_id.map(|wire_id| (peer, wire_id)));
+            }
+        }
         // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.
         if may_lack_session {
             let unpaused = member.unpaused(now);
@@ -268,12 +299,15 @@ impl History {
 
     /// How many of a lookup's requests are on the wire, unanswered and too young to have timed out.
     pub fn awaited_on_wire(&self, node: NodeId, lookup: LookupId) -> usize {
-        let is_open = |seen: &&SeenRequest| {
-            seen.request.origin == Origin::Lookup(lookup)
-                && !seen.is_answered()
-                && self.is_awaited(node, seen)
+        let Member { wire, profile, .. } = &self[node];
+        let young =
+            wire.in_order.iter().rev().take_while(|listed| self.now < listed.started + profile.reply_timeout);
+        let is_open = |&&Listed { peer, wire_id, origin, .. }: &&Listed| {
+            origin == Origin::Lookup(lookup)
+                && wire.unanswered.contains(&(peer, wire_id))
+                && wire.find(peer, wire_id).is_some_and(|seen| self.is_awaited(node, seen))
         };
-        self[node].wire.requests.iter().filter(is_open).count()
+        young.filter(is_open).count()
     }
 
     /// Notes that a whole reply has arrived. Returns its request, if that is known.
@@ -281,9 +315,9 @@ impl History {
     /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
     /// to act on the reply.
     pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
-        let index = self[node].wire.position(peer, wire_id)?;
-        let is_awaited = self.is_awaited(node, &self[node].wire.requests[index]);
-        let (now, seen) = (self.now, &mut self[node].wire.requests[index]);
+        let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?);
+        self[node].wire.unanswered.retain(|&asked| asked != (peer, wire_id));
+        let (now, seen) = (self.now, self[node].wire.find_mut(peer, wire_id)?);
         seen.answered_at.get_or_insert(now);
         let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
         Some(Request { origin, ..seen.request.clone() })
@@ -296,11 +330,8 @@ impl History {
         let (timeout, settling) = (member.profile.reply_timeout, member.profile.settling);
         // When one request times out, a node may give up on all its requests to that peer.
         let has_timed_out = |other: &SeenRequest| {
-            let Request { peer: asked, started: sent, .. } = other.request;
-            asked == peer
-                && other.may_time_out(timeout)
-                && sent + timeout <= now
-                && started <= sent + settling
+            let sent = other.request.started;
+            other.may_time_out(timeout) && sent + timeout <= now && started <= sent + settling
         };
         // A challenge shows that the two disagree about their session.
         let has_challenged =
@@ -312,7 +343,7 @@ impl History {
             && !over_parts_limit
             && !has_challenged
             && !self.is_excused(Excuses::UNSEEN_GIVING_UP, node, None, started)
-            && !member.wire.requests.iter().any(has_timed_out)
+            && !member.wire.sent_to(peer).any(has_timed_out)
     }
 }
 

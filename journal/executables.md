@@ -38,3 +38,39 @@ inodes whose bytes stay in the build until they are changed.
 | Yield when the registers and every stored byte repeat, at the least state of that cycle | Chosen. It is a proof, so a tick decides only when it is found |
 
 A loop that counts while it waits has no such state, and is `inconclusive`. Stepping stops before `pushf`, which would show the trap flag.
+Without the comparison of memory, or without the steps to the least state, one test of `examples/executables` fails each.
+
+## Another processor
+
+The prototype's calls had other registers on an emulated processor, in programs that use glibc. It left `xgetbv` real, and copied the machine's own
+`xsave` area into signal frames. The product traps the first and rewrites the second. Which of them was the cause has not been isolated, and only logs
+have been compared since, not registers. glibc's lazy binding still leaves a real `xsave` area below the stack pointer.
+
+## What was measured
+
+The machine had a load of 100 to 230 on 32 cores throughout, so every time is an upper bound.
+
+| | |
+| --- | --- |
+| 1,000 repeats each of C (with a spin), C++, Go, Go with a spin, and Node.js | One log each |
+| `suites/processors/executables.toml`, on AMD and on an emulated Haswell | 60 of 60 alike |
+| 2,000 runs of Go, Node.js and C++ together on a local cluster, all audited | No mismatch |
+| A datagram of the Go echo, on one core (`benches/executables`) | 127 µs; 152 when the processes may use any core. Two thirds is in the real kernel, mostly switching |
+| Ten `serf` agents join, notice a crash and take the node back | 4.3 s |
+| A boot of `@chainsafe/discv5` | 0.5 s |
+
+## Shrinking
+
+The budget counted only events, and a boot of Node.js has one, so three runs of `interop` had not finished shrinking after 100 s. Each call now counts
+as an event. Failing runs then took 20 to 140 s each, for all their failures together.
+
+## What remains
+
+- **Boots from snapshots.** They halved one shrinking in the prototype. A snapshot must outlive its attempt, and a repeat that shares one no longer checks the boot.
+- **The tap alone.** The kit needs a node that takes its commands, so a discv5 program needs a driver like that of `examples/interop`, whose Rust half could be stock.
+  There are no placeholders for keys and bootnodes, nor in files. That driver reports neither request ids nor its table.
+- **Shared mappings of a node's own files.** The kernel collects stores through the simulator's own memory before each effect, and would need the process's.
+- **Generated `cpuid`,** as in Java. Only some processors can trap it, and that tripled the prototype's cost.
+- **`rsqrtps` and its relatives,** which the seal computes for Rust nodes.
+- **Deadlocks and panics.** Neither is recognised in another language, and a stall is told without its place.
+- **Speed.** Each call costs two switches of process, and most a `process_vm_readv`. The stub could send the memory that a call points to along with it.

@@ -87,7 +87,10 @@ fn walk(place: &str, source: &Path, files: &mut Files) -> Result<(), Error> {
     for entry in fs::read_dir(source).map_err(&failed)? {
         let name = entry.map_err(&failed)?.file_name();
         let text = name.to_str().ok_or_else(|| failed(io::Error::other(format!("{name:?} is not UTF-8"))))?;
-        walk(&format!("{place}/{text}"), &source.join(&name), files)?;
+        // Packages leave links to what is not installed.
+        if source.join(&name).try_exists().map_err(Error::at(&source.join(&name)))? {
+            walk(&format!("{place}/{text}"), &source.join(&name), files)?;
+        }
     }
     Ok(())
 }

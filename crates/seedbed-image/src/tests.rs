@@ -78,3 +78,15 @@ fn each_mistake_is_named() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn a_link_to_nothing_is_left_out_and_a_circle_of_links_is_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let image = Image::new("mine").file("/app/", directory.path());
+    fs::write(directory.path().join("file"), "text").unwrap();
+    std::os::unix::fs::symlink("absent", directory.path().join("dangling")).unwrap();
+    assert_eq!(packed(image.clone(), "/app/file"), b"text");
+
+    std::os::unix::fs::symlink(".", directory.path().join("circle")).unwrap();
+    assert!(error([image]).contains("Too many levels of symbolic links"));
+}

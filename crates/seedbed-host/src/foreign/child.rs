@@ -87,6 +87,7 @@ impl Child {
 
     /// Counts the bytes that it now holds against the attempt's limit.
     pub fn count_memory(&self, bytes: usize) {
+        children::MEMORY.update(|all| all - self.memory.get() as u64 + bytes as u64);
         heap::refund(self.memory.take());
         self.memory.set(heap::charge(bytes));
     }

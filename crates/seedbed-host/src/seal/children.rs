@@ -27,6 +27,8 @@ seal_state! {
     static LIVING: RefCell<Vec<pid_t>> = RefCell::new(Vec::new());
     /// The nanoseconds of processor time that all of them are known to have used. The server reads this.
     pub(crate) static CPU_NANOS: Cell<u64> = Cell::new(0);
+    /// The bytes of memory that they hold. The server reads this too.
+    pub(crate) static MEMORY: Cell<u64> = Cell::new(0);
     /// How many times their threads have stopped for the simulator by their own doing. Unlike their time, it repeats exactly.
     pub(crate) static CALLS: Cell<u64> = Cell::new(0);
     /// How much they and the attempt may use together.

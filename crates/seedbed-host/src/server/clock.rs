@@ -1,4 +1,4 @@
-//! Reading a running attempt's virtual time and processor time, at no cost to the attempt.
+//! Reading a running attempt's virtual time and usage, at no cost to the attempt.
 
 use std::time::Duration;
 
@@ -15,6 +15,11 @@ pub(super) fn virtual_time(pid: libc::pid_t) -> Option<VirtualTime> {
 pub(super) fn cpu_time(pid: libc::pid_t) -> Duration {
     let others = read_word(pid, children::CPU_NANOS.as_ptr().addr());
     children::cpu_time(pid) + Duration::from_nanos(others.unwrap_or(0))
+}
+
+/// The bytes that the processes of that attempt's nodes hold.
+pub(super) fn memory_of_children(pid: libc::pid_t) -> u64 {
+    read_word(pid, children::MEMORY.as_ptr().addr()).unwrap_or(0)
 }
 
 /// The process is a fork of this one, so the seal's variables have the same addresses.

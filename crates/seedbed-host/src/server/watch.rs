@@ -10,7 +10,7 @@ use std::{fs::File, mem};
 use seedbed_format::protocol::{self, Limits, ProcessReport, Reply, Terms, Unfinished, Usage};
 
 use super::child::Child;
-use super::clock::{cpu_time, virtual_time};
+use super::clock::{cpu_time, memory_of_children, virtual_time};
 use crate::seal::stop;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -28,7 +28,7 @@ pub(super) fn watch(
 ) -> io::Result<(Vec<u8>, ProcessReport)> {
     let (mut frames, mut output, mut unshown) = (Vec::new(), Vec::new(), Vec::<u8>::new());
     let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
-    let mut reported = Instant::now();
+    let (mut reported, mut childrens_peak) = (Instant::now(), 0);
     // A pipe's closed end shows as a hang-up whatever is asked for, so `replies` asks for nothing.
     let mut waits = [
         (child.frames.as_raw_fd(), libc::POLLIN),
@@ -68,6 +68,7 @@ pub(super) fn watch(
         }
         if over_limit.is_none() && sampled.elapsed() >= TICK {
             sampled = Instant::now();
+            childrens_peak = memory_of_children(child.pid).max(childrens_peak);
             over_limit = meter.tick(cpu_time(child.pid), &terms.limits);
             if over_limit.is_some() {
                 // SAFETY: the child has not been waited for, so the id is still its own.
@@ -80,6 +81,8 @@ pub(super) fn watch(
     let (status, mut usage) = wait(child.pid)?;
     // An attempt that was killed has not waited for its nodes' processes.
     usage.cpu = usage.cpu.max(meter.reading);
+    // Linux reports only the largest of the processes.
+    usage.peak_memory += childrens_peak;
     let mut output = String::from_utf8_lossy(&output).into_owned();
     let unfinished = match status.code() {
         Some(stop::FINISHED) => None,

@@ -83,3 +83,31 @@ fn a_stall_finds_a_race_between_its_threads(sim: &mut Sim<Lines>) -> Outcome {
     let ada = sim.start("ada", program("c"));
     (0..30).try_for_each(|_| tell(sim, ada, "race"))
 }
+
+/// Returns every datagram as four parts, as the programs do.
+struct RustEcho;
+
+impl seedbed::BlockingNode for RustEcho {
+    type Config = ();
+    type Command = String;
+    type Event = String;
+
+    fn main((): (), link: seedbed::Link<seedbed::Blocking<Self>>) {
+        let (socket, mut buffer) = (std::net::UdpSocket::bind(link.address()).unwrap(), [0; 100]);
+        while let Ok((_, from)) = socket.recv_from(&mut buffer) {
+            (1..=4).for_each(|part| _ = socket.send_to(&[part, buffer[1]], from).unwrap());
+        }
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn it_talks_to_a_rust_node_unless_they_are_cut_off(sim: &mut Sim<Lines>) -> Outcome {
+    let (ada, bob) =
+        (sim.start("ada", program("c++")), sim.start_as::<seedbed::Blocking<RustEcho>>("bob", ()));
+    let line = format!("ask {} 1", sim.view().address(bob).ip());
+    sim.partition(&[ada], &[bob]);
+    assert!(ask(sim, ada, &line)?.starts_with("done 0 "));
+    sim.heal();
+    assert!(ask(sim, ada, &line)?.starts_with("done 16 "));
+    Ok(())
+}

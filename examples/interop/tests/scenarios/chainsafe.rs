@@ -1,0 +1,144 @@
+//! The adapter between the discovery kit and the lines of `driver/driver.mjs`. A tap reads the rest from the wire.
+
+use std::collections::BTreeMap;
+use std::io::{PipeWriter, Write};
+use std::net::SocketAddr;
+use std::sync::Mutex;
+
+use seedbed::discovery::{
+    Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, Profile, Query, Record, Reports, RequestId,
+    Ticket,
+};
+use seedbed::{Blocking, BlockingNode, Link, Sim};
+use seedbed_discv5::{Keyring, Reporter};
+use seedbed_exec::{Executable, Stream};
+use serde::{Deserialize, Serialize};
+
+pub type ChainSafe = Blocking<Adapter>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Config {
+    identity: Identity,
+    bootnodes: Vec<Record>,
+    keyring: Keyring,
+    node: Executable,
+}
+
+impl Config {
+    /// What the kit needs to configure the first `nodes` nodes of a run. `build.rs` has the corrections.
+    pub fn for_run(
+        sim: &Sim<ChainSafe>,
+        nodes: u32,
+        is_corrected: bool,
+    ) -> impl Fn(Identity, Vec<Record>) -> Self + Clone + use<> {
+        let (keyring, node) = (Keyring::of(sim, nodes), Executable::new("chainsafe", "/bin/node"));
+        let node = node
+            .env("LIBRARY", if is_corrected { "@chainsafe/discv5-corrected" } else { "@chainsafe/discv5" });
+        move |identity, bootnodes| Self { identity, bootnodes, keyring: keyring.clone(), node: node.clone() }
+    }
+}
+
+impl DiscoveryConfig for Config {
+    fn profile(&self) -> Profile {
+        Profile { reports: Reports { table: false, ..Reports::TAPPED }, ..Profile::DEFAULT }
+    }
+
+    fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
+        seedbed_discv5::first_record(identity, addr)
+    }
+}
+
+/// What the driver has yet to answer.
+enum Open {
+    Request(RequestId),
+    Lookup(LookupId),
+}
+
+/// By the numbers of their lines. Every boot has its own statics.
+static OPEN: Mutex<BTreeMap<u32, Open>> = Mutex::new(BTreeMap::new());
+
+pub struct Adapter;
+
+impl BlockingNode for Adapter {
+    type Config = Config;
+    type Command = Command;
+    type Event = Event;
+
+    fn main(Config { identity, bootnodes, keyring, node }: Config, link: Link<ChainSafe>) {
+        let reporter = Reporter::attach(link, &identity, &keyring);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let record = runtime.block_on(reporter.publish_record(None));
+        let node = node.args(["/app/driver.mjs".into(), hex::encode(identity.secret), hex::encode(record)]);
+        // The library leaves joining to its application.
+        let joins_at = (!bootnodes.is_empty()).then(|| Config::first_record(&identity, link.address()).id);
+        let hearer = reporter.clone();
+        node.args(bootnodes.iter().map(|record| hex::encode(&record.bytes))).run(
+            link.address(),
+            move |input| runtime.block_on(feed(link, &reporter, joins_at, input)),
+            move |stream, line| match stream {
+                Stream::Output => hear(&hearer, line),
+                Stream::Error => link.publish("last error", &line),
+            },
+        )
+    }
+}
+
+async fn feed(
+    link: Link<ChainSafe>,
+    reporter: &Reporter<ChainSafe>,
+    joins_at: Option<PeerId>,
+    input: &mut PipeWriter,
+) {
+    let look_up = |ticket: Option<Ticket>, target: PeerId| {
+        (
+            format!("lookup {}", hex::encode(target.0)),
+            Some(Open::Lookup(reporter.start_lookup(ticket, target))),
+        )
+    };
+    let mut number = 0;
+    let mut say = |(line, open): (String, Option<Open>)| {
+        number += 1;
+        link.uninterrupted(|| OPEN.lock().unwrap().extend(open.map(|open| (number, open))));
+        input.write_all(format!("{number} {line}\n").as_bytes()).unwrap();
+    };
+    if let Some(own_id) = joins_at {
+        say(look_up(None, own_id));
+    }
+    loop {
+        say(match link.command().await {
+            Command::Request { ticket, to, query } => {
+                let ((request, query), to) =
+                    (reporter.start_request(ticket, &to, query), hex::encode(&to.bytes));
+                let line = match query {
+                    Query::Ping => format!("ping {to}"),
+                    Query::Talk => format!("talk {to}"),
+                    Query::FindNodes(distances) => format!("find {to} {}", words(distances.iter())),
+                };
+                (line, Some(Open::Request(request)))
+            }
+            Command::Lookup { ticket, target } => look_up(Some(ticket), target),
+            Command::Learn(records) => {
+                (format!("learn {}", words(records.iter().map(|it| hex::encode(&it.bytes)))), None)
+            }
+            Command::UpdateRecord(payload) => {
+                (format!("update {}", hex::encode(reporter.publish_record(Some(&payload)).await)), None)
+            }
+        });
+    }
+}
+
+fn words(words: impl Iterator<Item = impl ToString>) -> String {
+    Vec::from_iter(words.map(|word| word.to_string())).join(" ")
+}
+
+fn hear(reporter: &Reporter<ChainSafe>, line: &str) {
+    let mut words = line.split(' ');
+    let open = OPEN.lock().unwrap().remove(&words.next().unwrap().parse().unwrap());
+    let records =
+        (words.next() == Some("ok")).then(|| words.map(|word| hex::decode(word).unwrap()).collect());
+    match open {
+        Some(Open::Request(request)) => reporter.end_request(request, records),
+        Some(Open::Lookup(lookup)) => reporter.end_lookup(lookup, records.unwrap_or_default()),
+        None => {}
+    }
+}

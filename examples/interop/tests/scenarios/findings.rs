@@ -1,0 +1,91 @@
+//! The schedules behind `docs/findings.md`, as scripts.
+//!
+//! Each must fail with the release, and pass with a corrected copy, which shows that the corrected line is the cause.
+
+use seedbed::discovery::Kit;
+use seedbed::discovery::kind::{Challenge, Handshake, Opener};
+use seedbed::prelude::*;
+use seedbed_format::{Attempt, Choices, Conclusion, Run, Strategy};
+use seedbed_runner::{Build, Options, Runner};
+
+use crate::chainsafe::{ChainSafe, Config};
+
+fn assert_confirmed(scenario: &str, check: &str) {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let [released, corrected] = ["false", "true"].map(|is_corrected| {
+        let parameters = [("corrected".into(), is_corrected.into())].into();
+        let run = Run { scenario: scenario.into(), parameters, strategy: Strategy::default(), seed: 0 };
+        runner.attempt(&Attempt::new(run, Choices::Strategy), drop).unwrap().conclusion
+    });
+    assert_eq!(released.failure().map(|failure| &*failure.check), Some(check), "{released:?}");
+    assert_eq!(corrected, Conclusion::Passed);
+}
+
+#[seedbed::scenario(params(corrected = false))]
+fn challenge_overwritten(sim: &mut Sim<ChainSafe>) -> Outcome {
+    let is_corrected = sim.param("corrected")?;
+    let node = Config::for_run(sim, 2, is_corrected);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    sim.run_for(secs(1))?;
+    sim.duplicate(packet!(Opener));
+
+    let ping = sim.ping(ada, bob);
+
+    sim.wait(ping.ok()).within(secs(3)).map(drop)
+}
+
+#[seedbed::scenario(params(corrected = false))]
+fn bad_signature_burns_challenge(sim: &mut Sim<ChainSafe>) -> Outcome {
+    let is_corrected = sim.param("corrected")?;
+    let node = Config::for_run(sim, 2, is_corrected);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    sim.run_for(secs(1))?;
+    let stale = sim.hold(packet!(Handshake).first(1));
+    sim.ping(ada, bob);
+    sim.run_for(secs(5))?;
+
+    let ping = sim.ping(ada, bob);
+    sim.wait(sent!(Challenge).from(bob)).within(secs(1))?;
+    sim.release(stale);
+
+    sim.wait(ping.ok()).within(secs(3)).map(drop)
+}
+
+#[seedbed::scenario(params(corrected = false))]
+fn sequence_number_misplaced(sim: &mut Sim<ChainSafe>) -> Outcome {
+    let is_corrected = sim.param("corrected")?;
+    let node = Config::for_run(sim, 2, is_corrected);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    sim.run_for(secs(1))?;
+    sim.ping(ada, bob);
+    sim.run_for(secs(5))?;
+    sim.relocate(ada);
+    sim.restart(ada);
+    sim.run_for(secs(5))?;
+
+    let ping = sim.ping(ada, bob);
+
+    sim.wait(ping.ok()).within(secs(3)).map(drop)
+}
+
+#[test]
+#[cfg_attr(not(has_image), ignore = "`npm ci` failed")]
+fn a_peer_that_has_moved_is_not_asked_for_its_new_record() {
+    assert_confirmed("sequence_number_misplaced", "undisturbed-request-succeeds");
+}
+
+#[test]
+#[cfg_attr(not(has_image), ignore = "`npm ci` failed")]
+fn a_repeated_opener_spoils_a_valid_handshake() {
+    assert_confirmed("challenge_overwritten", "valid-handshake-accepted");
+}
+
+#[test]
+#[cfg_attr(not(has_image), ignore = "`npm ci` failed")]
+fn a_stale_handshake_spoils_a_valid_handshake() {
+    assert_confirmed("bad_signature_burns_challenge", "valid-handshake-accepted");
+}

@@ -1,0 +1,28 @@
+//! `@chainsafe/discv5` on Node.js, beside the `discv5` crate and the reference node.
+
+mod chainsafe;
+mod findings;
+
+use seedbed::Tokio;
+use seedbed::discovery::{Network, NodeType};
+use seedbed::prelude::*;
+
+use chainsafe::{ChainSafe, Config};
+
+/// The stock scenario. Its nodes are of the `kinds` in turn.
+#[seedbed::scenario(params(
+    kinds = "chainsafe,larkspur,sigp", corrected = false, nodes = 3, duration = "10s", ..Network::STOCK.parameters()
+))]
+fn network(sim: &mut Sim<ChainSafe>) -> Outcome {
+    let (network, names): (_, String) = (Network::read(sim)?, sim.param("kinds")?);
+    let is_corrected = sim.param("corrected")?;
+    let kinds = Vec::from_iter(names.split(',').map(|name| match name {
+        "chainsafe" => NodeType::of::<ChainSafe>(Config::for_run(sim, network.nodes, is_corrected)),
+        "larkspur" => NodeType::of::<larkspur::Larkspur>(larkspur::Config::new),
+        "sigp" => {
+            NodeType::of::<Tokio<sigp_discv5::Sigp>>(sigp_discv5::Config::for_run(sim, network.nodes, 1))
+        }
+        other => panic!("the kinds are chainsafe, larkspur and sigp, and not {other}"),
+    }));
+    network.run(sim, &kinds)
+}

@@ -19,8 +19,8 @@ use crate::runner::On;
 use crate::shrink::Separation;
 use crate::{Error, LaterFailure, Runner};
 
-/// Each failure that is not known gets this fraction of the whole budget, and a known one half of that.
-const BUDGET_DIVISOR: u64 = 8;
+/// In haste, each failure gets this fraction of the whole budget.
+const BUDGET_DIVISOR: u64 = 16;
 /// The first that is not known gets a third, or this many times the events of its run, if that is more. Where runs are cheap, a stubborn
 /// failure must not keep the next from being found.
 const LEADING_RUNS: u64 = 8;
@@ -125,14 +125,14 @@ impl Runner {
                     artifacts.push(*artifact);
                     continue;
                 }
-                Treatment::Separate => (false, share / 2),
+                Treatment::Separate => (false, share),
                 Treatment::Shrink if Some(position) == leading => {
                     (true, self.leading_budget(Some(continuation)))
                 }
                 Treatment::Shrink => (true, share),
             };
             let separation =
-                &mut Separation { budget: share, is_thorough: is_new, shrinks_followers: is_new };
+                &mut Separation { budget: 2 * share, is_thorough: is_new, shrinks_followers: is_new };
             let result = self.confirm_one(continuation, position, separation, budget);
             // A verdict's hash is that of its first failure, so it cannot do without that one.
             let result = if position == 0 { Ok(result?) } else { self.or_why_hopeless(result)? };

@@ -16,7 +16,7 @@ use crate::{Error, Runner};
 
 /// Shrinking ends early after this many rounds in a row that had budget to spare and gained nothing.
 const FRUITLESS_ROUNDS_MAX: u32 = 3;
-/// Polishing a small schedule may take this fraction of one failure's budget. Any other gets half.
+/// Polishing a small schedule or a follower may take this fraction of one failure's budget. Any other gets half.
 const POLISHING_DIVISOR: u64 = 16;
 
 impl Runner {
@@ -41,8 +41,8 @@ impl Runner {
         let mut best = trace.artifacts()[0].clone();
         if std::mem::take(&mut best.is_rough) {
             self.adopt(&trace)?;
-            let budget =
-                self.options.shrink_budget / if best.is_out_of_budget { 2 } else { POLISHING_DIVISOR };
+            let budget = self.options.shrink_budget
+                / if best.is_out_of_budget && !best.is_follower { 2 } else { POLISHING_DIVISOR };
             let effort = Effort { budget, salt: 1, hasty_budget: None };
             if let (Some(found), is_out_of_budget) = self.shrink_once(&trace, &best.shrunk, effort, None)?
                 && size(&found.shrunk) <= size(&best.shrunk)

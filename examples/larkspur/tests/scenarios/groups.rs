@@ -88,9 +88,14 @@ fn a_schedule_does_not_shrink_into_a_defect_that_needs_less() {
     let seed = (0..5000).find(is_harder_first).expect("no run met the harder defect first");
 
     let trace = runner.run(&run(both, check, seed)).unwrap().trace;
-    let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();
-    let ending = runner.attempt(&Attempt { run: run(harder, check, seed), ..shrunk }, drop).unwrap();
-    assert_eq!(ending.conclusion.failure(), Some(&trace.artifact().unwrap().shrunk.failure));
+    let [rough, polished] = [trace.clone(), runner.polish(&trace).unwrap()].map(|trace| {
+        let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();
+        let ending = runner.attempt(&Attempt { run: run(harder, check, seed), ..shrunk }, drop).unwrap();
+        (ending.conclusion.failure().unwrap().clone(), trace.artifact().unwrap().shrunk.failure.clone())
+    });
+    // With its spare decisions, the easier defect can still change which handshake is refused first.
+    assert_eq!(rough.0.signature(), rough.1.signature());
+    assert_eq!(polished.0, polished.1);
 }
 
 #[test]

@@ -46,6 +46,7 @@ The longest wait for a confirmation in the first row was still 1.9 to 4.7 s. The
 With those changes, at loads of 150 to 210, the burst took 29.5 s in one trial and 33.8 s in another. Confirmations waited up to 19 s, and about 9,100 attempts were
 stopped to make way. In a profiled trial the dispatcher still took under 3%, and verdicts were saved at about 5,000 a second, so the ledger is the next limit. A leader
 that is behind should probably stop no attempt. Fifty large sweeps kept 94% of the slots busy.
+In eight later trials, at loads of 90 to 230, they kept 89 to 99% busy, with a median of 92%. Confirmations waited over 3 s in all but the best.
 
 Two trials of twenty large sweeps left half the slots idle. In the one that was profiled, the stand-ins kept losing their sessions, and half of the leader's time went on
 TLS handshakes, whose keys and key exchange are P-384 by the libraries' defaults. A cheaper curve has not been tried.

@@ -53,6 +53,8 @@ pub(crate) struct InetSocket {
     pub(super) former_port: u16,
     /// What it has dialled or accepted. That may have ended.
     pub(super) connection: Option<ConnectionId>,
+    /// The first number of its next stream, if it has given up a dial.
+    pub(super) next_number: Option<u64>,
     /// What `listen` was given.
     pub(super) backlog: u16,
 }
@@ -100,6 +102,7 @@ impl InetSocket {
             career: Career::Unused,
             former_port: 0,
             connection: None,
+            next_number: None,
             backlog: 0,
         }
     }

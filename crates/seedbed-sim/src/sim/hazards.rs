@@ -58,6 +58,7 @@ impl<L: Launch> Sim<L> {
     /// Resets the TCP connections between two nodes. The first finds them reset at once, and sends the other a
     /// [`Rst`](crate::tcp::Rst) for each. If both are one node, this resets the connections within it.
     pub fn reset_connections(&mut self, node: NodeId, peer: NodeId) {
+        note!(self, "reset_connections({node:?}, {peer:?})");
         let id = self.action_id();
         self.act(|world| world.reset_connections(node, peer, id));
     }

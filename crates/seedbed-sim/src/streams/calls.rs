@@ -62,12 +62,18 @@ impl Stack {
         }
     }
 
-    /// Starts a connection, unless there is one between these ends.
-    pub fn dial(&mut self, owner: Owner, ends: Ends, settings: Settings) -> Option<ConnectionId> {
+    /// Starts a connection, unless there is one between these ends. Its stream starts with the number `first`, if that is given.
+    pub fn dial(
+        &mut self,
+        owner: Owner,
+        ends: Ends,
+        settings: Settings,
+        first: Option<u64>,
+    ) -> Option<ConnectionId> {
         if let Some(&old) = self.by_ends.get(&ends) {
             self.change(old, |old, _| (old.phase == Phase::TimeWait).then(|| old.phase = Phase::Closed))?;
         }
-        let id = self.open(ends, settings);
+        let id = self.open(ends, settings, first);
         self.call(id, |connection, out| {
             connection.owner = Some(owner);
             connection.signal(SegmentKind::Syn, out);
@@ -79,8 +85,10 @@ impl Stack {
         self.connections[&id].status()
     }
 
-    pub fn settings(&self, id: ConnectionId) -> Settings {
-        self.connections[&id].settings
+    /// If its dial is given up, the number with which Linux starts the same socket's next.
+    pub fn number_after_dial(&self, id: ConnectionId) -> Option<u64> {
+        let connection = &self.connections[&id];
+        (connection.phase == Phase::SynSent).then_some(connection.sent + 2)
     }
 
     pub fn take_failure(&mut self, id: ConnectionId) -> Option<Failure> {

@@ -14,12 +14,23 @@ impl Connection {
         match segment.kind {
             SegmentKind::Rst if self.believes_reset(segment.sequence) => self.take_reset(out),
             SegmentKind::Rst if !is_in_window => {}
+            SegmentKind::Syn
+                if is_handshaking
+                    && self.listener.is_some()
+                    && is_in_window
+                    && segment.sequence >= self.received =>
+            {
+                out.reject(self.ends, segment);
+                self.end(None, out);
+            }
             SegmentKind::Rst | SegmentKind::Syn => self.signal(SegmentKind::Receipt, out),
             _ if completes_handshake => {
                 self.phase = Phase::Open;
                 self.wake(Wake::All, out);
                 self.receive_while_open(segment, out);
             }
+            // Two dials have crossed, and each has answered an earlier one.
+            _ if is_handshaking && self.listener.is_none() && !is_in_window => {}
             _ if is_handshaking && segment.acknowledged != Some(self.sent) => out.reject(self.ends, segment),
             SegmentKind::SynAck => {
                 if self.is_from_this_peer(segment) {

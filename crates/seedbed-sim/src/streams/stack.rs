@@ -65,11 +65,11 @@ impl Stack {
         self
     }
 
-    pub(super) fn open(&mut self, ends: Ends, settings: Settings) -> ConnectionId {
+    pub(super) fn open(&mut self, ends: Ends, settings: Settings, first: Option<u64>) -> ConnectionId {
         /// Keeps the numbers of two connections apart, in their low 32 bits too.
         const SPACING: u64 = (1 << 36) + 1_000_003;
         self.opened += 1;
-        let (id, first) = (ConnectionId(self.opened), self.opened * SPACING + self.salt);
+        let (id, first) = (ConnectionId(self.opened), first.unwrap_or(self.opened * SPACING + self.salt));
         self.connections.insert(id, Box::new(Connection::new(ends, first, settings, self.out.now)));
         self.by_ends.insert(ends, id);
         id
@@ -142,7 +142,7 @@ impl Stack {
                 self.change(old, |old, _| old.phase = Phase::Closed);
             }
             if !is_full {
-                let id = self.open(ends, settings);
+                let id = self.open(ends, settings, None);
                 self.change(id, |connection, out| {
                     connection.listener = Some(owner);
                     connection.answer_dial(segment, out);

@@ -84,8 +84,8 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     let socket = kernel.inet_mut(id);
     socket.local.ip = source;
     let ends = Ends { local: socket.local.unmapped(), remote: peer.unmapped(), is_internal };
-    let settings = socket.stream_settings();
-    let connection = kernel.stack().dial(id.into(), ends, settings);
+    let (settings, first) = (socket.stream_settings(), socket.next_number.take());
+    let connection = kernel.stack().dial(id.into(), ends, settings, first);
     let mtu = kernel.network.mtu(&route) as i32;
     let socket = kernel.inet_mut(id);
     if connection.is_none() {
@@ -101,9 +101,11 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
 /// Ends the socket's listening or its connection at once, so that it can be used anew.
 fn disconnect(kernel: &mut Kernel, id: ObjectId) {
     let connection = kernel.inet_mut(id).connection.take();
+    let next_number = connection.and_then(|connection| kernel.stack().number_after_dial(connection));
     let was_cut_short = connection.is_some_and(|connection| kernel.stack().abort(connection));
     let socket = kernel.inet_mut(id);
     (socket.reading_shut, socket.writing_shut, socket.path_mtu) = (false, false, None);
+    socket.next_number = next_number.or(socket.next_number);
     socket.error = was_cut_short.then_some(Errno::ECONNRESET).or(socket.error);
     if matches!(socket.career, Career::Dialling | Career::Connected | Career::Abandoned) {
         socket.career = Career::Dialler;

@@ -3,19 +3,22 @@
 //! Linux and the model acknowledge and pack bytes in their own ways, so only what calls see is compared. No time passes
 //! for the model, so what Linux repeats after a timeout is left out. The timers have tests of their own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use seedbed_format::VirtualTime;
-use seedbed_kernel::Sysno;
+use seedbed_kernel::{Errno, Sysno};
 use seedbed_sim::Input;
 use seedbed_sim::streams::Segment;
 
 use super::wire::Packet;
 use super::{HOSTS, host_at};
 use crate::differential::Side;
-use crate::machine::Machine;
+use crate::machine::{Machine, Outcome, call};
 
+/// Two of Linux's sockets can question each other's acknowledgements without end, since the test lifts its limit on that.
+const ALIKE_MAX: usize = 500;
 const SYN: u8 = 2;
 const SYN_OR_FIN: u8 = 3;
 
@@ -28,8 +31,8 @@ enum Carried {
 pub struct Segments {
     /// By sender and then by receiver.
     links: [[Vec<Carried>; HOSTS.len()]; HOSTS.len()],
-    /// The ends, numbers and lengths of the segments that Linux could repeat.
-    seen: BTreeSet<String>,
+    /// The ends, numbers and lengths of the segments that Linux could repeat, and how often each has come.
+    seen: BTreeMap<String, usize>,
     /// When each of Linux's hosts last dialled from one port to another.
     dials: BTreeMap<(usize, u16, u16), Instant>,
     /// Every segment, to explain a difference.
@@ -50,8 +53,15 @@ impl Segments {
     pub fn send_real(&mut self, sender: usize, packet: Packet) {
         let (header, bytes) = packet.payload.split_at(usize::from(packet.payload[12] >> 4) * 4);
         let (sequence, flags, length) = (&header[4..8], header[13], bytes.len());
-        let key = format!("{} {} {sequence:x?} {} {length}", packet.from, packet.to, flags & 0x13);
-        let is_repetition = (flags & SYN_OR_FIN != 0 || length > 0) && !self.seen.insert(key.clone());
+        let acknowledged = if flags & SYN_OR_FIN == 0 && length == 0 { &header[8..12] } else { &[] };
+        let key = format!(
+            "{} {} {sequence:x?} {acknowledged:x?} {} {length}",
+            packet.from,
+            packet.to,
+            flags & 0x13
+        );
+        let count = *self.seen.entry(key.clone()).and_modify(|count| *count += 1).or_insert(1);
+        let is_repetition = count > if flags & SYN_OR_FIN != 0 || length > 0 { 1 } else { ALIKE_MAX };
         self.history.push(format!("{key} flags {flags:x}, repeated: {is_repetition}"));
         if flags == SYN {
             self.dials.insert((sender, packet.from.port(), packet.to.port()), Instant::now());
@@ -89,6 +99,26 @@ impl Side {
                 self.wire.segments.dials.get(&(self.host, own.port(), u16::from_be_bytes([high, low])))
         {
             std::thread::sleep(TWO_WINDOWS.saturating_sub(then.elapsed()));
+        }
+    }
+
+    /// Call this after `connect`. A dial within one host that has met `TIME_WAIT` is repeated after 2 ms, where the test
+    /// cannot leave that out.
+    pub fn finish_dial_within_host(&mut self, socket: usize, name: &[u8], outcome: Outcome) {
+        let is_within = outcome == Err(Errno::EINPROGRESS)
+            && match self.machine.name(Sysno::getsockname, socket).unwrap().unwrap().ip().to_canonical() {
+                IpAddr::V4(own) => own.is_loopback() || name.windows(4).any(|part| part == own.octets()),
+                IpAddr::V6(own) => own.is_loopback() || name.windows(16).any(|part| part == own.octets()),
+            };
+        if !is_within || self.machine.readiness(socket) & libc::POLLOUT != 0 {
+            return;
+        }
+        if let Machine::Model(kernel, devices) = &mut self.machine {
+            devices.1.borrow_mut().at(VirtualTime::ZERO + Duration::from_millis(2)).ring();
+            kernel.begin(VirtualTime::ZERO, &Input::Streams);
+        } else {
+            let mut entry = libc::pollfd { fd: socket as i32, events: libc::POLLOUT, revents: 0 };
+            call!(self.machine, poll, &raw mut entry, 1, 30_000).unwrap();
         }
     }
 

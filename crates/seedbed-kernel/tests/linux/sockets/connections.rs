@@ -61,7 +61,9 @@ fn dial(side: &mut Side, choices: &Choices) -> String {
     };
     let name = pick_name(side, socket, choices.reached);
     side.let_sequence_numbers_advance(socket, &name);
-    format!("dial {is_bound} {:?}", call!(side.machine, connect, socket, name.as_ptr(), name.len()))
+    let outcome = call!(side.machine, connect, socket, name.as_ptr(), name.len());
+    side.finish_dial_within_host(socket, &name, outcome);
+    format!("dial {is_bound} {outcome:?}")
 }
 
 /// Accepts from every socket, and keeps the first connection.

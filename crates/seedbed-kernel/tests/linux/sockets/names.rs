@@ -207,6 +207,7 @@ pub fn connect(side: &mut Side, choices: &Choices) -> String {
     let name = pick_name(side, socket, choices.reached);
     side.let_sequence_numbers_advance(socket, &name);
     let outcome = give_name(side, Sysno::connect, slot, &name);
+    side.finish_dial_within_host(socket, &name, outcome);
     format!("connect {:?}", outcome.map(|_| path_mtu(side, socket)))
 }
 

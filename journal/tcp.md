@@ -42,8 +42,28 @@ The comparison with Linux 7.3 corrected these guesses:
 | Closing a listener ends its half-made connections | They hold their ends until they are next looked at |
 | A crossed dial that is closed waits for its handshake | It sends `FIN` at once |
 | A `shutdown` without a connection affects only the socket | Its later connections inherit it, accepted ones too |
+| Each dial starts from a fresh number | A socket that dials again goes on from its last, so that ends a half-made connection |
+| A crossed dial resets a stale answer | It only questions it |
 | IPv4's wildcard clashes only with connections of IPv4 | With any whose socket lacked `IPV6_V6ONLY` |
 
 Linux's own answers had to be steadied. Routes get `quickack` and a long `rto_min`, and repetitions are filtered out. Its first sequence numbers come from a clock, so the test waits
 10 ms between two dials with the same ports. How much a buffer holds varies, so long writes have a step of their own. So have small backlogs, after one difference with a backlog of 0,
 among resets and vanished peers, that we did not explain.
+
+## Speed
+
+`benches/tcp-echo/run` gives 500 tokio nodes four connections each, to peers chosen by Zipf's law, and echoes 1,000 bytes at a time. These are processor seconds for 100 messages
+a connection, in one run on a machine that was heavily loaded, with all three sharing one core.
+
+| | Seconds |
+| --- | --: |
+| As first written | 3.4 |
+| With the changes below, and the same hash | 2.6 |
+| madsim 0.2.34, whose connection is a channel, with nothing hashed | 1.9 |
+
+On cores of their own, with 250 messages, the first version took 7.7 s and madsim 2.6 s. turmoil 0.7.2 had not finished after 100 s, even with its longest tick.
+So the goal of matching the faster is missed.
+
+A quarter of the time went to cache misses in the two stacks. Connections now lie side by side, a segment carries a hint of where its two are, and both are prefetched.
+A segment's bytes are kept only with its flight, which was prefetched already, and empty queues are freed. We measured these only together. Most of what is left is the cost of
+any tokio node's turn.

@@ -20,6 +20,7 @@ const STANDARD_STREAMS: usize = 3;
 pub(crate) const OPEN_MAX: usize = 65_536;
 
 /// What a descriptor refers to.
+#[allow(clippy::large_enum_variant, reason = "a boxed socket would cost each datagram a cache miss")]
 pub(crate) enum Object {
     /// `/dev/null`, which is also the standard input.
     Null,

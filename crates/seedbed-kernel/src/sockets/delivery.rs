@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
+use seedbed_sim::prefetch::take_first;
 use seedbed_sim::{ClosedPort, Place, SplitMix64};
 use syscalls::Errno;
 
@@ -234,16 +235,6 @@ impl Kernel {
         socket.error = Some(Errno::ECONNREFUSED);
         self.notify(id, EPOLLERR);
     }
-}
-
-/// Takes from a queue, and frees it if that leaves it empty. Among hundreds of nodes, a buffer that is kept has left the
-/// processor's cache by the node's next turn, while the allocator hands out one that has just been used.
-fn take_first<T>(queue: &mut VecDeque<T>) -> Option<T> {
-    let first = queue.pop_front();
-    if queue.is_empty() {
-        *queue = VecDeque::new();
-    }
-    first
 }
 
 /// Returns the datagram's whole length, even if the buffers had less room.

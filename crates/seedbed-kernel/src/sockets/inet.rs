@@ -1,6 +1,7 @@
 //! The state of a UDP or TCP socket.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
 use seedbed_sim::streams::ConnectionId;
@@ -54,7 +55,7 @@ pub(crate) struct InetSocket {
     /// What it has dialled or accepted. That may have ended.
     pub(super) connection: Option<ConnectionId>,
     /// The first number of its next stream, if it has given up a dial.
-    pub(super) next_number: Option<u64>,
+    pub(super) next_number: Option<NonZeroU64>,
     /// What `listen` was given.
     pub(super) backlog: u16,
 }

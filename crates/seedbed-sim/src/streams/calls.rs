@@ -2,10 +2,12 @@
 
 use super::connection::{Connection, Failure, Phase, Settings, Status};
 use super::listener::Listening;
-use super::segment::{Ends, Output, Owner, SegmentKind, Wake};
-use super::stack::{ConnectionId, Listener, Stack, Staged};
+use super::segment::{ConnectionId, Ends, Output, Owner, SegmentKind, Wake};
+use super::stack::{Listener, Stack, Staged};
+use crate::prefetch::take_first;
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::num::NonZeroU64;
 
 impl Stack {
     /// Changes a connection for a call.
@@ -18,7 +20,7 @@ impl Stack {
     fn stage_segments(&mut self) {
         self.settle();
         self.unreported += self.outbox.len();
-        self.staged.extend(self.outbox.drain(..).map(Staged::Segment));
+        self.staged.extend(std::mem::take(&mut self.outbox).into_iter().map(Staged::Segment));
     }
 
     /// How many things the calls have staged since this was last asked. Each needs a [`commit`](Self::commit).
@@ -32,7 +34,7 @@ impl Stack {
 
     /// The oldest change that the process has yet to be told of.
     pub fn take_news(&mut self) -> Option<(Owner, Wake)> {
-        self.out.news.pop_front()
+        take_first(&mut self.out.news)
     }
 
     /// Starts a listener, or changes it.
@@ -52,7 +54,7 @@ impl Stack {
     /// The connection that has waited longest for this listener.
     pub fn next_to_accept(&self, listener: Owner) -> Option<(ConnectionId, Ends)> {
         let id = self.listeners.iter().find(|it| it.listening.owner == listener)?.queue.front()?;
-        Some((*id, self.connections[id].ends))
+        Some((*id, self.connections[*id].ends))
     }
 
     /// Gives that connection to a new socket.
@@ -68,12 +70,12 @@ impl Stack {
         owner: Owner,
         ends: Ends,
         settings: Settings,
-        first: Option<u64>,
+        first: Option<NonZeroU64>,
     ) -> Option<ConnectionId> {
-        if let Some(&old) = self.by_ends.get(&ends) {
+        if let Some(old) = self.connections.between(ends, None) {
             self.change(old, |old, _| (old.phase == Phase::TimeWait).then(|| old.phase = Phase::Closed))?;
         }
-        let id = self.open(ends, settings, first);
+        let id = self.open(ends, settings, first.map(u64::from));
         self.call(id, |connection, out| {
             connection.owner = Some(owner);
             connection.signal(SegmentKind::Syn, out);
@@ -82,17 +84,17 @@ impl Stack {
     }
 
     pub fn status(&self, id: ConnectionId) -> Status {
-        self.connections[&id].status()
+        self.connections[id].status()
     }
 
     /// If its dial is given up, the number with which Linux starts the same socket's next.
-    pub fn number_after_dial(&self, id: ConnectionId) -> Option<u64> {
-        let connection = &self.connections[&id];
-        (connection.phase == Phase::SynSent).then_some(connection.sent + 2)
+    pub fn number_after_dial(&self, id: ConnectionId) -> Option<NonZeroU64> {
+        let connection = &self.connections[id];
+        NonZeroU64::new(connection.sent + 2).filter(|_| connection.phase == Phase::SynSent)
     }
 
     pub fn take_failure(&mut self, id: ConnectionId) -> Option<Failure> {
-        self.connections.get_mut(&id)?.failure.take()
+        self.connections.get_mut(id)?.failure.take()
     }
 
     pub fn configure(&mut self, id: ConnectionId, settings: Settings) {
@@ -115,7 +117,7 @@ impl Stack {
 
     /// The bytes that can be read.
     pub fn unread(&mut self, id: ConnectionId) -> &[u8] {
-        self.connections.get_mut(&id).map_or(&[], |connection| connection.unread.make_contiguous())
+        self.connections.get_mut(id).map_or(&[], |connection| connection.unread.make_contiguous())
     }
 
     /// Drops the first of those.
@@ -145,7 +147,7 @@ impl Stack {
     }
 
     fn disown(&mut self, id: ConnectionId) {
-        let owner = self.connections.get_mut(&id).and_then(|connection| connection.owner.take());
+        let owner = self.connections.get_mut(id).and_then(|connection| connection.owner.take());
         self.out.news.retain(|news| Some(news.0) != owner);
     }
 
@@ -158,6 +160,10 @@ impl Stack {
             Phase::SynReceived => connection.is_orphan(),
             Phase::SynSent | Phase::Closed => false,
         };
-        self.connections.values().filter(move |it| holds(it)).map(|it| (it.ends.local.ip(), it.settings))
+        self.connections
+            .iter()
+            .map(|(_, it)| it)
+            .filter(move |it| holds(it))
+            .map(|it| (it.ends.local.ip(), it.settings))
     }
 }

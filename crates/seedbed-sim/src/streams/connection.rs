@@ -1,6 +1,6 @@
 //! The state of one end of a connection, and how it sends and ends.
 
-use super::segment::{Ends, Output, Owner, Segment, SegmentKind, Wake};
+use super::segment::{ConnectionId, Ends, Output, Owner, Segment, SegmentKind, Wake};
 use seedbed_format::VirtualTime;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -94,6 +94,8 @@ pub(super) struct Retries {
 
 pub(super) struct Connection {
     pub ends: Ends,
+    /// Its own id, and its peer's if that is known.
+    pub hints: [Option<ConnectionId>; 2],
     pub phase: Phase,
     pub settings: Settings,
     pub has_small_buffers: bool,
@@ -144,6 +146,7 @@ impl Connection {
     pub fn new(ends: Ends, first: u64, settings: Settings, now: VirtualTime) -> Self {
         Self {
             ends,
+            hints: [None; 2],
             phase: Phase::SynSent,
             settings,
             has_small_buffers: false,
@@ -221,6 +224,7 @@ impl Connection {
     /// Sends a segment, which tells the peer what has been received and how much room there is.
     pub fn emit(&mut self, mut segment: Segment, out: &mut Output) {
         (segment.window, segment.has_small_buffers) = (self.window(), self.has_small_buffers);
+        segment.hints = self.hints;
         if segment.kind != SegmentKind::Syn {
             segment.acknowledged = Some(self.received);
             self.offered = self.offered.max(self.received + segment.window as u64);

@@ -18,9 +18,10 @@ mod listener;
 mod receiving;
 mod segment;
 mod stack;
+mod table;
 mod timers;
 
 pub use connection::{Failure, Keepalive, Phase, Settings, Status};
 pub use listener::Listening;
-pub use segment::{Ends, Owner, Segment, SegmentKind, Wake};
-pub use stack::{ConnectionId, SharedStack, Stack};
+pub use segment::{ConnectionId, Ends, Owner, Segment, SegmentKind, Wake};
+pub use stack::{SharedStack, Stack};

@@ -5,6 +5,7 @@ use super::segment::{Output, Segment, SegmentKind, Wake};
 
 impl Connection {
     pub(super) fn receive(&mut self, segment: &Segment, out: &mut Output) {
+        self.hints[1] = segment.hints[0];
         if self.phase == Phase::SynSent {
             return self.receive_while_dialling(segment, out);
         }

@@ -5,6 +5,13 @@ use seedbed_format::{EventId, Kind, VirtualTime};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+/// Names a connection of one machine. A later one has a greater id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId {
+    pub(super) serial: u32,
+    pub(super) slot: u32,
+}
+
 /// The two ends of a connection, as one of them sees them. An IPv4 address is never in its mapped form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ends {
@@ -67,6 +74,8 @@ pub struct Segment {
     pub has_small_buffers: bool,
     /// For a receipt, whether the segment came too early to be acknowledged, and has been kept all the same.
     pub is_selective: bool,
+    /// The connections that it probably concerns, at its sender and at its receiver. They only make those quicker to find.
+    pub hints: [Option<ConnectionId>; 2],
     /// If it has been sent before, the id that it was handed back with.
     pub repeats: Option<EventId>,
 }
@@ -83,6 +92,7 @@ impl Segment {
             payload,
             has_small_buffers: false,
             is_selective: false,
+            hints: [None; 2],
             repeats: None,
         }
     }

@@ -2,20 +2,17 @@
 
 use super::connection::{Connection, Finish, Phase, Settings};
 use super::listener::Listening;
-use super::segment::{Ends, Output, Owner, Segment, SegmentKind, Wake};
-use rustc_hash::FxHashMap;
+use super::segment::{ConnectionId, Ends, Output, Owner, Segment, SegmentKind, Wake};
+use super::table::Connections;
+use crate::prefetch::take_first;
 use seedbed_format::{NodeId, VirtualTime};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
 /// A machine's stack, which the world and the kernel of the present boot use in turn.
 pub type SharedStack = Rc<RefCell<Stack>>;
-
-/// Names a connection of one machine. It is never used again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ConnectionId(u64);
 
 pub(super) struct Listener {
     pub listening: Listening,
@@ -37,10 +34,8 @@ pub(super) enum Staged {
 pub struct Stack {
     /// Sets this machine's sequence numbers apart from those of another that has had its address.
     salt: u64,
-    opened: u64,
-    pub(super) connections: BTreeMap<ConnectionId, Box<Connection>>,
-    /// Those that have not been closed.
-    pub(super) by_ends: FxHashMap<Ends, ConnectionId>,
+    opened: u32,
+    pub(super) connections: Connections,
     pub(super) listeners: Vec<Listener>,
     pub(super) out: Output,
     /// Segments for other machines.
@@ -69,10 +64,8 @@ impl Stack {
         /// Keeps the numbers of two connections apart, in their low 32 bits too.
         const SPACING: u64 = (1 << 36) + 1_000_003;
         self.opened += 1;
-        let (id, first) = (ConnectionId(self.opened), first.unwrap_or(self.opened * SPACING + self.salt));
-        self.connections.insert(id, Box::new(Connection::new(ends, first, settings, self.out.now)));
-        self.by_ends.insert(ends, id);
-        id
+        let first = first.unwrap_or(u64::from(self.opened) * SPACING + self.salt);
+        self.connections.insert(self.opened, Connection::new(ends, first, settings, self.out.now))
     }
 
     /// Changes a connection, and brings the tables and the alarm up to date.
@@ -81,7 +74,7 @@ impl Stack {
         id: ConnectionId,
         change: impl FnOnce(&mut Connection, &mut Output) -> R,
     ) -> R {
-        let connection = self.connections.get_mut(&id).expect("a connection is kept while anything names it");
+        let connection = self.connections.get_mut(id).expect("a connection is kept while anything names it");
         let was_closed = connection.phase == Phase::Closed;
         let result = change(connection, &mut self.out);
         if let Some(deadline) = connection.deadline()
@@ -90,19 +83,21 @@ impl Stack {
             (self.alarm, self.has_alarm_moved) = (Some(deadline), true);
         }
         if connection.phase == Phase::Closed {
+            let has_owner = connection.owner.is_some();
             if !was_closed {
-                self.by_ends.remove(&connection.ends);
+                self.connections.free_ends(id);
             }
             let is_queued = || self.listeners.iter().any(|listener| listener.queue.contains(&id));
-            if connection.owner.is_none() && !is_queued() {
-                self.connections.remove(&id);
+            if !has_owner && !is_queued() {
+                self.connections.remove(id);
             }
         }
         result
     }
 
-    pub(super) fn ids_where(&self, is_wanted: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
-        self.connections.iter().filter(|(_, connection)| is_wanted(connection)).map(|(&id, _)| id).collect()
+    /// See [`prefetch`](crate::prefetch).
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.connections.prefetch(id);
     }
 
     pub(super) fn listener(&mut self, owner: Owner) -> Option<&mut Listener> {
@@ -111,7 +106,7 @@ impl Stack {
 
     /// Delivers the segments that stay within the machine, and moves the others to the outbox.
     pub(super) fn settle(&mut self) {
-        while let Some(segment) = self.out.segments.pop_front() {
+        while let Some(segment) = take_first(&mut self.out.segments) {
             if segment.ends.is_internal {
                 self.dispatch(segment.ends.reversed(), &segment);
                 self.landed(segment, self.out.now);
@@ -128,7 +123,7 @@ impl Stack {
     }
 
     fn dispatch(&mut self, ends: Ends, segment: &Segment) {
-        let known = self.by_ends.get(&ends).map(|id| (*id, &self.connections[id]));
+        let known = self.connections.between(ends, segment.hints[1]).map(|id| (id, &self.connections[id]));
         if let Some((stranded, _)) = known.filter(|(_, connection)| connection.is_stranded) {
             self.change(stranded, |connection, out| connection.end(None, out));
             return self.dispatch(ends, segment);
@@ -171,26 +166,27 @@ impl Stack {
 
     /// Takes back one of its own segments, which left at `sent` and has now been delivered or lost.
     pub fn landed(&mut self, segment: Segment, sent: VirtualTime) {
-        if let Some(&id) = self.by_ends.get(&segment.ends) {
+        if let Some(id) = self.connections.between(segment.ends, segment.hints[0]) {
             self.change(id, |connection, out| connection.take_back(segment, sent, out.now));
         }
     }
 
     /// The next segment that the machine sends of its own accord.
     pub fn take_segment(&mut self) -> Option<Segment> {
-        self.outbox.pop_front()
+        take_first(&mut self.outbox)
     }
 
     /// The receipt for the segment that has just been received, if there is one.
     pub fn take_receipt(&mut self) -> Option<Segment> {
-        self.outbox.pop_front_if(|segment| segment.kind == SegmentKind::Receipt)
+        self.outbox.front().filter(|segment| segment.kind == SegmentKind::Receipt)?;
+        self.take_segment()
     }
 
     /// Lets the oldest thing that a call has staged take effect.
     pub fn commit(&mut self) {
-        match self.staged.pop_front() {
+        match take_first(&mut self.staged) {
             Some(Staged::Segment(segment)) => self.outbox.push_back(segment),
-            Some(Staged::Bytes(id, count)) if self.connections.contains_key(&id) => {
+            Some(Staged::Bytes(id, count)) if self.connections.get(id).is_some() => {
                 self.change(id, |connection, out| {
                     connection.withheld = connection.withheld.saturating_sub(count);
                     connection.transmit(out);
@@ -217,7 +213,7 @@ impl Stack {
         if self.alarm.take_if(|alarm| *alarm <= self.out.now).is_none() {
             return;
         }
-        for id in self.ids_where(|connection| connection.deadline().is_some()) {
+        for id in self.connections.ids_where(|connection| connection.deadline().is_some()) {
             self.change(id, Connection::ring);
         }
         self.settle();
@@ -225,13 +221,15 @@ impl Stack {
 
     /// The far end of each connection.
     pub fn remotes(&self) -> Vec<SocketAddr> {
-        self.connections.values().map(|connection| connection.ends.remote).collect()
+        self.connections.iter().map(|(_, connection)| connection.ends.remote).collect()
     }
 
     /// Resets the connections with such ends, at both ends.
     pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
         let is_live = |phase| !matches!(phase, Phase::TimeWait | Phase::Closed);
-        for id in self.ids_where(|connection| is_live(connection.phase) && is_wanted(connection.ends)) {
+        for id in
+            self.connections.ids_where(|connection| is_live(connection.phase) && is_wanted(connection.ends))
+        {
             self.change(id, |connection, out| {
                 connection.signal(SegmentKind::Rst, out);
                 connection.take_reset(out);
@@ -242,7 +240,7 @@ impl Stack {
 
     /// Gives the smallest buffers to the connection with these ends.
     pub fn shrink_buffers(&mut self, ends: Ends) {
-        if let Some(&id) = self.by_ends.get(&ends) {
+        if let Some(id) = self.connections.between(ends, None) {
             self.change(id, |connection, _| connection.has_small_buffers = true);
         }
     }
@@ -255,7 +253,7 @@ impl Stack {
         while let Some(listener) = self.listeners.last() {
             self.remove_listener(listener.listening.owner);
         }
-        for id in self.ids_where(|_| true) {
+        for id in self.connections.ids_where(|_| true) {
             self.change(id, |it, out| if it.is_orphan() { it.transmit(out) } else { it.close(out) });
         }
         self.settle();
@@ -266,7 +264,7 @@ impl Stack {
     fn retract(&mut self, staged: Staged) {
         match staged {
             Staged::Bytes(id, count) => {
-                let Some(connection) = self.connections.get_mut(&id) else { return };
+                let Some(connection) = self.connections.get_mut(id) else { return };
                 connection.unsent.truncate(connection.unsent.len().saturating_sub(count));
                 connection.withheld = 0;
             }
@@ -274,7 +272,7 @@ impl Stack {
             // Its connection is gone, and the peer must hear of that.
             Staged::Segment(segment) if segment.kind == SegmentKind::Rst => self.outbox.push_front(segment),
             Staged::Segment(segment) => {
-                let Some(&id) = self.by_ends.get(&segment.ends) else { return };
+                let Some(id) = self.connections.between(segment.ends, segment.hints[0]) else { return };
                 self.change(id, |connection, _| {
                     let is_in_stream = matches!(segment.kind, SegmentKind::Data | SegmentKind::Fin);
                     if is_in_stream && (connection.acknowledged..connection.sent).contains(&segment.sequence)
@@ -295,7 +293,7 @@ impl Stack {
     /// Ends a listener, and resets the connections that it has not accepted.
     pub(super) fn remove_listener(&mut self, owner: Owner) {
         self.listeners.retain(|listener| listener.listening.owner != owner);
-        for id in self.ids_where(|connection| connection.listener == Some(owner)) {
+        for id in self.connections.ids_where(|connection| connection.listener == Some(owner)) {
             self.change(id, |connection, out| match connection.phase {
                 Phase::SynReceived => connection.is_stranded = true,
                 _ => _ = connection.abort(out),

@@ -12,12 +12,7 @@ use crate::network::Route;
 use crate::sockets::address::{Endpoint, Name};
 use crate::sockets::inet::Career;
 
-pub(in crate::sockets) fn connect(
-    kernel: &mut Kernel,
-    call: &mut Call<'_>,
-    id: ObjectId,
-    name: &Name,
-) -> Outcome<()> {
+pub(crate) fn connect(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> Outcome<()> {
     let career = kernel.inet(id).career;
     match career {
         _ if name.family() == libc::AF_UNSPEC => {
@@ -125,12 +120,7 @@ fn disconnect(kernel: &mut Kernel, id: ObjectId) {
 
 /// Shutting a listener's reading side ends its listening, which servers use to wake a thread in `accept`. On a socket
 /// without a connection it takes effect, though it is an error.
-pub(in crate::sockets) fn shutdown(
-    kernel: &mut Kernel,
-    id: ObjectId,
-    reading: bool,
-    writing: bool,
-) -> Result<(), Errno> {
+pub(crate) fn shutdown(kernel: &mut Kernel, id: ObjectId, reading: bool, writing: bool) -> Result<(), Errno> {
     let phase = kernel.stream_status(kernel.inet(id)).filter(|status| !has_ended(status)).map(|it| it.phase);
     let socket = kernel.inet_mut(id);
     if socket.career == Career::Dialling {

@@ -12,7 +12,7 @@ use crate::sockets::inet::{Career, InetSocket};
 /// The default of `net.core.somaxconn`.
 const BACKLOG_MAX: u32 = 4096;
 
-pub(in crate::sockets) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32) -> Result<(), Errno> {
+pub(crate) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32) -> Result<(), Errno> {
     if !matches!(kernel.inet(id).career, Career::Unused | Career::Listener) {
         return Err(Errno::EINVAL);
     }
@@ -29,7 +29,7 @@ pub(in crate::sockets) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32
 }
 
 /// Gives a new socket with these flags the connection that has waited longest, if any has.
-pub(in crate::sockets) fn accept(
+pub(crate) fn accept(
     kernel: &mut Kernel,
     call: &mut Call<'_>,
     id: ObjectId,

@@ -57,7 +57,7 @@ pub(super) fn has_ended(status: &Status) -> bool {
 
 impl Kernel {
     /// The machine's stack, which the kernel has had since its first TCP socket.
-    pub(in crate::sockets) fn stack(&self) -> RefMut<'_, Stack> {
+    pub(crate) fn stack(&self) -> RefMut<'_, Stack> {
         let stack = self.stack.as_ref().expect("there is a TCP socket");
         RefMut::map(stack.borrow_mut(), |stack| stack.at(self.now))
     }
@@ -132,12 +132,12 @@ impl Kernel {
     }
 
     /// The name of a socket's peer. One that is still dialling has none.
-    pub(in crate::sockets) fn peer_name(&self, socket: &InetSocket) -> Option<Name> {
+    pub(crate) fn peer_name(&self, socket: &InetSocket) -> Option<Name> {
         socket.peer_name().filter(|_| self.stream_status(socket).is_none_or(|it| it.phase != Phase::SynSent))
     }
 
     /// Passes a socket's options on to its connection or listener, if it has one.
-    pub(in crate::sockets) fn configure_stream(&mut self, id: ObjectId) {
+    pub(crate) fn configure_stream(&mut self, id: ObjectId) {
         let socket = self.inet(id);
         match socket.connection {
             Some(connection) => self.stack().configure(connection, socket.stream_settings()),

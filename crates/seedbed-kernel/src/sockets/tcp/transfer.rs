@@ -30,7 +30,7 @@ fn after(buffers: &[Buffer], mut skipped: usize) -> std::borrow::Cow<'_, [Buffer
 }
 
 /// Returns how many bytes were written. A blocking write waits until all have been.
-pub(in crate::sockets) fn send(
+pub(crate) fn send(
     kernel: &mut Kernel,
     call: &mut Call<'_>,
     id: ObjectId,
@@ -98,7 +98,7 @@ fn wait_for_more(
 }
 
 /// Returns how many bytes were read.
-pub(in crate::sockets) fn receive(
+pub(crate) fn receive(
     kernel: &mut Kernel,
     call: &mut Call<'_>,
     id: ObjectId,

@@ -108,7 +108,7 @@ impl Side {
         let is_within = outcome == Err(Errno::EINPROGRESS)
             && match self.machine.name(Sysno::getsockname, socket).unwrap().unwrap().ip().to_canonical() {
                 IpAddr::V4(own) => own.is_loopback() || name.windows(4).any(|part| part == own.octets()),
-                IpAddr::V6(own) => own.is_loopback() || name.windows(16).any(|part| part == own.octets()),
+                IpAddr::V6(own) => name[8..24] == own.octets() || name[8..24] == [0; 16],
             };
         if !is_within || self.machine.readiness(socket) & libc::POLLOUT != 0 {
             return;

@@ -4,7 +4,8 @@ use crate::streams::Segment;
 use seedbed_format::{NodeId, VirtualTime};
 
 /// What a flight of TCP has besides its datagram.
-pub(in crate::world) struct Carried {
+pub(crate) struct Carried {
+    /// Its bytes are with the flight.
     pub segment: Segment,
     /// Whether it is the first part of a split flight, of which its sender knows nothing.
     pub is_head: bool,
@@ -13,7 +14,7 @@ pub(in crate::world) struct Carried {
 }
 
 #[derive(Default)]
-pub(in crate::world) struct Segments {
+pub(crate) struct Segments {
     pub(super) by_slot: Vec<Option<Carried>>,
     /// The slot of the flight that left last.
     pub(super) latest: usize,
@@ -24,6 +25,7 @@ pub(in crate::world) struct Segments {
 impl Segments {
     pub fn load(&mut self, slot: u32, segment: Segment, is_head: bool) {
         self.by_slot.resize_with(self.by_slot.len().max(slot as usize + 1), || None);
+        let segment = Segment { payload: Vec::new(), ..segment };
         self.by_slot[slot as usize] = Some(Carried { segment, is_head, is_followed: false });
     }
 
@@ -31,7 +33,11 @@ impl Segments {
         &mut self.by_slot[slot as usize].as_mut().expect("the flight is under way").segment
     }
 
-    pub fn unload(&mut self, slot: u32) -> Carried {
+    pub fn peek(&self, slot: u32) -> Option<&Option<Carried>> {
+        self.by_slot.get(slot as usize)
+    }
+
+    pub(super) fn unload(&mut self, slot: u32) -> Carried {
         self.by_slot[slot as usize].take().expect("a flight ends once")
     }
 

@@ -6,7 +6,7 @@ use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::SegmentKind;
+use crate::streams::{Segment, SegmentKind};
 use crate::world::timeline::Timeline;
 use seedbed_format::NodeId;
 use seedbed_format::streams::StreamFault;
@@ -19,10 +19,17 @@ impl Network {
             && self.segments.by_slot[slot as usize].as_ref().is_some_and(|it| it.segment.repeats.is_some())
     }
 
+    /// Takes the segment of a flight that has ended.
+    pub(in crate::world) fn unload_segment(&mut self, slot: u32) -> Carried {
+        let mut carried = self.segments.unload(slot);
+        carried.segment.payload.clone_from(&self.flights[slot].payload);
+        carried
+    }
+
     /// Has the sender of a lost segment told of that.
     #[cold]
     pub(super) fn lose_segment(&mut self, slot: u32, timeline: &mut Timeline) {
-        let Carried { mut segment, is_head: false, .. } = self.segments.unload(slot) else { return };
+        let Carried { mut segment, is_head: false, .. } = self.unload_segment(slot) else { return };
         let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
         // Its repetition has the same id, so that what follows has the same ids with and without the loss. A lossy link
         // would lose that id for ever.
@@ -46,8 +53,8 @@ impl Network {
 
     /// Sends the first bytes of a flight ahead of it, as fast as its link allows. The flight itself keeps them all.
     pub(in crate::world) fn split(&mut self, slot: u32, at: u32, decided: bool, timeline: &mut Timeline) {
-        let mut segment = self.segments.get(slot).clone();
-        segment.payload.truncate(at as usize);
+        let payload = self.flights[slot].payload[..at as usize].into();
+        let segment = Segment { payload, ..self.segments.get(slot).clone() };
         let whole = &self.flights[slot];
         let (id, datagram) = (whole.id, crate::Datagram { length: at, ..whole.datagram });
         let head = self.flights.add(follow(id, Branch::Forge, 0), datagram, whole.receiver, &segment.payload);

@@ -1,7 +1,8 @@
 //! How a segment reaches a machine, and how its sender learns of that.
 
 use crate::dice::{Branch, follow};
-use crate::queue::{StreamTask, Task};
+use crate::prefetch::prefetch;
+use crate::queue::{Due, StreamTask, Task};
 use crate::record::RecordKind;
 use crate::streams::{Ends, Segment};
 use crate::world::World;
@@ -18,10 +19,11 @@ const JOINING_TIME_MAX: Duration = Duration::from_micros(1);
 impl World {
     /// Gives a segment to the machine at the end of its link.
     pub(in crate::world) fn receive_segment(&mut self, slot: u32, node: NodeId) {
+        self.prefetch_segments();
         if !self.has_power(node) {
             return self.network.lose(slot, Loss::Down, false, &mut self.timeline);
         }
-        let carried = self.network.segments.unload(slot);
+        let carried = self.network.unload_segment(slot);
         let flight = self.network.flight(slot);
         let (id, Datagram { source: remote, destination: mut local, .. }) = (flight.id, flight.datagram);
         if let Some(port) = flight.local_port.filter(|_| local.is_ipv4()) {
@@ -54,6 +56,27 @@ impl World {
             self.turns.open_without_effects(handled);
         } else {
             self.start_turn(node, id, handled.input);
+        }
+    }
+
+    /// Takes the segments that arrive next one stage further. Each stage reads only what an earlier call has fetched.
+    fn prefetch_segments(&mut self) {
+        for ahead in [4, 2, 1] {
+            let Some(&Due { task: Task::Arrive(slot), .. }) = self.timeline.upcoming(ahead) else { continue };
+            match self.network.segments.peek(slot) {
+                Some(carried) if ahead == 4 => prefetch(carried),
+                Some(Some(carried)) => {
+                    let Datagram { from, to, .. } = self.network.flight(slot).datagram;
+                    for (node, hint) in [Some(from), to].into_iter().zip(carried.segment.hints) {
+                        match (node.and_then(|node| self.turns.processes.stack(node).as_ref()), hint) {
+                            (Some(stack), _) if ahead == 2 => prefetch(&**stack),
+                            (Some(stack), Some(connection)) => stack.borrow().prefetch(connection),
+                            _ => {}
+                        }
+                    }
+                }
+                _ => {}
+            }
         }
     }
 

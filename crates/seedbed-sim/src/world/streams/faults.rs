@@ -15,9 +15,10 @@ impl World {
         let mut applied = Faults::empty();
         for chosen in moves {
             let &Move::Fate(Fate::Stream(fault)) = chosen else { continue };
+            let length = self.network.flight(slot).datagram.length;
             let segment = self.network.segments.get(slot);
             let makes_sense = match fault {
-                StreamFault::Split(at) => (1..segment.payload.len()).contains(&(at as usize)),
+                StreamFault::Split(at) => (1..length).contains(&at),
                 StreamFault::Reset => segment.kind != SegmentKind::Rst,
                 StreamFault::SmallBuffers => segment.kind == SegmentKind::Syn,
             };

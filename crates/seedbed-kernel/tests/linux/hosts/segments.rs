@@ -107,7 +107,10 @@ impl Side {
     pub fn finish_dial_within_host(&mut self, socket: usize, name: &[u8], outcome: Outcome) {
         let is_within = outcome == Err(Errno::EINPROGRESS)
             && match self.machine.name(Sysno::getsockname, socket).unwrap().unwrap().ip().to_canonical() {
-                IpAddr::V4(own) => own.is_loopback() || name.windows(4).any(|part| part == own.octets()),
+                IpAddr::V4(own) => {
+                    let dialled = if name[0] == libc::AF_INET as u8 { &name[4..8] } else { &name[20..24] };
+                    own.is_loopback() || dialled == own.octets() || dialled == [0; 4]
+                }
                 IpAddr::V6(own) => name[8..24] == own.octets() || name[8..24] == [0; 16],
             };
         if !is_within || self.machine.readiness(socket) & libc::POLLOUT != 0 {

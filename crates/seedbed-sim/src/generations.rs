@@ -7,6 +7,8 @@
 use hashbrown::HashTable;
 use twox_hash::XxHash3_64;
 
+use crate::prefetch::prefetch;
+
 /// The least and the most that a full generation takes, without its index.
 const ROOM_MIN: usize = 256 << 10;
 const ROOM_MAX: usize = 4 << 20;
@@ -23,7 +25,10 @@ struct Entry<V> {
 }
 
 struct Generation<V> {
-    entries: HashTable<Entry<V>>,
+    /// The number and the start of each entry. It is small enough to stay in the processor's cache, and lets an entry and its
+    /// key be fetched at once.
+    index: HashTable<(u32, u32)>,
+    entries: Vec<Entry<V>>,
     bytes: Vec<u8>,
 }
 
@@ -35,23 +40,29 @@ impl<V> Entry<V> {
 }
 
 impl<V: Copy> Generation<V> {
-    const EMPTY: Self = Self { entries: HashTable::new(), bytes: Vec::new() };
+    const EMPTY: Self = Self { index: HashTable::new(), entries: Vec::new(), bytes: Vec::new() };
 
     #[inline]
     fn find(&self, hash: u64, key: &[u8]) -> Option<Entry<V>> {
-        self.entries.find(hash, |entry| entry.key_and_tail(&self.bytes).0 == key).copied()
+        self.index.iter_hash(hash).find_map(|&(number, start)| {
+            prefetch(&self.entries[number as usize]);
+            let has_key = self.bytes[start as usize..].starts_with(key);
+            Some(self.entries[number as usize]).filter(|entry| has_key && entry.key as usize == key.len())
+        })
     }
 
     fn insert(&mut self, hash: u64, key: &[u8], value: V, tail: &[u8]) -> Entry<V> {
-        let Self { entries, bytes } = self;
+        let Self { index, entries, bytes } = self;
         let entry =
             Entry { start: bytes.len() as u32, key: key.len() as u32, tail: tail.len() as u32, value };
         bytes.extend_from_slice(key);
         bytes.extend_from_slice(tail);
-        let key_of = |entry: &Entry<V>| entry.key_and_tail(bytes).0;
-        entries
+        let place = (entries.len() as u32, entry.start);
+        entries.push(entry);
+        let key_of = |&(number, _): &(u32, u32)| entries[number as usize].key_and_tail(bytes).0;
+        index
             .entry(hash, |other| key_of(other) == key, |other| XxHash3_64::oneshot(key_of(other)))
-            .insert(entry);
+            .insert(place);
         entry
     }
 }
@@ -91,6 +102,7 @@ impl<V: Copy> Generations<V> {
                 self.room = ROOM_MAX.min(2 * self.room);
             }
             std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.index.clear();
             self.newer.entries.clear();
             self.newer.bytes.clear();
         }

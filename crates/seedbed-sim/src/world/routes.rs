@@ -451,8 +451,14 @@ impl Routes {
     /// The declared node that an address belongs to, whether or not the node is there now.
     #[inline]
     pub fn owner(&self, address: SocketAddr) -> Option<NodeId> {
+        self.owner_given(address, self.made_for(address))
+    }
+
+    /// The same, for a caller that knows whom it was [made for](Self::made_for).
+    #[inline]
+    pub fn owner_given(&self, address: SocketAddr, made_for: Option<NodeId>) -> Option<NodeId> {
         let reused = self.reused.get(&self.ipv4(address)?).copied();
-        reused.or_else(|| self.made_for(address).filter(|node| node.index() < self.sites.len()))
+        reused.or(made_for.filter(|node| node.index() < self.sites.len()))
     }
 
     /// Whether a declared node has or had this address, or could be behind a NAT that has it.

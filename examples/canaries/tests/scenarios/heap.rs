@@ -1,12 +1,14 @@
 //! The allocator inside the seal, under random use.
 
 use std::alloc::{self, Layout};
+use std::hint::black_box;
+use std::net::SocketAddr;
 
 use canaries::canary::Canary;
-use seedbed::{Link, Outcome, Sim, Tokio, TokioNode, secs};
-use seedbed_format::{Attempt, Choices, Conclusion};
+use seedbed::{Context, Node, Outcome, Sim, secs};
+use seedbed_format::Conclusion;
 
-use crate::fixture::{run, runner_with};
+use crate::fixture::{attempt, run, runner_with};
 
 /// A block, filled with its mark.
 struct Block {
@@ -54,60 +56,56 @@ fn blocks_are_aligned_zeroed_and_never_overlap(sim: &mut Sim<Canary>) -> Outcome
     Ok(())
 }
 
-/// Allocates 3 MB of buckets in a row, fills as many as its configuration says, and then reuses some for aligned blocks.
-struct Table;
+/// Fills large blocks and frees them, and then fills small ones. Each must start as zeros, and keep its bytes.
+struct Filler;
 
-impl TokioNode for Table {
+impl Node for Filler {
     type Config = usize;
     type Command = ();
     type Event = ();
 
-    async fn run(filled: usize, link: Link<Self>) {
-        let allocate = |size, align, mark| {
-            let layout = Layout::from_size_align(size, align).unwrap();
-            // SAFETY: no size is zero.
-            Block { start: std::hint::black_box(unsafe { alloc::alloc_zeroed(layout) }), layout, mark }
-        };
-        let fill = |block: &Block| {
-            assert!(block.holds(0, block.layout.size()));
-            // SAFETY: the block is live.
-            unsafe { block.start.write_bytes(block.mark, block.layout.size()) };
-        };
-        let mark = |number: usize| if number < filled { number as u8 | 1 } else { 0 };
-        let mut buckets = Vec::from_iter((0..1000).map(|number| allocate(3000, 8, mark(number))));
-        buckets.push(allocate(200_000, 8, 7));
-        buckets.iter().for_each(fill);
-        for bucket in buckets[..100].iter_mut().step_by(3) {
-            for align in [256, 8] {
-                // SAFETY: it is live, and is replaced at once.
-                unsafe { alloc::dealloc(bucket.start, bucket.layout) };
-                *bucket = allocate(3000 - align, align, 2);
-                fill(bucket);
+    fn boot(&largest: &usize, _: &mut Context<()>) -> Self {
+        for (count, size) in [(1, largest), (300, 6000), (9000, 200)] {
+            let layout = Layout::from_size_align(size, 8).unwrap();
+            // SAFETY: no size is zero, and each block is freed once.
+            unsafe {
+                let blocks = Vec::from_iter((0..count).map(|number: u32| {
+                    let block = Block {
+                        start: black_box(alloc::alloc_zeroed(layout)),
+                        layout,
+                        mark: number as u8 | 1,
+                    };
+                    assert!(block.holds(0, size));
+                    block.start.write_bytes(block.mark, size);
+                    block
+                }));
+                for block in blocks {
+                    assert!(block.holds(block.mark, size));
+                    alloc::dealloc(block.start, layout);
+                }
             }
         }
-        assert!(buckets.iter().all(|bucket| bucket.holds(bucket.mark, bucket.layout.size())));
-        link.command().await;
+        Self
     }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
 }
 
-#[seedbed::scenario(params(filled = 0))]
-fn tables(sim: &mut Sim<Tokio<Table>>) -> Outcome {
-    let filled: usize = sim.param("filled")?;
-    let nodes = Vec::from_iter((0..20).map(|number| sim.start(&format!("node{number}"), filled)));
-    sim.run_for(secs(1))?;
-    nodes.into_iter().for_each(|node| sim.restart(node));
+/// The pages of half the nodes are kept for their next boots.
+#[seedbed::scenario]
+fn refills(sim: &mut Sim<Filler>) -> Outcome {
+    for number in 0..10 {
+        let node = sim.start(&format!("node{number}"), [200_000, 1_200_000][number % 2]);
+        for _ in 0..3 {
+            sim.run_for(secs(1))?;
+            sim.restart(node);
+        }
+    }
     sim.run_for(secs(1))
 }
 
 #[test]
-fn empty_buckets_do_not_count_against_the_memory_limit_and_full_ones_do() {
-    let attempt = |filled, limit: u64| {
-        let attempt = Attempt::new(run("tables", &[("filled", filled)]), Choices::Strategy);
-        runner_with(|options| options.memory_limit = limit << 20)
-            .attempt(&attempt, drop)
-            .map(|ending| ending.conclusion)
-    };
-    assert_eq!(attempt("50", 40).unwrap(), Conclusion::Passed);
-    assert_eq!(attempt("1000", 100).unwrap(), Conclusion::Passed);
-    assert!(attempt("1000", 40).unwrap_err().to_string().contains("memory"));
+fn small_blocks_take_the_room_of_large_ones_and_each_boot_finds_it_clean() {
+    let mut runner = runner_with(|options| options.memory_limit = 45 << 20);
+    assert_eq!(attempt(&mut runner, &run("refills", &[])).conclusion, Conclusion::Passed);
 }

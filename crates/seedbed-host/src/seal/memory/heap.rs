@@ -14,7 +14,6 @@ use seedbed_sim::prefetch::prefetch;
 
 use super::allocator_counters;
 use super::layout::{self, Stripes};
-use super::slabs::{self, Slabs};
 use crate::seal::state::seal_state;
 use crate::seal::stop;
 use crate::seal::traps::probe;
@@ -28,9 +27,8 @@ const ADDRESS_BITS: u32 = 48;
 const INTERIOR: usize = 0xffff;
 /// Free blocks of this size go back to the kernel.
 const LARGE: usize = 4 << 20;
-/// After this many new blocks of one class and of at least this size, further ones go in [`slabs`].
-const RUN_MIN: usize = 16;
-const RUN_SIZE_MIN: usize = 2048;
+/// A free block of this size is cut up for small ones before the heap grows. Most are what growing lists have left behind.
+const CUT_UP_MIN: usize = 4 << 10;
 const FULL: &str = "a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB";
 
 seal_state! {
@@ -79,8 +77,6 @@ struct Room {
     stripes: Option<Stripes>,
     /// For the blocks that fit in neither.
     reserve: Range<usize>,
-    /// The class of the latest new block, and how many such there have been in a row.
-    run: (usize, usize),
     /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
     /// still counts.
     charged: usize,
@@ -114,7 +110,7 @@ impl Heap {
     ) -> Self {
         let heap = Self::at(first.start);
         let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
-        let room = Room { unused, stripes, reserve, run: (0, 0), charged: 0 };
+        let room = Room { unused, stripes, reserve, charged: 0 };
         // SAFETY: the caller's promise. The rest of the state starts as zeros.
         unsafe { (&raw mut (*heap.0.as_ptr()).room).write(room) };
         heap
@@ -128,7 +124,7 @@ impl Heap {
         // SAFETY: the caller's promise, and the module's invariants.
         unsafe {
             let room = &self.0.as_ref().room;
-            room.stripes.iter().for_each(|stripes| stripes.clear(room.unused.start))
+            room.stripes.iter().for_each(|stripes| stripes.clear(&room.unused))
         };
     }
 
@@ -209,7 +205,12 @@ impl Heap {
         // SAFETY: see the module's invariants.
         let state = unsafe { self.0.as_mut() };
         state.live += size;
-        let Some(block) = state.free.take(class) else { return (state.room.carve(header, class) as _, true) };
+        let Some(block) = state.free.take(class) else {
+            if size > state.room.unused.len() && size <= CUT_UP_MIN / 4 {
+                state.cut_up_free_block();
+            }
+            return (state.room.carve(header, class) as _, true);
+        };
         if size >= LARGE {
             state.room.charged += charge(size);
         }
@@ -247,24 +248,33 @@ impl Heap {
     }
 }
 
+impl HeapState {
+    /// Makes a free block the room for small ones, if there is a suitable one.
+    fn cut_up_free_block(&mut self) {
+        // A boot's larger blocks are not in huge pages.
+        let largest = if self.room.stripes.is_some() { layout::STRIPE / 4 } else { LARGE / 2 };
+        let mut classes = class_of(CUT_UP_MIN)..class_of(largest);
+        if let Some((block, size)) =
+            classes.find_map(|class| Some((self.free.take(class)?, size_of_class(class))))
+        {
+            self.room.charged -= refund(size);
+            self.room.unused = block - HEADER..block - HEADER + size;
+            // SAFETY: the block is dead, and is in no list.
+            unsafe { (self.room.unused.start as *mut u8).write_bytes(0, size) };
+        }
+    }
+}
+
 impl Room {
     /// An untouched block.
     fn carve(&mut self, header: usize, class: usize) -> usize {
         let size = charge(size_of_class(class));
-        self.run = (class, if self.run.0 == class { self.run.1 + 1 } else { 1 });
         // A larger block would waste too much of a stripe.
-        if let Some(stripes) = self.stripes.as_mut().filter(|_| size <= layout::STRIPE / 4) {
-            if size >= RUN_SIZE_MIN
-                && self.run.1 > RUN_MIN
-                && let Some(block) = Slabs::of(stripes.node()).and_then(|it| it.carve(header, size))
-            {
-                return block;
-            }
-            if size > self.unused.len()
-                && let Some(stripe) = stripes.take()
-            {
-                self.unused = aligned(stripe);
-            }
+        if size > self.unused.len()
+            && size <= layout::STRIPE / 4
+            && let Some(stripe) = self.stripes.as_mut().and_then(Stripes::take)
+        {
+            self.unused = aligned(stripe);
         }
         let room = if size <= self.unused.len() { &mut self.unused } else { &mut self.reserve };
         if size > room.len() {
@@ -318,20 +328,16 @@ impl Block {
     /// `pointer` must be null, or have come from `malloc` and not been freed.
     #[inline]
     pub(super) unsafe fn of(pointer: *mut u8) -> Option<Self> {
-        let split = |word: usize| (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS);
-        // SAFETY: a header precedes each block that is in no slab.
-        let header = |block: usize| split(unsafe { *((block - HEADER) as *const usize) });
+        let header = |block: usize| {
+            // SAFETY: a header precedes each block.
+            let word = unsafe { *((block - HEADER) as *const usize) };
+            (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS)
+        };
         // Without the seal's heaps, as in an ordinary test, the C library's memory can be anywhere.
         (Heap::current().is_some() && layout::ALL.contains(&pointer.addr())).then(|| {
-            // SAFETY: the caller's promise.
-            let (start, (heap, class)) = match unsafe { slabs::find(pointer.addr()) } {
-                Some((slab, word)) => {
-                    (pointer.addr() - (pointer.addr() - slab) % size_of_class(split(word).1), split(word))
-                }
-                None => match header(pointer.addr()) {
-                    (outer, INTERIOR) => (outer, header(outer)),
-                    plain => (pointer.addr(), plain),
-                },
+            let (start, (heap, class)) = match header(pointer.addr()) {
+                (outer, INTERIOR) => (outer, header(outer)),
+                plain => (pointer.addr(), plain),
             };
             let capacity = start + size_of_class(class) - HEADER - pointer.addr();
             Self { heap: Heap::at(heap), class, start, capacity }
@@ -386,9 +392,6 @@ pub(crate) fn allow(bytes: usize) {
 
 /// Counts `bytes` against the limit and returns them, or ends the attempt.
 pub(crate) fn charge(bytes: usize) -> usize {
-    if bytes > ALLOWANCE.get() {
-        refund(slabs::recount());
-    }
     ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
     bytes
 }

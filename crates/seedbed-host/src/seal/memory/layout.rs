@@ -41,9 +41,6 @@ pub(super) const STRIPE: usize = 128 << 10;
 const STRIPES_PER_NODE: usize = 16;
 /// The first nodes share each of their huge pages among fewer, so that the smallest attempts clear only one.
 const FIRST_GROUP: usize = 4;
-/// Each node's room for [slabs](super::slabs), and that of all. It is where [`Region::RUNTIMES`] has no use for a heap.
-pub(super) const SLAB_ROOM: usize = 4 << 20;
-pub(super) const SLAB_ROOMS: Range<usize> = Region::RUNTIMES.boundary + SMALL_PAGES..Region::RUNTIMES.end;
 /// A crash keeps the pages of a span for the node's next boot, if no heap has used more of it than this.
 const KEPT_MAX: usize = 1 << 20;
 /// There is not enough address space to give every possible node the large span, so only the first have it.
@@ -104,8 +101,7 @@ impl Region {
     /// Reserves the region. Its heap gets huge pages, beyond the first [`SMALL_PAGES`].
     pub(crate) fn map(self) -> io::Result<()> {
         map(self.stack().start..self.end)?;
-        let advice = if self.end == SLAB_ROOMS.end { libc::MADV_NOHUGEPAGE } else { libc::MADV_HUGEPAGE };
-        advise(self.boundary + SMALL_PAGES..self.end, advice);
+        advise(self.boundary + SMALL_PAGES..self.end, libc::MADV_HUGEPAGE);
         if self.heap().contains(&SIMULATORS_HEAP[1].end) {
             advise(SIMULATORS_HEAP[1].end - SPLIT_OFF_ROOM..SIMULATORS_HEAP[1].end, libc::MADV_NOHUGEPAGE);
         }
@@ -141,10 +137,6 @@ impl AddressSpace {
         space
     }
 
-    pub(super) fn node(self) -> NodeId {
-        self.node
-    }
-
     /// A distance below `limit` that the key chooses, using its bits from `first_bit` up.
     fn shift(self, first_bit: u32, limit: usize, step: usize) -> usize {
         (self.key >> first_bit) as usize % (limit / step) * step
@@ -168,7 +160,7 @@ impl AddressSpace {
         start + self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16)..start + FIRST_CHUNK
     }
 
-    /// Its stripes, which are always mapped. They lie in the upper half of [`Region::NODES`].
+    /// Its stripes, which are always mapped. They lie in the upper part of [`Region::NODES`].
     pub(super) fn stripes(self) -> Stripes {
         Stripes { node: self.node, shift: self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16), taken: 0 }
     }
@@ -233,17 +225,13 @@ pub(crate) struct Stripes {
 }
 
 impl Stripes {
-    pub(super) fn node(&self) -> NodeId {
-        self.node
-    }
-
     fn numbered(&self, number: usize) -> Range<usize> {
         let per_page = HUGE_PAGE / STRIPE;
         let (group, size, place) = match self.node.index().checked_sub(FIRST_GROUP) {
             None => (0, FIRST_GROUP, self.node.index()),
             Some(later) => (1 + later / per_page, per_page, later % per_page),
         };
-        let start = Region::NODES.end - REGION_SPAN / 2
+        let start = Region::NODES.end - REGION_SPAN / 4 * 3
             + group * STRIPES_PER_NODE * HUGE_PAGE
             + (number * size + place) * STRIPE;
         start + self.shift..start + STRIPE
@@ -257,14 +245,16 @@ impl Stripes {
         })
     }
 
-    /// Clears the stripes that were taken, up to `end` in the last, for the node's next boot.
+    /// Clears the stripes that were taken, but not what is `unused`, for the node's next boot.
     ///
     /// # Safety
     /// Nothing may refer to any of them again.
-    pub(super) unsafe fn clear(&self, end: usize) {
-        for stripe in (0..self.taken).map(|number| self.numbered(number)) {
+    pub(super) unsafe fn clear(&self, unused: &Range<usize>) {
+        for stripe in
+            (0..self.taken).map(|number| self.numbered(number)).flat_map(|stripe| without(stripe, unused))
+        {
             // SAFETY: the caller's promise.
-            unsafe { (stripe.start as *mut u8).write_bytes(0, stripe.end.min(end) - stripe.start) };
+            unsafe { (stripe.start as *mut u8).write_bytes(0, stripe.len()) };
         }
     }
 }

@@ -12,7 +12,6 @@ use seedbed_format::NodeId;
 use super::heap::{self, Heap};
 use super::layout::{self, AddressSpace, PAGE, Region};
 use super::mappings::Mappings;
-use super::slabs::Slabs;
 use super::statics::{self, Image};
 use super::thread_record::Record;
 use crate::seal::outside::outside_on;
@@ -114,7 +113,6 @@ impl Drop for PrivateMemory {
         unsafe {
             heap.clear_stripes();
             super::mapped_files::release(mappings.get_mut());
-            heap::refund(Slabs::of(space.node()).map_or(0, |slabs| slabs.release()));
             space.release((!has_stacks).then_some(&used));
         }
     }
@@ -187,7 +185,6 @@ pub(crate) fn pages_of_running() -> impl Iterator<Item = Range<usize>> {
         [
             Region::NODES.stack().start..Region::NODES.heap().end,
             rest_of_heap.start..running.heap.reserve().start,
-            Slabs::of(running.space.node()).map_or(0..0, Slabs::room),
         ]
     });
     both.into_iter().flatten().map(layout::pages_of)

@@ -17,8 +17,9 @@ impl World {
     pub(super) fn send(&mut self, node: NodeId, event: EventId, cause: EventId, send: Send) {
         let Self { timeline, network, routes, impairments, turns, .. } = self;
         let Send { source, destination, label, payload, wants_errors } = send;
-        let id = turns.next_id(cause, Branch::Send, routes.made_for(destination));
-        let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
+        let made_for = routes.made_for(destination);
+        let id = turns.next_id(cause, Branch::Send, made_for);
+        let (to, payload) = (routes.owner_given(destination, made_for), turns.bytes().get(payload));
         let length = payload.len() as u32;
         // Only the node itself sees its address in the mapped form.
         let mut source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };

@@ -223,6 +223,12 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// How many calls the nodes made that run as real processes. The log shows nothing of what they take to boot, so
+    /// budgets count each as an event.
+    pub fn calls_of_executables(&self) -> u64 {
+        self.coverage.reached.get(Coverage::CALLS_OF_EXECUTABLES).copied().unwrap_or(0)
+    }
+
     /// Whether its last failure is one at which `until` stops, under its present name or its former one.
     pub fn has_reached(&self, until: &Until) -> bool {
         self.conclusion.failure().is_some_and(|last| until.stops_at_failure(last, self.former.as_ref()))
@@ -425,6 +431,8 @@ pub struct Coverage {
 impl Coverage {
     /// The situation in which code has asked the processor for a number that no other execution gets.
     pub const HARDWARE_ENTROPY: &str = "the processor's entropy";
+    /// The situation that counts the calls of nodes which run as real processes.
+    pub const CALLS_OF_EXECUTABLES: &str = "calls of executables";
 }
 
 /// A conversation among a few nodes, described so that it can be had without the others.

@@ -274,18 +274,6 @@ pub enum Unfinished {
     Killed(i32),
 }
 
-impl crate::Coverage {
-    /// The situation that counts the calls of nodes which run as real processes.
-    pub const CALLS_OF_EXECUTABLES: &str = "calls of executables";
-}
-
-impl Ending {
-    /// How many those were. The log shows nothing of what such a node takes to boot, so budgets count each as an event.
-    pub fn calls_of_executables(&self) -> u64 {
-        self.coverage.reached.get(crate::Coverage::CALLS_OF_EXECUTABLES).copied().unwrap_or(0)
-    }
-}
-
 /// All that a runner learns from one attempt.
 #[derive(Clone, Debug)]
 pub struct AttemptResult {

@@ -183,6 +183,7 @@ static void compute(void) {
 }
 
 static void watch_clock(void) { for (long end = nanos(CLOCK_MONOTONIC) + 5000000; nanos(CLOCK_MONOTONIC) < end;) {} }
+static void own_path(void) { puts(realpath("/proc/self/exe", 0) ?: "absent"); }
 static void date(void) { printf("%ld\n", time(0)); }
 static void variable(void) { puts(getenv(argument) ?: "unset"); }
 static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }
@@ -221,7 +222,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
   CASE(compute), CASE(watch_clock), CASE(date), CASE(variable), CASE(graceful), CASE(quit), CASE(crash), CASE(child),
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
-  CASE(send_to_port), CASE(abort), CASE(toil),
+  CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path),
 };
 
 int main(void) {

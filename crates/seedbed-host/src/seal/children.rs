@@ -50,6 +50,7 @@ pub(super) fn release(boot: Boot) {
 }
 
 pub(crate) fn add(pid: pid_t) {
+    super::stop::BEFORE_EXIT.set(Some(|| end(|_| true)));
     Heap::SIMULATOR.during(|| LIVING.borrow_mut().push(pid));
 }
 

@@ -1,9 +1,10 @@
 //! The ways in which an attempt's process exits. The server reads them from its exit status.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 
 use super::printing::stderr;
-use super::state::SEALED;
+use super::state::{SEALED, seal_state};
 
 /// The process sent its ending.
 pub(crate) const FINISHED: c_int = 70;
@@ -12,10 +13,15 @@ pub(crate) const OUT_OF_MEMORY: c_int = 71;
 /// It gave up, for the reason on the last line of its output.
 pub(crate) const EXPLAINED: c_int = 72;
 
+seal_state! {
+    /// It must allocate nothing.
+    pub(super) static BEFORE_EXIT: Cell<Option<fn()>> = Cell::new(None);
+}
+
 /// Exits at once, running no destructors and no exit handlers.
 pub(crate) fn exit(status: c_int) -> ! {
     SEALED.set(false);
-    super::children::end(|_| true);
+    BEFORE_EXIT.get().inspect(|code| code());
     super::coverage::hand_over();
     // SAFETY: no preconditions.
     unsafe { libc::_exit(status) }

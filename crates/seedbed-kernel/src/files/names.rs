@@ -71,7 +71,7 @@ pub(super) fn read_link(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let (path, at, room) =
         if call.number == Sysno::readlink { (call.path(0)?, b, c) } else { (call.path_at(0)?, c, d) };
     let room = usize::try_from(room as i32).ok().filter(|&room| room > 0).ok_or(Errno::EINVAL)?;
-    let target = if path.text == b"/proc/self/exe" {
+    let target = if path.text == b"/proc/self/exe" && !kernel.files.runs_image {
         EXECUTABLE.into()
     } else {
         let (disk, inode) = kernel.find(call.host, &path, LastLink::Inspect)?;

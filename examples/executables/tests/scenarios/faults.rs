@@ -54,9 +54,10 @@ fn a_signal_waits_for_the_end_of_a_pause(sim: &mut Sim<Lines>) -> Outcome {
 }
 
 #[seedbed::test(seeds = 1)]
-fn it_sees_its_skew_and_its_setup(sim: &mut Sim<Lines>) -> Outcome {
+fn it_sees_its_path_its_skew_and_its_setup(sim: &mut Sim<Lines>) -> Outcome {
     let setup = Setup::new().env("RUST_LOG", "own").file("/etc/node", "given");
     let ada = sim.start_with("ada", program("c").env("LISTEN", "{address}"), setup);
+    assert_eq!(ask(sim, ada, "own_path")?, "/bin/program");
     let before: u64 = ask(sim, ada, "date")?.parse().unwrap();
     sim.impair(ada, Impairment::Skew(3_600_000_000_000));
     assert_eq!(ask(sim, ada, "date")?, (before + 3600).to_string());

@@ -62,7 +62,8 @@ The machine had a load of 100 to 230 on 32 cores throughout, so every time is an
 ## Shrinking
 
 The budget counted only events, and a boot of Node.js has one, so three runs of `interop` had not finished shrinking after 100 s. Each call now counts
-as an event. Failing runs then took 20 to 140 s each, for all their failures together.
+as an event. Failing runs then took 20 to 140 s each, for all their failures together. With shrinking in two stages, the five failing runs of
+`suites/interop.toml` take 9 to 33 s each, and polishing leaves each of its three groups with two nodes and one or two decisions.
 
 ## What remains
 
@@ -70,7 +71,7 @@ as an event. Failing runs then took 20 to 140 s each, for all their failures tog
 - **The tap alone.** The kit needs a node that takes its commands, so a discv5 program needs a driver like that of `examples/interop`, whose Rust half could be stock.
   There are no placeholders for keys and bootnodes, nor in files. That driver reports neither request ids nor its table.
 - **Shared mappings of a node's own files.** The kernel collects stores through the simulator's own memory before each effect, and would need the process's.
-- **Generated `cpuid`,** as in Java. Only some processors can trap it, and that tripled the prototype's cost.
+- **Generated `cpuid`,** as in Java, which also needs `SO_INCOMING_NAPI_ID`. Only some processors can trap it, and that tripled the prototype's cost.
 - **`rsqrtps` and its relatives,** which the seal computes for Rust nodes.
 - **Deadlocks and panics.** Neither is recognised in another language, and a stall is told without its place.
 - **Speed.** Each call costs two switches of process, and most a `process_vm_readv`. The stub could send the memory that a call points to along with it.

@@ -42,3 +42,8 @@ The model was written from memory of Linux first. Generated calls then showed th
 
 The steps avoid two corners. Linux keeps the scope of a `bind` or `connect` that failed, even for an interface that does not exist. And a machine without an IPv4 address can send from 0.0.0.0
 if it names the interface, as a DHCP client does; the model answers `ENETUNREACH`.
+
+## Cost
+
+Echo storms of 500 nodes and a million datagrams, before and after IPv6 and names, ran at once on one core of a loaded machine. The hashes were equal. Plain nodes took 4.0 to 4.6% more processor time
+in three pairs, which misses the aim of 3%. Tokio nodes took between 0.8% less and 0.5% more. Each turn now also carries the node's IPv6 addresses, which was not measured.

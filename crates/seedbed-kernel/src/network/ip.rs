@@ -11,6 +11,8 @@ impl Ip {
     pub const ANY_V6: Self = Self(0);
     pub const LOCALHOST_V4: Self = Self::v4(Ipv4Addr::LOCALHOST);
     pub const LOCALHOST_V6: Self = Self(1);
+    /// What Linux gives a socket for IPv4 when it is bound to an address of IPv6. It shows if `IPV6_V6ONLY` is cleared later.
+    pub const BESIDE_V6: Self = Self::v4(Ipv4Addr::new(127, 0, 0, 6));
     pub const ROUTER_V6: Self = Self(0xfe80 << 112 | 1);
     /// The broadcast address of whichever link a datagram leaves by.
     pub const BROADCAST: Self = Self::v4(Ipv4Addr::BROADCAST);

@@ -204,9 +204,18 @@ pub(super) fn describe_error(
             describe_header(socket, datagram, [Ip::ANY_V4, from.ip], messages);
             let origin =
                 if to.ip.is_v4() { [SO_EE_ORIGIN_ICMP, 3, 3, 0] } else { [SO_EE_ORIGIN_ICMP6, 1, 4, 0] };
-            // A machine does not answer itself from its link-local address, unless it answers to that.
-            let ip = if to.ip.needs_scope() && network.is_local(to.ip) { from.ip } else { to.ip };
-            (ECONNREFUSED, origin, 0, Name::of(Endpoint { ip, port: 0 }, socket.is_v6).bytes().to_vec())
+            // A machine answers its own routable address from that, and not from its link-local one.
+            let ip = if to.ip.needs_scope() && network.is_local(to.ip) && from.ip != Ip::LOCALHOST_V6 {
+                from.ip
+            } else {
+                to.ip
+            };
+            (
+                ECONNREFUSED,
+                origin,
+                0,
+                Name::on(Some(datagram.device), Endpoint { ip, port: 0 }, socket.is_v6).bytes().to_vec(),
+            )
         }
         Returned::TooLong { to, mtu, at } => {
             describe_time(socket, *at, messages);

@@ -150,6 +150,7 @@ impl Kernel {
             Err(_) => {
                 let ip = Ip::wildcard(socket.is_v6);
                 (socket.local.ip, socket.asked.ip, socket.options.only_v6) = (ip, ip, was_only_v6);
+                socket.other_source = None;
             }
         }
         outcome

@@ -40,6 +40,8 @@ impl InetSocket {
         let source = wanted.unwrap_or_else(|| self.bound_for(to, network));
         if source.is_wildcard() && to.is_v4() && to.is_multicast() {
             Ip::v4(self.multicast.source)
+        } else if to.is_v4() && !source.is_v4() && !source.is_wildcard() {
+            Ip::BESIDE_V6
         } else {
             source
         }

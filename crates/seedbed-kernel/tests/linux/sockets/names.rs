@@ -191,7 +191,8 @@ fn give_name(side: &mut Side, number: Sysno, slot: usize, name: &[u8]) -> Outcom
     let socket = side.slots[slot];
     let outcome = side.machine.call(number, &[socket, name.as_ptr() as usize, name.len()]);
     if outcome.is_err()
-        && matches!(name.get(24), Some(1 | 9))
+        && (matches!(name.get(24), Some(1 | 9))
+            || name.get(8) == Some(&0xff) && outcome == Err(seedbed_kernel::Errno::ENETUNREACH))
         && let [Ok(domain), Ok(kind)] =
             [SO_DOMAIN, SO_TYPE].map(|name| side.machine.option(socket, (SOL_SOCKET, name)))
     {

@@ -111,6 +111,13 @@ impl<'a> View<'a> {
         (wait.end == self.now()).then_some(wait.start)
     }
 
+    /// A few datagrams that will probably arrive next. This is only for [prefetching](crate::prefetch).
+    #[doc(hidden)]
+    #[inline]
+    pub fn upcoming_arrivals(self) -> impl Iterator<Item = &'a crate::Datagram> {
+        self.0.upcoming_arrivals()
+    }
+
     /// Whether any impairment makes the node's sends fail now.
     #[doc(hidden)]
     pub fn has_failing_sends(self, node: NodeId) -> bool {

@@ -42,6 +42,7 @@ impl PeerTag {
     }
 
     /// The logarithmic distance between two ids, unless they are too close for their tags to tell.
+    #[inline]
     pub fn log_distance(self, other: PeerTag) -> Option<u16> {
         let bits = self.distance(other).checked_ilog2()? + 1;
         Some((256 - 8 * self.0.len() as u32 + bits) as u16)
@@ -128,6 +129,7 @@ impl RecordTag {
     }
 
     /// The low bits of its sequence number.
+    #[inline]
     pub fn seq(self) -> u32 {
         u32::from_be_bytes(std::array::from_fn(|i| self.0[6 + i]))
     }
@@ -160,6 +162,13 @@ impl RecordTags {
         self.0.iter().copied().map(RecordTag)
     }
 
+    /// The bytes of all the tags, in order.
+    #[doc(hidden)]
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
     /// Whether `tag` is in the list.
     #[inline]
     pub fn contains(&self, tag: RecordTag) -> bool {
@@ -181,7 +190,7 @@ impl fmt::Debug for RecordTags {
 
 impl Serialize for RecordTags {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0.as_flattened())
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 

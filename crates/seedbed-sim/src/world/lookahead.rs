@@ -3,10 +3,20 @@
 //! A datagram was last touched when it was sent, thousands of events ago. `journal/one-order.md` has the measurements.
 
 use super::World;
+use crate::Datagram;
 use crate::prefetch::{Depth, prefetch};
 use crate::queue::{LOOKAHEAD, Task};
 
 impl World {
+    /// The datagrams that will probably arrive next, as far as they have been fetched.
+    #[inline]
+    pub fn upcoming_arrivals(&self) -> impl Iterator<Item = &Datagram> {
+        (0..LOOKAHEAD).map_while(|ahead| self.timeline.upcoming(ahead)).filter_map(|due| match due.task {
+            Task::Arrive(slot) => Some(&self.network.flight(slot).datagram),
+            _ => None,
+        })
+    }
+
     /// Takes several arrivals one stage further. Each stage reads only what an earlier call has fetched.
     #[inline]
     pub(super) fn prefetch_arrivals(&self) {

@@ -87,6 +87,11 @@ impl Findings {
         self.counts.0[rule as usize].0
     }
 
+    /// Whether the simulator has anything to be told.
+    pub fn has_news(&self) -> bool {
+        !(self.alarms_set.is_empty() && self.alarms_cancelled.is_empty() && self.violations.is_empty())
+    }
+
     pub fn set_alarm(&mut self, check: Check, node: NodeId, at: VirtualTime) -> CheckAlarm {
         self.serial = self.serial.wrapping_add(1);
         *self.alarms_set.push_mut(CheckAlarm { at, check, node, serial: self.serial })

@@ -97,9 +97,11 @@ impl Hazards {
     pub fn is_astray(&self, datagram: &Datagram, history: &History, view: View<'_>) -> bool {
         let receiver = datagram.to.and_then(|to| history.member(to));
         let has_arrived_since = receiver.is_some_and(|receiver| receiver.booted_at >= datagram.sent);
+        let is_at_source =
+            history.member(datagram.from).is_some_and(|sender| sender.addr == Some(datagram.source));
         self.misaddressed.contains(&(datagram.from, datagram.sent))
             || (has_arrived_since && self.other_owners(datagram, history).next().is_some())
-            || view.node_at(datagram.source).is_some_and(|owner| owner != datagram.from)
+            || (!is_at_source && view.node_at(datagram.source).is_some_and(|owner| owner != datagram.from))
     }
 
     /// The nodes other than its receiver that have had a datagram's destination.

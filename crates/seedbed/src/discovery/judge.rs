@@ -3,7 +3,7 @@
 use super::checks::duties::Duties;
 use super::checks::{Check, CheckSet, Checks};
 use super::findings::Findings;
-use super::history::{History, Request};
+use super::history::{History, Request, Upcoming};
 use super::observation::{EndedRequest, Observation};
 use super::races::Races;
 use seedbed_format::NodeId;
@@ -157,6 +157,14 @@ impl Judge {
     fn see_end(&mut self, node: NodeId, request: &Request, reply: &Reply, inferred: bool) {
         let peer = self.history.node_of(request.peer);
         self.see(Observation::RequestOver(&EndedRequest { node, request, reply, peer, inferred }));
+    }
+
+    /// Fetches what the arrival of a datagram will read.
+    #[inline(always)]
+    pub fn prefetch(&self, upcoming: Upcoming) {
+        self.history.prefetch(upcoming);
+        self.checks.prefetch(upcoming);
+        self.races.prefetch(upcoming);
     }
 
     /// Whether any command has yet to take effect.

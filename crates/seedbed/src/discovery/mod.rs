@@ -15,6 +15,7 @@ mod history;
 mod identities;
 mod judge;
 mod kit;
+mod lookahead;
 mod monitor;
 mod network;
 mod observation;

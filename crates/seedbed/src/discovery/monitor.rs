@@ -9,6 +9,7 @@ use super::hazards::Hazards;
 use super::history::OfPair;
 use super::judge::Judge;
 use super::kit::{Shared, State};
+use super::lookahead::prefetch_arrivals;
 use super::observation::{MemberDatagram, Observation, canonical};
 use super::rules::Rule;
 use rustc_hash::FxHashMap;
@@ -91,6 +92,7 @@ impl Monitor<Event> for KitMonitor {
                 }
             }
             Happening::Delivered(datagram, payload) => {
+                prefetch_arrivals(judge, review.view);
                 let mark = self.marks.remove(&seen.id);
                 land(judge, datagram, mark);
                 let again = mark == Some(Mark::Copy);
@@ -272,7 +274,14 @@ fn from_token(token: u64) -> (Check, NodeId) {
 }
 
 /// Tells the simulator what the checks have found and asked for.
+#[inline]
 fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
+    if judge.findings.has_news() {
+        pass_on_news(judge, review);
+    }
+}
+
+fn pass_on_news(judge: &mut Judge, review: &mut Review<'_>) {
     for alarm in judge.findings.alarms_set.drain(..) {
         review.set_alarm(alarm.at, token(alarm));
     }

@@ -29,7 +29,7 @@ mod upkeep_runs;
 mod valid_handshake_accepted;
 
 use super::findings::Findings;
-use super::history::History;
+use super::history::{History, Upcoming};
 use super::observation::{EndedRequest, Observation};
 use super::rules::Rule;
 use std::fmt;
@@ -44,6 +44,10 @@ trait Checker: Default {
     /// Mark this `#[inline(always)]`, and keep it to a `match` that calls other functions. The judge has a copy of the checks
     /// for each frequent kind of observation, so a check then costs nothing for the kinds that it ignores.
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings);
+
+    /// Fetches the check's own state for a datagram that is about to arrive. Only a check that reads some for most datagrams
+    /// gains from this.
+    fn prefetch(&self, _: Upcoming) {}
 }
 
 macro_rules! checks {
@@ -79,6 +83,11 @@ macro_rules! checks {
                     findings.subject = subject;
                     self.$module.see(seen, history, findings);
                 })*
+            }
+
+            #[inline(always)]
+            pub fn prefetch(&self, upcoming: Upcoming) {
+                $(self.$module.prefetch(upcoming);)*
             }
         }
     };

@@ -12,8 +12,6 @@ const CHECK: Check = Check::RecordMonotonic;
 
 #[derive(Default)]
 pub(super) struct RecordMonotonic {
-    /// When each node last stored a record of each peer, and the position of that event.
-    stored_at: FxHashMap<(NodeId, PeerTag), (VirtualTime, u64)>,
     /// The position of each node's latest publication of its own record.
     published_at: FxHashMap<NodeId, u64>,
 }
@@ -27,11 +25,7 @@ impl Checker for RecordMonotonic {
                 published(node, record, history, findings)
             }
             Observation::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
-                let now = (history.now, history.position);
-                if let Some((old_stored_at, position)) = self.stored_at.insert((node, peer), now) {
-                    findings.subject = Some(position);
-                    stored(node, peer, (seq, content), old_stored_at, history, findings);
-                }
+                stored(node, peer, (seq, content), history, findings);
             }
             _ => {}
         }
@@ -65,23 +59,17 @@ fn published(node: NodeId, new: &Record, history: &History, findings: &mut Findi
     }
 }
 
-fn stored(
-    node: NodeId,
-    peer: PeerTag,
-    new: (u64, Digest),
-    old_stored_at: VirtualTime,
-    history: &History,
-    findings: &mut Findings,
-) {
+fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, findings: &mut Findings) {
     let Some(old) = history[node].table.get(peer) else { return };
     findings.exercise(Rule::StoredRecordRises);
+    findings.subject = Some(old.position);
     if let Some(regression) = regression((old.seq, old.content), new) {
         let source = history.handled_by(node).map(|handling| handling.from);
         let subject = history.node_of(peer).filter(|&subject| Some(subject) != source);
         let message =
             format!("{} stored {}'s record with {regression}", history[node].name, history.name_of(peer));
         let nodes = [node].into_iter().chain(source).chain(subject);
-        let circumstance = origin(node, peer, old_stored_at, history);
+        let circumstance = origin(node, peer, old.stored_at, history);
         findings.fail(CHECK, ("a stored sequence number did not rise", circumstance), nodes, message);
     }
 }

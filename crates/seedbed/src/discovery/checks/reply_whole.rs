@@ -5,7 +5,7 @@
 //! more parts than the node's profile says that it reads is excused too.
 
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
-use crate::discovery::history::{Answer, NodeMap, Request};
+use crate::discovery::history::{Answer, NodeMap, Request, Upcoming};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{RecordTags, Reply};
@@ -33,6 +33,15 @@ pub(super) struct ReplyWhole {
 }
 
 impl Checker for ReplyWhole {
+    #[inline(always)]
+    fn prefetch(&self, upcoming: Upcoming) {
+        if upcoming.asker() == upcoming.to {
+            upcoming.list_in(&self.latest_parts, upcoming.to, |parts| {
+                parts.front().map_or(&[], std::slice::from_ref)
+            });
+        }
+    }
+
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::Delivered { datagram, .. } = seen

@@ -6,7 +6,7 @@
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
-use crate::discovery::history::{Member, NodeMap};
+use crate::discovery::history::{Member, NodeMap, Role, Upcoming};
 use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -36,6 +36,14 @@ impl Default for RequestEndsOnce {
 }
 
 impl Checker for RequestEndsOnce {
+    #[inline(always)]
+    fn prefetch(&self, upcoming: Upcoming) {
+        if upcoming.role == Role::Reply {
+            self.open.prefetch(upcoming);
+            self.unsent.prefetch(upcoming);
+        }
+    }
+
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {

@@ -3,12 +3,13 @@
 //! Work under way makes memory and timers come and go. So growth is judged by the least that a node holds in each period.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::{NodeMap, can_ask};
+use crate::discovery::history::{NodeMap, Role, Stage, Upcoming, can_ask};
 use crate::discovery::observation::MemberDatagram;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, kind};
 use seedbed_node::{VirtualTime, secs};
+use seedbed_sim::prefetch::prefetch;
 use std::time::Duration;
 
 const CHECK: Check = Check::Settles;
@@ -61,6 +62,16 @@ struct Usage {
 pub(super) struct Settles(NodeMap<Usage>);
 
 impl Checker for Settles {
+    #[inline(always)]
+    fn prefetch(&self, upcoming: Upcoming) {
+        if upcoming.role != Role::Part && upcoming.stage == Stage::Rows {
+            [upcoming.from, upcoming.to]
+                .into_iter()
+                .flat_map(|node| self.0.get(node))
+                .for_each(|usage| prefetch(&usage.period.datagrams));
+        }
+    }
+
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if history.now < history.calm() {

@@ -8,7 +8,7 @@
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
-use crate::discovery::history::{Challenge, Member, NodeMap};
+use crate::discovery::history::{Challenge, Member, NodeMap, Role, Upcoming};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -70,6 +70,14 @@ impl Default for ValidHandshakeAccepted {
 }
 
 impl Checker for ValidHandshakeAccepted {
+    #[inline(always)]
+    fn prefetch(&self, upcoming: Upcoming) {
+        if upcoming.role == Role::Handshake {
+            upcoming.list(&self.arrivals, upcoming.to);
+            upcoming.row(&self.paces, upcoming.to);
+        }
+    }
+
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         let now = history.now;

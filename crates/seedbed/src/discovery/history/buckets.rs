@@ -4,7 +4,9 @@
 //! that those checks read is kept apart from the entries, and that of one bucket lies together.
 
 use super::TableEntry;
+use super::upcoming::prefetch_list;
 use seedbed_node::discovery::PeerTag;
+use seedbed_sim::prefetch::prefetch;
 
 /// One for each length of the prefix that two tags can share. The last is that of the owner itself.
 const BUCKETS: usize = 8 * size_of::<PeerTag>() + 1;
@@ -75,11 +77,22 @@ impl Table {
 
     /// The bucket at a logarithmic distance, which is 0 for the owner itself.
     pub fn at_distance(&self, distance: u16) -> impl Iterator<Item = (PeerTag, &TableEntry)> {
-        self.with_entries(match 256_usize.checked_sub(distance.into()) {
-            Some(256) => self.briefs_in(BUCKETS - 1),
-            Some(bucket) if bucket < BUCKETS - 1 => self.briefs_in(bucket),
-            _ => &[],
-        })
+        self.with_entries(self.briefs_at(distance))
+    }
+
+    /// Among thousands of nodes, few peers are beyond the first dozen buckets.
+    #[inline(always)]
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.briefs);
+        prefetch(&self.starts[..=12]);
+    }
+
+    pub(super) fn prefetch_at_distance(&self, distance: u16) {
+        prefetch_list(self.briefs_at(distance));
+    }
+
+    pub(super) fn prefetch_bucket(&self, peer: PeerTag) {
+        prefetch_list(self.bucket(peer));
     }
 
     /// Adds an entry for a peer that has none.
@@ -126,6 +139,14 @@ impl Table {
 
     fn bucket_of(&self, peer: PeerTag) -> usize {
         BUCKETS - 1 - (u64::BITS - self.owner.distance(peer).leading_zeros()) as usize
+    }
+
+    fn briefs_at(&self, distance: u16) -> &[Brief] {
+        match 256_usize.checked_sub(distance.into()) {
+            Some(256) => self.briefs_in(BUCKETS - 1),
+            Some(bucket) if bucket < BUCKETS - 1 => self.briefs_in(bucket),
+            _ => &[],
+        }
     }
 
     fn briefs_in(&self, bucket: usize) -> &[Brief] {

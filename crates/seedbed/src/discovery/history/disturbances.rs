@@ -4,8 +4,9 @@
 //! A row has a fixed size, and the table does not grow with the length of a run. It knows nothing of profiles or rules:
 //! [`excuses`](crate::discovery::excuses) says what each kind excuses.
 
-use super::NodeMap;
-use rustc_hash::FxHashMap;
+use super::by_node::NodeMap;
+use super::by_pair::PairMap;
+use super::upcoming::{Role, Upcoming};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 
@@ -124,14 +125,19 @@ impl PairRow {
 #[derive(Default)]
 pub(crate) struct Disturbances {
     nodes: NodeMap<NodeRow>,
-    pairs: FxHashMap<(NodeId, NodeId), PairRow>,
-}
-
-fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
-    (one.min(other), one.max(other))
+    pairs: PairMap<PairRow>,
 }
 
 impl Disturbances {
+    #[inline(always)]
+    pub(super) fn prefetch(&self, upcoming: Upcoming) {
+        upcoming.row(&self.nodes, upcoming.to);
+        if upcoming.role == Role::Reply {
+            upcoming.row(&self.nodes, upcoming.from);
+            self.pairs.prefetch(upcoming.from, upcoming.to, upcoming.stage);
+        }
+    }
+
     /// The row of a node that has been added.
     #[inline]
     pub fn of_node(&self, node: NodeId) -> &NodeRow {
@@ -141,7 +147,7 @@ impl Disturbances {
     /// The row of a pair, if anything has ever disturbed it.
     #[inline]
     pub fn of_pair(&self, one: NodeId, other: NodeId) -> Option<&PairRow> {
-        self.pairs.get(&pair(one, other))
+        self.pairs.get(one, other)
     }
 
     /// Adds a node that has not booted yet.
@@ -167,7 +173,7 @@ impl Disturbances {
 
     /// Enters a disturbance of a pair that is in force at `time`. Losses must be entered in order.
     pub fn note_pair(&mut self, one: NodeId, other: NodeId, kind: OfPair, time: VirtualTime) {
-        let latest = &mut self.pairs.entry(pair(one, other)).or_default().latest;
+        let latest = &mut self.pairs.get_mut(one, other).latest;
         if kind == OfPair::Lost {
             latest[OfPair::LostTwice as usize] = latest[OfPair::Lost as usize];
         }
@@ -176,13 +182,13 @@ impl Disturbances {
 
     /// Enters a held datagram. [`OfPair::Held`] lasts until each has been released.
     pub fn hold(&mut self, one: NodeId, other: NodeId) {
-        let row = self.pairs.entry(pair(one, other)).or_default();
+        let row = self.pairs.get_mut(one, other);
         row.held += 1;
         row.latest[OfPair::Held as usize] = Latest::LASTING;
     }
 
     pub fn release(&mut self, one: NodeId, other: NodeId, now: VirtualTime) {
-        let row = self.pairs.entry(pair(one, other)).or_default();
+        let row = self.pairs.get_mut(one, other);
         row.held = row.held.saturating_sub(1);
         if row.held == 0 {
             row.latest[OfPair::Held as usize].end(now);

@@ -1,9 +1,11 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
 use super::progress::Progress;
+use super::upcoming::{Stage, prefetch_list};
 use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RecordTags, Reply, RequestId};
+use seedbed_sim::prefetch::prefetch;
 use smallvec::SmallVec;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -79,6 +81,19 @@ impl OpenRequests {
         self.0.iter_mut().filter(move |open| open.peer == peer).map(|open| &mut *open.request)
     }
 
+    pub fn origin_of_first_to(&self, peer: PeerTag) -> Option<Origin> {
+        Some(self.0.iter().find(|open| open.peer == peer)?.origin)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, peer: PeerTag, stage: Stage) {
+        match stage {
+            Stage::Lists => prefetch_list(&self.0),
+            Stage::Items => self.to(peer).for_each(prefetch),
+            Stage::Rows | Stage::Details => {}
+        }
+    }
+
     pub fn push(&mut self, request: Request) {
         let Request { id, origin, peer, .. } = request;
         self.0.push(Open { id, origin, peer, request: Box::new(request) });
@@ -148,6 +163,13 @@ pub(crate) struct Lookup {
 }
 
 impl Lookup {
+    pub(super) fn prefetch_lists(&self) {
+        prefetch_list(&self.responders);
+        [self.heard_from.last(), self.named.last()].into_iter().flatten().for_each(prefetch);
+        self.answered_distances.last().into_iter().for_each(prefetch);
+        self.replies.last().into_iter().for_each(prefetch);
+    }
+
     /// Whether its replies are known from a tap, and not from the node's own reports.
     pub fn is_tapped(&self) -> bool {
         !self.answered_on_wire.is_empty()

@@ -21,6 +21,10 @@ impl LastSends {
         self.unfiled.push((peer, now));
     }
 
+    pub fn prefetch(&self) {
+        self.unfiled.last().into_iter().for_each(seedbed_sim::prefetch::prefetch);
+    }
+
     /// Gives each peer's time, and forgets them all.
     pub fn take(&mut self) -> FxHashMap<NodeId, VirtualTime> {
         self.by_peer.extend(self.unfiled.drain(..));

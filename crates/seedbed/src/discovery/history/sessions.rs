@@ -1,9 +1,9 @@
 //! When each node last shook hands with each peer, and when their session last worked.
 
-use super::History;
+use super::by_pair::PairMap;
+use super::{History, Upcoming};
 use crate::discovery::observation::EndedRequest;
 use crate::discovery::rules::Rule;
-use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Origin;
@@ -23,22 +23,22 @@ struct Handshakes {
     worked: Option<(VirtualTime, SocketAddr)>,
 }
 
-/// The latest handshakes of each node with each peer, in any boot.
+/// The latest handshakes of each node with each peer, in any boot. Those of the node with the lower number come first.
 #[derive(Default)]
-pub(super) struct Sessions(FxHashMap<(NodeId, NodeId), Handshakes>);
+pub(super) struct Sessions(PairMap<[Handshakes; 2]>);
 
 impl Sessions {
     pub fn handshake_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
-        let handshakes = self.0.entry((node, peer)).or_default();
+        let handshakes = self.of_mut(node, peer);
         (handshakes.sent_at, handshakes.crossed_opener) = (Some(now), false);
     }
 
     pub fn handshake_accepted(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
-        self.0.entry((node, peer)).or_default().accepted_at = Some(now);
+        self.of_mut(node, peer).accepted_at = Some(now);
     }
 
     pub fn challenge_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
-        self.0.entry((node, peer)).or_default().challenged_at = Some(now);
+        self.of_mut(node, peer).challenged_at = Some(now);
     }
 
     pub fn request_ended(
@@ -46,7 +46,7 @@ impl Sessions {
         peer: NodeId,
         &EndedRequest { node, request, reply, .. }: &EndedRequest<'_>,
     ) {
-        let worked = &mut self.0.entry((node, peer)).or_default().worked;
+        let worked = &mut self.of_mut(node, peer).worked;
         if !reply.is_complete() {
             *worked = None;
         } else if request.origin != Origin::Upkeep {
@@ -58,8 +58,8 @@ impl Sessions {
     /// Notes that an opener has reached `node`, which `peer` sent at `sent_at`.
     pub fn opener_arrived(&mut self, node: NodeId, peer: NodeId, sent_at: VirtualTime) {
         let accepted_before = self.of(peer, node).accepted_at.filter(|&accepted| accepted <= sent_at);
-        if let Some(handshakes) = self.0.get_mut(&(node, peer)) {
-            handshakes.crossed_opener |= handshakes.sent_at > accepted_before;
+        if self.of(node, peer).sent_at > accepted_before {
+            self.of_mut(node, peer).crossed_opener = true;
         }
     }
 
@@ -78,7 +78,16 @@ impl Sessions {
     }
 
     fn of(&self, node: NodeId, peer: NodeId) -> Handshakes {
-        self.0.get(&(node, peer)).copied().unwrap_or_default()
+        self.0.get(node, peer).map(|both| both[usize::from(node > peer)]).unwrap_or_default()
+    }
+
+    fn of_mut(&mut self, node: NodeId, peer: NodeId) -> &mut Handshakes {
+        &mut self.0.get_mut(node, peer)[usize::from(node > peer)]
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, Upcoming { from, to, stage, .. }: Upcoming) {
+        self.0.prefetch(from, to, stage);
     }
 }
 

@@ -21,6 +21,7 @@ const FOLLOW_UP_REACH: u16 = 2;
 
 /// What a tap has shown of one boot of a node.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Wire {
     /// The requests first sent within the last request deadline: those to each peer, and all in one list. Both are oldest first.
     requests: FxHashMap<PeerTag, Vec<SeenRequest>>,
@@ -79,6 +80,11 @@ impl SeenRequest {
 }
 
 impl Wire {
+    #[inline(always)]
+    pub(super) fn prefetch(&self) {
+        seedbed_sim::prefetch::prefetch(&self.requests);
+    }
+
     fn sent_to(&self, peer: PeerTag) -> impl Iterator<Item = &SeenRequest> {
         self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default()
     }

@@ -5,7 +5,7 @@
 
 mod splits;
 
-use super::history::{History, NodeMap};
+use super::history::{History, NodeMap, Upcoming};
 use super::observation::{MemberDatagram, Observation};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, kind};
@@ -47,6 +47,11 @@ pub(super) struct Races {
 impl Races {
     pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         NAMES.into_iter().zip(self.counts)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, upcoming: Upcoming) {
+        self.splits.prefetch(upcoming);
     }
 
     fn count(&mut self, race: Race, reached: bool) {

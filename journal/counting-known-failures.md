@@ -27,6 +27,22 @@ over 64 failures of nine defects and the crate, of which 63 came out small. A us
 
 Polishing is done by the command that submitted the sweep. Doing it on workers would need a new kind of job and of record, for a few seconds' work for each group.
 
+## Where it stands
+
+`benches/planted/run` and `benches/red-night` print these.
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| New runs' share of a green night of the crate | 75% | 57% and 63% of the first minute. 70% of 800 runs, with polishing |
+| Twelve runs of 50 to 90 nodes with `seq-reset-on-restart` or `duplicate-part-counted`, over their time in runs | 2 | 2.6 and 3.5, without polishing |
+| Leading groups in 100 runs, for each of seven defects | Median 1, at most 3 | 1, 1, 1, 2, 2, 3 and 6. Of their 16 examples, 14 were small |
+
+A few failures that no pass can shrink take most of a red night. With two defects and twice today's budget for each later failure, it cost 9 and 13 times its runs.
+The third row had an eighth of the budget for every failure, which left five of six failures of `request-stranded` large. So a run's leading failure now gets a third.
+The price is that one stubborn failure can hold up a single job for a minute.
+
+The extra leading groups do come free of earlier failures, so nothing shows them to be one bug. They were not folded, since a second bug would look the same.
+
 ## What did not pay
 
 The same 64 failures, by attempts:

@@ -10,4 +10,5 @@ The class comes from the seed times the golden ratio, so any 20 seeds have two o
 
 `Network::STOCK` keeps its 50 nodes, since programs read that field. Only the default of its parameters is `any`. A stored failure keeps the size that it had.
 
-With [counting](counting-known-failures.md), the first night of the twelve open regressions had a median of 3.7 core-seconds, and caught eleven within 60.
+With [counting](counting-known-failures.md), a night of the twelve open regressions had a median of 3.7 core-seconds, and caught eleven within 60. With the final budgets, another had 4.8 and caught all twelve.
+One in between was not finished, and had missed two of its first seven, each held up by one run.

@@ -135,7 +135,7 @@ fn a_version_1_verdict_is_read_with_a_list_of_one_failure() {
     expected.cpu = Duration::from_millis(3);
     expected.coverage = Coverage { reached: [("crashes".into(), 2)].into(), ..Coverage::default() };
     let Verdict { log_hash, checksum, nodes, datagrams, cpu, shrink_cpu, memory, attempts, .. } = expected;
-    let failure = expected.failure().map(|one| (&one.check, &one.cause, &one.message, one.shrunk));
+    let failure = expected.failure().map(|one| (&one.check, &one.cause, &one.message, one.shrunk.unwrap()));
     let coverage = (&expected.coverage.reached, 0u8, 0u8);
     let stored = (
         RunOutcome::Fail,

@@ -67,3 +67,17 @@ So the goal of matching the faster is missed.
 A quarter of the time went to cache misses in the two stacks. Connections now lie side by side, a segment carries a hint of where its two are, and both are prefetched.
 A segment's bytes are kept only with its flight, which was prefetched already, and empty queues are freed. We measured these only together. Most of what is left is the cost of
 any tokio node's turn.
+
+Runs without TCP keep their hashes. But `echo` and `echo_tokio` took 3 to 7% longer than with the parent commit, in pairs that shared a core, where the goal is 3%.
+Keeping TCP's code out of line gained nothing. In one profile of each, the world's own functions took the same time, and the difference lay in comparing statics and in
+page faults. So it may come from the test executable, which also gained the tests of TCP. We did not confirm that.
+
+## Checks
+
+| | |
+| --- | --- |
+| 2,010 generated runs of each of five subjects, compared with Linux | No difference |
+| `kademlia_over_tcp` on a local cluster with every run audited: 500 runs of 5 nodes, and 50 of 50 | All passed, with no mismatch |
+| 20 seeds of each planted race among five nodes: handshake, crossed dials, split, half open | 19, 20, 20 and 5 failed. Each shrank to at most 4 decisions, and to 2 to 4 nodes |
+
+The scenario of the planted races allows any workload, and two of its nodes cannot be removed. Without the former, the half-open race keeps all five nodes, as any missed wait does.

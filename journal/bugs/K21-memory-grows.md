@@ -38,6 +38,9 @@ The fear that replays would take other steps for declared was unfounded, since t
 | The defaults, for 1, 2 and 4 hours | 133, 222, 333 MiB | 122, 199, 286 MiB |
 | Growth in each of the last two hours | 55 MiB | 44 MiB |
 
+The tables of shared results now grow only while their values are in use, and `nonce-unique` keeps less. With seed 1 and `shape=fixed`, an hour takes 75 MiB in place of 113, and ten hours 290.
+That is still 24 MiB an hour.
+
 The rest cannot be removed from a run's memory without a wrong answer:
 
 - **Nonces.** To tell in one pass whether any of *n* random values repeats takes memory in proportion to *n*. Nothing tells the check that a key is retired, and a key that comes back after a restart is the bug that it looks for.

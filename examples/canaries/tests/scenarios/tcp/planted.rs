@@ -175,7 +175,8 @@ fn catch(bug: &str, symptom: &str) {
     let mut runs =
         (0..100).map(|seed| runner.run(&Run { seed, ..run("sessions", &[("bug", bug)]) }).unwrap());
     let failed = runs.find(|run| run.verdict.outcome != RunOutcome::Pass).expect("some seed catches it");
-    let (failure, shrunk) = (failed.verdict.failure().unwrap(), &failed.trace.artifact().unwrap().shrunk);
+    let example = runner.polish(&failed.trace).unwrap();
+    let (failure, shrunk) = (failed.verdict.failure().unwrap(), &example.artifact().unwrap().shrunk);
     assert!(format!("{failure:?}").contains(symptom), "{failure:?}");
     let size = (shrunk.participants.len(), shrunk.schedule.decisions());
     assert!(size.0 <= 3 && size.1 <= 12, "it has so many nodes and decisions: {size:?}");

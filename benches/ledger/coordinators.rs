@@ -96,12 +96,12 @@ impl Coordinators {
         // User and system time, in hundredths of a second, are the 14th and 15th fields.
         let seconds = |stat: &str| {
             let ticks = stat.split_whitespace().skip(13).take(2).map(|field| field.parse::<u64>().ok());
-            Some(ticks.sum::<Option<u64>>()? / 100)
+            Some(ticks.sum::<Option<u64>>()? as f64 / 100.0)
         };
         format!("processor time {} s", self.each("stat", seconds))
     }
 
-    fn each(&self, file: &str, figure: impl Fn(&str) -> Option<u64>) -> String {
+    fn each<T: ToString>(&self, file: &str, figure: impl Fn(&str) -> Option<T>) -> String {
         let of =
             |process: &Child| figure(&fs::read_to_string(format!("/proc/{}/{file}", process.id()?)).ok()?);
         let figures = self.processes.iter().map(|process| of(process).map_or("-".into(), |n| n.to_string()));

@@ -1,6 +1,7 @@
 //! The verdict and the trace or artifact of each of a plan's runs, as a real build gives them.
 //!
-//! Running them takes far longer than saving them, so that is done beforehand, and once for each build.
+//! Running them takes far longer than saving them, so that is done beforehand, and once for each build. A larger
+//! sweep can be made of copies, each with a trace that names its own run.
 
 use std::fs;
 use std::path::Path;
@@ -10,15 +11,20 @@ use std::time::Instant;
 use anyhow::Result;
 use bytes::Bytes;
 use seedbed_format::encoding::compact;
-use seedbed_format::{Digest, Plan, RunOutcome, Verdict};
+use seedbed_format::{Digest, Plan, RunOutcome, Seeds, Series, Trace, Verdict};
 use seedbed_runner::{Build, Jobs, Options};
 
-/// By run. Verdicts stay encoded, in a fifth of the memory.
-pub struct Corpus(Vec<(Bytes, Bytes)>);
+pub struct Corpus {
+    /// By executed run. Verdicts stay encoded, in a fifth of the memory.
+    executed: Vec<(Bytes, Bytes)>,
+    /// How many runs of `plan` each of those stands for.
+    copies: u64,
+    pub plan: Plan,
+}
 
 impl Corpus {
     /// Reads the results from `directory`, or else makes them and keeps them there.
-    pub fn load_or_make(build: &Build, plan: &Plan, directory: &Path) -> Result<Corpus> {
+    pub fn load_or_make(build: &Build, plan: &Plan, copies: u64, directory: &Path) -> Result<Corpus> {
         let name = Digest::of(&compact::encode(&(build.digest(), plan)));
         let path = directory.join(format!("ledger-corpus-{name:.12}"));
         if !path.exists() {
@@ -28,34 +34,50 @@ impl Corpus {
             fs::File::open(&unfinished)?.sync_all()?;
             fs::rename(unfinished, &path)?;
         }
-        Ok(Corpus(compact::decode(&fs::read(path)?)?))
+        let enlarged = plan.series().map(|(runs, series)| {
+            let seeds = Seeds::new(runs.start * copies..runs.end * copies).expect("a series has runs");
+            Series { seeds, ..series.clone() }
+        });
+        let plan = if copies == 1 { plan.clone() } else { Plan::new(enlarged.collect())? };
+        Ok(Corpus { executed: compact::decode(&fs::read(path)?)?, copies, plan })
     }
 
     pub fn len(&self) -> u64 {
-        self.0.len() as u64
+        self.plan.len()
     }
 
-    pub fn verdict(&self, run: u64) -> Verdict {
-        Verdict::decode(&self.0[run as usize].0).expect("a verdict was encoded")
-    }
-
-    pub fn trace(&self, run: u64) -> &Bytes {
-        &self.0[run as usize].1
+    /// A run's verdict, and its trace or artifact.
+    pub fn result(&self, run: u64) -> (Verdict, Bytes) {
+        let (runs, _) = self.plan.series().find(|(runs, _)| runs.contains(&run)).expect("the run is planned");
+        let original =
+            runs.start / self.copies + (run - runs.start) % ((runs.end - runs.start) / self.copies);
+        let (verdict, file) = &self.executed[original as usize];
+        if self.copies == 1 {
+            return (decode(verdict), file.clone());
+        }
+        let mut trace = Trace::decode(file).expect("a trace was encoded");
+        trace.run = self.plan.run(run).expect("the run is planned");
+        let file = trace.encode();
+        (Verdict { checksum: Digest::of(&file), ..decode(verdict) }, file.into())
     }
 
     /// How many results there are of each kind, and how large.
     pub fn describe(&self) -> String {
         let (passes, others) =
-            (0..self.len()).partition(|&run| self.verdict(run).outcome == RunOutcome::Pass);
-        let sizes = |runs: Vec<u64>| {
+            self.executed.iter().partition(|(verdict, _)| decode(verdict).outcome == RunOutcome::Pass);
+        let sizes = |runs: Vec<&(Bytes, Bytes)>| {
             let mean = |size: fn(&(Bytes, Bytes)) -> usize| {
-                runs.iter().map(|&run| size(&self.0[run as usize])).sum::<usize>() / runs.len().max(1)
+                runs.iter().map(|&run| size(run)).sum::<usize>() / runs.len().max(1)
             };
             let (verdict, file) = (mean(|result| result.0.len()), mean(|result| result.1.len()));
             format!("{} with a mean verdict of {verdict} bytes and file of {file}", runs.len())
         };
         format!("passes: {}; failures: {}", sizes(passes), sizes(others))
     }
+}
+
+fn decode(verdict: &[u8]) -> Verdict {
+    Verdict::decode(verdict).expect("a verdict was encoded")
 }
 
 fn execute(build: &Build, plan: &Plan) -> Result<Vec<(Bytes, Bytes)>> {

@@ -2,6 +2,7 @@
 //!
 //!     cargo build --release -p seedbed-cli
 //!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--audit 100] [--fault kill|pause|empty]
+//!     cargo bench -p seedbed-fleet --bench ledger -- --suite benches/ledger/sample.toml --copies 5000
 //!
 //! A real build first executes every run of the suite. The workers are stand-ins that answer each lease at once
 //! with that run's result, so the coordinators are all that is measured: TLS, dispatch, the check of every trace,
@@ -42,6 +43,9 @@ const SWEEP: SweepId = SweepId(1);
 struct Options {
     #[arg(long, default_value = "benches/ledger/suite.toml")]
     suite: PathBuf,
+    /// Makes the sweep this many times as large, with copies of the real results.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=Plan::RUNS_MAX))]
+    copies: u64,
     /// As printed by `seedbed build`. Without it, the suite's package is compiled.
     #[arg(long)]
     build: Option<PathBuf>,
@@ -54,6 +58,9 @@ struct Options {
     /// Verdicts offered a second. Without it, workers report as fast as they are confirmed.
     #[arg(long)]
     rate: Option<u32>,
+    /// Reports in one message. Workers whose runs take a second or more send them singly.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=100))]
+    batch: u32,
     /// The percentage of runs to audit.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=100))]
     audit: u16,
@@ -84,16 +91,17 @@ async fn main() -> Result<()> {
             Target { package: suite.package.clone(), test: suite.test.clone(), debug: false }.compile()?
         }
     };
-    let corpus = Arc::new(Corpus::load_or_make(&build, suite.plan(), Path::new("target/benches"))?);
+    let corpus =
+        Arc::new(Corpus::load_or_make(&build, suite.plan(), options.copies, Path::new("target/benches"))?);
     println!("{}", corpus.describe());
 
     let mut cluster = Coordinators::start(&options.seedbed, options.coordinators).await?;
     let mut client = Client::new(&ClientConfig::load(&cluster.files.client())?);
     let spec = SweepSpec { audits_per_thousand: options.audit * 10, ..SweepSpec::default() };
-    submit(&cluster, &mut client, spec, &build, suite.plan()).await?;
+    submit(&cluster, &mut client, spec, &build, &corpus.plan).await?;
     sweep(&mut cluster, &corpus, &options).await?;
     read_back(&mut client, &corpus).await?;
-    rejoin(&mut cluster).await
+    rejoin(&mut cluster, options.coordinators).await
 }
 
 async fn submit(
@@ -115,11 +123,19 @@ async fn sweep(cluster: &mut Coordinators, corpus: &Arc<Corpus>, options: &Optio
     let runs = corpus.len();
     let (_, endpoint) = WorkerConfig::load(&cluster.files.worker())?;
     let tally = Arc::new(Tally::new(runs as usize));
-    let pace =
-        options.rate.map(|rate| Duration::from_secs(1) * options.workers * stand_in::BATCH as u32 / rate);
+    let pace = options.rate.map(|rate| Duration::from_secs(1) * options.workers * options.batch / rate);
     let (leader, start) = (cluster.leader().await, Instant::now());
     let mut tasks: JoinSet<()> = (0..options.workers)
-        .map(|number| stand_in::work(endpoint.clone(), number, pace, corpus.clone(), tally.clone()))
+        .map(|number| {
+            stand_in::work(
+                endpoint.clone(),
+                number,
+                options.batch as usize,
+                pace,
+                corpus.clone(),
+                tally.clone(),
+            )
+        })
         .collect();
     let longest_standstill = watch::Sender::default();
     tasks.spawn(cluster.watch_followers(longest_standstill.clone()));
@@ -175,8 +191,7 @@ async fn read_back(client: &mut Client, corpus: &Corpus) -> Result<()> {
         while !unchecked.is_empty() {
             let traces = client.traces(SWEEP, unchecked.iter().map(|saved| saved.run).collect()).await?;
             for (trace, saved) in traces.iter().zip(unchecked) {
-                let is_same =
-                    saved.verdict.unpack()? == corpus.verdict(saved.run) && trace == corpus.trace(saved.run);
+                let is_same = (saved.verdict.unpack()?, trace.clone()) == corpus.result(saved.run);
                 ensure!(is_same, "the verdict or trace of run {} changed", saved.run);
                 count += 1;
             }
@@ -188,11 +203,20 @@ async fn read_back(client: &mut Client, corpus: &Corpus) -> Result<()> {
     Ok(())
 }
 
-async fn rejoin(cluster: &mut Coordinators) -> Result<()> {
+async fn rejoin(cluster: &mut Coordinators, coordinators: usize) -> Result<()> {
     let leader = cluster.leader().await;
-    let follower = if leader.id == 1 { 2 } else { 1 };
+    let follower = if leader.id == 1 && coordinators > 1 { 2 } else { 1 };
     println!("the leader's disk holds {} MiB", leader.disk_bytes >> 20);
-    println!("a follower rejoins with its disk in {:.2?}", cluster.restart(follower, false).await?);
-    println!("and with an empty one in {:.2?}: {}", cluster.restart(follower, true).await?, cluster.memory());
+    for _ in 0..3 {
+        let took = cluster.restart(follower, false).await?;
+        println!("coordinator {follower} rejoins with its disk in {took:.2?}: {}", cluster.processor_time());
+    }
+    if coordinators > 1 {
+        println!(
+            "and with an empty one in {:.2?}: {}",
+            cluster.restart(follower, true).await?,
+            cluster.memory()
+        );
+    }
     Ok(())
 }

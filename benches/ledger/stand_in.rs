@@ -10,11 +10,11 @@ use tokio::sync::watch;
 
 use crate::corpus::Corpus;
 
-/// Reports in one message.
-pub const BATCH: usize = 10;
+/// Reports in one message, when they are sent again.
+const RESENT_AT_ONCE: usize = 10;
 /// Without a pace, a worker holds back while this many of its reports are unconfirmed.
-const WINDOW: usize = 4 * BATCH;
-const SLOTS: u32 = 64;
+const WINDOW: usize = 40;
+const SLOTS: u32 = 32;
 
 #[derive(Clone, Copy)]
 pub struct Confirmation {
@@ -55,10 +55,11 @@ impl Tally {
     }
 }
 
-/// Reports a batch every `pace`, or else as fast as they are confirmed.
+/// Reports `batch` runs every `pace`, or else as fast as they are confirmed.
 pub async fn work(
     endpoint: Endpoint,
     number: u32,
+    batch: usize,
     pace: Option<Duration>,
     corpus: Arc<Corpus>,
     tally: Arc<Tally>,
@@ -76,7 +77,7 @@ pub async fn work(
                     let machine = format!("stand-in-{number}");
                     link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, glibc: None, held }));
                     let again: Vec<_> = unconfirmed.values().map(|(_, lease)| report(lease, &corpus)).collect();
-                    again.chunks(BATCH).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
+                    again.chunks(RESENT_AT_ONCE).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
                 }
                 LeaderEvent::Message(ToWorker::Leases(more)) => leases.extend(more),
                 LeaderEvent::Message(ToWorker::Cancel(jobs)) => leases.retain(|lease| !jobs.contains(&lease.job)),
@@ -88,7 +89,7 @@ pub async fn work(
             },
             () = tokio::time::sleep_until(next_batch), if may_report => {
                 next_batch += pace.unwrap_or_default();
-                let batch: Vec<_> = leases.drain(..leases.len().min(BATCH)).collect();
+                let batch: Vec<_> = leases.drain(..leases.len().min(batch)).collect();
                 let reports = batch.iter().map(|lease| report(lease, &corpus)).collect();
                 unconfirmed.extend(batch.into_iter().map(|lease| (lease.job, (Instant::now(), lease))));
                 link.send(FromWorker::Reports(reports));
@@ -101,6 +102,6 @@ fn report(&Lease { job, ref audited, .. }: &Lease, corpus: &Corpus) -> JobReport
     if audited.is_some() {
         return JobReport { job, result: JobResult::matched() };
     }
-    let (verdict, trace) = (Box::new(corpus.verdict(job.run)), corpus.trace(job.run).clone());
-    JobReport { job, result: JobResult::Verdict { id: fastrand::u64(..), verdict, trace } }
+    let (verdict, trace) = corpus.result(job.run);
+    JobReport { job, result: JobResult::verdict(verdict, trace) }
 }

@@ -102,7 +102,7 @@ async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
     let chunk = || Command::upload(noise(1, 10)).next().unwrap();
     let batch = [pass(0), chunk(), pass(1), chunk()].map(|command| (Ticket::default(), command));
 
-    let answers = soon("the answers", write(&cluster.ledger(1), batch.into()))
+    let answers = soon("the answers", write(cluster.ledger(1), batch.into()))
         .await
         .map(|(_, answer)| answer)
         .collect::<Vec<_>>();

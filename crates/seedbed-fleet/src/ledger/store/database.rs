@@ -3,9 +3,10 @@
 //! Each value ends in a checksum of its key and itself, which every read checks. fjall checks its own
 //! blocks too, but not that a value belongs to its key, nor anything that it holds in memory.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::iter::Peekable;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use fjall::{
     AbstractTree, CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     Readable,
 };
+use rayon::prelude::*;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use twox_hash::XxHash3_64;
 
@@ -327,6 +329,27 @@ impl DatabaseView {
     pub fn all(&self) -> impl Iterator<Item = Result<(Bytes, Bytes), StoreError>> {
         self.shared.trees.iter().flat_map(|(_, tree)| self.snapshot.iter(tree)).map(checked_row)
     }
+
+    /// Checks every row, on all cores, and adds up the checksums of those whose keys `count`.
+    pub fn sum_checksums(&self, count: impl Fn(&[u8]) -> bool + Sync) -> Result<u64, StoreError> {
+        let parts = self.shared.trees.iter().flat_map(|(_, tree)| split(tree).map(move |keys| (tree, keys)));
+        let sums = Vec::from_iter(parts).into_par_iter().with_max_len(1).map(|(tree, keys)| {
+            self.snapshot.range(tree, keys).try_fold(0, |sum: u64, row| {
+                let (key, stored) = row.into_inner()?;
+                let checksum = verify(&key, &stored)?;
+                Ok(if count(&key) { sum.wrapping_add(checksum) } else { sum })
+            })
+        });
+        sums.try_reduce(|| 0, |one, other| Ok(one.wrapping_add(other)))
+    }
+}
+
+/// Divides all possible keys into ranges, each of which has at most one table of every run in `tree`.
+fn split(tree: &Keyspace) -> impl Iterator<Item = (Bound<fjall::Slice>, Bound<fjall::Slice>)> {
+    let version = tree.tree.current_version();
+    let cuts = BTreeSet::from_iter(version.iter_tables().map(|table| table.metadata.key_range.min().clone()));
+    let starts = [Bound::Unbounded].into_iter().chain(cuts.clone().into_iter().map(Bound::Included));
+    starts.zip(cuts.into_iter().map(Bound::Excluded).chain([Bound::Unbounded]))
 }
 
 impl Rows for DatabaseView {
@@ -354,11 +377,15 @@ fn with_checksum(key: &[u8], value: &[u8]) -> Vec<u8> {
 }
 
 fn checked(key: &[u8], stored: fjall::Slice) -> Result<Bytes, StoreError> {
+    verify(key, &stored)?;
+    let length = stored.len() - CHECKSUM_BYTES;
+    Ok(Bytes::from_owner(stored).slice(..length))
+}
+
+/// The checksum that ends a stored value, if it is right.
+fn verify(key: &[u8], stored: &[u8]) -> Result<u64, StoreError> {
     match stored.split_last_chunk::<CHECKSUM_BYTES>() {
-        Some((value, sum)) if *sum == checksum(key, value).to_le_bytes() => {
-            let length = value.len();
-            Ok(Bytes::from_owner(stored).slice(..length))
-        }
+        Some((value, sum)) if *sum == checksum(key, value).to_le_bytes() => Ok(u64::from_le_bytes(*sum)),
         _ => Err(StoreError::Damaged(format!("row {key:02x?} does not match its checksum"))),
     }
 }

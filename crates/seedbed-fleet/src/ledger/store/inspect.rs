@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use twox_hash::XxHash3_128;
 
 use super::database::Durability;
@@ -46,10 +47,8 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
     if journals.is_empty() {
         return Err(damaged(&directory.join("*.jnl")));
     }
-    for tree in trees {
-        if let Some(file) = damaged_file(&tree)? {
-            return Err(damaged(&file));
-        }
+    if let Some(file) = trees.par_iter().find_map_first(|tree| damaged_file(tree).transpose()) {
+        return Err(damaged(&file?));
     }
     for (_, path) in journals {
         let contents = journal::read_used(&path)?;
@@ -80,11 +79,12 @@ fn damaged_file(tree: &Path) -> io::Result<Option<PathBuf>> {
         if !checksum.starts_with(&checksum_of(&manifest)?) {
             return Ok(Some(manifest));
         }
-        for (id, checksum) in tables_in(&manifest)? {
+        let found = tables_in(&manifest)?.into_par_iter().find_map_first(|(id, checksum)| {
             let table = tree.join(format!("tables/{id}"));
-            if checksum != checksum_of(&table)? {
-                return Ok(Some(table));
-            }
+            checksum_of(&table).map(|actual| (actual != checksum).then_some(table)).transpose()
+        });
+        if found.is_some() {
+            return found.transpose();
         }
     }
     let files = [list(&tree.join("tables"))?, list(&tree.join("blobs"))?].concat();

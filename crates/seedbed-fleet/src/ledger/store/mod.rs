@@ -39,6 +39,7 @@ use super::stalls::Hangs;
 use super::stored::FORMAT;
 use super::survey::DiskReport;
 use super::{Position, StoreError};
+use crate::descriptors::DescriptorBudget;
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
 
@@ -129,8 +130,9 @@ impl Store {
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
-        let (log, log_bytes) = LogStore::open(&root.join(LOG), open.token())?;
-        let state = open_state(data, &log, &open)?;
+        let threads = reading_threads()?;
+        let (log, log_bytes) = threads.install(|| LogStore::open(&root.join(LOG), open.token()))?;
+        let state = threads.install(|| open_state(data, &log, &open))?;
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
@@ -344,6 +346,14 @@ impl Store {
     }
 }
 
+/// A thread for each core, unless descriptors are short: each thread has a file open. They are the store's own, so
+/// that a disk which hangs holds up nothing else.
+fn reading_threads() -> io::Result<rayon::ThreadPool> {
+    let count =
+        std::thread::available_parallelism()?.get().min(DescriptorBudget::of_this_process().cached_files);
+    rayon::ThreadPoolBuilder::new().num_threads(count).build().map_err(io::Error::other)
+}
+
 /// Opens and checks the generation that the log names, removes any others, and fits the log to it.
 fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateStore, StoreError> {
     let root = &data.join(LEDGER);
@@ -360,7 +370,7 @@ fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateSt
         return Err(StoreError::Damaged("the log is missing".into()));
     }
     let state = StateStore::open(root, generation, open.token())?;
-    state.view().read_all(|_, _| true)?;
+    state.view().check_all()?;
     let applied = state.view().meta()?.last_log_id;
     if applied < log.view()?.head.purged {
         return Err(StoreError::Damaged("the state is older than the start of the log".into()));

@@ -252,7 +252,16 @@ impl StateView {
                 return Ok(());
             }
         }
-        if sum.0 != self.head()?.sum {
+        self.compare_sum(sum.0)
+    }
+
+    /// Checks what [`read_all`](Self::read_all) does, on all cores.
+    pub fn check_all(&self) -> Result<(), StoreError> {
+        self.compare_sum(self.0.sum_checksums(is_summed)?)
+    }
+
+    fn compare_sum(&self, sum: u64) -> Result<(), StoreError> {
+        if sum != self.head()?.sum {
             return Err(StoreError::Damaged("rows of the state are missing or out of date".into()));
         }
         Ok(())
@@ -263,12 +272,17 @@ impl StateView {
     }
 }
 
+/// Whether a row is the state machine's, rather than the store's own.
+fn is_summed(key: &[u8]) -> bool {
+    key[0] >= tag::GLOBALS
+}
+
 #[derive(Default)]
 struct ChecksumTotal(u64);
 
 impl ChecksumTotal {
     fn add(&mut self, key: &[u8], value: &[u8]) {
-        if key[0] >= tag::GLOBALS {
+        if is_summed(key) {
             self.0 = self.0.wrapping_add(checksum(key, value));
         }
     }

@@ -16,7 +16,7 @@ pub(super) struct Authority {
 
 impl Authority {
     pub(super) fn new(cluster: &str) -> Result<Authority, rcgen::Error> {
-        let (params, key) = (authority_params(cluster), KeyPair::generate()?);
+        let (params, key) = (authority_params(cluster), new_key()?);
         Ok(Authority { certificate: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
     }
 
@@ -41,10 +41,15 @@ impl Authority {
     pub(super) fn issue(&self, role: Role) -> Result<Credentials, rcgen::Error> {
         let mut params = CertificateParams::new([role.certificate_name()])?;
         params.distinguished_name.push(DnType::CommonName, role.to_string());
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
+}
+
+/// The library's default is P-384, which would have a coordinator spend seconds on the handshakes of a large fleet.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params(cluster: &str) -> CertificateParams {

@@ -66,7 +66,10 @@ impl Endpoint {
             reason = "ring lacks post-quantum key exchange, but needs only a C compiler to build"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        // A server that is offered P-384 insists on it, and that costs many times as much.
+        let mut offered = (*provider).clone();
+        offered.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
+        let mut client = ClientConfig::builder_with_provider(offered.into())
             .with_safe_default_protocol_versions()
             .expect("ring supports TLS 1.3")
             .with_root_certificates(roots.clone())

@@ -392,8 +392,6 @@ pub enum AuditFinding {
 pub struct Pending {
     /// The runs that have no verdict, in order.
     pub runs: Vec<std::ops::Range<u64>>,
-    /// Those of them that have used tries, and how many.
-    pub tries: Vec<(u64, u32)>,
     /// The runs whose verdicts await an audit.
     pub audits: Vec<u64>,
 }

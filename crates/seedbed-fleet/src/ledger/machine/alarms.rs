@@ -6,8 +6,8 @@
 use seedbed_format::{RunOutcome, Strategy, Until};
 use seedbed_runner::FailureAlarm;
 
-use super::schema::{self, RunRow};
-use super::{QueryError, StateMachine, require_open};
+use super::schema::RunRow;
+use super::{QueryError, StateMachine, progress, require_open};
 use crate::ledger::{Audit, AuditFinding, CommandEffect, RaisedAlarm, SavedVerdict, SweepId, SweepState};
 
 impl StateMachine<'_> {
@@ -22,7 +22,7 @@ impl StateMachine<'_> {
             if self.format < 3 || sweep.state != SweepState::Paused {
                 require_open(&sweep)?;
             }
-            return Ok(self.keep_alarm(id, run, row, raised));
+            return self.keep_alarm(id, run, row, raised);
         };
         let verdict = (!raised.later.is_empty()).then(|| saved.verdict.unpack().ok()).flatten();
         if let Some(hidden) =
@@ -42,7 +42,7 @@ impl StateMachine<'_> {
             }
             RunOutcome::Fail => {
                 if row.alarm.is_none() {
-                    self.changes.put(schema::runs(id).at(run), &RunRow { alarm: Some(raised), ..row });
+                    progress::put_run(&mut self.changes, id, run, &RunRow { alarm: Some(raised), ..row })?;
                 }
                 Ok(CommandEffect::Repeat)
             }
@@ -57,7 +57,7 @@ impl StateMachine<'_> {
         run: u64,
         mut row: RunRow,
         mut raised: RaisedAlarm,
-    ) -> CommandEffect {
+    ) -> Result<CommandEffect, QueryError> {
         let kept = || row.later_alarms.iter().flat_map(|alarm| &alarm.later);
         let mut later = std::mem::take(&mut raised.later);
         later.retain(|failure| kept().all(|earlier| earlier != failure));
@@ -71,10 +71,10 @@ impl StateMachine<'_> {
         match second.filter(|second| is_needed && differs(second)) {
             Some(second) => row.other_alarm = Some(second),
             None if goes_first || has_news => {}
-            None => return CommandEffect::Repeat,
+            None => return Ok(CommandEffect::Repeat),
         }
-        self.changes.put(schema::runs(id).at(run), &row);
-        CommandEffect::New
+        progress::put_run(&mut self.changes, id, run, &row)?;
+        Ok(CommandEffect::New)
     }
 
     /// Whether the attempt that raised an alarm cannot have gone as the one whose failure was saved.

@@ -2,7 +2,7 @@
 
 use seedbed_format::Digest;
 
-use super::{QueryError, StateMachine, require_open, schema};
+use super::{QueryError, StateMachine, progress, require_open, schema};
 use crate::ledger::{CommandEffect, RunningJobs, SweepId, UnfinishedAttempt};
 
 impl StateMachine<'_> {
@@ -26,7 +26,7 @@ impl StateMachine<'_> {
             };
             *unfinished += 1;
             *tries += u32::from(attempt.uses_try);
-            self.changes.put(schema::runs(id).at(attempt.run), &row);
+            progress::put_run(&mut self.changes, id, attempt.run, &row)?;
             sweep.totals.unfinished_attempts += 1;
             if attempt.by_audit {
                 sweep.totals.audit_cpu = sweep.totals.audit_cpu.saturating_add(attempt.cpu);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seedbed_format::{Digest, RunOutcome};
 
-use super::{QueryError, StateMachine, require_open, schema};
+use super::{QueryError, StateMachine, progress, require_open, schema};
 use crate::ledger::{
     Audit, AuditFinding, Command, CommandEffect, EarlyResult, Refusal, SavedVerdict, SweepId, SweepState,
     SweepTotals, is_repeatable,
@@ -45,7 +45,7 @@ impl StateMachine<'_> {
         if effect == CommandEffect::New {
             let mut sweep = self.view().sweep(id)?;
             sweep.totals.audit_cpu = sweep.totals.audit_cpu.saturating_add(cpu);
-            self.changes.put(schema::sweeps().at(id.0), &sweep);
+            self.changes.put_decoded(schema::sweeps().at(id.0), sweep);
         }
         Ok(effect)
     }
@@ -61,7 +61,7 @@ impl StateMachine<'_> {
             return Ok(CommandEffect::Repeat);
         }
         row.early_results.push(result.clone());
-        self.changes.put(schema::runs(id).at(run), &row);
+        progress::put_run(&mut self.changes, id, run, &row)?;
         if let Some(cursor) = row.cursor {
             self.compare_repeat(id, cursor, result.outcome, result.log_hash, result.worker)?;
         }
@@ -104,11 +104,11 @@ impl StateMachine<'_> {
         row.audit_pending = audit.is_provisional();
         sweep.totals.audits_pending += u64::from(row.audit_pending);
         self.changes.put(schema::audits(id).at(audit.run), &audit);
-        self.changes.put(schema::runs(id).at(audit.run), &row);
+        progress::put_run(&mut self.changes, id, audit.run, &row)?;
         if is_open {
             self.update(sweep);
         } else {
-            self.changes.put(schema::sweeps().at(id.0), &sweep);
+            self.changes.put_decoded(schema::sweeps().at(id.0), sweep);
         }
         Ok(CommandEffect::New)
     }

@@ -160,7 +160,9 @@ impl StateMachine<'_> {
                 break;
             }
             let (key, value) = row?;
-            let length = if self.format == 2 { value.len() } else { row_length(key[0], &value)? };
+            let is_progress = key[0] == tag::PLAN && key.len() > schema::plan(SweepId(0)).bytes.len();
+            let length =
+                if self.format == 2 || is_progress { value.len() } else { row_length(key[0], &value)? };
             *budget = budget.saturating_sub(length + ROW_COST);
             removed.push((key, value));
         }

@@ -10,6 +10,7 @@ mod audits;
 mod files;
 mod garbage;
 mod index;
+mod progress;
 pub(super) mod rows;
 pub(super) mod schema;
 mod sweeps;

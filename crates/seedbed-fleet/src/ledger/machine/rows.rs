@@ -3,6 +3,7 @@
 //! The state machine sees storage only through [`Rows`], and changes it only by collecting [`Changes`], so
 //! it does no I/O of its own and runs as well on a `BTreeMap` as on a disk.
 
+use std::any::Any;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -26,6 +27,11 @@ pub trait Rows {
 
     /// The rows in `keys`, whose bounds start with the same byte.
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_>;
+
+    /// What the value at `key` would decode to, if that is at hand.
+    fn decoded(&self, _key: &[u8]) -> Option<&dyn Any> {
+        None
+    }
 }
 
 /// The key of a row that holds a `T`, or the start of such keys. Numbers are big-endian, so they sort.
@@ -66,6 +72,14 @@ impl dyn Rows + '_ {
         self.get(&key.bytes)?.map(|value| T::decode(&value)).transpose()
     }
 
+    /// Like [`row`](Self::row), and quicker after [`Changes::put_decoded`].
+    pub fn decoded_row<T: Storable + Clone + 'static>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
+        match self.decoded(&key.bytes).and_then(|value| value.downcast_ref::<T>()) {
+            Some(value) => Ok(Some(value.clone())),
+            None => self.row(key),
+        }
+    }
+
     /// The row at `key`, to which another row refers.
     pub fn required<T: Storable>(&self, key: &Key<T>) -> Result<T, StoreError> {
         self.row(key)?.ok_or_else(|| StoreError::Damaged(format!("row {:02x?} is missing", key.bytes)))
@@ -89,13 +103,44 @@ impl dyn Rows + '_ {
 /// Writes that are not stored yet, over the rows that are. Reading it shows both.
 pub struct Changes<'a> {
     stored: &'a dyn Rows,
-    writes: Writes,
+    writes: BTreeMap<Vec<u8>, Change>,
+}
+
+enum Change {
+    Removed,
+    Encoded(Bytes),
+    Decoded(Box<dyn Encodable>),
+}
+
+impl Change {
+    fn value(&self) -> Option<Bytes> {
+        match self {
+            Change::Removed => None,
+            Change::Encoded(value) => Some(value.clone()),
+            Change::Decoded(value) => Some(value.encoded()),
+        }
+    }
+
+    fn into_value(self) -> Option<Bytes> {
+        if let Change::Encoded(value) = self { Some(value) } else { self.value() }
+    }
+}
+
+/// A [`Storable`] of any type.
+trait Encodable: Any {
+    fn encoded(&self) -> Bytes;
+}
+
+impl<T: Storable + 'static> Encodable for T {
+    fn encoded(&self) -> Bytes {
+        self.encode()
+    }
 }
 
 impl<'a> Changes<'a> {
     /// No changes yet.
     pub fn new(stored: &'a dyn Rows) -> Changes<'a> {
-        Changes { stored, writes: Writes::new() }
+        Changes { stored, writes: BTreeMap::new() }
     }
 
     /// The rows as they will be.
@@ -105,23 +150,32 @@ impl<'a> Changes<'a> {
 
     /// Sets a row.
     pub fn put<T: Storable>(&mut self, key: Key<T>, value: &T) {
-        self.writes.insert(key.bytes, Some(value.encode()));
+        self.writes.insert(key.bytes, Change::Encoded(value.encode()));
+    }
+
+    /// Sets a row that nearly every command reads and replaces. Only its last value need ever be encoded.
+    pub fn put_decoded<T: Storable + 'static>(&mut self, key: Key<T>, value: T) {
+        self.writes.insert(key.bytes, Change::Decoded(Box::new(value)));
     }
 
     /// Removes a row, if it exists.
     pub fn remove(&mut self, key: &[u8]) {
-        self.writes.insert(key.to_vec(), None);
+        self.writes.insert(key.to_vec(), Change::Removed);
     }
 
     /// What must be stored, all at once.
     pub fn into_writes(self) -> Writes {
-        self.writes
+        self.writes.into_iter().map(|(key, change)| (key, change.into_value())).collect()
     }
 }
 
 impl Rows for Changes<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.writes.get(key).map_or_else(|| self.stored.get(key), |written| Ok(written.clone()))
+        self.writes.get(key).map_or_else(|| self.stored.get(key), |written| Ok(written.value()))
+    }
+
+    fn decoded(&self, key: &[u8]) -> Option<&dyn Any> {
+        if let Change::Decoded(value) = self.writes.get(key)? { Some(&**value) } else { None }
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
@@ -139,8 +193,10 @@ impl Rows for Changes<'_> {
                     Ordering::Equal => drop(stored.next()),
                     Ordering::Greater => {}
                 }
-                if let Some((key, Some(value))) = written.next() {
-                    return Some(Ok((Bytes::copy_from_slice(key), value.clone())));
+                if let Some((key, change)) = written.next()
+                    && let Some(value) = change.value()
+                {
+                    return Some(Ok((Bytes::copy_from_slice(key), value)));
                 }
             }
         }))

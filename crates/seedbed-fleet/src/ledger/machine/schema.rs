@@ -173,6 +173,11 @@ pub fn plan(sweep: SweepId) -> Key<Plan> {
     Key::new(tag::PLAN).at(sweep.0)
 }
 
+/// Two bits for each run, by block. They follow the plan, and so go with it.
+pub fn progress(sweep: SweepId) -> Key<Bytes> {
+    Key::new(tag::PLAN).at(sweep.0)
+}
+
 /// By run.
 pub fn runs(sweep: SweepId) -> Key<RunRow> {
     Key::new(tag::RUN).at(sweep.0)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan, RunOutcome};
 
 use super::schema::{self, TraceRow};
-use super::{QueryError, StateMachine, require_open};
+use super::{QueryError, StateMachine, progress, require_open};
 use crate::ledger::{
     Admitted, CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
     SweepSpec, SweepState, SweepTotals, is_repeatable,
@@ -37,6 +37,9 @@ impl StateMachine<'_> {
         self.globals.is_level |= number == 0 && self.format >= 3;
         self.globals.is_indexed |= number == 0 && self.format >= 4;
         self.changes.put(schema::plan(id), plan);
+        if self.format >= 4 {
+            progress::begin(&mut self.changes, id);
+        }
         let totals = SweepTotals { planned: plan.len(), ..SweepTotals::default() };
         let (state, ended_at) = (SweepState::Open, None);
         let sweep = Sweep {
@@ -104,7 +107,7 @@ impl StateMachine<'_> {
             SavedVerdict { run, verdict, worker, unfinished_attempts: row.unfinished, unfinished_cpu };
         self.changes.put(schema::verdicts(id).at(cursor), &saved);
         self.changes.put(schema::traces(id).at(cursor), &trace);
-        self.changes.put(schema::runs(id).at(run), &row);
+        progress::put_run(&mut self.changes, id, run, &row)?;
         self.update(sweep);
         for raised in alarms.into_iter().flatten().chain(later_alarms) {
             self.alarm(id, run, raised)?;
@@ -206,6 +209,6 @@ impl StateMachine<'_> {
             sweep.ending = self.globals.endings;
             self.index(&sweep);
         }
-        self.changes.put(schema::sweeps().at(sweep.id.0), &sweep);
+        self.changes.put_decoded(schema::sweeps().at(sweep.id.0), sweep);
     }
 }

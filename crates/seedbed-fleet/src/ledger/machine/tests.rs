@@ -193,7 +193,8 @@ fn only_a_runs_own_failures_use_its_tries_and_each_counts_once() {
     let mut ledger = Memory::with_sweep(spec(), 10);
     let answers = ledger.apply_all([unfinished(4, 9, false), unfinished(4, 2, true), unfinished(4, 2, true)]);
     assert_eq!(answers, [0, 1, 1].map(|tries| Ok(Listed { tries })));
-    assert_eq!(ledger.view().pending(SWEEP).unwrap().tries, [(4, 1)]);
+    let tries = |run| ledger.view().run(SWEEP, run).unwrap().1.tries;
+    assert_eq!(Vec::from_iter((0..10).map(tries)), [0, 0, 0, 0, 1, 0, 0, 0, 0, 0]);
 
     assert_eq!(ledger.apply_all([pass(4), unfinished(4, 3, true)]), [Ok(New), Ok(Repeat)]);
 
@@ -338,8 +339,9 @@ fn a_paused_sweep_takes_no_verdict_and_never_expires_until_it_is_resumed_or_canc
     assert_eq!(answers, [Ok(New), Ok(New), Err(Refusal::Ended(SWEEP))]);
 }
 
-fn random_command(random: &mut fastrand::Rng) -> Command {
-    let (run, variant) = (random.u64(0..21), random.u64(0..3));
+/// It is about one of 21 runs, which are `spacing` apart.
+fn random_command(random: &mut fastrand::Rng, spacing: u64) -> Command {
+    let (run, variant) = (random.u64(0..21) * spacing, random.u64(0..3));
     let outcome = random
         .choice([RunOutcome::Pass, RunOutcome::Fail, RunOutcome::Diverged, RunOutcome::Inconclusive])
         .unwrap();
@@ -359,7 +361,7 @@ fn random_command(random: &mut fastrand::Rng) -> Command {
 fn verdicts_only_accumulate_and_batching_changes_nothing() {
     for seed in 0..300 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let commands: Vec<_> = (0..150).map(|_| random_command(&mut random)).collect();
+        let commands: Vec<_> = (0..150).map(|_| random_command(&mut random, 1)).collect();
         let mut singly = Memory::with_sweep(SweepSpec { audits_per_thousand: 500, ..spec() }, 20);
         let mut batched = singly.clone();
         let (mut answers, mut earlier) = (Vec::new(), Vec::new());
@@ -385,6 +387,31 @@ fn verdicts_only_accumulate_and_batching_changes_nothing() {
         let batches = commands.chunks(random.usize(2..150));
         assert_eq!(Vec::from_iter(batches.flat_map(|batch| batched.apply_all(batch.to_vec()))), answers);
         assert_eq!(batched, singly, "seed {seed}");
+    }
+}
+
+#[test]
+fn what_is_pending_is_found_without_the_rows_of_runs_and_is_what_they_say() {
+    for seed in 0..100 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let spacing = random.choice([1, 341, 512, 2047]).unwrap();
+        let [mut old, mut new] = [3, 4].map(|format| {
+            let submit = submit(SWEEP, SweepSpec { audits_per_thousand: 500, ..spec() }, 20 * spacing + 1);
+            let mut ledger = Memory::default();
+            ledger.apply_all(Command::upload(BUILD.into()).chain([of_format(format, submit)]));
+            ledger
+        });
+        for _ in 0..20 {
+            let batch = Vec::from_iter((0..random.u8(1..8)).map(|_| random_command(&mut random, spacing)));
+            assert_eq!(old.apply_all(batch.clone()), new.apply_all(batch), "seed {seed}");
+            let mut without_runs = new.clone();
+            without_runs.rows.retain(|key, _| key[0] != tag::RUN);
+            assert_eq!(
+                without_runs.view().pending(SWEEP).ok(),
+                old.view().pending(SWEEP).ok(),
+                "seed {seed}"
+            );
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use seedbed_runner::FailureAlarm;
 
+use super::progress;
 use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::{
@@ -67,7 +68,7 @@ impl<'a> LedgerView<'a> {
 
     /// One sweep.
     pub fn sweep(&self, id: SweepId) -> Result<Sweep, QueryError> {
-        match self.rows.row(&schema::sweeps().at(id.0))? {
+        match self.rows.decoded_row(&schema::sweeps().at(id.0))? {
             Some(sweep) => Ok(sweep),
             None if self.rows.row(&schema::tombstone(id))?.is_some() => Err(Refusal::Deleted(id).into()),
             None => Err(Refusal::NoSuchSweep(id).into()),
@@ -101,23 +102,7 @@ impl<'a> LedgerView<'a> {
 
     /// What is left to do in a sweep.
     pub fn pending(&self, id: SweepId) -> Result<Pending, QueryError> {
-        let planned = self.sweep(id)?.totals.planned;
-        let mut pending = Pending::default();
-        let mut start = 0;
-        for row in self.rows.rows_from(schema::runs(id), 0) {
-            let (run, row) = row?;
-            if row.cursor.is_some() {
-                pending.runs.extend((start < run).then_some(start..run));
-                start = run + 1;
-            } else if row.tries > 0 {
-                pending.tries.push((run, row.tries));
-            }
-            if row.audit_pending {
-                pending.audits.push(run);
-            }
-        }
-        pending.runs.extend((start < planned).then_some(start..planned));
-        Ok(pending)
+        Ok(progress::pending(self.rows, id, self.sweep(id)?.totals.planned)?)
     }
 
     /// Up to `limit` verdicts in the order saved, after the first `cursor`. That order never changes, so a

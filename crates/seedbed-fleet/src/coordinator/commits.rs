@@ -5,10 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use metrics::histogram;
 use tokio::sync::mpsc;
+use tokio::task::{JoinError, JoinSet};
 
 use super::leader::Ticket;
 use crate::ledger::{Command, CommandResult, Ledger, LedgerError, Refusal};
@@ -19,6 +18,9 @@ const WRITES_IN_FLIGHT: usize = 4;
 /// Between distant coordinators, one more for each such part of the round trip.
 const TRAVEL_PER_WRITE: Duration = Duration::from_millis(20);
 const BATCH_BYTES: usize = 1 << 20;
+/// What a `Save` takes besides its verdict, worker and trace, and what a job takes in a `Running`.
+const SAVE_FIELDS_BYTES: usize = 200;
+const JOB_BYTES: usize = 40;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 type Queued = (Ticket, Command);
@@ -29,33 +31,49 @@ pub(super) async fn commit_all(
     mut queued: mpsc::UnboundedReceiver<Queued>,
     on_answer: impl Fn(Ticket, CommandResult),
 ) {
-    let mut writes = FuturesUnordered::new();
+    // Each is a task of its own, so that the leader does not wait while one is encoded.
+    let mut writes = JoinSet::new();
     let writes_max = WRITES_IN_FLIGHT + ledger.round_trip().div_duration_f64(TRAVEL_PER_WRITE) as usize;
     loop {
         tokio::select! {
             Some(first) = queued.recv(), if writes.len() < writes_max => {
-                writes.push(write(ledger, batch(first, &mut queued)));
+                writes.spawn(write(ledger.clone(), batch(first, &mut queued)));
             }
-            Some(answers) = writes.next() => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),
+            Some(written) = writes.join_next() => match written.map_err(JoinError::try_into_panic) {
+                Ok(answers) => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                Err(Err(_the_runtime_is_stopping)) => return,
+            },
             else => return,
         }
     }
 }
 
 fn batch(first: Queued, queued: &mut mpsc::UnboundedReceiver<Queued>) -> Vec<Queued> {
-    let mut bytes = encoded_size(&first.1);
+    let mut bytes = rough_size(&first.1);
     let mut batch = vec![first];
     while bytes < BATCH_BYTES
         && let Ok(next) = queued.try_recv()
     {
-        bytes += encoded_size(&next.1);
+        bytes += rough_size(&next.1);
         batch.push(next);
     }
     batch
 }
 
+/// About how much of an entry a command takes. The commonest are not encoded just to find that out.
+fn rough_size(command: &Command) -> usize {
+    match command {
+        Command::Save { verdict, worker, trace, .. } => {
+            SAVE_FIELDS_BYTES + verdict.size() + worker.len() + trace.as_ref().map_or(0, |it| it.len())
+        }
+        Command::Running(running) => running.worker.len() + (running.jobs.len() + 1) * JOB_BYTES,
+        other => encoded_size(other),
+    }
+}
+
 /// Commands are idempotent, so a write of unknown outcome is repeated until the term ends.
-async fn write(ledger: &Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
+async fn write(ledger: Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
     let (tickets, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let started = Instant::now();
     let (mut refusals, mut has_warned) = (vec![None; commands.len()], false);

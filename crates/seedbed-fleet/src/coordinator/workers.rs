@@ -13,7 +13,7 @@ use seedbed_format::Digest;
 use super::leader::{InspectedReport, LeaderEvent, SessionId};
 use super::term::Term;
 use crate::protocol::work::{FromWorker, Join, ToWorker};
-use crate::wire::{Connection, Endpoint, Receiver, WireError, encoded_size};
+use crate::wire::{Connection, Endpoint, Receiver, WireError};
 
 /// A worker that has sent nothing for this long, not even a heartbeat, is lost.
 const WORKER_SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -86,9 +86,10 @@ async fn receive_messages(
     serves_at: SocketAddr,
 ) -> Result<(), WireError> {
     loop {
-        match receiver.recv().await? {
+        let (message, bytes) = receiver.recv_with_size().await?;
+        match message {
             FromWorker::Reports(reports) => {
-                let reservation = term.reserve(encoded_size(&reports)).await;
+                let reservation = term.reserve(bytes).await;
                 let reports = reports.into_iter().map(InspectedReport::from).collect();
                 term.tell(LeaderEvent::Reports(session, reports, reservation));
             }

@@ -240,6 +240,16 @@ pub struct PackedVerdict {
 }
 
 impl PackedVerdict {
+    pub(crate) fn of(verdict: &Verdict) -> PackedVerdict {
+        let Verdict { outcome, log_hash, checksum, .. } = *verdict;
+        PackedVerdict { outcome, log_hash, checksum, encoded: verdict.encode().into() }
+    }
+
+    /// The length of the verdict's encoding.
+    pub(crate) fn size(&self) -> usize {
+        self.encoded.len()
+    }
+
     /// The whole verdict. This fails only if another version of seedbed packed it.
     pub fn unpack(&self) -> Result<Verdict, StoreError> {
         Verdict::decode(&self.encoded).map_err(|error| {
@@ -250,8 +260,7 @@ impl PackedVerdict {
 
 impl From<Verdict> for PackedVerdict {
     fn from(verdict: Verdict) -> PackedVerdict {
-        let Verdict { outcome, log_hash, checksum, .. } = verdict;
-        PackedVerdict { outcome, log_hash, checksum, encoded: verdict.encode().into() }
+        PackedVerdict::of(&verdict)
     }
 }
 

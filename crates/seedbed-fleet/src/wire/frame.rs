@@ -198,10 +198,15 @@ impl Receiver {
 
     /// The next message. Dropping the future loses nothing.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        Ok(self.recv_with_size().await?.0)
+    }
+
+    /// Like [`recv`](Self::recv), with the size in which the message travelled.
+    pub(crate) async fn recv_with_size<T: DeserializeOwned>(&mut self) -> Result<(T, usize), WireError> {
         loop {
             match self.take_frame()? {
                 Some(frame) if frame.is_empty() => {}
-                Some(frame) => return Ok(tagged::decode(&frame)?),
+                Some(frame) => return Ok((tagged::decode(&frame)?, frame.len())),
                 None => self.fill().await?,
             }
         }

@@ -18,7 +18,7 @@ use super::validation::{InspectedReport, REASON_BYTES_MAX, clip};
 use super::writes::Write;
 use super::{Context, Leader, LeaderEffect, Reservation};
 use crate::dispatch::WorkerKey;
-use crate::ledger::{Command, CommandResult, RaisedAlarm, Refusal, StoreError};
+use crate::ledger::{Command, CommandResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
 use crate::protocol::work::{Alarm, Job, JobKind, JobResult, ToWorker};
 
 /// A report that has been taken in, and not yet confirmed.
@@ -100,7 +100,7 @@ impl Leader {
                 self.commit(Command::Probe(job.sweep), Write::Probe(id, report.into(), reservation.clone()));
                 continue;
             };
-            let result = report.validate(&submission, &mut self.random);
+            let (result, packed) = report.validate(&submission, &mut self.random);
             let report = OpenReport {
                 job,
                 worker: worker.clone(),
@@ -109,7 +109,7 @@ impl Leader {
                 _reservation: reservation.clone(),
                 session: id,
             };
-            self.take_result(report, result, context)?;
+            self.take_result(report, result, packed, context)?;
         }
         self.dispatcher.top_up(worker.location.worker, context.now);
         Ok(())
@@ -119,6 +119,7 @@ impl Leader {
         &mut self,
         report: OpenReport,
         result: JobResult,
+        packed: Option<PackedVerdict>,
         context: Context,
     ) -> Result<(), StoreError> {
         let (worker, job, now) = (report.worker_key(), report.job, context.now);
@@ -133,7 +134,7 @@ impl Leader {
         match (job.kind, result) {
             (JobKind::Run, JobResult::Verdict { id, verdict, trace }) => {
                 self.dispatcher.finished(worker, job, Some(&verdict), now);
-                self.save(report, id, *verdict, trace);
+                self.save(report, id, packed.expect("validation packs every verdict"), trace);
             }
             (JobKind::Audit, JobResult::Verdict { verdict, .. }) => {
                 self.dispatcher.finished_early_audit(worker, job, now);

@@ -12,8 +12,8 @@ use super::sessions::WorkerName;
 use super::writes::Write;
 use super::{Context, Leader, found};
 use crate::ledger::{
-    Command, CommandEffect, CommandResult, INLINE_BYTES_MAX, LedgerView, QueryError, Refusal, StoreError,
-    UnfinishedAttempt,
+    Command, CommandEffect, CommandResult, INLINE_BYTES_MAX, LedgerView, PackedVerdict, QueryError, Refusal,
+    StoreError, UnfinishedAttempt,
 };
 use crate::protocol::work::Job;
 
@@ -68,14 +68,14 @@ impl Unfinished {
 
 impl Leader {
     /// Saves a verdict. A large trace is uploaded first.
-    pub(super) fn save(&mut self, report: OpenReport, attempt: u64, verdict: Verdict, file: Bytes) {
+    pub(super) fn save(&mut self, report: OpenReport, attempt: u64, verdict: PackedVerdict, file: Bytes) {
         let (mut commands, trace) = match file.len() <= INLINE_BYTES_MAX {
             true => (Vec::new(), Some(file)),
             false => (Command::upload(file).collect(), None),
         };
         let Job { sweep, run, .. } = report.job;
         let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
-        commands.push(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
+        commands.push(Command::Save { sweep, run, verdict, worker, trace });
         self.take_step(Saving { report, attempt, outcome, commands, step: 0, uploads: 1 });
     }
 
@@ -155,7 +155,7 @@ impl Leader {
             Ok(CommandEffect::Listed { .. }) => match found(inconclusive(context.ledger, &report))? {
                 Some((verdict, file)) => {
                     let attempt = self.random.u64(..);
-                    self.save(report, attempt, verdict, file.into())
+                    self.save(report, attempt, verdict.into(), file.into())
                 }
                 None => self.confirm_and_drop_job(report, context.now),
             },

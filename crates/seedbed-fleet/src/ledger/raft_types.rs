@@ -8,7 +8,7 @@ use openraft::{EmptyNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
 use super::roster::Voters;
-use super::stored::Storable;
+use super::stored::{Storable, commands_size};
 use super::{CommandResult, Position};
 
 /// About how much of the log travels in one message.
@@ -60,11 +60,11 @@ pub fn position_of(entry: &RaftEntry) -> Option<Position> {
     Some(Position { index: entry.log_id.index, incarnation: proposal.incarnation })
 }
 
-/// Roughly what an entry takes on disk or in a message.
+/// Roughly what an entry would take if it were not compressed, which also measures the work of applying it.
 pub fn payload_bytes(entry: &RaftEntry) -> u64 {
     const OVERHEAD: u64 = 64;
     match &entry.payload {
-        EntryPayload::Normal(proposal) => OVERHEAD + proposal.commands.len() as u64,
+        EntryPayload::Normal(proposal) => OVERHEAD + commands_size(&proposal.commands) as u64,
         _ => OVERHEAD,
     }
 }

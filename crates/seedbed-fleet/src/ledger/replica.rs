@@ -12,7 +12,7 @@ use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Proposal;
-use super::stored::Storable;
+use super::stored::{Storable, commands_size};
 use super::survey::Attendance;
 use super::{
     Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, Position, Refusal, WRITE_BYTES_MAX,
@@ -99,11 +99,12 @@ pub(super) async fn propose(
     commands: Vec<Command>,
 ) -> Result<(Vec<CommandResult>, Position), LedgerError> {
     let commands = commands.encode();
-    if commands.len() > WRITE_BYTES_MAX {
+    let bytes = commands_size(&commands);
+    if bytes > WRITE_BYTES_MAX {
         return Err(Refusal::TooLarge { what: "one write".into(), limit: WRITE_BYTES_MAX as u64 }.into());
     }
     let written = while_leading(replica, incarnation, async |raft| {
-        let _room = replica.bytes_in_flight.acquire_many(commands.len() as u32).await;
+        let _room = replica.bytes_in_flight.acquire_many(bytes as u32).await;
         let (proposal, mut metrics) = (Proposal { incarnation: incarnation.id, commands }, raft.metrics());
         loop {
             let answered_at = metrics.borrow_watched().last_quorum_acked;

@@ -14,7 +14,7 @@ use super::database::{Database, DatabaseView, Durability, Storage, Tree, Values}
 use crate::ledger::StoreError;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
-use crate::ledger::raft_types::{LogId, RaftEntry, Vote};
+use crate::ledger::raft_types::{LogId, RaftEntry, Vote, payload_bytes};
 use crate::ledger::roster::Roster;
 use crate::ledger::stored::Storable;
 use crate::wire::{ClusterIdentity, CoordinatorId, KeyId};
@@ -97,12 +97,13 @@ impl LogStore {
         let (mut previous, mut bytes) = (view.head.purged, 0);
         for row in view.view.scan(entry_key(0).bytes..entry_key(u64::MAX).bytes) {
             let (_, value) = row?;
-            let id = RaftEntry::decode(&value)?.log_id;
+            let entry = RaftEntry::decode(&value)?;
+            let id = entry.log_id;
             if id.index != previous.next_index() || Some(id) < previous {
                 return Err(StoreError::Damaged(format!("the log has a gap before entry {}", id.index)));
             }
             previous = Some(id);
-            bytes += value.len() as u64;
+            bytes += payload_bytes(&entry);
         }
         if previous != view.head.last {
             return Err(StoreError::Damaged("the end of the log is missing".into()));

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::Digest;
-use seedbed_format::encoding::{Malformed, compact, tagged};
+use seedbed_format::encoding::{compact, tagged};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -64,9 +64,26 @@ struct Write<C> {
     commands: C,
 }
 
+/// A sweep's verdicts repeat each other's names, so an entry of this many commands is compressed, since format 4.
+const COMPRESSED_COMMANDS_MIN: usize = 8;
+const COMPRESSION_LEVEL: i32 = -1;
+
+/// The size of a log entry's commands, or what it would be if they were not compressed.
+pub fn commands_size(encoded: &[u8]) -> usize {
+    let content =
+        encoded.strip_prefix(TAGGED).and_then(|it| zstd::zstd_safe::get_frame_content_size(it).ok()?);
+    content.map_or(encoded.len(), |bytes| TAGGED.len() + bytes as usize)
+}
+
 impl Storable for Vec<Command> {
     fn encode(&self) -> Bytes {
-        [TAGGED, &tagged::encode(&Write { format: FORMAT, commands: self })].concat().into()
+        let write = tagged::encode(&Write { format: FORMAT, commands: self });
+        if self.len() < COMPRESSED_COMMANDS_MIN {
+            return [TAGGED, &write].concat().into();
+        }
+        let frame =
+            zstd::bulk::compress(&write, COMPRESSION_LEVEL).expect("compressing in memory cannot fail");
+        [TAGGED, &frame].concat().into()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
@@ -74,6 +91,11 @@ impl Storable for Vec<Command> {
             None => v1::commands(bytes).map(|commands| Write { format: 1, commands }),
             // This is how MessagePack begins a small map.
             Some(write @ [0x80..=0x8f, ..]) => tagged::decode(write),
+            // And this is how zstd begins a frame.
+            Some(frame @ [0x28, ..]) => {
+                let write = zstd::bulk::decompress(frame, commands_size(bytes));
+                tagged::decode(&write.map_err(unreadable)?)
+            }
             Some(list) => tagged::decode(list).map(|commands| Write { format: 2, commands }),
         };
         let Write { format, commands } = write.map_err(unreadable)?;
@@ -94,7 +116,7 @@ impl Storable for Vec<u8> {}
 impl Storable for (Digest, Duration) {}
 
 /// Bytes are decoded only after their checksum has matched, so this is not damage and must not cause a repair.
-fn unreadable(error: Malformed) -> StoreError {
+fn unreadable(error: impl std::fmt::Display) -> StoreError {
     StoreError::Failed(format!("the data was written by another version of seedbed: {error}"))
 }
 
@@ -128,4 +150,19 @@ fn a_log_entry_keeps_the_rules_of_its_format_and_no_earlier_reader_takes_it() {
     assert!(tagged::decode::<Vec<Command>>(&commands.encode()[TAGGED.len()..]).is_err());
     let later = [TAGGED, &tagged::encode(&Write { format: FORMAT + 1, commands })].concat();
     assert!(Vec::<Command>::decode(&later).unwrap_err().to_string().contains("later release"));
+}
+
+#[test]
+fn many_commands_are_compressed_and_still_count_at_their_full_size() {
+    for count in [0, 1, COMPRESSED_COMMANDS_MIN - 1, COMPRESSED_COMMANDS_MIN, 1000] {
+        let commands = Vec::from_iter((0..count as u64).map(super::tests::pass));
+        let plain =
+            |commands: &[Command]| [TAGGED, &tagged::encode(&Write { format: FORMAT, commands })].concat();
+        let (encoded, full) = (commands.encode(), plain(&commands));
+
+        assert_eq!(encoded.len() < full.len(), count >= COMPRESSED_COMMANDS_MIN);
+        assert_eq!(commands_size(&encoded), full.len());
+        assert_eq!(plain(&Vec::<Command>::decode(&encoded).unwrap()), full);
+        assert!(Vec::<Command>::decode(&encoded[..encoded.len() - 1]).is_err());
+    }
 }

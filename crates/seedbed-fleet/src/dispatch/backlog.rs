@@ -185,7 +185,9 @@ impl Backlog {
             has_started: false,
             not_started_on: HashSet::new(),
         };
-        backlog.sort_more(SORTED_AT_FIRST);
+        // A new leader opens every sweep before it saves anything, and one with much left has time to get its order right.
+        let can_wait = (SORTED_AT_FIRST as u64..backlog.plan.len()).contains(&backlog.untouched_count);
+        backlog.sort_more(if can_wait { SORTED_AT_A_TIME } else { SORTED_AT_FIRST });
         backlog
     }
 

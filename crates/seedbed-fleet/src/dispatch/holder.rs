@@ -16,6 +16,9 @@ use crate::protocol::work::{Job, Join};
 /// The most work queued behind each slot: enough to keep it busy through a failover.
 pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const LEASES_PER_SLOT_MAX: usize = 512;
+/// About how many leases a whole fleet may have queued. A new leader must take in each of them, and no leader could save
+/// more verdicts in [`QUEUE_TIME_MAX`].
+pub(super) const FLEET_QUEUE_MAX: usize = 100_000;
 /// A run of unknown cost counts as a straggler after this long.
 const STRAGGLER_TIME_UNKNOWN: Duration = Duration::from_secs(20);
 /// How late a run must be to count as a straggler. It allows for downloading the build.
@@ -237,12 +240,13 @@ impl LeaseHolder {
         self.takes_leases(now) && self.running.len() < slots
     }
 
-    /// Whether its slots would run dry within `horizon`.
-    pub(super) fn runs_dry_within(&self, horizon: Duration, now: Instant) -> bool {
+    /// Whether its slots would run dry within `horizon`, and it may queue more in a fleet of `fleet_slots`.
+    pub(super) fn runs_dry_within(&self, horizon: Duration, fleet_slots: usize, now: Instant) -> bool {
+        let leases_per_slot = FLEET_QUEUE_MAX.div_ceil(fleet_slots.max(1)).min(LEASES_PER_SLOT_MAX);
         let work = self.queued_weight + self.running.iter().map(|held| held.remaining(now)).sum::<Duration>();
         !self.failed_last_job
             && !self.is_draining
-            && self.queued.len() < self.slots * LEASES_PER_SLOT_MAX
+            && self.queued.len() < self.slots * leases_per_slot
             && work < horizon * self.slots as u32
     }
 

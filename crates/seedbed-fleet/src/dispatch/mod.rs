@@ -134,7 +134,7 @@ pub struct Dispatcher {
     made_way: Option<(Instant, usize)>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
-    /// How many slots the fleet had at the last tick.
+    /// How many slots the fleet had at the last tick or join.
     slots: usize,
     second_copies: u64,
 }
@@ -218,6 +218,7 @@ impl Dispatcher {
         let holder = LeaseHolder::new(join);
         let worker = holder.location.worker;
         self.holders.insert(worker, holder);
+        self.count_slots();
         for &job in &join.held {
             if let Some(backlog) = self.backlogs.get_mut(&job.sweep)
                 && job.is_audit()
@@ -456,10 +457,12 @@ impl Dispatcher {
         while self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now) {}
         self.fill_spare_slots(worker, now);
         // Waiting until the queue is half empty lets many short runs share a message.
-        if !self.line.is_empty() && self.holders[&worker].runs_dry_within(self.queue_time / 2, now) {
-            while self.holders[&worker].runs_dry_within(self.queue_time, now) && self.lease_next(worker, now)
-            {
-            }
+        if !self.line.is_empty()
+            && self.holders[&worker].runs_dry_within(self.queue_time / 2, self.slots, now)
+        {
+            while self.holders[&worker].runs_dry_within(self.queue_time, self.slots, now)
+                && self.lease_next(worker, now)
+            {}
         }
     }
 
@@ -478,7 +481,7 @@ impl Dispatcher {
             backlog.sort_some();
         }
         let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
-        self.slots = self.holders.values().map(|holder| holder.slots).sum();
+        self.count_slots();
         self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * self.slots.max(1) as u32));
         let inspected = self.patrol.next(&self.holders);
         self.shorten_queues(&inspected, now);
@@ -546,6 +549,10 @@ impl Dispatcher {
         for backlog in self.backlogs.values_mut().filter(|it| all_are_short || short.contains(&it.sweep)) {
             backlog.time_short_of_workers += step;
         }
+    }
+
+    fn count_slots(&mut self) {
+        self.slots = self.holders.values().map(|holder| holder.slots).sum();
     }
 
     /// Brings a sweep's places in the lines up to date. Whatever changes its leases or gives it a job must call this.

@@ -11,10 +11,11 @@ use std::time::Duration;
 use proptest::prelude::*;
 use seedbed_format::{Digest, Evidence, Plan, Trace};
 
+use super::holder::FLEET_QUEUE_MAX;
 use super::placement::AUDIT_WAIT_MAX;
 use super::{Backlog, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
-use crate::protocol::work::Job;
+use crate::protocol::work::{Job, Join};
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
 
 fn networks(count: u32, nodes: &str) -> String {
@@ -426,6 +427,27 @@ fn a_lease_that_was_given_back_is_not_sent() {
     fleet.dispatcher.drain(worker, &[], now);
     fleet.dispatcher.close(sweep, now);
     assert_eq!(fleet.dispatcher.take_orders()[&worker].lease, []);
+}
+
+#[test]
+fn a_large_fleet_does_not_queue_a_whole_sweep_of_short_runs() {
+    let mut fleet = Model::with_workers(1);
+    fleet.submit(plan(&series("tiny", 1_000_000)));
+    fleet.run_for(secs(1.0));
+
+    let now = fleet.now();
+    for process in 0..1000 {
+        let machine = format!("large-{process}");
+        let join =
+            Join { machine, process, port: 0, slots: 32, memory: 1000 * GIB, glibc: None, held: Vec::new() };
+        fleet.dispatcher.join(&join, now);
+    }
+    for worker in Vec::from_iter(fleet.dispatcher.holders.keys().copied()) {
+        fleet.dispatcher.top_up(worker, now);
+    }
+
+    let queued: usize = fleet.dispatcher.holders.values().map(|holder| holder.queued.len()).sum();
+    assert!((FLEET_QUEUE_MAX..FLEET_QUEUE_MAX + 32_000).contains(&queued), "{queued} leases are queued");
 }
 
 #[test]

@@ -4,14 +4,18 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use fjall::{AbstractTree, Keyspace};
+use rustix::fs::{Advice, fadvise};
 
 use super::inspect::or_empty;
 use super::journal::{BatchEnd, batch_end, journals};
 use crate::ledger::StoreError;
+
+const WRITE_BACK_BYTES: u64 = 1 << 20;
 
 /// A database's directory, and the place of its latest batch. They are held open, so that no other file gets their
 /// inodes.
@@ -74,6 +78,17 @@ impl Anchor {
         let end = batch_end(&file, bytes)?.ok_or_else(|| overwritten(&self.path))?;
         self.journal = Journal { number, file, length: bytes, end: Some(end) };
         Ok(())
+    }
+
+    /// Has the disk start on each whole MiB of the journal that the latest batch, of `bytes`, has completed. fjall takes no
+    /// write while it syncs the journal before a flush, and that is then soon over.
+    pub fn start_writing_back(&self, bytes: u64) {
+        let Journal { file, length, .. } = &self.journal;
+        let [start, end] = [length - bytes, *length].map(|at| at - at % WRITE_BACK_BYTES);
+        if let Some(length) = NonZeroU64::new(end - start) {
+            // Linux answers this by writing the dirty pages, without waiting. fjall's own sync reports any failure.
+            let _ = fadvise(file, start, Some(length), Advice::DontNeed);
+        }
     }
 
     /// Fails unless opening the database again would find its `trees`, and every batch that was followed. No batch may

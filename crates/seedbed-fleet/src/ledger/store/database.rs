@@ -209,7 +209,11 @@ impl Database {
         if !sizes.is_empty() {
             let mut anchor = self.anchor.lock().unwrap();
             batch.commit()?;
-            anchor.follow(batch_bytes(&sizes))?;
+            let bytes = batch_bytes(&sizes);
+            anchor.follow(bytes)?;
+            if durability == Durability::Later {
+                anchor.start_writing_back(bytes);
+            }
         }
         if let Some(receipt) = receipt {
             self.check_in_place()?;
@@ -455,4 +459,29 @@ fn a_tree_that_fjall_has_emptied_by_itself_shows_a_later_write_once_journals_pil
 
     database.wait_while(is_flushing).unwrap();
     assert!(tree.tree.get_highest_persisted_seqno() > last_write);
+}
+
+#[test]
+fn the_checksums_of_all_rows_are_added_once_however_the_tables_overlap() {
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let trees = [0, 1].map(|first_tag| Tree { first_tag, values: Values::Small });
+    let open = tokio_util::task::TaskTracker::new().token();
+    let database = Database::open(directory.path(), &trees, Durability::Later, open).unwrap();
+    let mut rows = Writes::new();
+    for round in 0..12 {
+        let change =
+            |_| (vec![random.u8(..2), random.u8(..30)], (random.u8(..4) > 0).then(|| vec![round].into()));
+        let writes = Writes::from_iter((0..10).map(change));
+        rows.extend(writes.clone());
+        database.write(writes, Durability::Later).unwrap();
+        database.seal_memtable(round % 2).unwrap();
+        database.wait_while(|tree| tree.sealed_memtable_count() > 0).unwrap();
+
+        let checksums = rows.iter().filter_map(|(key, value)| Some(checksum(key, value.as_ref()?)));
+        assert_eq!(database.view().sum_checksums(|_| true), Ok(checksums.fold(0, u64::wrapping_add)));
+    }
+
+    database.shared.trees[1].1.insert([1, 7], with_checksum(&[1, 8], b"of another key")).unwrap();
+    database.publish();
+    assert!(matches!(database.view().sum_checksums(|_| false), Err(StoreError::Damaged(_))));
 }

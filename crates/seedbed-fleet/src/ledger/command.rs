@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use seedbed_format::encoding::compact;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +125,8 @@ pub enum Command {
         /// The result.
         result: EarlyResult,
     },
-    /// Replaces the record of what a worker has started.
+    /// Replaces the record of what a worker has started. Nearly every verdict brings one, so it is stored by position.
+    #[serde(rename = "Started", with = "compact")]
     Running(RunningJobs),
     /// Carries out a command by the rules of this earlier data format, in which it was stored.
     OfFormat(u32, Box<Command>),
@@ -140,6 +142,9 @@ pub enum Command {
     },
     /// Carries out a command that stores an audit's result. If that is new, the sweep counts this processor time.
     Costing(SweepId, Duration, Box<Command>),
+    /// [`Running`](Self::Running), as it was stored before data format 4.
+    #[serde(rename = "Running")]
+    RunningByName(RunningJobs),
 }
 
 impl Command {

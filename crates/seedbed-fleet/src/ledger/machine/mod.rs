@@ -97,7 +97,7 @@ impl<'a> StateMachine<'a> {
             }
             Command::Probe(sweep) => self.view().sweep(sweep).map(|_| CommandEffect::Repeat),
             Command::EarlyAudit { sweep, run, result } => self.early_audit(sweep, run, result),
-            Command::Running(running) => Ok(self.record_running(&running)),
+            Command::Running(running) | Command::RunningByName(running) => Ok(self.record_running(&running)),
             Command::Admit(sweep, admitted) => self.admit(sweep, admitted),
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),

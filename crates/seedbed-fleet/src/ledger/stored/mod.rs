@@ -166,3 +166,28 @@ fn many_commands_are_compressed_and_still_count_at_their_full_size() {
         assert!(Vec::<Command>::decode(&encoded[..encoded.len() - 1]).is_err());
     }
 }
+
+#[test]
+fn started_jobs_are_read_by_name_from_format_3_and_by_position_since() {
+    use super::{RunningJobs, SweepId};
+    use crate::protocol::work::Job;
+
+    #[derive(Serialize)]
+    enum Earlier {
+        Running(RunningJobs),
+    }
+    let jobs = RunningJobs {
+        worker: "w".into(),
+        id: 1,
+        jobs: vec![Job::run(SweepId(2), 3), Job::audit(SweepId(4), 5)],
+    };
+    let old =
+        [TAGGED, &tagged::encode(&Write { format: 3, commands: [Earlier::Running(jobs.clone())] })].concat();
+
+    let [Command::OfFormat(3, old)] = &Vec::<Command>::decode(&old).unwrap()[..] else {
+        panic!("its format is lost")
+    };
+    assert!(matches!(&**old, Command::RunningByName(read) if *read == jobs));
+    let new = Vec::<Command>::decode(&vec![Command::Running(jobs.clone())].encode()).unwrap();
+    assert!(matches!(&new[..], [Command::Running(read)] if *read == jobs));
+}

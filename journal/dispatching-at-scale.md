@@ -49,7 +49,7 @@ that is behind should probably stop no attempt. Fifty large sweeps kept 94% of t
 In eight later trials, at loads of 90 to 230, they kept 89 to 99% busy, with a median of 92%. Confirmations waited over 3 s in all but the best.
 
 Two trials of twenty large sweeps left half the slots idle. In the one that was profiled, the stand-ins kept losing their sessions, and half of the leader's time went on
-TLS handshakes, whose keys and key exchange are P-384 by the libraries' defaults. A cheaper curve has not been tried.
+TLS handshakes, whose keys and key exchange are P-384 by the libraries' defaults. [Cheaper curves](ledger-at-scale.md) came later.
 
 ## Shares by key
 

@@ -10,6 +10,8 @@ use std::rc::Rc;
 pub(crate) struct Alarms {
     /// Each alarm, and whether the run waits for it. A serial number tells equal alarms apart.
     pending: BTreeMap<(Alarm, u64), bool>,
+    /// The time of the first, which every step asks for.
+    next_time: Option<VirtualTime>,
     serial: u64,
     /// How many of them the run waits for.
     awaited: Rc<Cell<usize>>,
@@ -29,6 +31,7 @@ impl Alarms {
         self.serial += 1;
         self.awaited.update(|count| count + usize::from(is_awaited));
         self.pending.insert((alarm, self.serial), is_awaited);
+        self.next_time = Some(self.next_time().min(alarm.time));
     }
 
     /// Removes every pending alarm that equals this one.
@@ -36,11 +39,13 @@ impl Alarms {
         let cancelled = self.pending.extract_if((alarm, 0)..=(alarm, u64::MAX), |_, _| true);
         let awaited = cancelled.filter(|&(_, is_awaited)| is_awaited).count();
         self.awaited.update(|count| count - awaited);
+        self.note_removal(alarm);
     }
 
     /// When the next alarm is due, or `NEVER`.
+    #[inline]
     pub fn next_time(&self) -> VirtualTime {
-        self.pending.first_key_value().map_or(VirtualTime::NEVER, |((alarm, _), _)| alarm.time)
+        self.next_time.unwrap_or(VirtualTime::NEVER)
     }
 
     /// Each alarm and its serial number, in the order in which they will sound.
@@ -57,7 +62,14 @@ impl Alarms {
         let due = ..=(Alarm { time, monitor: usize::MAX, token: u64::MAX }, u64::MAX);
         let ((alarm, _), is_awaited) = self.pending.extract_if(due, |&(alarm, _), _| test(alarm)).next()?;
         self.awaited.update(|count| count - usize::from(is_awaited));
+        self.note_removal(alarm);
         Some(alarm)
+    }
+
+    fn note_removal(&mut self, removed: Alarm) {
+        if self.next_time == Some(removed.time) {
+            self.next_time = self.pending.first_key_value().map(|((alarm, _), _)| alarm.time);
+        }
     }
 
     /// From now on, a monitor's new alarm does not prolong the run. One that repeats would do so for ever.
@@ -65,5 +77,39 @@ impl Alarms {
     pub fn note_scenario_returned(&mut self) -> Rc<Cell<usize>> {
         self.scenario_returned = true;
         Rc::clone(&self.awaited)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn alarms_agree_with_a_sorted_list(steps in prop::collection::vec((0..6, 0..5u64, 0..2usize), 0..60)) {
+            let (mut alarms, mut model) = (Alarms::default(), Vec::new());
+            for (step, time, monitor) in steps {
+                let alarm = Alarm { time: VirtualTime(time), monitor, token: 0 };
+                if step < 3 {
+                    alarms.set(alarm, if step == 0 { Purpose::Wake } else { Purpose::WindowEdge });
+                    model.push((alarm, alarms.serial, step != 0));
+                    model.sort_unstable();
+                } else if step < 5 {
+                    alarms.cancel(alarm);
+                    model.retain(|pending| pending.0 != alarm);
+                } else {
+                    let place = model.iter().position(|(pending, ..)| pending.time <= alarm.time && pending.monitor == monitor);
+                    let popped = alarms.pop_first_of(alarm.time, |pending| pending.monitor == monitor);
+                    prop_assert!(popped == place.map(|place| model.remove(place).0));
+                }
+                prop_assert!(alarms.pending().eq(model.iter().map(|&(alarm, serial, _)| (alarm, serial))));
+                prop_assert_eq!(alarms.next_time(), model.first().map_or(VirtualTime::NEVER, |first| first.0.time));
+                prop_assert_eq!(alarms.awaited.get(), model.iter().filter(|pending| pending.2).count());
+            }
+        }
     }
 }

@@ -108,13 +108,16 @@ fn bad_request(
 /// Judges a request that a tap has seen. Those that wait for a session do not show, so any doubt excuses it.
 fn bad_request_on_wire(node: NodeId, lookup: &Lookup, peer: PeerTag, history: &History) -> Option<Flaw> {
     let member = &history[node];
-    let mut closer = closer(lookup, &lookup.named, peer);
-    closer.retain(|&other| Some(other) != member.tag());
+    let have_closer_answered = || {
+        let mut closer = closer(lookup, &lookup.named, peer);
+        closer.retain(|&other| Some(other) != member.tag());
+        closer.len() >= lookup.size && closer.iter().all(|other| lookup.responders.contains(other))
+    };
     let open = history.awaited_on_wire(node, lookup.id);
     if let Some(limit) = member.profile.lookup_parallelism.filter(|&limit| open > limit) {
         Some(too_many_open(limit, peer, history))
-    } else if closer.len() >= lookup.size
-        && closer.iter().all(|other| lookup.responders.contains(other))
+    } else if lookup.responders.len() >= lookup.size
+        && have_closer_answered()
         && !lookup.responders.contains(&peer)
         && !member.may_have_queued(peer, history.now)
     {

@@ -15,8 +15,14 @@ pub(super) fn prefetch_arrivals(judge: &Judge, view: View<'_>) {
         return;
     }
     let mut arrivals = view.upcoming_arrivals();
+    let mut sooner = None;
     let mut next = |stage| {
         let datagram = arrivals.next()?;
+        let ends = (datagram.from, datagram.to);
+        // A part that directly follows another needs nothing more, unless it is the last.
+        if sooner.replace(ends) == Some(ends) && datagram.label.part < datagram.label.parts {
+            return None;
+        }
         Some(Upcoming { from: datagram.from, to: datagram.to?, role: role(&datagram.label), stage })
     };
     // Each stage has a call of its own, so that it gets code of its own.

@@ -93,7 +93,8 @@ impl Monitor<Event> for KitMonitor {
             }
             Happening::Delivered(datagram, payload) => {
                 prefetch_arrivals(judge, review.view);
-                let mark = self.marks.remove(&seen.id);
+                // The map stays large once the faults are over, and a removal would miss the cache.
+                let mark = if self.marks.is_empty() { None } else { self.marks.remove(&seen.id) };
                 land(judge, datagram, mark);
                 let again = mark == Some(Mark::Copy);
                 if again || is_slow(now - datagram.sent) {

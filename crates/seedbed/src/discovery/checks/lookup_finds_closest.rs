@@ -54,7 +54,7 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
     let is_owed = |peer| if owes_dead_too { history.owner(peer).is_some() } else { is_live(peer) };
     let is_missed = |&peer: &PeerTag| {
         distance(peer) < farthest
-            && !returned.contains(&distance(peer))
+            && returned.binary_search(&distance(peer)).is_err()
             && Some(peer) != member.tag()
             && !lookup.unanswered.contains(&peer)
             && is_owed(peer)

@@ -6,8 +6,8 @@ A restart of 0.3.0 took 7 s for each million of the reference node's verdicts. T
 million runs. And real verdicts, which have grown to 3.1 KB with a trace of 0.6 KB, were saved at 6,600 a second. The goals are 5 s for ten million of the canaries',
 2 s at any size, and 25,000 a second with the slowest 1% under 100 ms.
 
-Every figure here is from 32 cores that other work kept at a load of 60 to 160, and is a single trial unless a range is given. So the work went by processor time.
-**No trial reached 25,000 a second.** The best was 12,400, with every thread waiting its turn for a core.
+Every figure here is from 32 cores that other work kept at a load of 60 to 200, and is a single trial unless a range is given. So the work went by processor time.
+**No trial reached 25,000 a second.** The best was 12,400, or 19,200 of the canaries', with every thread waiting its turn for a core.
 
 ```sh
 cargo build --release -p seedbed-cli
@@ -29,6 +29,8 @@ A start hashes every table, and then reads every row to compare their sum with t
 With five million of the canaries' verdicts, in 2 GB of cached files, opening took 9.4 s on one thread, for 8.8 core-seconds. It now took 2.0 and 3.5 s, for 7.8 and 6.9,
 since each row had also been hashed twice. That is 1.5 core-seconds a million, so ten million should need 3.7 s on four cores and 1.9 s on eight. The profile is flat: its top is LZ4, at 8%.
 
+A coordinator that had been down for 600,000 verdicts, and had been retired, rejoined in 8.6 s. Catching up was not worked on.
+
 A start still grows with the history. From a cold disk it cannot beat the size over the bandwidth, which is 4 s for ten million at 1 GB/s. Nothing can that finds all damage before voting.
 
 ## Failovers
@@ -41,7 +43,7 @@ An election takes 0.9 to 1.2 s. Three things came on top, and grew with the swee
 - **Taking in the leases that workers hold** had no useful bound: see [ZJ1](bugs/ZJ1-a-fleet-queues-millions-of-leases.md).
 - **Sorting** 65,536 runs of each open sweep takes about 16 ms, by the profile. One that has begun, and has more than that left, now starts with 8,192. This was not timed.
 
-With 1,000 stand-ins at full speed in a sweep of 140,000, the gap was 1.35 s. A whole failover in a sweep of millions was not timed.
+With 1,000 stand-ins at full speed, the gap was 1.35 s in a sweep of 140,000, and 1.30 s in one of 1.2 million canaries. A whole failover at ten million was not timed.
 
 ## The rate
 
@@ -56,7 +58,7 @@ each stage's system calls lost their stacks, and count only in the totals. The f
 | A whole follower | 46 | 48 | 93 |
 
 So the serial stages allow about 30,000 to 50,000 a second, and 25,000 need four to seven of the leader's cores. The last column includes costs for each second and each batch, which a higher rate
-spreads thinner. The state's journal takes 100 MB/s at that rate, and its tables about a third as much again.
+spreads thinner. The state's journal takes 100 MB/s at that rate, besides its tables.
 
 | Change | What it gained by itself |
 | --- | --- |
@@ -65,7 +67,7 @@ spreads thinner. The state's journal takes 100 MB/s at that rate, and its tables
 | Sessions pack verdicts and free their coverage; sizes are not found by encoding; writes are tasks | About 6 µs of the leader's decisions |
 | Entries of eight commands or more are compressed | The results shrink 6.3 times, so two followers need about 0.3 Gbit/s in place of 1.6. Side by side, the leader took 13.5 core-seconds against 14.0, and followers 5.2 against 5.9. It costs the applying thread 2 µs |
 | The state's journal is written back as it grows | fjall takes no write while it syncs that. The median sync fell from 6.8 to 2.6 ms, and the 90th percentile from 50 to 7. It costs the applying thread about 2 µs |
-| A worker's started jobs are logged by position | Decoding commands took 6 µs with single reports, against 2 with ten. It came after the table, and was not measured |
+| A worker's started jobs are logged by position | Decoding commands took 6 µs with single reports, against 2 with ten. It came after the table, and took applying from 30 to 26 µs. The decisions took 35 in that trial, at a higher load, of which ticks were 7 |
 
 ## What failed, and what was left
 

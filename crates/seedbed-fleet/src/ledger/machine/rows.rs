@@ -72,7 +72,7 @@ impl dyn Rows + '_ {
         self.get(&key.bytes)?.map(|value| T::decode(&value)).transpose()
     }
 
-    /// Like [`row`](Self::row), and quicker after [`Changes::put_decoded`].
+    /// Like `row`, and quicker after [`Changes::put_decoded`].
     pub fn decoded_row<T: Storable + Clone + 'static>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
         match self.decoded(&key.bytes).and_then(|value| value.downcast_ref::<T>()) {
             Some(value) => Ok(Some(value.clone())),

@@ -59,6 +59,9 @@ cheap check. What is left is `nonce-unique`: about 100 bytes for a key, and 4 fo
 bounded without checking less. The tag tells a datagram that is sent again from a reused nonce, and an old key that comes back is the very bug
 ([K21](bugs/K21-memory-grows.md)).
 
+Near the end of the `discv5` crate's storm the checks' heap held 595 MiB. A list in place of a map for each key's first nonces made that 576. Judging by
+the sizes of its blocks, half was lists of tapped requests. Boxing each request then took a storm of 100 nodes from 70 MiB to 52. The whole storm was not measured again.
+
 ## What was compared
 
 `benches/same-endings` executes 265 attempts: each of the reference node's 42 defects four times, 49 of the correct node, and 48 of the `discv5` crate. 161 fail, with 35

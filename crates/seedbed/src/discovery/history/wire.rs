@@ -23,8 +23,8 @@ const FOLLOW_UP_REACH: u16 = 2;
 #[derive(Default)]
 #[repr(C)]
 pub(crate) struct Wire {
-    /// The requests first sent within the last request deadline: those to each peer, and all in one list. Both are oldest first.
-    requests: FxHashMap<PeerTag, Vec<SeenRequest>>,
+    /// The requests first sent within the last request deadline: those to each peer with their ids, and all in one list. Both are oldest first.
+    requests: FxHashMap<PeerTag, Vec<(Digest, Box<SeenRequest>)>>,
     in_order: VecDeque<Listed>,
     /// Those of them that have no `answered_at`.
     unanswered: Vec<(PeerTag, Digest)>,
@@ -86,11 +86,15 @@ impl Wire {
     }
 
     fn sent_to(&self, peer: PeerTag) -> impl Iterator<Item = &SeenRequest> {
-        self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default()
+        self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default().map(|(_, seen)| &**seen)
     }
 
     fn sent_to_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut SeenRequest> {
-        self.requests.get_mut(&peer).map(|list| list.iter_mut()).unwrap_or_default()
+        self.requests
+            .get_mut(&peer)
+            .map(|list| list.iter_mut())
+            .unwrap_or_default()
+            .map(|(_, seen)| &mut **seen)
     }
 
     pub(super) fn requests_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut Request> {
@@ -109,11 +113,11 @@ impl Wire {
     }
 
     fn find(&self, peer: PeerTag, wire_id: Digest) -> Option<&SeenRequest> {
-        self.sent_to(peer).find(|seen| seen.request.wire_id == Some(wire_id))
+        Some(&self.requests.get(&peer)?.iter().find(|(id, _)| *id == wire_id)?.1)
     }
 
     fn find_mut(&mut self, peer: PeerTag, wire_id: Digest) -> Option<&mut SeenRequest> {
-        self.sent_to_mut(peer).find(|seen| seen.request.wire_id == Some(wire_id))
+        Some(&mut self.requests.get_mut(&peer)?.iter_mut().find(|(id, _)| *id == wire_id)?.1)
     }
 }
 
@@ -186,8 +190,8 @@ impl Member {
         let due = self.unpaused(now) + self.profile.request_deadline;
         self.wire.in_order.push_back(Listed { peer, wire_id, origin: request.origin, started: now, due });
         self.wire.unanswered.push((peer, wire_id));
-        let to_peer = self.wire.requests.entry(peer).or_insert_with(|| Vec::with_capacity(1));
-        to_peer.push(SeenRequest { request, sent_at: now, resent: false, answered_at: None });
+        let seen = SeenRequest { request, sent_at: now, resent: false, answered_at: None };
+        self.wire.requests.entry(peer).or_default().push((wire_id, Box::new(seen)));
         !reported
     }
 
@@ -291,9 +295,9 @@ impl History {
         let may_lack_session = self.is_excused(Excuses::DROPPED_SESSION, node, None, self.now);
         let (now, member) = (self.now, &mut self[node]);
         member.wire.challenges.insert(peer, now);
-        for seen in member.wire.requests.get_mut(&peer).into_iter().flatten() {
+        for (wire_id, seen) in member.wire.requests.get_mut(&peer).into_iter().flatten() {
             if seen.answered_at.take_if(|answered| *answered == now).is_some() {
-                member.wire.unanswered.extend(seen.request.wire_id.map(|wire_id| (peer, wire_id)));
+                member.wire.unanswered.push((peer, *wire_id));
             }
         }
         // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.

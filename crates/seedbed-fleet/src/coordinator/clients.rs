@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leader::LeaderEvent;
 use super::term::Term;
-use crate::builds::GlibcTooOld;
+use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::{
     CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal, SweepId, SweepSpec,
 };
@@ -102,8 +102,7 @@ impl Session<'_> {
                 self.read(move |view| chunks(view, file, first)).await
             }
             ClientRequest::Submit { sweep, spec, parts, glibc, plan } => {
-                GlibcTooOld::check(glibc, self.term.newest_glibc()).map_err(Rejection::from)?;
-                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, parts, plan).await
+                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, parts, glibc, plan).await
             }
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await
@@ -150,23 +149,33 @@ impl Session<'_> {
     }
 
     /// The build is checked before the sweep is made, because workers would retry an unusable one for ever.
-    async fn submit(&self, sweep: SweepId, spec: SweepSpec, parts: Vec<Digest>, plan: Plan) -> ReplyResult {
+    async fn submit(
+        &self,
+        sweep: SweepId,
+        spec: SweepSpec,
+        parts: Vec<Digest>,
+        glibc: Option<Glibc>,
+        plan: Plan,
+    ) -> ReplyResult {
         let (file, build) = (spec.build_file, spec.build);
         let in_tables = spec.tables.count_within(plan.len());
         if in_tables.is_none_or(|runs| spec.time_limit.is_some() && runs < plan.len()) {
             return Err(Rejection::Failed("the sweep's tables are not those of its plan".into()).into());
         }
-        let fits = TooLittleMemory::check(&spec, self.term.load().memory_max);
-        let command = Command::Submit { sweep, spec, plan };
         // What can be answered without the build is, since an upload for nothing would take space for an hour.
         let is_new = move |view: &LedgerView| match view.sweep(sweep) {
             Err(QueryError::Refused(Refusal::NoSuchSweep(_))) => Ok(true),
             known => known.map(|_| false),
         };
         if !self.term.ledger.read(self.seen, is_new).await?.0 {
-            return self.change_sweep(sweep, command).await;
+            return self.change_sweep(sweep, Command::Submit { sweep, spec, plan }).await;
         }
-        fits.map_err(Rejection::from)?;
+        let suits_a_worker = || -> Result<(), Rejection> {
+            GlibcTooOld::check(glibc, self.term.newest_glibc())?;
+            Ok(TooLittleMemory::check(&spec, self.term.load().memory_max)?)
+        };
+        self.term.check_workers(suits_a_worker).await?;
+        let command = Command::Submit { sweep, spec, plan };
         self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
         self.write(vec![Command::JoinFile { file, parts }]).await?;
         let manifest = self.term.packs.verify(file).await.map_err(|error| match error.downcast() {

@@ -16,7 +16,7 @@ use super::leader::{
 };
 use super::packs::Packs;
 use crate::builds::{Glibc, Sources};
-use crate::dispatch::{FleetLoad, TICK};
+use crate::dispatch::{FleetLoad, RECONNECT_TIME, TICK};
 use crate::ledger::{Command, Ledger, LedgerError, Position};
 use crate::protocol::work::ToWorker;
 
@@ -47,6 +47,7 @@ pub(super) struct Term {
     ticked: Notify,
     /// Every report that had arrived by then has been handled.
     heard_until: Mutex<Instant>,
+    began: Instant,
     ended: CancellationToken,
 }
 
@@ -90,6 +91,7 @@ impl Term {
             load: Mutex::new(leader.load(Instant::now())),
             ticked: Notify::new(),
             heard_until: Mutex::new(Instant::now()),
+            began: Instant::now(),
             ended: CancellationToken::new(),
         });
         let handle = term.clone();
@@ -160,6 +162,17 @@ impl Term {
     /// The newest C library among the workers, unless there are none or one does not know its own.
     pub(super) fn newest_glibc(&self) -> Option<Glibc> {
         self.glibcs().values().copied().collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Makes a `check` of the workers. It fails only once those of the last term have had time to join.
+    pub(super) async fn check_workers<E>(&self, mut check: impl FnMut() -> Result<(), E>) -> Result<(), E> {
+        while self.began.elapsed() < RECONNECT_TIME {
+            if check().is_ok() {
+                return Ok(());
+            }
+            sleep(TICK).await;
+        }
+        check()
     }
 
     /// The workers from which others fetch builds.
@@ -277,4 +290,13 @@ async fn the_load_says_for_how_long_reports_have_not_been_read() {
         () = work => panic!("the term has ended"),
         () = story => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_waits_for_its_workers_before_it_finds_them_wanting() {
+    let cluster = crate::ledger::tests::cluster::Cluster::new(1).await;
+    let (term, _work) = Term::begin(1, cluster.ledger(1), Packs::new(cluster.ledger(1)), 1).await;
+    let mut findings = [Err(()), Ok(())].into_iter();
+
+    assert_eq!(term.check_workers(|| findings.next().unwrap()).await, Ok(()));
 }

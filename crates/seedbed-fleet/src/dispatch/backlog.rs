@@ -63,6 +63,8 @@ pub(super) struct JobProgress {
     pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.
     pub(super) author: Option<WorkerLocation>,
+    /// For an audit, the bytes that its run held. The estimate may come from another build.
+    pub(super) memory: Option<u64>,
     /// For an audit, the sweep's [`Backlog::time_short_of_workers`] when it was queued.
     pub(super) queued_at: Duration,
     /// For an audit that has found a mismatch, the worker that should take the next step in locating it.

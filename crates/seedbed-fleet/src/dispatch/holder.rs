@@ -276,7 +276,7 @@ impl LeaseHolder {
         [
             !progress.keeps_being_lost_on(here),
             progress.assignee.is_none_or(|assignee| assignee.machine == here.machine),
-            self.memory >= cost.memory,
+            self.memory >= progress.memory.unwrap_or(cost.memory),
             // An audit that dies elsewhere is tried there again. Beside its author it would match, and prove nothing.
             author.is_none_or(|author| author.machine != here.machine),
             author.is_none_or(|author| author.worker != here.worker),

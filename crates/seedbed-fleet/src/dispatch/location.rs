@@ -30,4 +30,9 @@ impl WorkerLocation {
     pub fn shares_machine_with(self, other: WorkerLocation) -> bool {
         self.machine == other.machine
     }
+
+    /// 0 for the same worker, 1 for another on its machine, and 2 for one elsewhere.
+    pub(super) fn distance_to(self, other: WorkerLocation) -> u8 {
+        u8::from(self != other) + u8::from(!self.shares_machine_with(other))
+    }
 }

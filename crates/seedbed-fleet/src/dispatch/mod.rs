@@ -53,8 +53,8 @@ use crate::protocol::work::{Job, Join};
 /// How often [`Dispatcher::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
 
-/// How long an audit waits for machines to reconnect to a new leader, rather than go to its author's.
-const RECONNECT_TIME: Duration = Duration::from_secs(5);
+/// How long machines get to reconnect to a new leader, before an audit goes to its author's or a sweep is refused.
+pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
 
 /// At each tick, a sweep with a time limit may start a run for so many of the slots that other sweeps fill.
 const SLOTS_PER_ADMISSION: usize = 32;
@@ -409,6 +409,13 @@ impl Dispatcher {
     pub fn audit(&mut self, sweep: SweepId, run: u64, author: WorkerLocation) {
         self.backlogs.entry(sweep).and_modify(|backlog| backlog.audit(run, author));
         self.line_up(sweep);
+    }
+
+    /// Learns how much memory the run of a queued audit held.
+    pub fn learn_audits_memory(&mut self, job: Job, bytes: u64) {
+        if let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) {
+            progress.memory = Some(bytes);
+        }
     }
 
     /// Asks for an ordinary audit in place of a worker's early one, which turned out to be on the `author`'s machine.

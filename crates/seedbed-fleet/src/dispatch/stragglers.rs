@@ -151,13 +151,12 @@ impl Dispatcher {
     fn may_take_over(&self, to: WorkerKey, from: WorkerKey, held: HeldLease, now: Instant) -> bool {
         let (backlog, placement) = (&self.backlogs[&held.job.sweep], self.placement(to, held.job.sweep, now));
         let progress = backlog.progress(held.job).expect("a leased job has progress");
-        // An audit that is late on another machine may be hanging there, and a match beside its author would hide that.
-        // So it is left to reach its limit, unless it never does.
-        let would_hide_a_hang = progress.author.is_some_and(|author| {
-            author.shares_machine_with(placement.holder.location)
-                && !author.shares_machine_with(self.holders[&from].location)
-                && now - held.since < backlog.wall_limit(held.job.run).saturating_mul(2)
-        });
-        !progress.holders.contains(&to) && !would_hide_a_hang && placement.suits(progress, held.cost)
+        // An audit that moves nearer to its author may match there, which hides a difference or a hang, and only its
+        // assignee may be able to repeat one side of a dispute. So such a job is left to reach its limit, unless it never does.
+        let (old, new) = (self.holders[&from].location, placement.holder.location);
+        let would_prove_less = progress.author.is_some_and(|it| it.distance_to(new) < it.distance_to(old))
+            || progress.assignee.is_some_and(|it| it.distance_to(new) > it.distance_to(old));
+        let stays = would_prove_less && now - held.since < backlog.wall_limit(held.job.run).saturating_mul(2);
+        !progress.holders.contains(&to) && !stays && placement.suits(progress, held.cost)
     }
 }

@@ -74,6 +74,9 @@ impl Leader {
                     return Ok(());
                 }
                 self.dispatcher.audit(sweep, run, author);
+                if let Ok(verdict) = saved.verdict.unpack() {
+                    self.dispatcher.learn_audits_memory(job, verdict.memory);
+                }
                 for early in early {
                     self.dispatcher.audit_again(
                         WorkerLocation::named(&early.worker).worker,

@@ -469,15 +469,62 @@ fn no_parameter_ends_or_holds_up_the_dispatcher() {
 
 #[test]
 fn an_audit_with_a_stuck_worker_gets_a_second_copy() {
-    for (machine, patience) in [("a", 0.0..5.0), ("b", 180.0..185.0)] {
+    for machine in ["a", "b"] {
         let mut fleet = Model::with_workers(0);
         fleet.is_audited = |_| true;
         fleet.add("a", PLAIN);
         let sweep = fleet.submit(plan(&networks(1, "50")));
         fleet.run_for(secs(0.2));
         fleet.add(machine, Kind { slowness: 1e6, ..PLAIN });
-        // On another machine the audit itself may be hanging, so it is first left to reach its limit.
-        assert!(patience.contains(&fleet.finish(sweep).as_secs_f64()));
+        // The audit itself may be hanging, or about to differ, so it is first left to reach its limit.
+        assert!((180.0..185.0).contains(&fleet.finish(sweep).as_secs_f64()));
+    }
+}
+
+#[test]
+fn an_audit_with_a_stuck_worker_is_copied_at_once_to_one_as_far_from_its_author() {
+    for machine in ["a", "b"] {
+        let mut fleet = Model::with_workers(0);
+        fleet.is_audited = |_| true;
+        fleet.add("a", PLAIN);
+        let sweep = fleet.submit(plan(&networks(1, "50")));
+        fleet.run_for(secs(0.2));
+        fleet.add(machine, Kind { slowness: 1e6, ..PLAIN });
+        fleet.run_for(secs(1.0));
+        let sound = fleet.add(machine, PLAIN);
+        assert!(fleet.finish(sweep) < secs(4.0));
+        assert_eq!((fleet.starts.len(), fleet.starts[2].worker), (3, sound));
+    }
+}
+
+#[test]
+fn an_idle_worker_takes_over_no_audit_of_its_own_runs() {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    fleet.add("only", PLAIN);
+    fleet.add("only", Kind { slowness: 30.0, ..PLAIN });
+    let sweep = fleet.submit(plan(&networks(40, "20")));
+    fleet.finish(sweep);
+    for start in fleet.starts.iter().filter(|start| start.job.is_audit()) {
+        let author = WorkerLocation::named(&fleet.authors[&Job::run(sweep, start.job.run)]);
+        assert_ne!(start.worker, author.worker);
+    }
+}
+
+#[test]
+fn a_step_of_a_dispute_stays_with_its_worker_though_it_is_queued_or_late() {
+    for machine in ["a", "b"] {
+        let mut fleet = Model::with_workers(0);
+        let assignee = fleet.add("a", Kind { slowness: 20.0, ..PLAIN });
+        let sweep = fleet.submit(plan(&networks(2, "50")));
+        fleet.finish(sweep);
+        fleet.add(machine, PLAIN);
+        for run in 0..2 {
+            let location = WorkerLocation::named(&fleet.authors[&Job::run(sweep, run)]);
+            fleet.dispatcher.continue_dispute(Job::audit(sweep, run), location, None, fleet.now());
+        }
+        fleet.run_for(secs(5.0));
+        assert_eq!(Vec::from_iter(fleet.starts.iter().map(|start| start.worker)), [assignee; 3]);
     }
 }
 

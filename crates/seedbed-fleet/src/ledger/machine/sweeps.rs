@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Plan, RunOutcome};
+use seedbed_format::{Digest, Plan, RunOutcome, Table};
 
 use super::schema::{self, TraceRow};
 use super::{QueryError, StateMachine, progress, require_open};
@@ -26,8 +26,7 @@ impl StateMachine<'_> {
                 let same = existing.build == spec.build
                     && self.view().plan(id)? == *plan
                     && (self.format < 3 || existing.known == spec.known)
-                    && existing.tables == spec.tables
-                    && existing.time_limit == spec.time_limit;
+                    && special_tables(&existing).eq(special_tables(&spec));
                 return if same { Ok(CommandEffect::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
             }
         }
@@ -211,4 +210,9 @@ impl StateMachine<'_> {
         }
         self.changes.put_decoded(schema::sweeps().at(sweep.id.0), sweep);
     }
+}
+
+/// The tables that every submission of a suite has. The plain ones come only with a time limit, which is a mere option.
+fn special_tables(spec: &SweepSpec) -> impl Iterator<Item = &Table> {
+    spec.tables.0.iter().filter(|table| !table.is_plain())
 }

@@ -573,6 +573,22 @@ fn a_second_verdict_is_compared_although_its_file_never_arrived() {
 }
 
 #[test]
+fn a_retried_submission_may_have_another_time_limit_but_no_other_tables() {
+    use seedbed_format::{Table, Tables};
+
+    let timed = |time, first| SweepSpec {
+        tables: Tables(vec![Table { first, ..Table::new(0..5) }]),
+        time_limit: Some(time),
+        ..spec()
+    };
+    let mut ledger = Memory::with_sweep(timed(HOUR, false), 5);
+
+    let retries = [timed(HOUR / 2, false), spec(), timed(HOUR, true)].map(|spec| submit(SWEEP, spec, 5));
+    assert_eq!(ledger.apply_all(retries), [Ok(Repeat), Ok(Repeat), Err(Refusal::IdTaken(SWEEP))]);
+    assert_eq!(ledger.sweep().spec.time_limit, Some(HOUR));
+}
+
+#[test]
 fn a_submission_with_other_known_failures_is_no_repeat() {
     let group = "0123456789".parse().unwrap();
     let known =

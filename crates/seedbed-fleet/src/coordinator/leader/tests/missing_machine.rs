@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use seedbed_format::Trace;
+use seedbed_format::{Trace, Verdict};
 use seedbed_runner::FailureAlarm;
 
 use super::{Context, Fixture, Leader, LeaderEvent, SESSION, SessionId};
-use crate::dispatch::TICK;
+use crate::dispatch::{TICK, WorkerLocation};
 use crate::ledger::{SweepId, SweepSpec, SweepState, UnfinishedAttempt};
-use crate::protocol::work::{Alarm, AuditStage, JobReport, JobResult, Lease, ToWorker};
+use crate::protocol::work::{Alarm, AuditStage, JobReport, JobResult, Join, Lease, ToWorker};
 
 const SWEEP: SweepId = SweepId(1);
 /// The session of the machine that goes.
@@ -18,9 +18,13 @@ const PASS: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/
 const FAIL: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/fail.seedbed");
 
 fn ended_like(sample: &[u8], lease: &Lease) -> JobResult {
+    ended_holding(0, sample, lease)
+}
+
+fn ended_holding(memory: u64, sample: &[u8], lease: &Lease) -> JobResult {
     let (verdict, file) =
         Trace::new(lease.build, lease.run.clone(), Trace::decode(sample).unwrap().evidence).verdict();
-    JobResult::verdict(verdict, file)
+    JobResult::verdict(Verdict { memory, ..verdict }, file)
 }
 
 impl Fixture {
@@ -71,6 +75,7 @@ impl Fixture {
         let began = self.now;
         while self.ledger.view().sweep(SWEEP).unwrap().state == SweepState::Open {
             let (audit, _) = self.next_lease();
+            assert!(audit.audited.is_some());
             self.report(audit.job, JobResult::matched());
             self.commit_all();
         }
@@ -114,20 +119,29 @@ fn an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_u
 
 #[test]
 fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_verdict() {
-    let (mut it, [_, audit]) = Fixture::with_early_audit();
-    it.report_as(OTHER, &audit, ended_like(FAIL, &audit));
-    it.stays = OTHER;
-    it.handle(LeaderEvent::Lost(SESSION, "it died".into()));
-    let (run, waited) = it.next_lease();
-    assert_eq!((run.job.is_audit(), waited), (false, 0));
-    // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
-    let log_hash = Trace::decode(FAIL).unwrap().log().unwrap().hash;
-    let seen = FailureAlarm { check: Some("the-real-bug".into()), log_hash };
-    it.handle(LeaderEvent::Alarm(OTHER, Alarm { id: 1, job: run.job, seen, later: vec![] }));
-    it.report_as(OTHER, &run, ended_like(FAIL, &run));
+    for is_saved_late in [false, true] {
+        let (mut it, [_, audit]) = Fixture::with_early_audit();
+        it.report_as(OTHER, &audit, ended_like(FAIL, &audit));
+        let mut unsaved = if is_saved_late { std::mem::take(&mut it.writes) } else { Default::default() };
+        it.stays = OTHER;
+        it.handle(LeaderEvent::Lost(SESSION, "it died".into()));
+        let (run, waited) = it.next_lease();
+        assert_eq!((run.job.is_audit(), waited), (false, 0));
+        // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
+        let log_hash = Trace::decode(FAIL).unwrap().log().unwrap().hash;
+        let seen = FailureAlarm { check: Some("the-real-bug".into()), log_hash };
+        it.handle(LeaderEvent::Alarm(OTHER, Alarm { id: 1, job: run.job, seen, later: vec![] }));
+        it.report_as(OTHER, &run, ended_like(FAIL, &run));
+        it.commit_all();
+        if is_saved_late {
+            // A worker ignores a lease on a job whose result it still holds.
+            it.sent.clear();
+            it.writes.append(&mut unsaved);
+        }
 
-    let (audit, waited) = it.next_lease();
-    assert!(matches!(audit.audited, Some(AuditStage::Trace(_))) && waited <= 65);
+        let (audit, waited) = it.next_lease();
+        assert!(matches!(audit.audited, Some(AuditStage::Trace(_))) && waited <= 65);
+    }
 }
 
 #[test]
@@ -157,4 +171,31 @@ fn the_only_machine_audits_a_long_run_beside_it_which_counts_unless_another_has_
             it.match_until_abandoned();
         }
     }
+}
+
+#[test]
+fn an_earlier_builds_memory_keeps_no_audit_from_the_only_other_machine() {
+    let mut it = Fixture::new(1);
+    let earlier = it.submit(2, "seeds = 1").remove(0);
+    it.report(earlier.job, ended_holding(600 << 20, PASS, &earlier));
+    it.commit_all();
+    let small = Join {
+        machine: "b".into(),
+        process: 1,
+        port: 0,
+        slots: 1,
+        memory: 512 << 20,
+        glibc: None,
+        held: vec![],
+    };
+    let auditor = WorkerLocation::named(&small.name()).worker;
+    it.handle(LeaderEvent::Joined(OTHER, small));
+
+    let spec = SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() };
+    let run = it.submit_with(SWEEP.0, "seeds = 1", spec).remove(0);
+    it.sent.clear();
+    it.report(run.job, ended_holding(8 << 20, PASS, &run));
+
+    let (audit, _) = it.next_lease();
+    assert_eq!(it.leader.dispatcher.running(auditor), [audit.job]);
 }

@@ -40,7 +40,7 @@ The model was written from memory of Linux first. Generated calls then showed th
 | A multicast from `::1` does not even loop back | It did |
 | A socket that is bound to a group keeps the source that it first got | It chose again |
 
-The steps avoid two corners. Linux keeps the scope of a `bind` or `connect` that failed, even for an interface that does not exist. And a machine without an IPv4 address can send from 0.0.0.0
+The steps avoid two corners. Linux keeps the scope of a `bind` or `connect` that failed, even for an interface that does not exist, which the model follows only for UDP (WC8). And a machine without an IPv4 address can send from 0.0.0.0
 if it names the interface, as a DHCP client does; the model answers `ENETUNREACH`.
 
 ## Cost

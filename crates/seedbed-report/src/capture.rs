@@ -128,7 +128,7 @@ fn ip_packet(datagram: &Datagram, payload: &[u8]) -> io::Result<Vec<u8>> {
         IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
         IpAddr::V6(address) => address.octets(),
     };
-    let headers = match (datagram.source.ip(), datagram.destination.ip()) {
+    let headers = match (datagram.source.ip().to_canonical(), datagram.destination.ip().to_canonical()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => PacketBuilder::ipv4(from.octets(), to.octets(), HOP_LIMIT),
         (from, to) => PacketBuilder::ipv6(v6(from), v6(to), HOP_LIMIT),
     };

@@ -30,6 +30,8 @@ pub(crate) struct InetSocket {
     pub(super) peer: Option<Endpoint>,
     /// The interface to which the scope of its own name, or of its peer's, has tied it.
     pub(super) device: Option<Device>,
+    /// Whether such a scope named no interface. The call failed, but Linux ties the socket to that all the same.
+    pub(super) is_tied_to_nothing: bool,
     /// It is higher for the socket on a port that has chosen its peer later.
     pub(super) peer_rank: u64,
     /// Linux goes on filtering datagrams of IPv6 by this after the connection has been dissolved.
@@ -88,6 +90,7 @@ impl InetSocket {
             other_source: None,
             peer: None,
             device: None,
+            is_tied_to_nothing: false,
             peer_rank: 0,
             latest_peer: None,
             options: Options::new(domain, kind),
@@ -173,7 +176,11 @@ impl InetSocket {
             self.device = Some(match name.scope_for(ip) {
                 0 => usual.ok_or(Errno::EINVAL)?,
                 index if self.device.is_some_and(|own| own.index() != index) => return Err(Errno::EINVAL),
-                index => Device::with_index(index).ok_or(if_unknown)?,
+                index => {
+                    let device = Device::with_index(index);
+                    self.is_tied_to_nothing = device.is_none();
+                    device.ok_or(if_unknown)?
+                }
             });
         }
         Ok(())
@@ -196,7 +203,8 @@ impl InetSocket {
     }
 
     pub(super) fn hears(&self, from: Endpoint) -> bool {
-        self.peer.is_none_or(|peer| peer.ip == from.ip && (peer.port == from.port || peer.port == 0))
+        !self.is_tied_to_nothing
+            && self.peer.is_none_or(|peer| peer.ip == from.ip && (peer.port == from.port || peer.port == 0))
             && (from.ip.is_v4() || self.latest_peer.is_none_or(|peer| peer == from.ip))
     }
 

@@ -224,3 +224,12 @@ fn a_routing_request_that_is_not_modelled_is_refused_in_words() {
         assert_eq!(refusal(node.answer(Sysno::write, &[socket, &raw const request as usize, 24])), expected);
     }
 }
+
+#[test]
+fn a_connect_by_an_unknown_interface_cuts_the_socket_off() {
+    let mut node = Machine::model(0);
+    let (socket, name) = (node.bound("[::]:9000"), socket2::SockAddr::from(address("[fe80::1%9]:1")));
+    assert_eq!(call!(node, connect, socket, name.as_ptr(), name.len()), Err(Errno::ENETUNREACH));
+    assert_eq!(node.send_to(socket, b"x", address("[::ffff:10.0.1.1]:1")), Err(Errno::ENODEV));
+    assert!(!arrive(&mut node, OWN, b"x"));
+}

@@ -50,6 +50,7 @@ fn a_segment_has_its_header_and_its_split() {
     let send = log.send(ADA, BOB, tcp::Data.into());
     let What::Send(datagram, _) = &mut log.entries[send].what else { panic!() };
     datagram.tcp = Some(TcpHeader { sequence: 7, acknowledged: 9 });
+    datagram.source.set_ip("::ffff:10.0.0.1".parse().unwrap());
     let head = Datagram { length: 1, ..*datagram };
     let head = log.add(ADA, What::StreamFault(head, StreamFault::Split(1)));
     log.entries[head].cause = Some(log.entries[send].id);
@@ -65,6 +66,7 @@ fn a_segment_has_its_header_and_its_split() {
         panic!()
     };
     assert_eq!((tcp.sequence_number(), tcp.acknowledgment_number(), tcp.payload()), (7, 9, &[1, 2, 3][..]));
+    assert_eq!(packet.data[0] >> 4, 4, "a mapped address travels by IPv4");
     assert!(tcp.psh() && tcp.ack() && !tcp.syn());
     assert!(packet.options.len() == 4 && format!("{:?}", packet.options[1]).contains("split after byte 1"));
 }

@@ -40,7 +40,7 @@ pub(crate) struct Routes {
     members: BTreeMap<Place, Vec<NodeId>>,
     /// The addresses that the scenario has chosen for nodes that have yet to be declared.
     chosen: BTreeMap<NodeId, SocketAddrV4>,
-    /// Those of such nodes for which it has chosen one of IPv6.
+    /// The nodes, declared or not, whose latest chosen address is one of IPv6.
     only_v6: BTreeSet<NodeId>,
     /// The IPv4 address that each chosen one of IPv6 goes with, and the reverse.
     ipv4_by_chosen: BTreeMap<Ipv6Addr, Ipv4Addr>,
@@ -193,12 +193,17 @@ impl Routes {
         } else {
             self.chosen.insert(node, address);
         }
+        if self.only_v6.remove(&node)
+            && let Some(site) = self.sites.get_mut(node.index())
+        {
+            site.families = Families::Both;
+        }
         self.reused.remove(&ip);
         self.given.insert(ip, node);
         Ok(())
     }
 
-    /// The same for IPv6. The address goes with a fresh one of IPv4, which the node cannot use.
+    /// The same for IPv6. The address goes with one of IPv4, which the node cannot use.
     fn choose_v6(&mut self, node: NodeId, ip: Ipv6Addr, port: u16) -> Result<(), String> {
         let address = SocketAddr::from((ip, port));
         let has_it = |&other: &NodeId| other != node && self.address_v6(other).ip() == ip;
@@ -209,17 +214,18 @@ impl Routes {
         } else if let Some(other) = self.owner(address).or_else(|| self.made_for(address)).filter(has_it) {
             return Err(format!("node {} has that IP address", other.0));
         }
-        if node.index() < self.sites.len() {
+        // A move would take a subnet's member from its neighbours.
+        if self.sites.get(node.index()).is_some_and(|site| !matches!(site.place, Place::Subnet(_))) {
             self.relocate(node);
         }
         let site = self.sites.get(node.index()).copied().unwrap_or_else(|| self.future_site(node));
         self.ipv4_by_chosen.insert(ip, *site.address.ip());
         self.chosen_by_ipv4.insert(*site.address.ip(), ip);
         self.choose(node, (*site.address.ip(), port).into())?;
-        match self.sites.get_mut(node.index()) {
-            Some(site) => (site.families, site.is_mapped) = (Families::V6, false),
-            None => _ = self.only_v6.insert(node),
+        if let Some(site) = self.sites.get_mut(node.index()) {
+            (site.families, site.is_mapped) = (Families::V6, false);
         }
+        self.only_v6.insert(node);
         Ok(())
     }
 

@@ -147,3 +147,18 @@ fn a_chosen_address_of_ipv6_is_the_nodes_only_one_until_it_moves() {
     };
     is_rejected(twice, "node 0 has that IP address");
 }
+
+#[test]
+fn a_node_that_is_given_ipv6_keeps_its_neighbours_and_can_get_ipv4_back() {
+    passes(|sim| {
+        let [ada, bob] = [Place::Subnet(0); 2].map(|place| start_at(sim, place));
+        for (chosen, tried) in
+            [("[2001:db8::1]:9000", "[fe80::346c:df02]:9000"), ("203.0.113.9:1", "203.0.113.9:1")]
+        {
+            sim.set_address(bob, at(chosen));
+            sim.restart(bob);
+            assert_eq!(reached(sim, ada, at(tried))?, Some(bob), "{chosen}");
+        }
+        Ok(())
+    });
+}

@@ -131,3 +131,63 @@ fn a_name_that_dns_cannot_carry_is_rejected() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[seedbed::test(seeds = 2)]
+fn a_lost_query_is_asked_again(sim: &mut Askers) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.add_name("ada.example", ada);
+    let _gate = sim.drop(packet!(seedbed::NameQuery).first(1));
+    let (answer, time) = look_up(sim, ada, "ada.example")?;
+    sim.check_eq("it has both families", (answer, time.as_secs()), (both(sim, ada), 5))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_hosts_file_gives_a_nodes_own_family_first(sim: &mut Askers) -> Outcome {
+    sim.set_families(Families::V6);
+    let ada = sim.start_with("ada", (), Setup::new().file("/etc/hosts", "192.0.2.1 seed\n2001:db8::1 seed"));
+    let found = look_up(sim, ada, "seed")?.0.unwrap();
+    sim.check("IPv6 comes first", found[0].is_ipv6())?;
+    sim.add_name("ada.example", ada);
+    let answer = look_up(sim, ada, "ada..example")?.0;
+    sim.check("an empty label makes no name", says(&answer, "not known"))
+}
+
+/// Looks a name up with `gethostbyname`, and reports what `getnameinfo` calls its address.
+struct OldAsker;
+
+impl BlockingNode for OldAsker {
+    type Config = ();
+    type Command = ();
+    type Event = String;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        unsafe extern "C" {
+            fn gethostbyname(name: *const libc::c_char) -> *const libc::hostent;
+        }
+        loop {
+            link.blocking_command();
+            // SAFETY: an entry has at least one address, and the lengths are those of the buffers.
+            unsafe {
+                let entry = gethostbyname(c"seed.example".as_ptr()).as_ref().unwrap();
+                let ip = *(*entry.h_addr_list).cast::<[u8; 4]>();
+                let address = socket2::SockAddr::from(std::net::SocketAddr::from((ip, 0)));
+                let (mut name, none) = ([0; 64], std::ptr::null_mut());
+                libc::getnameinfo(address.as_ptr().cast(), address.len(), name.as_mut_ptr(), 64, none, 0, 0);
+                link.emit(&std::ffi::CStr::from_ptr(name.as_ptr()).to_string_lossy().into());
+            }
+        }
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn two_nodes_can_be_in_gethostbyname_at_once(sim: &mut Sim<Blocking<OldAsker>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    let bob = sim.start_with("bob", (), Setup::new().file("/etc/hosts", "10.0.0.1 first"));
+    sim.add_name("seed.example", ada);
+    for (node, expected) in [(bob, "first"), (ada, "node-0")] {
+        [ada, bob].into_iter().for_each(|node| sim.command(node, ()));
+        let name = sim.wait(event!(_).on(node)).within(secs(1))?.event;
+        sim.check_eq("it has its own files", name, expected)?;
+    }
+    Ok(())
+}

@@ -7,6 +7,7 @@ pub(crate) mod libc_state;
 pub(super) mod loader;
 pub(super) mod math;
 pub(super) mod names;
+mod older_lookups;
 mod resolver;
 pub(super) mod sorting;
 pub(crate) mod startup;

@@ -21,16 +21,32 @@ const KINDS: [(c_int, c_int); 3] =
     [(libc::SOCK_STREAM, libc::IPPROTO_TCP), (libc::SOCK_DGRAM, libc::IPPROTO_UDP), (libc::SOCK_RAW, 0)];
 
 /// A host's addresses, without ports, and its canonical name.
-struct Host(Vec<SocketAddr>, String);
+pub(super) struct Host(pub Vec<SocketAddr>, pub String);
+
+/// Each address in the text of a hosts file, with its names. It has at least one.
+pub(super) fn lines_in(hosts: &str) -> impl Iterator<Item = (IpAddr, Vec<&str>)> {
+    let lines = hosts.lines().filter_map(|line| {
+        let mut words = line.split('#').next()?.split_whitespace();
+        Some((words.next()?.parse().ok()?, Vec::from_iter(words)))
+    });
+    lines.filter(|(_, names)| !names.is_empty())
+}
 
 /// The addresses that the text of a hosts file gives for a name, each with the first name on its line.
 fn entries_in<'a>(hosts: &'a str, name: &str) -> Vec<(IpAddr, &'a str)> {
-    let entry_on = |line: &'a str| {
-        let mut words = line.split('#').next()?.split_whitespace().peekable();
-        let entry = (words.next()?.parse().ok()?, *words.peek()?);
-        words.any(|word| word.eq_ignore_ascii_case(name.trim_end_matches('.'))).then_some(entry)
-    };
-    hosts.lines().filter_map(entry_on).collect()
+    let is_it = |word: &&str| word.eq_ignore_ascii_case(name.trim_end_matches('.'));
+    lines_in(hosts).filter(|(_, names)| names.iter().any(is_it)).map(|(ip, names)| (ip, names[0])).collect()
+}
+
+/// The family of the node's addresses, if it has only one.
+fn only_family() -> Option<c_int> {
+    with_kernel(|_, seal| {
+        let port = if seal.is_outside() { None } else { seal.port() }?;
+        match port.ipv6() {
+            None => Some(libc::AF_INET),
+            Some(_) => port.address().ip().to_canonical().is_ipv6().then_some(libc::AF_INET6),
+        }
+    })
 }
 
 /// The address that a name spells out, if it does. One of IPv6 may end in `%` and a scope.
@@ -61,7 +77,7 @@ fn of_family(addresses: Vec<SocketAddr>, hints: &libc::addrinfo) -> Vec<SocketAd
     addresses.into_iter().filter_map(convert).collect()
 }
 
-fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> {
+pub(super) fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> {
     let (ips, canonical): (Vec<IpAddr>, _) = match name {
         None if hints.ai_flags & libc::AI_PASSIVE != 0 => {
             (vec![Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()], String::new())
@@ -75,11 +91,16 @@ fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> 
         }
         Some(name) => {
             let hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
-            let entries = entries_in(&hosts, name);
-            let entries = match entries[..] {
+            let mut entries = entries_in(&hosts, name);
+            entries.retain(|&(ip, _)| !of_family(vec![(ip, 0).into()], hints).is_empty());
+            let mut entries = match entries[..] {
                 [] => ask_name_servers(name, hints)?,
                 _ => entries.into_iter().map(|(ip, name)| (ip, name.into())).collect(),
             };
+            // Those that the node has no route to come last.
+            if let Some(family) = only_family() {
+                entries.sort_by_key(|(ip, _)| !ip.is_loopback() && ip.is_ipv4() != (family == libc::AF_INET));
+            }
             (entries.iter().map(|entry| entry.0).collect(), entries[0].1.clone())
         }
     };
@@ -87,30 +108,22 @@ fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Host, c_int> 
     if addresses.is_empty() { Err(libc::EAI_NONAME) } else { Ok(Host(addresses, canonical)) }
 }
 
-/// The addresses that DNS has for a name, each with its canonical name. There is at least one. Those that the node has no route to
-/// come last, and otherwise IPv4 comes first, as `/etc/gai.conf` can ask.
+/// The addresses that DNS has for a name, each with its canonical name. There is at least one. IPv4 comes first, as
+/// `/etc/gai.conf` can ask.
 fn ask_name_servers(name: &str, hints: &libc::addrinfo) -> Result<Vec<(IpAddr, String)>, c_int> {
-    let machine = with_kernel(|kernel, seal| {
+    let has_server = with_kernel(|kernel, seal| {
         let port = if seal.is_outside() { None } else { seal.port() }?;
-        let has_server = port.conditions().name_server.is_some() || kernel.serves_names();
-        Some((port.address().ip().to_canonical().is_ipv4(), port.ipv6().is_some(), has_server))
+        Some(port.conditions().name_server.is_some() || kernel.serves_names())
     });
-    let (has_v4, has_v6, has_server) = machine.ok_or(libc::EAI_NONAME)?;
+    let has_server = has_server.ok_or(libc::EAI_NONAME)?;
     let config = resolver::configuration();
     if !has_server && config.nameservers.iter().all(|server| IpAddr::from(server) == Ipv4Addr::LOCALHOST) {
         with_kernel(|_, seal| seal.port().map(|port| port.report_unknown_name(name)));
         return Err(libc::EAI_NONAME);
     }
-    let has_flag = |flag| hints.ai_flags & flag != 0;
-    let wanted = [
-        (TYPE::A, has_v4, hints.ai_family != libc::AF_INET6 || has_flag(libc::AI_V4MAPPED)),
-        (TYPE::AAAA, has_v6, hints.ai_family != libc::AF_INET),
-    ];
-    let types =
-        wanted.iter().filter(|&&(_, has, is_wanted)| is_wanted && (has || !has_flag(libc::AI_ADDRCONFIG)));
-    let mut entries = resolver::resolve(name, &Vec::from_iter(types.map(|it| it.0)), &config)?;
-    entries.sort_by_key(|(ip, _)| ip.is_ipv4() != has_v4);
-    Ok(entries)
+    let wants_v4 = hints.ai_family != libc::AF_INET6 || hints.ai_flags & libc::AI_V4MAPPED != 0;
+    let types = [wants_v4.then_some(TYPE::A), (hints.ai_family != libc::AF_INET).then_some(TYPE::AAAA)];
+    resolver::resolve(name, &Vec::from_iter(types.into_iter().flatten()), &config)
 }
 
 /// One result of `getaddrinfo`, and the address and the name that it points to.
@@ -134,7 +147,7 @@ fn kinds(hints: &libc::addrinfo) -> Result<Vec<(c_int, c_int)>, c_int> {
 fn look_up(
     name: Option<&str>,
     service: Option<&str>,
-    hints: libc::addrinfo,
+    mut hints: libc::addrinfo,
 ) -> Result<*mut libc::addrinfo, c_int> {
     let has_flag = |flag| hints.ai_flags & flag != 0;
     match name {
@@ -145,6 +158,14 @@ fn look_up(
         }
         _ => Ok(()),
     }?;
+    if has_flag(libc::AI_ADDRCONFIG)
+        && let Some(family) = only_family()
+    {
+        if ![libc::AF_UNSPEC, family].contains(&hints.ai_family) {
+            return Err(libc::EAI_NONAME);
+        }
+        hints.ai_family = family;
+    }
     let no_number = if has_flag(libc::AI_NUMERICSERV) { libc::EAI_NONAME } else { libc::EAI_SERVICE };
     let port = service.filter(|service| !service.is_empty()).map_or(Ok(0), str::parse).or(Err(no_number))?;
     let (kinds, Host(addresses, canonical)) = (kinds(&hints)?, find_host(name, &hints)?);
@@ -199,7 +220,8 @@ interpose! {
     ) -> c_int {
         let [name, service] =
             [name, service].map(|text| (!text.is_null()).then(|| CStr::from_ptr(text).to_string_lossy()));
-        let hints = hints.as_ref().copied().unwrap_or(mem::zeroed());
+        let usual = libc::addrinfo { ai_flags: libc::AI_V4MAPPED | libc::AI_ADDRCONFIG, ..mem::zeroed() };
+        let hints = hints.as_ref().copied().unwrap_or(usual);
         look_up(name.as_deref(), service.as_deref(), hints).map(|found| *list = found).err().unwrap_or(0)
     }
 

@@ -52,14 +52,20 @@ fn candidates(name: &str, config: &Config) -> Vec<String> {
 
 /// Asks each server in turn, for so many rounds, until one answers.
 fn ask_in_turn(name: &str, types: &[TYPE], config: &Config) -> Result<Entries, c_int> {
-    let name = Name::new(name).ok().filter(|_| !name.is_empty()).ok_or(libc::EAI_NONAME)?;
+    let name =
+        Name::new(name).ok().filter(|_| !name.split('.').any(str::is_empty)).ok_or(libc::EAI_NONAME)?;
     let timeout = Duration::from_secs(config.timeout.clamp(1, TIMEOUT_MAX).into());
     for _ in 0..config.attempts.min(ATTEMPTS_MAX) {
         for server in config.get_nameservers_or_local().iter().take(SERVERS_MAX) {
             let mut answers = vec![None; types.len()];
-            // If only some of the answers come in time, glibc makes do with those.
-            _ = ask(server.into(), &name, types, timeout, &mut answers);
-            let answers = Vec::from_iter(answers.into_iter().flatten());
+            // If only one answer comes in time, glibc asks twice more. It then makes do with the first, but never the second.
+            for _ in 0..3 {
+                _ = ask(server.into(), &name, types, timeout, &mut answers);
+                if answers.iter().all(Option::is_none) || !answers.contains(&None) {
+                    break;
+                }
+            }
+            let answers = Vec::from_iter(answers.into_iter().map_while(|answer| answer));
             let entries = Vec::from_iter(answers.iter().flat_map(|(_, entries)| entries).cloned());
             let count = |code| answers.iter().filter(|answer| answer.0 == code).count();
             if !entries.is_empty() || count(RCODE::NoError) == types.len() {
@@ -72,7 +78,7 @@ fn ask_in_turn(name: &str, types: &[TYPE], config: &Config) -> Result<Entries, c
     Err(libc::EAI_AGAIN)
 }
 
-/// Sends one server a query for each type, all at once, and fills in the answers that come in time.
+/// Sends one server a query for each type that has no answer, all at once, and fills in the answers that come in time.
 fn ask(
     server: IpAddr,
     name: &Name<'_>,
@@ -86,7 +92,7 @@ fn ask(
     socket.connect((server, PORT))?;
     // The port is random enough, and taking it leaves the node's entropy alone.
     let first_id = socket.local_addr()?.port();
-    for (id, &kind) in (first_id..).zip(types) {
+    for ((id, &kind), _) in (first_id..).zip(types).zip(&*answers).filter(|it| it.1.is_none()) {
         let mut query = Packet::new_query(id);
         query.set_flags(PacketFlag::RECURSION_DESIRED);
         query.questions.push(Question::new(name.clone(), kind.into(), CLASS::IN.into(), false));

@@ -144,7 +144,7 @@ const GROUPS_OF_IPV6: Subject = (
     Choices {
         kinds: &[UDP[1]],
         bound: &[AnyV6, AnyV6, AnyV6, OwnV6, OwnLinkLocal, MulticastV6],
-        reached: &[MulticastV6, MulticastV6, MulticastV6, MulticastV6, OwnV6, PeerV6],
+        reached: &[MulticastV6, MulticastV6, MulticastV6, MulticastV6, OwnV6, PeerV6, LatestSender],
         ..GROUPS.0
     },
     GROUPS.1,

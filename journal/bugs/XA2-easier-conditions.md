@@ -10,4 +10,4 @@ and a link that loses less.
 
 **What is fixed.** Each of those edits is stale now, since the scenario must have [the same source and make the same calls](../rediscovery.md#the-same-test).
 
-**Why the rest cannot be.** A closure, a monitor or a command's contents can still change unseen through a parameter, another crate or an item that a node uses too. A true fix arrives in just those ways, and seedbed sees only a condition's result.
+**Why the rest cannot be.** A closure, a monitor or a command's contents can still change unseen through a parameter, another crate, an item that a node uses too or one that only a macro's body names. A true fix arrives in just those ways, and seedbed sees only a condition's result.

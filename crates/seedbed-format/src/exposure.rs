@@ -63,11 +63,16 @@ impl Script {
         StoredScript { source: self.source, count: self.count, digests: digests(&self.calls), marks }
     }
 
+    /// Whether the scenario's source is as it was.
+    pub fn has_source_of(&self, old: &StoredScript) -> bool {
+        self.source == old.source
+    }
+
     /// A clause that says how it differs from `old`, unless it has the same source and begins with the same calls.
     pub fn departure_from(&self, old: &StoredScript) -> Option<String> {
         let calls = &self.calls[..self.calls.len().min(old.count as usize)];
         if self.count >= old.count && digests(calls).iter().zip(&old.digests).any(|(is, was)| is == was) {
-            return (self.source != old.source).then(|| "its scenario's source has been edited".into());
+            return (!self.has_source_of(old)).then(|| "its scenario's source has been edited".into());
         }
         let mut marked = calls.iter().zip(old.marks.as_bytes().chunks(2));
         Some(match marked.find(|(call, mark)| call.mark().as_bytes() != *mark) {

@@ -19,6 +19,7 @@ use syn::ItemFn;
 use crate::modules;
 use crate::sometimes::{Conditions, Form, Scan};
 use items::{Crate, Helper, Kind, function};
+use source::Aim;
 
 /// What a scenario's code says.
 pub(crate) struct Reading {
@@ -59,23 +60,23 @@ impl Crate {
         let is_written = all.iter().any(|(_, functions)| functions.contains(&name));
         let modules = all.iter().filter(|(_, functions)| !is_written || functions.contains(&name));
         let roots = Vec::from_iter(modules.map(|(module, _)| (&body, &module[..])));
-        let Reach { names, helpers, .. } = self.reach(&roots, self.given_to_macros.clone());
+        let names = self.reach(&roots, self.given_to_macros.clone(), Aim::Checks).names;
         let element = |(name, conditions): (String, Conditions)| {
             let conditions = conditions.iter().filter_map(|text| text.parse::<TokenStream>().ok());
             quote!(#(#[cfg(#conditions)])* #name)
         };
         Reading {
             sometimes: names.into_iter().map(element).collect(),
-            source: self.source_hash(scenario, &helpers),
+            source: self.source_hash(scenario, &roots),
         }
     }
 
     /// What is within reach of some pieces of code, each in its module, which begin with these types.
-    fn reach(&self, roots: &[(&Scan, &[String])], mut types: BTreeSet<String>) -> Reach<'_> {
+    fn reach(&self, roots: &[(&Scan, &[String])], mut types: BTreeSet<String>, aim: Aim<'_>) -> Reach<'_> {
         // Each type that turns up gives a meaning to more names.
         loop {
             let before = types.len();
-            let reach = self.reach_with(roots, types);
+            let reach = self.reach_with(roots, types, aim);
             if reach.types.len() == before {
                 return reach;
             }
@@ -84,7 +85,12 @@ impl Crate {
     }
 
     /// One pass of that, which adds the types that it meets.
-    fn reach_with(&self, roots: &[(&Scan, &[String])], mut types: BTreeSet<String>) -> Reach<'_> {
+    fn reach_with(
+        &self,
+        roots: &[(&Scan, &[String])],
+        mut types: BTreeSet<String>,
+        aim: Aim<'_>,
+    ) -> Reach<'_> {
         let mut queue = Vec::from_iter(roots.iter().map(|&(scan, module)| (scan, module, Conditions::new())));
         let mut used = Vec::new();
         let (mut visited, mut names) = (BTreeMap::<_, Vec<Conditions>>::new(), BTreeSet::new());
@@ -97,11 +103,16 @@ impl Crate {
             names.extend(scan.names.iter().map(|(name, own)| (name.clone(), &outer | own)));
             for (name, form, own) in &scan.mentions {
                 let mut helpers = self.meanings(name, form, module, &types);
+                self.refine(&mut helpers, aim, (name, form), (scan, module), &types);
                 if helpers.iter().any(|it| it.kind == Kind::Type) {
                     types.insert(name.clone());
                     // Another crate can call its own traits with no mention here, as it does `drop`.
                     let implementations = self.implementations.get(name).into_iter().flatten();
-                    helpers.extend(implementations.filter(|it| !self.traits.contains(&it.0)).map(|it| &it.1));
+                    let foreign = implementations.filter(|it| !self.traits.contains(&it.0)).map(|it| &it.1);
+                    let is_meant =
+                        |it: &&Helper| aim != Aim::Nodes || !self.is_of_namesake(it, name, &helpers);
+                    let meant = Vec::from_iter(foreign.filter(is_meant));
+                    helpers.extend(meant);
                 }
                 for it in helpers {
                     used.push(it);

@@ -28,6 +28,8 @@ pub(crate) struct Scan {
     pub names: Vec<(String, Conditions)>,
     /// Every identifier but those of fields and variables.
     pub mentions: BTreeSet<(String, Form, Conditions)>,
+    /// Those that come before arguments, a `!` or a `::` somewhere, and so are no mere variables.
+    pub called: BTreeSet<String>,
 }
 
 impl Scan {
@@ -64,6 +66,11 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
                     || !hidden.iter().any(|it| name == it))
             {
                 found.mentions.insert((name.to_string(), form, texts(&conditions)));
+                if is_call(after)
+                    || next.is_some_and(|it| is(it, "!")) && !after.get(1).is_some_and(|it| is(it, "="))
+                {
+                    found.called.insert(name.to_string());
+                }
             }
             if is(token, ";") || (is(token, ",") && !is_inner_comma(before)) {
                 conditions.truncate(outer.len());
@@ -101,18 +108,21 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
 
 /// The form of an identifier between these tokens, unless it is a field's.
 fn form(before: &[TokenTree], after: &[TokenTree]) -> Option<Form> {
-    let is_called = starts_with_colons(after)
-        || matches!(after, [TokenTree::Group(it), ..] if it.delimiter() == Delimiter::Parenthesis);
     match before {
         [.., TokenTree::Ident(parent), one, other] if is(one, ":") && is(other, ":") => {
             Some(Form::Path(Some(parent.to_string())))
         }
         [.., one, other] if is(one, ":") && is(other, ":") => Some(Form::Path(None)),
-        _ if !is_called && after.first().is_some_and(|next| is(next, ":")) => None,
+        _ if !is_call(after) && after.first().is_some_and(|next| is(next, ":")) => None,
         [.., one, other] if is(one, ".") && is(other, ".") => Some(Form::Bare),
-        [.., dot] if is(dot, ".") => is_called.then_some(Form::Method),
+        [.., dot] if is(dot, ".") => is_call(after).then_some(Form::Method),
         _ => Some(Form::Bare),
     }
+}
+
+fn is_call(after: &[TokenTree]) -> bool {
+    starts_with_colons(after)
+        || matches!(after, [TokenTree::Group(it), ..] if it.delimiter() == Delimiter::Parenthesis)
 }
 
 fn starts_with_colons(tokens: &[TokenTree]) -> bool {

@@ -41,7 +41,7 @@ pub(crate) fn treatments(known: &BTreeSet<GroupId>, seed: u64, whole: &Ending) -
         let is_chosen = rng.u64(..cost * RUNNING_PER_SHRINKING) < whole.events + ATTEMPT_COST;
         if !is_listed(known, &summary) {
             Treatment::Shrink
-        } else if is_chosen || !is_listed_however_it_shrinks(known, whole, failure, summary) {
+        } else if is_chosen || !has_listed_id(known, whole, failure, summary) {
             Treatment::Separate
         } else {
             Treatment::Count(artifact.into())
@@ -54,20 +54,16 @@ pub(crate) fn is_listed(known: &BTreeSet<GroupId>, failure: &FailureSummary) -> 
     failure.covering_groups().iter().any(|id| known.contains(id))
 }
 
-/// Whether the failure is known even if it stands alone, and whichever of the run's faults it turns out to need.
-fn is_listed_however_it_shrinks(
+/// Whether the failure is known even if it stands alone, and the run has no fault that it could need for another id.
+fn has_listed_id(
     known: &BTreeSet<GroupId>,
     whole: &Ending,
     failure: &Failure,
     summary: FailureSummary,
 ) -> bool {
     let schedule = whole.schedule.iter().filter(|_| failure.is_of_own_check());
-    let needs = schedule.flat_map(|schedule| schedule.decisions.stream()).map(|decision| decision.need());
-    BTreeSet::from_iter(needs.chain([None])).into_iter().all(|need| {
-        let mut alone = FailureSummary { is_follower: false, ..summary.clone() };
-        alone.circumstances.extend(need.map(String::from));
-        is_listed(known, &alone)
-    })
+    schedule.flat_map(|schedule| schedule.decisions.stream()).all(|decision| decision.need().is_none())
+        && is_listed(known, &FailureSummary { is_follower: false, ..summary })
 }
 
 /// The artifact of a failure that the seed leads to.

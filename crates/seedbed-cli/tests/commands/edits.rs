@@ -5,11 +5,11 @@ use std::fs;
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
-use seedbed::{Happening, Link, LinkQuality, Monitor, Review, Seen, Tokio, TokioNode};
+use seedbed::{Happening, Link, LinkQuality, Monitor, Packets, Review, Seen, Tokio, TokioNode};
 use seedbed_format::{Rate, Strategy, Trace};
 use serde::{Deserialize, Serialize};
 
-use crate::fixture::Project;
+use crate::fixture::{Project, Said};
 use crate::trials::{RED, adapt, failure, keep, set_in};
 
 kinds! { Ask, Answer }
@@ -687,4 +687,59 @@ fn a_fix_may_end_a_wait_sooner_and_fail_a_check_of_the_same_instant_for_want_of_
         let file = failure(&project, &format!("checks_in_a_row --set 'waits={waits}'"));
         adapt(&project, &file, "code=fixed").exits(0);
     }
+}
+
+/// With `edit=crowd` it needs its background nodes from the start. The other edits look away from the bug.
+#[seedbed::scenario(faults = [duplicate], params(code = "", edit = ""))]
+fn counted_once(sim: &mut Sim<Clerk>) -> Outcome {
+    let (code, edit): (String, String) = (sim.param("code")?, sim.param("edit")?);
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code.clone()));
+    let crowd = sim.start_many(5, code);
+    if edit == "crowd" {
+        sim.check_eq("all are here", crowd.len(), 5)?;
+    }
+    sim.spare(Packets::any().to(if edit == "spare" { bob } else { ada }), Faults::DUPLICATE);
+    for _ in 0..1 + u8::from(edit == "twice" && sim.seed() == 0) {
+        sim.command(ada, Command::Ask(sim.view().address(bob)));
+    }
+    sim.command(bob, Command::Lease);
+    let watched = if edit == "scope" { ada } else { bob };
+    sim.never("nothing is wrong", event!(Event::Wrong).on(watched)).during(secs(4))
+}
+
+#[test]
+fn a_pattern_or_a_window_at_another_node_confirms_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "counted_once --set code=retries");
+    adapt(&project, &file, "edit=spare").exits(106).says("now does `spare(");
+    adapt(&project, &file, "edit=scope").exits(106).says("now does `never(");
+    adapt(&project, &file, "code=retries,fixed").exits(0);
+}
+
+#[test]
+fn a_confirmed_regression_outlives_an_earlier_check_that_needs_the_nodes_it_leaves_out() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "counted_once --set code=retries"));
+    set_in(&kept, "edit", "crowd");
+    set_in(&kept, "code", "retries,fixed");
+    let test = || project.test_at("", "edits::kept_regressions_of_counted_once");
+    test().exits(RED).says("all are here");
+    let kept =
+        project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0).last("kept");
+    test().exits(0);
+    set_in(kept["path"].as_str().unwrap(), "code", "retries");
+    test().exits(RED).says("is back");
+}
+
+#[test]
+fn a_list_moves_no_failure_to_the_group_that_needs_no_fault() {
+    let project = Project::new();
+    let run = "counted_once --set code=retries --set edit=twice --seeds 0..12 --jobs 1";
+    let groups = |said: &Said| Vec::from_iter(said.all("verdict").iter().map(|it| it["group"].clone()));
+    let red = project.run(run).exits(100);
+    let entries =
+        red.all("group").into_iter().map(|it| format!("[[known]]\ngroup = {}\nreason = 'later'\n", it["id"]));
+    assert_eq!(entries.len(), 2);
+    fs::write(project.path("known.toml"), String::from_iter(entries)).unwrap();
+    assert_eq!(groups(&project.run(&format!("{run} --known known.toml")).exits(0)), groups(&red));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use proc_macro2::TokenStream;
+use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use syn::{
     Attribute, FnArg, Ident, ImplItem, ImplItemConst, Item, ItemConst, ItemEnum, ItemStatic, ItemStruct, Pat,
@@ -11,7 +11,7 @@ use syn::{
 };
 
 use crate::modules::{Source, conditions};
-use crate::sometimes::Scan;
+use crate::sometimes::{Scan, is};
 
 /// A function, macro, constant, type or import.
 pub(super) struct Helper {
@@ -32,6 +32,7 @@ pub(super) enum Kind {
     /// Its names mean what they do where it is used.
     Macro,
     Type,
+    Variant,
     /// An item of an `impl` or a trait. `owner` is the last name in the type of its `impl`.
     Associated {
         owner: Option<String>,
@@ -51,6 +52,10 @@ pub(super) struct Crate {
     pub traits: BTreeSet<String>,
     /// The names in macros that write items, which may give a scenario a value of any type among them.
     pub given_to_macros: BTreeSet<String>,
+    /// The calls of those macros, by the names that they seem to define.
+    pub written: BTreeMap<String, Vec<Helper>>,
+    /// Each module with the last name of each that it imports by `*`.
+    pub globs: BTreeSet<(Vec<String>, String)>,
     /// The modules of each file.
     pub modules: BTreeMap<PathBuf, Vec<Module>>,
 }
@@ -74,21 +79,26 @@ impl Crate {
                 },
                 _ => None,
             };
-            let helper = |kind, attributes: &[&[Attribute]], visibility, (code, parameters): Code| {
-                let own = TokenStream::from_iter(attributes.iter().map(|each| conditions(each)));
-                Helper {
-                    module: module.into(),
-                    is_private: matches!(visibility, Some(&Visibility::Inherited)),
-                    has_cfg: !own.is_empty(),
-                    kind,
-                    owner: owner.clone(),
-                    hash: (!matches!(item, Item::Use(_) | Item::Enum(_)))
-                        .then(|| super::source::hash(code.clone())),
-                    scan: Scan::of(quote!(#outer #own { #code }), &parameters),
-                }
-            };
+            let helper =
+                |name: &Ident, kind, attributes: &[&[Attribute]], visibility, (code, parameters): Code| {
+                    let own = TokenStream::from_iter(attributes.iter().map(|each| conditions(each)));
+                    let text = match (item, &kind) {
+                        (Item::Use(_), _) | (_, Kind::Variant) => None,
+                        (_, Kind::Type) => Some(item.to_token_stream()),
+                        _ => Some(quote!(#own #owner #name #code)),
+                    };
+                    Helper {
+                        module: module.into(),
+                        is_private: matches!(visibility, Some(&Visibility::Inherited)),
+                        has_cfg: !own.is_empty(),
+                        kind,
+                        owner: owner.clone(),
+                        hash: text.map(super::source::hash),
+                        scan: Scan::of(quote!(#outer #own { #code }), &parameters),
+                    }
+                };
             let mut add = |name: &Ident, kind, attributes: &[&[Attribute]], visibility, code| {
-                let helper = helper(kind, attributes, visibility, code);
+                let helper = helper(name, kind, attributes, visibility, code);
                 self.helpers.entry(name.to_string()).or_default().push(helper);
             };
             match item {
@@ -116,16 +126,23 @@ impl Crate {
                 Item::Enum(ItemEnum { ident, attrs, generics, variants, .. }) => {
                     let fields = variants.iter().map(|it| &it.fields);
                     add(ident, Kind::Type, &[attrs], None, plain(quote!(#generics #(#fields)*)));
-                    variants.iter().for_each(|it| add(&it.ident, Kind::Free, &[attrs], None, plain(ident)));
+                    variants
+                        .iter()
+                        .for_each(|it| add(&it.ident, Kind::Variant, &[attrs], None, plain(ident)));
                 }
                 Item::Macro(it) => match &it.ident {
                     Some(name) => add(name, Kind::Macro, &[&it.attrs], None, plain(&it.mac.tokens)),
                     None => {
                         let mentions = Scan::of(it.mac.tokens.clone(), &[]).mentions;
                         self.given_to_macros.extend(mentions.into_iter().map(|(name, ..)| name));
+                        for name in written_by(it.mac.tokens.clone(), true) {
+                            let call = helper(&name, Kind::Free, &[&it.attrs], None, plain(&it.mac));
+                            self.written.entry(name.to_string()).or_default().push(call);
+                        }
                     }
                 },
                 Item::Use(it) => {
+                    self.globs.extend(globs(&it.tree, None).iter().map(|it| (module.into(), it.to_string())));
                     for (name, path) in imports(&it.tree, None) {
                         add(name, Kind::Free, &[&it.attrs], Some(&it.vis), plain(path));
                     }
@@ -148,7 +165,7 @@ impl Crate {
                             [&block.attrs[..], attributes],
                             Kind::Associated { owner: owner.clone(), is_method },
                         );
-                        whole.push(helper(Kind::Free, &attributes, None, code.clone()));
+                        whole.push(helper(name, Kind::Free, &attributes, None, code.clone()));
                         add(name, kind, &attributes, implemented.is_none().then_some(visibility), code);
                     }
                     if let Some((owner, last)) = owner.zip(implemented.and_then(|it| it.segments.last())) {
@@ -218,4 +235,28 @@ fn imports<'a>(tree: &'a UseTree, parent: Option<&'a Ident>) -> Vec<(&'a Ident, 
         }
         UseTree::Glob(_) => Vec::new(),
     }
+}
+
+/// The name before each `*` of a `use`.
+fn globs<'a>(tree: &'a UseTree, parent: Option<&'a Ident>) -> Vec<&'a Ident> {
+    match tree {
+        UseTree::Path(path) => globs(&path.tree, Some(&path.ident)),
+        UseTree::Group(group) => group.items.iter().flat_map(|it| globs(it, parent)).collect(),
+        UseTree::Glob(_) => Vec::from_iter(parent),
+        _ => Vec::new(),
+    }
+}
+
+/// The names in a macro's arguments that follow an item's keyword, and perhaps the first.
+fn written_by(arguments: TokenStream, mut is_name: bool) -> Vec<Ident> {
+    let mut names = Vec::new();
+    for token in arguments {
+        let is_keyword = ["fn", "const", "static", "ref", "struct", "enum"].iter().any(|it| is(&token, it));
+        match token {
+            TokenTree::Ident(name) if is_name && !is_keyword && name != "pub" => names.push(name),
+            _ => {}
+        }
+        is_name = is_keyword;
+    }
+    names
 }

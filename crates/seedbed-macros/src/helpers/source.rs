@@ -1,10 +1,10 @@
 //! A hash of a scenario's own source: its function, and the items of its crate that it may use and no node does.
 //!
-//! An item that both may use counts as the nodes', since a fix may change it. What that does to the scenario shows in its calls.
+//! An item that both use counts as the nodes', since a fix may change it. What that does to the scenario shows in its calls.
+//! A doubt must make a fix stale, so an item is the nodes' only if a name in their code plainly means it.
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
-use std::ptr;
 
 use fnv::FnvHasher;
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
@@ -12,29 +12,108 @@ use quote::ToTokens;
 use syn::ItemFn;
 
 use super::items::{Crate, Helper, Kind};
-use crate::sometimes::Scan;
+use crate::sometimes::{Form, Scan, is};
 
 /// The traits that make a type a node.
 const OF_NODES: [&str; 4] = ["Node", "TokioNode", "BlockingNode", "Launch"];
 
+/// What names are followed for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Aim<'a> {
+    /// Every `sometimes` that may be reached.
+    Checks,
+    /// What a scenario may use, without entering these types of nodes, or anything of their configurations.
+    Scenario { nodes: &'a BTreeSet<String>, configs: &'a BTreeSet<String> },
+    /// What the nodes plainly use.
+    Nodes,
+}
+
 impl Crate {
-    /// `used` are the items within the scenario's reach.
-    pub(super) fn source_hash(&self, scenario: &ItemFn, used: &[&Helper]) -> u64 {
+    /// `roots` are the scenario's code in each module that it may be in.
+    pub(super) fn source_hash(&self, scenario: &ItemFn, roots: &[(&Scan, &[String])]) -> u64 {
         let is_node = |all: &[(String, Helper)]| all.iter().any(|it| OF_NODES.contains(&it.0.as_str()));
-        let nodes = Vec::from_iter(self.implementations.iter().filter(|(_, all)| is_node(all)));
-        let methods = nodes.iter().flat_map(|(_, all)| all.iter().map(|it| &it.1));
-        let roots: Vec<(&Scan, &[String])> = methods.map(|it| (&it.scan, &it.module[..])).collect();
-        let of_nodes = self.reach(&roots, nodes.iter().map(|(name, _)| (*name).clone()).collect());
-        let shared = BTreeSet::from_iter(of_nodes.helpers.iter().map(|it| ptr::from_ref(&it.scan)));
-        let is_own = |it: &&&Helper| {
-            let is_of_node_type = it.owner.as_ref().is_some_and(|owner| of_nodes.types.contains(owner));
-            it.kind != Kind::Type && !is_of_node_type && !shared.contains(&ptr::from_ref(&it.scan))
-        };
+        let implementations = self.implementations.iter().filter(|(_, all)| is_node(all));
+        let nodes = &BTreeSet::from_iter(implementations.clone().map(|it| it.0.clone()));
+        let methods = implementations.flat_map(|it| it.1).filter(|it| !self.traits.contains(&it.0));
+        let parts =
+            Vec::from_iter(methods.map(|it| &it.1).chain(nodes.iter().flat_map(|it| self.types_named(it))));
+        let of_nodes = Vec::from_iter(parts.iter().map(|it| (&it.scan, &it.module[..])));
+        let of_nodes = self.reach(&of_nodes, nodes.clone(), Aim::Nodes);
+
+        let configs = self.helpers.get("Config").into_iter().flatten().filter(|it| is_of(it, nodes));
+        let configs = configs.flat_map(|it| &it.scan.mentions).map(|it| it.0.clone());
+        let configs = &configs.filter(|it| of_nodes.types.contains(it)).collect();
+        let types = &of_nodes.types | &self.given_to_macros;
+        let mut own = self.reach(roots, types, Aim::Scenario { nodes, configs }).helpers;
+        let shared = BTreeSet::from_iter(of_nodes.helpers.iter().chain(&parts).map(|it| it.hash));
+        own.retain(|it| !shared.contains(&it.hash));
+
+        // A `*` chooses between namesakes without a word in the code that uses them.
+        let users =
+            BTreeSet::from_iter(roots.iter().map(|it| it.1).chain(own.iter().map(|it| &it.module[..])));
+        let globbed =
+            BTreeSet::from_iter(self.globs.iter().filter(|it| users.contains(&it.0[..])).map(|it| &it.1));
+        let is_globbed = |it: &Helper| it.module.last().is_some_and(|it| globbed.contains(it));
+        let hashes =
+            BTreeSet::from_iter(own.iter().filter_map(|it| Some(it.hash? ^ u64::from(is_globbed(it)))));
         let mut hasher = FnvHasher::with_key(hash(scenario.block.to_token_stream()));
-        let hashes = BTreeSet::from_iter(used.iter().filter(is_own).filter_map(|it| it.hash));
         hashes.into_iter().for_each(|it| hasher.write_u64(it));
         hasher.finish()
     }
+
+    /// Fits what a name in `scan` can mean to the aim.
+    pub(super) fn refine<'a>(
+        &'a self,
+        meanings: &mut Vec<&'a Helper>,
+        aim: Aim<'_>,
+        (name, form): (&str, &Form),
+        (scan, module): (&Scan, &[String]),
+        types: &BTreeSet<String>,
+    ) {
+        if aim != Aim::Checks && *form != Form::Method && meanings.iter().all(|it| it.hash.is_none()) {
+            meanings.extend(self.written.get(name).into_iter().flatten());
+        }
+        match aim {
+            Aim::Checks => {}
+            Aim::Scenario { nodes, configs } => {
+                let is_closed = nodes.contains(name) || configs.contains(name);
+                meanings.retain(|it| !(is_of(it, configs) || is_closed && it.kind == Kind::Type));
+            }
+            Aim::Nodes => {
+                let may_be_variable = name.starts_with(char::is_lowercase) && !scan.called.contains(name);
+                let is_local = meanings.iter().any(|it| it.kind != Kind::Variant && it.module == module);
+                meanings.retain(|it| match (&it.kind, form) {
+                    (Kind::Variant, _) => false,
+                    (Kind::Associated { .. }, Form::Path(Some(parent))) if parent != "Self" => {
+                        it.owner.as_ref() == Some(parent)
+                    }
+                    (Kind::Associated { .. }, _) => is_of(it, types),
+                    (_, Form::Path(Some(parent))) => {
+                        ["crate", "super", "self"].contains(&parent.as_str())
+                            || it.module.last() == Some(parent)
+                    }
+                    (kind, Form::Bare) => {
+                        !may_be_variable && (!is_local || it.module == module || *kind == Kind::Macro)
+                    }
+                    _ => true,
+                });
+            }
+        }
+    }
+
+    /// Whether an item of an `impl` for `name` stands beside a type of that name which is none of the `meanings`.
+    pub(super) fn is_of_namesake(&self, item: &Helper, name: &str, meanings: &[&Helper]) -> bool {
+        let is_beside = |it: &Helper| it.module == item.module;
+        self.types_named(name).any(is_beside) && !meanings.iter().copied().any(is_beside)
+    }
+
+    fn types_named<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a Helper> + use<'a> {
+        self.helpers.get(name).into_iter().flatten().filter(|it| it.kind == Kind::Type)
+    }
+}
+
+fn is_of(item: &Helper, types: &BTreeSet<String>) -> bool {
+    item.owner.as_ref().is_some_and(|it| types.contains(it))
 }
 
 /// A hash of some code, without the commas, semicolons and braces that a formatter adds and removes.
@@ -46,8 +125,11 @@ pub(super) fn hash(code: TokenStream) -> u64 {
 
 fn add(code: TokenStream, hasher: &mut FnvHasher) {
     let mut previous = String::new();
-    for token in code {
+    let mut tokens = code.into_iter().peekable();
+    let is_doc = |it: &TokenTree| matches!(it, TokenTree::Group(it) if it.stream().into_iter().next().is_some_and(|it| is(&it, "doc")));
+    while let Some(token) = tokens.next() {
         match token {
+            _ if is(&token, "#") && tokens.next_if(is_doc).is_some() => {}
             TokenTree::Group(group) => {
                 let is_body = group.delimiter() == Delimiter::Brace && ["|", ">"].contains(&&*previous);
                 let edge: &[u8] = if is_body || group.delimiter() == Delimiter::None { b"" } else { b"()" };
@@ -87,8 +169,12 @@ mod tests {
         }";
 
     fn is_edit(from: &str, to: &str) -> bool {
-        assert!(CODE.contains(from), "{from}");
-        let [old, new] = [CODE, &CODE.replace(from, to)].map(|text| {
+        is_edit_of(CODE, from, to)
+    }
+
+    fn is_edit_of(code: &str, from: &str, to: &str) -> bool {
+        assert!(code.contains(from), "{from}");
+        let [old, new] = [code, &code.replace(from, to)].map(|text| {
             let code = syn::parse_file(text).unwrap();
             let Some(syn::Item::Fn(scenario)) = code.items.last().cloned() else { unreachable!() };
             let source =
@@ -102,6 +188,61 @@ mod tests {
     fn an_edit_of_the_scenario_its_helpers_or_its_monitors_counts() {
         for (from, to) in [("== 9", "!= 9"), ("= 1", "= 0"), ("LENGTH + RETRY", "RETRY"), ("judge(6)", "")] {
             assert!(is_edit(from, to), "{from}");
+        }
+    }
+
+    /// Whether changing `OLD` among the items counts, beside a node and a scenario with these bodies.
+    fn counts(items: &str, node: &str, scenario: &str) -> bool {
+        let code = format!(
+            "{items} enum Event {{ Done }} struct Peer(Table);
+            impl Node for Peer {{ type Event = Event; fn boot() {{ {node} }} }}
+            fn scenario(sim: &mut Sim<Peer>) {{ {scenario} }}"
+        );
+        is_edit_of(&code, "OLD", "NEW")
+    }
+
+    #[test]
+    fn an_item_that_a_node_only_seems_to_use_or_that_has_no_body_of_its_own_counts() {
+        for (items, node, scenario) in [
+            ("impl Event { fn is_bad(&self) { OLD } }", "", "it.is_bad()"),
+            ("impl Peer { fn judge(sim: S) { OLD } }", "", "Peer::judge(sim)"),
+            ("fn total() { OLD }", "for total in all { f(total) }", "total()"),
+            ("impl Ext for Sim { fn send(&self) { OLD } } trait Ext {}", "cx.send()", "sim.send()"),
+            (
+                "enum Phase { Done } impl Monitor for Phase { fn observe() { OLD } }",
+                "Event::Done",
+                "Phase::Done",
+            ),
+            ("struct It; mod m { struct It; impl Monitor for It { fn observe() { OLD } } }", "It", "m::It"),
+            ("const A: u8 = OLD; const B: u8 = NEW;", "", "A + B"),
+            ("bound!(few, OLD);", "", "few()"),
+            ("thread_local!(pub static MOST: u8 = OLD);", "", "MOST.get()"),
+            ("#[derive(OLD)] enum Mode { Strict }", "", "Mode::default()"),
+        ] {
+            assert!(counts(items, node, scenario), "{items}");
+        }
+        assert!(is_edit_of(
+            "const A: u8 = 1; const B: u8 = 2; fn f() { A..B }",
+            "1; const B: u8 = 2",
+            "2; const B: u8 = 1"
+        ));
+        assert!(is_edit_of(
+            "mod a { pub fn g() { 1 } } mod b { pub fn g() {} } use a::*; fn f() { g() }",
+            "a::*",
+            "b::*"
+        ));
+    }
+
+    #[test]
+    fn an_item_that_a_node_uses_in_any_way_does_not_count() {
+        for (items, node, scenario) in [
+            ("struct Table; impl Table { fn insert(&self) { OLD } }", "self.0.insert()", "seen.insert()"),
+            ("fn decode() { OLD }", "all.map(decode)", ""),
+            ("fn decode() { OLD }", "decode()", "decode()"),
+            ("mod wire { pub fn decode() { OLD } } use wire::decode;", "decode()", "decode()"),
+            ("kinds! { Ask, OLD }", "cx.send(Ask)", "packet!(Ask)"),
+        ] {
+            assert!(!counts(items, node, scenario), "{items}");
         }
     }
 

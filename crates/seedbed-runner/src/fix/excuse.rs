@@ -45,9 +45,13 @@ impl Runner {
             return Ok(Excuse::None);
         }
         // The shrinker saw every check hold up to the schedule's own failure. The next one need not come at a later time.
-        if ending.time <= own.log.time {
-            let (tracker, _) = self.track(&Wanted::new(&adapted.run, artifact), adapted.clone())?;
-            if tracker.holds <= artifact.exposure.as_ref().map_or(0, |it| it.holds) {
+        // It saw nothing of a scenario that has been edited since.
+        if ending.time <= own.log.time && artifact.acceptance.is_none() {
+            let (tracker, logged) = self.track(&Wanted::new(&adapted.run, artifact), adapted.clone())?;
+            let exposure = artifact.exposure.as_ref();
+            let scripts = logged.script.zip(exposure.and_then(|it| it.script.as_ref()));
+            let is_unedited = scripts.is_none_or(|(is, was)| is.has_source_of(was));
+            if is_unedited && tracker.holds <= exposure.map_or(0, |it| it.holds) {
                 return Ok(Excuse::None);
             }
         }

@@ -41,6 +41,10 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
         format!("{} and {}", self.first.0.describe(), self.second.0.describe())
     }
 
+    fn in_full(&self) -> String {
+        format!("{} and {}", self.first.0.in_full(), self.second.0.in_full())
+    }
+
     fn outline(&self) -> String {
         format!("{} and {}", self.first.0.outline(), self.second.0.outline())
     }
@@ -135,6 +139,10 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
 
     fn describe(&self) -> String {
         format!("{} at each node", self.condition.describe())
+    }
+
+    fn in_full(&self) -> String {
+        format!("{} at each of {:?}", self.condition.in_full(), self.missing)
     }
 
     fn outline(&self) -> String {

@@ -54,6 +54,10 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
         format!("{} or {}", self.first.describe(), self.second.describe())
     }
 
+    fn in_full(&self) -> String {
+        format!("{} or {}", self.first.in_full(), self.second.in_full())
+    }
+
     fn outline(&self) -> String {
         format!("{} or {}", self.first.outline(), self.second.outline())
     }

@@ -32,6 +32,10 @@ impl<E> Condition<E> for Holds {
         }
     }
 
+    fn in_full(&self) -> String {
+        format!("{:?} to catch {} from {:?}", self.gate, self.count, self.senders)
+    }
+
     fn outline(&self) -> String {
         if self.senders.is_empty() {
             "the gate to catch enough"

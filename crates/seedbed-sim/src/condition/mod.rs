@@ -28,6 +28,7 @@ pub use times::{Momentary, Times};
 use crate::monitor::Purpose;
 use crate::{Interest, Review, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Something that can hold at a moment of a run whose nodes emit `E`.
@@ -60,6 +61,13 @@ pub trait Condition<E>: 'static {
 
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;
+
+    /// The same with the nodes that it looks at, for the record of a scenario's calls.
+    #[doc(hidden)]
+    fn in_full(&self) -> String {
+        let nodes = BTreeSet::from_iter(self.interests().into_iter().filter_map(Interest::node));
+        if nodes.is_empty() { self.describe() } else { format!("{} on {nodes:?}", self.describe()) }
+    }
 
     /// The same without any count, length of time or name that a pattern binds. It names a missed wait, and so gives it its id.
     fn outline(&self) -> String {

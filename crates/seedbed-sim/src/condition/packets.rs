@@ -141,6 +141,17 @@ impl Packets {
         [has_kind, self.has_ends_of(datagram, receiver), has_kind && self.has_fields_of(datagram)]
     }
 
+    /// Its description with its ends and its quota, for the record of a scenario's calls.
+    pub(crate) fn in_full(&self) -> String {
+        let details = [
+            self.senders.listed().map(|nodes| format!(" from {nodes:?}")),
+            self.receivers.listed().map(|nodes| format!(" to {nodes:?}")),
+            (!self.pairs.is_empty()).then(|| format!(" between {:?}", self.pairs)),
+            (self.quota < u64::MAX).then(|| format!(", the first {}", self.quota)),
+        ];
+        format!("{self}{}", String::from_iter(details.into_iter().flatten()))
+    }
+
     fn kind_name(&self) -> &str {
         self.kind.as_ref().map_or("datagram", Kind::name)
     }
@@ -254,6 +265,10 @@ impl<E> Condition<E> for Traffic {
 
     fn describe(&self) -> String {
         format!("{} {}", self.packets, self.verb())
+    }
+
+    fn in_full(&self) -> String {
+        format!("{} {}", self.packets.in_full(), self.verb())
     }
 
     fn outline(&self) -> String {

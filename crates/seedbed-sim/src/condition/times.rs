@@ -67,6 +67,11 @@ impl<E, C: Condition<E>> Condition<E> for Times<C> {
         format!("{} {} times", self.condition.describe(), self.wanted)
     }
 
+    fn in_full(&self) -> String {
+        let place = if self.is_per_node { " on one node" } else { "" };
+        format!("{} {} times{place}", self.condition.in_full(), self.wanted)
+    }
+
     fn outline(&self) -> String {
         format!("{} enough times", self.condition.outline())
     }

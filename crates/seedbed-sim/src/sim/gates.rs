@@ -32,28 +32,28 @@ impl<L: Launch> Sim<L> {
     /// Holds matching datagrams until they are released or discarded.
     #[track_caller]
     pub fn hold(&mut self, packets: Packets) -> Gate {
-        note!(self, "hold({packets})");
+        note!(self, "hold({})", packets.in_full());
         self.add_gate(packets, Treatment::Hold)
     }
 
     /// Loses matching datagrams.
     #[track_caller]
     pub fn drop(&mut self, packets: Packets) -> Gate {
-        note!(self, "drop({packets})");
+        note!(self, "drop({})", packets.in_full());
         self.add_gate(packets, Treatment::Drop)
     }
 
     /// Delivers matching datagrams twice.
     #[track_caller]
     pub fn duplicate(&mut self, packets: Packets) -> Gate {
-        note!(self, "duplicate({packets})");
+        note!(self, "duplicate({})", packets.in_full());
         self.add_gate(packets, Treatment::Duplicate)
     }
 
     /// Gives matching datagrams this latency, or the link's least if that is longer. Others may overtake them.
     #[track_caller]
     pub fn delay(&mut self, packets: Packets, latency: Duration) -> Gate {
-        note!(self, "delay({packets}, {latency:?})");
+        note!(self, "delay({}, {latency:?})", packets.in_full());
         self.add_gate(packets, Treatment::Delay(latency))
     }
 
@@ -71,7 +71,7 @@ impl<L: Launch> Sim<L> {
     /// give any chosen order. If none matches, the run fails, since the race was not the one that was meant.
     #[track_caller]
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
-        note!(self, "release_only({packets})");
+        note!(self, "release_only({})", packets.in_full());
         self.finish_pending_work();
         let chosen = self.world.network.take_held(gate, &packets, &self.world.timeline.log);
         if chosen.is_empty() {

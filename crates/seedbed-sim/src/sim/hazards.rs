@@ -10,7 +10,7 @@ impl<L: Launch> Sim<L> {
     /// Damages matching datagrams. Among gates, this one takes a datagram as [`drop`](Self::drop) does.
     #[track_caller]
     pub fn damage(&mut self, packets: Packets, damage: Damage) -> Gate {
-        note!(self, "damage({packets}, {damage:?})");
+        note!(self, "damage({}, {damage:?})", packets.in_full());
         self.add_gate(packets, Treatment::Damage(damage))
     }
 
@@ -21,7 +21,7 @@ impl<L: Launch> Sim<L> {
     /// If the forgery names a node that has not been declared.
     #[track_caller]
     pub fn forge(&mut self, packets: Packets, forgery: Forgery) -> Gate {
-        note!(self, "forge({packets}, {forgery:?})");
+        note!(self, "forge({}, {forgery:?})", packets.in_full());
         assert!(self.world.routes.can_forge(forgery), "{forgery:?} names a node that has not been declared");
         self.add_gate(packets, Treatment::Forge(forgery))
     }

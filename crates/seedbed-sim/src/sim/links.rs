@@ -54,7 +54,7 @@ impl<L: Launch> Sim<L> {
     /// If the pattern has [`first`](Packets::first), or the faults include `FAILED_SEND`, which fails every send of its node.
     #[track_caller]
     pub fn spare(&mut self, packets: Packets, faults: Faults) {
-        note!(self, "spare({packets}, {faults:?})");
+        note!(self, "spare({}, {faults:?})", packets.in_full());
         assert!(
             packets.quota == u64::MAX,
             "`spare` spares every datagram that matches, and cannot take `.first(…)`"

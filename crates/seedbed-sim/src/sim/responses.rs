@@ -49,7 +49,7 @@ where
     /// the responses that are owed when the scenario returns. With [`Duration::MAX`] each must come before the run ends.
     pub fn within(self, limit: Duration) {
         let Self { sim, name, location, trigger, response } = self;
-        note!(sim, "after_each({name}, {}).within({limit:?})", trigger.describe());
+        note!(sim, "after_each({name}, {}).within({limit:?})", trigger.in_full());
         sim.incomplete.pop();
         if !sim.refuse_if_empty(&name, &trigger, &location) {
             sim.monitor(Responses {

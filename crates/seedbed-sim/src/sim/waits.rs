@@ -125,7 +125,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// Fails the run, showing the nearest miss, if it has not held by the end of `limit`.
     pub fn within(self, limit: Duration) -> Outcome<C::Output> {
         let Self { sim, name, is_named, condition, location } = self;
-        note!(sim, "wait({}).within({limit:?})", condition.describe());
+        note!(sim, "wait({}).within({limit:?})", condition.in_full());
         let outline = (!is_named).then(|| condition.outline());
         outline.iter().for_each(|outline| sim.wait_names.add(outline, &name, &location));
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
@@ -162,7 +162,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// If another check fails meanwhile.
     pub fn at_most(self, limit: Duration) -> Outcome<Option<C::Output>> {
         let Self { sim, name, condition, location, .. } = self;
-        note!(sim, "wait({}).at_most({limit:?})", condition.describe());
+        note!(sim, "wait({}).at_most({limit:?})", condition.in_full());
         let watch = sim.begin_wait(&name, condition, &location);
         let output = sim.await_watch(&name, &watch, sim.now() + limit)?;
         if output.is_none() {

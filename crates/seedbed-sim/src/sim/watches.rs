@@ -116,6 +116,11 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         self.0.borrow().condition.inner.describe()
     }
 
+    fn in_full(&self) -> String {
+        // The rest was noted when it was made. By now its nodes may depend on what it has seen.
+        self.describe()
+    }
+
     fn outline(&self) -> String {
         self.0.borrow().condition.inner.outline()
     }
@@ -152,6 +157,7 @@ impl<L: Launch> Sim<L> {
     /// If the condition never holds, and no wait or window ever takes the watch, the run fails, unless it is [`optional`](Watch::optional).
     #[track_caller]
     pub fn watch<C: Condition<L::Event>>(&mut self, condition: C) -> Watch<L::Event, C::Output> {
+        note!(self, "watch({})", condition.in_full());
         let watch = self.add_watch(condition, false);
         watch.0.borrow_mut().unused_since = Some(std::panic::Location::caller().into());
         watch

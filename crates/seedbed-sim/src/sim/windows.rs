@@ -34,7 +34,7 @@ impl<L: Launch> Sim<L> {
     /// Checks that something is not so on entry to a window, and does not happen at any instant of it.
     #[track_caller]
     pub fn never(&mut self, name: &str, violation: impl Condition<L::Event>) -> Window<'_, L> {
-        note!(self, "never({name}, {})", violation.describe());
+        note!(self, "never({name}, {})", violation.in_full());
         let location = self.begin_check();
         Window { sim: self, name: name.into(), location, violation: test(violation), witnesses: Vec::new() }
     }
@@ -85,7 +85,7 @@ impl<L: Launch> Sim<L> {
 impl<L: Launch> Window<'_, L> {
     /// Fails the check unless `witness` occurs inside the window, so that silence is not a pass.
     pub fn witnessed_by(mut self, witness: impl Condition<L::Event>) -> Self {
-        note!(self.sim, "witnessed_by({})", witness.describe());
+        note!(self.sim, "witnessed_by({})", witness.in_full());
         if !self.sim.refuse_if_empty(&self.name, &witness, &self.location) {
             self.witnesses.push(test(witness));
         }
@@ -122,7 +122,7 @@ impl<L: Launch> Window<'_, L> {
 
     /// Checks for `length` from the first time that `opener` holds, while the scenario carries on.
     pub fn after(self, opener: impl Condition<L::Event>, length: Duration) {
-        note!(self.sim, "after({}, {length:?})", opener.describe());
+        note!(self.sim, "after({}, {length:?})", opener.in_full());
         self.install(Phase::Awaiting(test(opener)), length);
     }
 

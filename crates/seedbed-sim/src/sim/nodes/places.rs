@@ -50,8 +50,8 @@ impl<L: Launch> Sim<L> {
     /// the place's again. Its subnet is the place's if the address lies in that, and otherwise a /24. The run is
     /// rejected if another node has the IP address, or no machine could.
     pub fn set_address(&mut self, node: NodeId, address: impl Into<SocketAddr>) {
-        note!(self, "set_address({node:?})");
         let address = address.into();
+        note!(self, "set_address({node:?}, {address})");
         if self.world.nodes.get(node.index()).is_some_and(|node| node.up) {
             self.crash(node);
         }

@@ -91,6 +91,37 @@ impl Node for Filler {
     fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
 }
 
+/// Guards pages in each part of its heap, as crates for secrets do.
+struct Guard;
+
+impl Node for Guard {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        for size in [4096; 20].into_iter().chain([200_000]) {
+            // SAFETY: the block has a whole page, and is not used again.
+            unsafe {
+                let block = alloc::alloc(Layout::from_size_align(size, 4096).unwrap());
+                block.write_bytes(1, size);
+                assert_eq!(libc::mprotect(block.cast(), 4096, libc::PROT_NONE), 0);
+            }
+        }
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_crash_lifts_the_guards_on_a_heap(sim: &mut Sim<Guard>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.run_for(secs(1))?;
+    sim.restart(ada);
+    sim.run_for(secs(1))
+}
+
 /// The pages of half the nodes are kept for their next boots.
 #[seedbed::scenario]
 fn refills(sim: &mut Sim<Filler>) -> Outcome {

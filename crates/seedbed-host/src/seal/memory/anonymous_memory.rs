@@ -5,6 +5,7 @@ use syscalls::{Errno, Sysno};
 
 use super::heap;
 use super::mapped_files::holds_file;
+use super::private::with_running;
 use crate::seal::state::unsealed;
 
 /// Answers a call about memory that holds no file. Any other gives `None`.
@@ -30,7 +31,11 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> Option<Result<u
             heap::refund(length);
             pass_on(arguments)
         }
-        madvise | mprotect => pass_on(arguments),
+        madvise => pass_on(arguments),
+        mprotect => {
+            with_running(|running| running.has_protected.set(true));
+            pass_on(arguments)
+        }
         mremap => Err(Errno::ENOMEM),
         _ => return None,
     })

@@ -195,6 +195,15 @@ impl AddressSpace {
         Ok(())
     }
 
+    /// Makes all of its heaps readable and writable again.
+    pub(super) fn unprotect(self) {
+        let mut stripes = self.stripes();
+        for part in std::iter::from_fn(|| stripes.take()).chain([self.first_chunk(), self.heaps()]) {
+            // SAFETY: nothing can fault there afterwards.
+            unsafe { protect(&pages_of(part), libc::PROT_READ | libc::PROT_WRITE) };
+        }
+    }
+
     /// Clears the first chunk, and gives back all that is mapped in the span. If the boot has only `used` a little of its heaps
     /// there, that is cleared instead, since faulting it in again would be most of the cost of a boot.
     ///

@@ -39,6 +39,8 @@ pub(super) struct Allocations {
     /// For code of the node's that must not move the node's addresses. Each [`Side`]'s is made when first needed.
     side_heaps: [OnceCell<Heap>; 2],
     pub(super) mappings: RefCell<Mappings>,
+    /// Whether the node may have changed the access to a page of its heap, as crates that guard secrets do.
+    pub(super) has_protected: Cell<bool>,
 }
 
 impl PrivateMemory {
@@ -54,7 +56,7 @@ impl PrivateMemory {
         let (side_heaps, mappings) =
             (Default::default(), RefCell::new(Mappings::new(mappings, space.file_room())));
         Self {
-            allocations: Allocations { space, heap, side_heaps, mappings },
+            allocations: Allocations { space, heap, side_heaps, mappings, has_protected: false.into() },
             image: Image::default(),
             float_mode: FloatMode::DEFAULT,
         }
@@ -97,7 +99,10 @@ impl PrivateMemory {
 
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
-        let Allocations { space, heap, side_heaps, mappings } = &mut self.allocations;
+        let Allocations { space, heap, side_heaps, mappings, has_protected } = &mut self.allocations;
+        if has_protected.get() {
+            space.unprotect();
+        }
         let on_side: usize = side_heaps.iter().filter_map(OnceCell::get).map(|heap| heap.charged()).sum();
         heap::refund(heap.charged() + on_side + mappings.get_mut().bytes());
         let [rest_of_heap, ..] = space.parts();

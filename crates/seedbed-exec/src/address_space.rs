@@ -10,6 +10,7 @@ use std::ops::Range;
 use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
 use rangemap::RangeMap;
+use seedbed_host::foreign::REQUEST_MAX;
 use seedbed_kernel::{Errno, Memory, Sysno};
 
 use crate::images;
@@ -51,8 +52,11 @@ enum Backing {
     Shared,
     /// A copy of one of the node's own files.
     Copy,
-    /// A file of the image. Adding this to an address gives that of its byte in the simulator.
-    Image(u64),
+    /// A file of the image. Adding `distance` to an address gives that of its byte in the simulator.
+    Image {
+        distance: u64,
+        is_shared: bool,
+    },
 }
 
 pub(crate) struct AddressSpace {
@@ -71,6 +75,11 @@ pub(crate) fn is_usable(range: &Range<u64>) -> bool {
     USABLE.start <= range.start
         && range.end <= USABLE.end
         && (range.end <= RESERVED.start || RESERVED.end <= range.start)
+}
+
+/// Linux refuses to set aside more at once than the machine has.
+fn check_request(length: u64) -> Result<(), Errno> {
+    if length > REQUEST_MAX as u64 { Err(Errno::ENOMEM) } else { Ok(()) }
 }
 
 /// Only some processors can keep a page from being read that can be written or executed.
@@ -117,7 +126,9 @@ impl AddressSpace {
 
     fn map(&self, range: Range<u64>, region: Region) {
         let (flags, offset) = match region.backing {
-            Backing::Image(distance) => (0, images::offset_in_build(range.start.wrapping_add(distance))),
+            Backing::Image { distance, .. } => {
+                (0, images::offset_in_build(range.start.wrapping_add(distance)))
+            }
             _ => (MAP_ANONYMOUS, 0),
         };
         let flags = (flags | MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
@@ -133,9 +144,16 @@ impl AddressSpace {
         self.map(range, Region { access, backing: Backing::Zeros });
     }
 
-    /// Maps a file privately at usable pages, from an offset that begins a page. Zeros follow its end.
+    /// Maps a file at usable pages, from an offset that begins a page. Zeros follow its end. Only an image's can be shared.
     #[allow(clippy::ptr_arg, reason = "a file that is borrowed lies in the build")]
-    pub fn map_file(&self, range: Range<u64>, access: i32, file: &Cow<'static, [u8]>, offset: u64) {
+    pub fn map_file(
+        &self,
+        range: Range<u64>,
+        access: i32,
+        file: &Cow<'static, [u8]>,
+        offset: u64,
+        is_shared: bool,
+    ) {
         let bytes = file.get(offset as usize..).unwrap_or_default();
         let bytes = &bytes[..bytes.len().min((range.end - range.start) as usize)];
         let filled = range.start..range.start + (bytes.len() as u64).next_multiple_of(PAGE);
@@ -143,7 +161,8 @@ impl AddressSpace {
         match file {
             _ if bytes.is_empty() => {}
             Cow::Borrowed(_) => {
-                let backing = Backing::Image((bytes.as_ptr() as u64).wrapping_sub(range.start));
+                let distance = (bytes.as_ptr() as u64).wrapping_sub(range.start);
+                let backing = Backing::Image { distance, is_shared };
                 self.map(filled, Region { access, backing });
             }
             Cow::Owned(_) => {
@@ -183,6 +202,9 @@ impl AddressSpace {
         if has(libc::MAP_HUGETLB) {
             return Err(Errno::ENOMEM.into());
         }
+        if has(MAP_ANONYMOUS) && access & PROT_WRITE != 0 && !has(libc::MAP_NORESERVE) {
+            check_request(length)?;
+        }
         let file = (!has(MAP_ANONYMOUS)).then(file).transpose()?;
         let range = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
             pages(at, length)?
@@ -202,7 +224,7 @@ impl AddressSpace {
             {
                 return Err(Failed::Refused("of one of an executable's own files with MAP_SHARED"));
             }
-            Some(file) => self.map_file(range.clone(), access, &file, offset),
+            Some(file) => self.map_file(range.clone(), access, &file, offset, has(libc::MAP_SHARED)),
             None if has(libc::MAP_SHARED) => {
                 self.map(range.clone(), Region { access, backing: Backing::Shared })
             }
@@ -226,6 +248,11 @@ impl AddressSpace {
             return Err(Errno::EINVAL.into());
         }
         let range = self.mapped_pages(at, length)?;
+        let may_be_written =
+            |region: &Region| !matches!(region.backing, Backing::Image { is_shared: true, .. });
+        if access as i32 & PROT_WRITE != 0 && !self.is_all(&range, may_be_written) {
+            return Err(Failed::Refused("that makes a file's MAP_SHARED mapping writable"));
+        }
         if !range.is_empty() {
             self.protect(range, access as i32);
         }
@@ -281,6 +308,7 @@ impl AddressSpace {
         if region.backing != Backing::Zeros {
             return Err(Failed::Refused("that grows a mapping which is shared, or of a file"));
         }
+        check_request(kept.end - old.end)?;
         let new = self.find_room(length).ok().filter(|_| flags != 0).ok_or(Errno::ENOMEM)?;
         let moving = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
         self.stub.order(Sysno::mremap, [at, old_length, length, moving, new.start]);
@@ -292,7 +320,7 @@ impl AddressSpace {
     pub fn brk(&self, wanted: u64) -> u64 {
         if (HEAP_START..ARENA.start).contains(&wanted) {
             let [old, new] = [self.heap_end.get(), wanted].map(|end| end.next_multiple_of(PAGE));
-            if new <= old || self.is_free(&(old..new)) {
+            if new <= old || self.is_free(&(old..new)) && check_request(new - old).is_ok() {
                 if new < old {
                     self.unmap(new..old)
                 } else {
@@ -306,7 +334,9 @@ impl AddressSpace {
 
     /// Where the simulator has the byte of the image that is mapped at this address.
     pub fn packed_address(&self, address: u64) -> Option<u64> {
-        let Backing::Image(distance) = self.regions.borrow().get(&address)?.backing else { return None };
+        let Backing::Image { distance, .. } = self.regions.borrow().get(&address)?.backing else {
+            return None;
+        };
         Some(address.wrapping_add(distance))
     }
 
@@ -314,7 +344,7 @@ impl AddressSpace {
     pub fn resident_bytes(&self) -> usize {
         const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
         let is_own =
-            |region: &Region| region.access != PROT_NONE && !matches!(region.backing, Backing::Image(_));
+            |region: &Region| region.access != PROT_NONE && !matches!(region.backing, Backing::Image { .. });
         let mut resident = 0;
         for (part, _) in self.parts(&USABLE).into_iter().filter(|(_, region)| is_own(region)) {
             for start in part.clone().step_by(STEP as usize) {

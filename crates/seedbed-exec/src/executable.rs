@@ -95,6 +95,7 @@ impl Executable {
         // SAFETY: nothing owns the standard input.
         unsafe { libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO) };
         drop(input);
+        proxy.with_kernel(|kernel, _| kernel.number_descriptors_from_zero());
         let process = Process::start(image, Box::new(hear));
         process.input.set(Some(writer.as_raw_fd()));
         // Signals are for the program's threads.

@@ -113,7 +113,7 @@ fn map(space: &AddressSpace, bytes: &Cow<'static, [u8]>) -> Option<Loaded> {
         }
         let filled = start + segment.p_filesz;
         let zeros = filled.next_multiple_of(PAGE);
-        space.map_file(pages.start..zeros, READ_AND_WRITE, bytes, segment.p_offset - lead);
+        space.map_file(pages.start..zeros, READ_AND_WRITE, bytes, segment.p_offset - lead, false);
         if segment.p_memsz > segment.p_filesz {
             space.stub.store(filled, &vec![0; (zeros - filled) as usize]);
             space.map_zeros(zeros..pages.end, READ_AND_WRITE);

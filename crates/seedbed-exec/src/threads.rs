@@ -194,15 +194,21 @@ impl Thread {
         let stream = if arguments[0] as i32 == libc::STDOUT_FILENO { Stream::Output } else { Stream::Error };
         let print = |bytes: &[u8]| self.process.print(stream, bytes);
         let answer = self.proxy.call(number, arguments, &mut &self.process.space, &print);
+        if self.proxy.with_kernel(|kernel, host| kernel.has_changed_shared_file(host)) {
+            self.refuse(
+                NOT_SIMULATED,
+                &format!("{} of a file that has been mapped with MAP_SHARED", number.name()),
+            );
+        }
         answer.unwrap_or_else(|refusal| self.refuse(refusal.action, &refusal.detail)).map(i64::cast_unsigned)
     }
 
     /// Answers the calls about the process itself, which the node's kernel leaves to its host.
     fn answer_itself(&mut self, number: Sysno, arguments: [u64; 6]) -> Option<Result<u64, Failed>> {
-        let (space, [first, second, .., descriptor, _]) = (&self.process.space, arguments);
+        let (space, [first, second, _, flags, descriptor, _]) = (&self.process.space, arguments);
         Some(match number {
             Sysno::mmap => space.mmap(arguments, || {
-                self.proxy.with_kernel(|kernel, host| kernel.file_to_map(host, descriptor))
+                self.proxy.with_kernel(|kernel, host| kernel.file_to_map(host, descriptor, flags as i32))
             }),
             Sysno::munmap => space.munmap(arguments),
             Sysno::mprotect => space.mprotect(arguments),

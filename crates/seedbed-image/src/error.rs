@@ -17,6 +17,8 @@ pub(crate) enum Error {
     BadPlace(String),
     #[error("an image has two files at {0}")]
     TwoFiles(String),
+    #[error("an image needs both {} and {} at {}; give their programs an image each", .1.display(), .2.display(), .0)]
+    TwoLibraries(String, PathBuf, PathBuf),
     #[error("two images are called `{0}`")]
     TwoImages(String),
 }

@@ -50,17 +50,23 @@ impl Image {
                 libraries::check_processor(source)?;
             }
         }
-        for (place, source) in files.clone() {
-            let needed = match libraries::of(&source) {
+        let given = files.clone();
+        for (place, source) in &given {
+            let needed = match libraries::of(source) {
                 // The same goes for several C libraries. If such a file is used, its loader says what it lacks.
-                Err(error) if self.sources.iter().all(|(named, _)| *named != place) => {
+                Err(error) if self.sources.iter().all(|(named, _)| named != place) => {
                     println!("cargo::warning={place} will not load, if it is used: {error}");
                     continue;
                 }
                 needed => needed?,
             };
             for (place, library) in needed {
-                files.entry(place).or_insert(fs::canonicalize(&library).map_err(Error::at(&library))?);
+                let library = fs::canonicalize(&library).map_err(Error::at(&library))?;
+                let first = &*files.entry(place.clone()).or_insert(library.clone());
+                let read = |path: &Path| fs::read(path).map_err(Error::at(path));
+                if !given.contains_key(&place) && *first != library && read(first)? != read(&library)? {
+                    return Err(Error::TwoLibraries(place, first.clone(), library));
+                }
             }
         }
         let mut directories =

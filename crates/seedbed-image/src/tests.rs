@@ -42,6 +42,19 @@ fn a_program_brings_its_libraries_and_a_missing_one_is_named() {
 }
 
 #[test]
+fn no_program_gets_anothers_library_of_the_same_name() {
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [old, copy, new] = [(0, 1), (1, 1), (2, 2)].map(|(index, version)| {
+        let directory = directories[index].path();
+        compile(directory, "libown.so", &format!("int own(void) {{ return {version}; }}"), &["-shared"]);
+        let flags = ["-L.", "-lown", "-Wl,-rpath,$ORIGIN"];
+        compile(directory, "node", "int own(void); int main(void) { return own(); }", &flags)
+    });
+    assert!(image::pack([image_of(&old).file("/bin/other", copy)]).is_ok());
+    assert!(error([image_of(&old).file("/bin/other", new)]).contains("at /lib/libown.so"));
+}
+
+#[test]
 fn only_an_instruction_is_trapped_and_not_the_same_bytes_in_an_operand_or_a_table() {
     const CODE: &str = r#"
         int main(void) { __asm__("mov $0x7777a20f, %eax; cpuid; mov $0x7777a20f, %eax"); }

@@ -1,6 +1,6 @@
 //! The table of descriptors, and the objects that they refer to.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use seedbed_format::VirtualTime;
 use seedbed_sim::prefetch::prefetch;
@@ -83,8 +83,10 @@ struct Descriptor {
 }
 
 pub(crate) struct Descriptors {
-    /// The standard streams, and then the descriptors from [`FIRST`] up.
+    /// The standard streams, and then the descriptors after the [`gap`](Self::gap).
     table: Vec<Option<Descriptor>>,
+    /// The lowest that a new descriptor can be: [`FIRST`], or zero in an executable.
+    lowest: u64,
     descriptions: Slab<Description>,
     /// A descriptor that has been closed while the present call waited on it, and its object.
     pub kept: Option<(u64, ObjectId)>,
@@ -92,24 +94,36 @@ pub(crate) struct Descriptors {
     pub limit: usize,
 }
 
-/// The place of a descriptor in the table. Only the low half of the argument counts, as for any `int`.
-fn place(descriptor: u64) -> Option<usize> {
-    match u64::from(descriptor as u32) {
-        stream @ 0..=2 => Some(stream as usize),
-        other => Some(other.checked_sub(FIRST)? as usize + STANDARD_STREAMS),
-    }
-}
-
-/// Whether the number is left to the process that hosts the node.
-pub(crate) fn is_reserved(descriptor: i32) -> bool {
-    (STANDARD_STREAMS as i32..FIRST as i32).contains(&descriptor)
-}
-
-fn number(place: usize) -> u64 {
-    place.checked_sub(STANDARD_STREAMS).map_or(place as u64, |index| FIRST + index as u64)
-}
-
 impl Descriptors {
+    /// The numbers that are left to the process that hosts the node.
+    fn gap(&self) -> Range<u64> {
+        STANDARD_STREAMS as u64..self.lowest.max(STANDARD_STREAMS as u64)
+    }
+
+    /// Closes the gap. Every open descriptor keeps its number.
+    pub fn number_from_zero(&mut self) {
+        let gap = self.gap();
+        self.table.splice(STANDARD_STREAMS..STANDARD_STREAMS, gap.map(|_| None));
+        self.lowest = 0;
+    }
+
+    /// The place of a descriptor in the table. Only the low half of the argument counts, as for any `int`.
+    fn place(&self, descriptor: u64) -> Option<usize> {
+        match u64::from(descriptor as u32) {
+            stream @ 0..=2 => Some(stream as usize),
+            other => Some(other.checked_sub(self.gap().end)? as usize + STANDARD_STREAMS),
+        }
+    }
+
+    /// Whether the number is left to the process that hosts the node.
+    pub fn is_reserved(&self, descriptor: i32) -> bool {
+        self.gap().contains(&(descriptor as u64))
+    }
+
+    fn number(&self, place: usize) -> u64 {
+        place.checked_sub(STANDARD_STREAMS).map_or(place as u64, |index| self.gap().end + index as u64)
+    }
+
     pub fn new() -> Self {
         let mut descriptions = Slab::new();
         let streams = [
@@ -121,32 +135,32 @@ impl Descriptors {
             let id = ObjectId(descriptions.insert(Description { object, flags, references: 1 }));
             Some(Descriptor { id, close_on_exec: false })
         });
-        Self { table: table.into(), descriptions, kept: None, limit: OPEN_MAX }
+        Self { table: table.into(), lowest: FIRST, descriptions, kept: None, limit: OPEN_MAX }
     }
 
     /// Gives an object the lowest free descriptor. `flags` are as for `open`.
     pub fn open(&mut self, object: Object, flags: i32) -> Result<u64, Errno> {
         // The link is not one of the node's own.
-        let place = if matches!(object, Object::Link) {
-            self.free_place(STANDARD_STREAMS)?
-        } else {
-            self.allowed_place(STANDARD_STREAMS)?
-        };
+        let place =
+            if matches!(object, Object::Link) { self.free_place(FIRST)? } else { self.allowed_place(0)? };
         let description = Description { object, flags: flags & !libc::O_CLOEXEC, references: 1 };
         let id = ObjectId(self.descriptions.insert(description));
         self.table[place] = Some(Descriptor { id, close_on_exec: flags & libc::O_CLOEXEC != 0 });
-        Ok(number(place))
+        Ok(self.number(place))
     }
 
-    fn free_place(&mut self, lowest: usize) -> Result<usize, Errno> {
+    fn free_place(&mut self, lowest: u64) -> Result<usize, Errno> {
+        let lowest = self.place(lowest).ok_or(Errno::EINVAL)?;
         let is_free = |&place: &usize| self.table.get(place).is_none_or(Option::is_none);
         let place = (lowest..OPEN_MAX).find(is_free).ok_or(Errno::EMFILE)?;
         self.table.resize(self.table.len().max(place + 1), None);
         Ok(place)
     }
 
-    fn allowed_place(&mut self, lowest: usize) -> Result<usize, Errno> {
-        Some(self.free_place(lowest)?).filter(|&place| place < self.limit).ok_or(Errno::EMFILE)
+    fn allowed_place(&mut self, lowest: u64) -> Result<usize, Errno> {
+        Some(self.free_place(lowest.max(self.lowest))?)
+            .filter(|&place| place < self.limit)
+            .ok_or(Errno::EMFILE)
     }
 
     /// What a descriptor refers to.
@@ -154,7 +168,7 @@ impl Descriptors {
         if let Some((_, id)) = self.kept.filter(|&(kept, _)| kept == u64::from(descriptor as u32)) {
             return Ok(id);
         }
-        let found = place(descriptor).and_then(|place| *self.table.get(place)?);
+        let found = self.place(descriptor).and_then(|place| *self.table.get(place)?);
         found.map(|descriptor| descriptor.id).ok_or(Errno::EBADF)
     }
 
@@ -170,7 +184,7 @@ impl Descriptors {
     }
 
     fn entry(&mut self, descriptor: u64) -> Result<&mut Option<Descriptor>, Errno> {
-        place(descriptor).and_then(|place| self.table.get_mut(place)).ok_or(Errno::EBADF)
+        self.place(descriptor).and_then(|place| self.table.get_mut(place)).ok_or(Errno::EBADF)
     }
 
     /// The descriptor's `FD_CLOEXEC` flag.
@@ -180,16 +194,16 @@ impl Descriptors {
 
     /// Gives a descriptor's object another, which is the first free one from `lowest` up.
     pub fn duplicate(&mut self, descriptor: u64, lowest: u64, close_on_exec: bool) -> Result<u64, Errno> {
-        let place = self.allowed_place(place(lowest.max(FIRST)).ok_or(Errno::EINVAL)?)?;
-        self.duplicate_onto(descriptor, number(place), close_on_exec).ok_or(Errno::EBADF)
+        let place = self.allowed_place(lowest)?;
+        self.duplicate_onto(descriptor, self.number(place), close_on_exec).ok_or(Errno::EBADF)
     }
 
     /// Gives a descriptor's object the free descriptor `new`, unless no node can have that.
     pub fn duplicate_onto(&mut self, descriptor: u64, new: u64, close_on_exec: bool) -> Option<u64> {
-        let (id, place) = (self.id(descriptor).ok()?, self.free_place(place(new)?).ok()?);
+        let (id, place) = (self.id(descriptor).ok()?, self.free_place(new).ok()?);
         self[id].references += 1;
         self.table[place] = Some(Descriptor { id, close_on_exec });
-        Some(number(place))
+        Some(self.number(place))
     }
 
     /// Frees a descriptor. Its reference to the object that is returned must then be released.

@@ -5,7 +5,7 @@ use syscalls::{Errno, Sysno};
 use crate::abi::Buffer;
 use crate::calls::{Call, Handler, Outcome, refuse};
 use crate::channels::{self, Channel, PIPE_CAPACITY, UnixSocket};
-use crate::descriptors::{self, Object, ObjectId};
+use crate::descriptors::{Object, ObjectId};
 use crate::memory::total_length;
 use crate::network::interfaces;
 use crate::sockets::{self, Envelope, InetSocket};
@@ -59,7 +59,7 @@ fn read(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome
 }
 
 fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
-    if descriptors::is_reserved(call.integers()[0]) {
+    if kernel.descriptors.is_reserved(call.integers()[0]) {
         return Err(refuse(
             "made a system call that is not simulated",
             "a write to a descriptor of the real process",

@@ -12,7 +12,9 @@
 #include <string.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -198,6 +200,22 @@ static void toil(void) { for (int round = 0; round < 30000; round++, getppid()) 
 static void close_all(void) { for (int descriptor = 3; descriptor < 1024; descriptor++) close(descriptor); }
 static void append(void) { dprintf(open("/var/lib/notes", O_WRONLY | O_CREAT | O_APPEND, 0600), "%s", argument); }
 
+static void *share(void) { return mmap(0, PAGE, PROT_READ, MAP_SHARED, open("/bin/program", O_RDWR), 0); }
+static void shared_write(void) { share(), SHOW(write(open("/bin/program", O_WRONLY), "", 1)); }
+static void shared_store(void) { SHOW(mprotect(share(), PAGE, PROT_WRITE)); }
+static void allocate(void) { puts((flag = (long)malloc(atol(argument) << 30)) ? "granted" : "denied"); }
+
+static void start_up(void) {
+  close_all(), close(2);
+  for (int count = 0; count < 3; count++) printf("%d\n", open("/dev/null", O_RDONLY));
+  printf("%d %d\n", dup2(3, 9), fcntl(3, F_DUPFD, 20));
+  SHOW(write(8, "", 1));
+  SHOW(prctl(PR_CAPBSET_READ, 40L));
+  SHOW(prctl(PR_CAPBSET_READ, 64L));
+  SHOW(setgid(getgid()) || setuid(getuid()));
+  SHOW(setitimer(ITIMER_REAL, &(struct itimerval){0}, 0));
+}
+
 static void show(void) {
   char text[100] = "";
   printf("[%s]\n", read(open(argument, O_RDONLY), text, sizeof text - 1) < 0 ? "absent" : text);
@@ -222,7 +240,8 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
   CASE(compute), CASE(watch_clock), CASE(date), CASE(variable), CASE(graceful), CASE(quit), CASE(crash), CASE(child),
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
-  CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path),
+  CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
+  CASE(start_up),
 };
 
 int main(void) {

@@ -10,6 +10,7 @@ use seedbed_kernel::{Answer, Host, Kernel, Memory, Refusal, Sysno};
 use seedbed_sim::{Port, panics};
 
 pub use crate::seal::children::hold;
+pub use crate::seal::memory::malloc::REQUEST_MAX;
 pub use crate::seal::printing::logging::environment;
 pub use child::{Child, real_call};
 

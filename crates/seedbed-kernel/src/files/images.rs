@@ -37,11 +37,35 @@ impl Kernel {
     ///
     /// # Errors
     /// Those of `mmap`, for a descriptor that cannot be mapped.
-    pub fn file_to_map(&mut self, host: &mut dyn Host, descriptor: u64) -> Result<Cow<'static, [u8]>, Errno> {
+    pub fn file_to_map(
+        &mut self,
+        host: &mut dyn Host,
+        descriptor: u64,
+        flags: i32,
+    ) -> Result<Cow<'static, [u8]>, Errno> {
         let (id, inode) = self.open_file(descriptor, Errno::ENODEV)?;
         if !self.descriptors[id].can_read() {
             return Err(Errno::EACCES);
         }
-        self.disk(host, b"").ok().and_then(|disk| disk[inode].pages().map(contents)).ok_or(Errno::ENODEV)
+        let file = self.disk(host, b"").ok().and_then(|disk| disk[inode].pages().map(contents));
+        let is_shared = flags & libc::MAP_SHARED != 0 && matches!(file, Some(Cow::Borrowed(_)));
+        if is_shared && !self.files.shared.contains(&inode) {
+            self.files.hold(inode);
+            self.files.shared.push(inode);
+        }
+        file.ok_or(Errno::ENODEV)
+    }
+
+    /// Whether a file of the image has changed since it was mapped shared.
+    pub fn has_changed_shared_file(&self, host: &mut dyn Host) -> bool {
+        self.files.shared.iter().any(|&inode| {
+            host.files(self.calendar())
+                .is_some_and(|disk| disk[inode].pages().and_then(Pages::packed).is_none())
+        })
+    }
+
+    /// From now on, gives out the lowest free descriptor, as Linux does. It is for a process none of whose calls can escape.
+    pub fn number_descriptors_from_zero(&mut self) {
+        self.descriptors.number_from_zero();
     }
 }

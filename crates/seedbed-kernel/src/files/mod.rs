@@ -130,6 +130,8 @@ pub(crate) struct Files {
     has_been_read: bool,
     /// Whether the process is an executable from an image.
     pub runs_image: bool,
+    /// The files that such a process has mapped shared. It would see no change to them.
+    shared: Vec<InodeId>,
     locks: locks::Locks,
     mappings: mappings::Mappings,
     syncs: syncs::Syncs,
@@ -145,6 +147,7 @@ impl Default for Files {
             system_files: BTreeMap::new(),
             has_been_read: false,
             runs_image: false,
+            shared: Vec::new(),
             locks: locks::Locks::default(),
             mappings: mappings::Mappings::default(),
             syncs: syncs::Syncs::default(),

@@ -22,6 +22,8 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::geteuid, user_id),
     (Sysno::getgid, user_id),
     (Sysno::getegid, user_id),
+    (Sysno::setuid, set_user_id),
+    (Sysno::setgid, set_user_id),
     (Sysno::getresuid, all_user_ids),
     (Sysno::getresgid, all_user_ids),
     (Sysno::getgroups, |_, _| Ok(0)),
@@ -32,6 +34,7 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::setrlimit, limits::setrlimit),
     (Sysno::prlimit64, limits::prlimit),
     (Sysno::prctl, prctl),
+    (Sysno::setitimer, setitimer),
     // Priorities change nothing, since the seed picks the thread that runs. The call's 20 means a nice value of 0.
     (Sysno::getpriority, |_, _| Ok(20)),
     (Sysno::setpriority, no_effect),
@@ -118,6 +121,21 @@ fn sched_getparam(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     Ok(0)
 }
 
+/// Without privileges, a process can only keep its id.
+fn set_user_id(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    if call.arguments[0] as u32 == USER_ID { Ok(0) } else { Err(Errno::EPERM.into()) }
+}
+
+/// No timer that sends signals is ever running, so one can be stopped, but not started.
+fn setitimer(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    let [_, new_at, old_at, ..] = call.arguments;
+    if call.memory.get_if_given::<[[u64; 2]; 2]>(new_at)?.is_some_and(|[_, value]| value != [0; 2]) {
+        return Err(refuse("made a system call that is not simulated", "setitimer"));
+    }
+    call.memory.put_if_asked(old_at, &[0u64; 4])?;
+    Ok(0)
+}
+
 fn no_effect(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
     Ok(0)
 }
@@ -127,6 +145,8 @@ fn not_built_in(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
 }
 
 fn prctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    /// `CAP_CHECKPOINT_RESTORE`.
+    const LAST_CAPABILITY: u64 = 40;
     const PR_GET_AUXV: i32 = 0x4155_5856;
     let [option, argument, size, ..] = call.arguments;
     let thread = kernel.running_thread();
@@ -140,6 +160,9 @@ fn prctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         // These concern core files, children, the parent's death and labels in /proc, none of which exist here.
         libc::PR_SET_DUMPABLE | libc::PR_SET_NO_NEW_PRIVS | libc::PR_SET_PDEATHSIG | libc::PR_SET_VMA => {}
         libc::PR_SET_TIMERSLACK | libc::PR_SET_THP_DISABLE | libc::PR_GET_THP_DISABLE => {}
+        // libcap counts the capabilities in this way when it is loaded.
+        libc::PR_CAPBSET_READ if argument <= LAST_CAPABILITY => return Ok(1),
+        libc::PR_CAPBSET_READ => return Err(Errno::EINVAL.into()),
         PR_GET_AUXV => {
             let vector = bytemuck::bytes_of(&AUXILIARY_VECTOR);
             call.memory.write(argument, &vector[..vector.len().min(size as usize)])?;

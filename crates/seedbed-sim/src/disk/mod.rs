@@ -73,8 +73,9 @@ pub(crate) struct Disk {
     full_until: VirtualTime,
     /// Whether a sync has given up on any bytes since the power came on.
     has_unwritten_bytes: bool,
-    /// The name of the latest image whose files it was given.
+    /// The name of the latest image whose files it was given, and their paths.
     image: Option<&'static str>,
+    image_paths: Vec<&'static str>,
 }
 
 impl Disk {

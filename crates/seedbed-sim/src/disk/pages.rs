@@ -17,7 +17,7 @@ pub struct Pages {
     /// By index. A page may be short, and the rest of it reads as zeros.
     written: BTreeMap<u64, Rc<Vec<u8>>>,
     /// All the bytes of an image's file, until it is first changed. No page has been written meanwhile.
-    packed: &'static [u8],
+    packed: Option<&'static [u8]>,
 }
 
 impl Pages {
@@ -30,12 +30,12 @@ impl Pages {
 
     /// A file of an image, whose bytes stay where they are.
     pub(super) fn of_image(packed: &'static [u8]) -> Self {
-        Self { length: packed.len() as u64, packed, ..Self::default() }
+        Self { length: packed.len() as u64, packed: Some(packed), ..Self::default() }
     }
 
-    /// The bytes of an image's file, unless it is empty or has been changed.
+    /// The bytes of an image's file, unless it has been changed.
     pub fn packed(&self) -> Option<&'static [u8]> {
-        Some(self.packed).filter(|bytes| !bytes.is_empty())
+        self.packed
     }
 
     /// Makes an image's file an ordinary one.
@@ -54,7 +54,8 @@ impl Pages {
     pub fn space(&self) -> u64 {
         let reserved: u64 = self.reserved.iter().map(|pages| pages.end - pages.start).sum();
         let others = self.reserved.gaps(&(0..u64::MAX)).flat_map(|gap| self.written.range(gap)).count();
-        (reserved + others as u64) * PAGE + (self.packed.len() as u64).next_multiple_of(PAGE)
+        (reserved + others as u64) * PAGE
+            + (self.packed.unwrap_or_default().len() as u64).next_multiple_of(PAGE)
     }
 
     /// As much of `range` as lies within the file.
@@ -69,7 +70,8 @@ impl Pages {
 
     /// The parts of `range` that are not holes, each with its offset in the file.
     pub fn written_parts(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &[u8])> {
-        let packed = self.packed.get(range.start as usize..self.packed.len().min(range.end as usize));
+        let packed =
+            self.packed.and_then(|all| all.get(range.start as usize..all.len().min(range.end as usize)));
         let packed = split(range.start, packed.unwrap_or_default());
         let written = self.written.range(range.start / PAGE..range.end.div_ceil(PAGE));
         packed.chain(written.filter_map(move |(index, page)| {

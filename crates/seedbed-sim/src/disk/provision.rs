@@ -45,6 +45,7 @@ impl Default for Disk {
             full_until: VirtualTime::ZERO,
             has_unwritten_bytes: false,
             image: None,
+            image_paths: Vec::new(),
         }
     }
 }
@@ -85,17 +86,29 @@ impl Disk {
     /// image, but none that the scenario or the node has written. `/proc/self/exe` then leads to `program`.
     pub(super) fn install_image(&mut self, image: &'static str, files: &mut ImageFiles<'_>, program: &str) {
         if self.image.replace(image) != Some(image) {
+            for path in std::mem::take(&mut self.image_paths) {
+                if let Some(entry) = self.entry_of_image(path) {
+                    self.apply_durably(&Change::Entries(vec![(entry, None)]));
+                }
+            }
             for (path, bytes) in files {
+                self.image_paths.push(path);
                 let entry = self.install_parents(path);
-                let existing = self.visible.find(entry.directory, &entry.name);
-                if existing.is_none_or(|inode| self.visible[inode].pages().and_then(Pages::packed).is_some())
-                {
+                if self.visible.find(entry.directory, &entry.name).is_none() {
                     self.install(entry, Content::File(Pages::of_image(bytes)), 0o755);
                 }
             }
         }
         let entry = self.install_parents("/proc/self/exe");
         self.install(entry, Content::Symlink(program.into()), 0o777);
+    }
+
+    /// The entry at this path, if its file is still as an image has it.
+    fn entry_of_image(&self, path: &str) -> Option<Entry> {
+        let (mut names, step) =
+            (names(path), |directory, name: &str| self.visible.find(directory, name.as_bytes()));
+        let (name, directory) = (names.next_back()?, names.try_fold(InodeId::ROOT, step)?);
+        self.visible[step(directory, name)?].pages()?.packed().map(|_| Entry { directory, name: name.into() })
     }
 
     /// Installs the directories above a file, and returns its place in the last.

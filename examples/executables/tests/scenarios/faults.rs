@@ -70,12 +70,21 @@ fn it_sees_its_path_its_skew_and_its_setup(sim: &mut Sim<Lines>) -> Outcome {
 fn an_upgrade_replaces_the_image_and_keeps_the_nodes_files(sim: &mut Sim<Lines>) -> Outcome {
     let ada = sim.start("ada", program("c++"));
     sim.wait(printed("ready")).within(secs(1))?;
+    assert!(sim.read_file(ada, "/lib/libstdc++.so.6").is_some());
     sim.crash(ada);
     sim.write_file(ada, "/var/lib/notes", "kept");
     sim.offer_upgrade(ada, program("c"));
     sim.upgrade(ada);
     sim.restart(ada);
     assert_eq!(ask(sim, ada, "show /var/lib/notes")?, "[kept]");
+    assert_eq!(ask(sim, ada, "show /lib/libstdc++.so.6")?, "[absent]");
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn it_cannot_allocate_more_than_a_rust_node(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    assert_eq!([ask(sim, ada, "allocate 11")?, ask(sim, ada, "allocate 13")?], ["granted", "denied"]);
     Ok(())
 }
 

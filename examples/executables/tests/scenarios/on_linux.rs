@@ -29,6 +29,11 @@ fn memory_threads_and_signals() {
 }
 
 #[test]
+fn what_a_daemon_does_at_its_start() {
+    assert_same_as_on_linux(&["start_up", "threads"].map(String::from));
+}
+
+#[test]
 fn random_changes_to_the_address_space() {
     assert_same_as_on_linux(&Vec::from_iter((1..=8).map(|seed| format!("mappings {seed}"))));
 }

@@ -17,6 +17,8 @@ fn each_escape_is_named() {
         ("quit 3", "exited the process (status 3)"),
         ("child", "started a thread or a process"),
         ("unknown", "is not simulated (swapon"),
+        ("shared_write", "(write of a file that has been mapped with MAP_SHARED"),
+        ("shared_store", "(mprotect that makes a file's MAP_SHARED mapping writable"),
         ("shared_map", "is not simulated (mmap of one of an executable's own files with MAP_SHARED"),
     ] {
         let verdict = runner.run(&lines("c", case)).unwrap().verdict;

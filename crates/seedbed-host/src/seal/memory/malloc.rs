@@ -29,7 +29,7 @@ export_weakly! {
 std::arch::global_asm!(".hidden malloc, calloc, posix_memalign, aligned_alloc, memalign, strdup, strndup");
 
 /// No node's heap has room for more, so a larger request fails, as it does on a machine that lacks the memory.
-const REQUEST_MAX: usize = 12 << 30;
+pub const REQUEST_MAX: usize = 12 << 30;
 
 type Boot = Option<(NodeId, u32)>;
 

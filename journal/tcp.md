@@ -48,7 +48,7 @@ The comparison with Linux 7.3 corrected these guesses:
 
 Linux's own answers had to be steadied. Routes get `quickack` and a long `rto_min`, and repetitions are filtered out. Its first sequence numbers come from a clock, so the test waits
 10 ms between two dials with the same ports. How much a buffer holds varies, so long writes have a step of their own. So have small backlogs, after one difference with a backlog of 0,
-among resets and vanished peers, that we did not explain.
+among resets and vanished peers, that we did not explain. Its likely cause is [SYN cookies](bugs/WD1-no-syn-cookies.md), which the model then lacked.
 
 ## Speed
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use seedbed_sim::SplitMix64;
 use seedbed_sim::prefetch::prefetch;
-use seedbed_sim::streams::Settings;
+use seedbed_sim::streams::{Ends, Settings, Stack};
 use syscalls::Errno;
 
 use super::address::{Name, Protocol};
@@ -182,7 +182,8 @@ impl Kernel {
     /// Gives the socket the port `asked`, or any if that is zero.
     fn take_port(&mut self, id: ObjectId, asked: u16) -> Result<(), Errno> {
         let port = match asked {
-            0 => self.ephemeral_port(self.inet(id).protocol),
+            0 => self
+                .ephemeral_port(self.inet(id).protocol, |stack, port| stack.holders(port).next().is_none()),
             _ => Some(asked).filter(|&port| !self.is_taken(id, port)),
         };
         let port = port.ok_or(Errno::EADDRINUSE)?;
@@ -191,11 +192,21 @@ impl Kernel {
         Ok(())
     }
 
-    /// The first free port from a random start, as Linux picks it.
-    fn ephemeral_port(&mut self, protocol: Protocol) -> Option<u16> {
+    /// Gives a dialling socket an ephemeral port, unless it has a port. Closed connections with other ends may have that too.
+    pub(super) fn bind_for_dial(&mut self, id: ObjectId, ends: impl Fn(u16) -> Ends) -> Option<u16> {
+        if self.inet(id).local.port == 0 {
+            let port = self.ephemeral_port(Protocol::Tcp, |stack, port| stack.can_choose(ends(port)))?;
+            self.inet_mut(id).local.port = port;
+            self.ports.insert(port, id);
+        }
+        Some(self.inet(id).local.port)
+    }
+
+    /// The first free port from a random start, as Linux picks it. One of TCP must also suit the stack.
+    fn ephemeral_port(&mut self, protocol: Protocol, suits: impl Fn(&Stack, u16) -> bool) -> Option<u16> {
         let skipped = self.ports.generator.next_u64() as usize % EPHEMERAL.len();
         let mut ports = EPHEMERAL.cycle().skip(skipped).take(EPHEMERAL.len());
-        let is_held = |port| protocol == Protocol::Tcp && self.stack().holders(port).next().is_some();
+        let is_held = |port| protocol == Protocol::Tcp && !suits(&self.stack(), port);
         ports.find(|&port| self.sockets_on(protocol, port).next().is_none() && !is_held(port))
     }
 }

@@ -5,6 +5,7 @@ use super::listener::Listening;
 use super::segment::{ConnectionId, Ends, Output, Owner, SegmentKind, Wake};
 use super::stack::{Listener, Stack, Staged};
 use crate::prefetch::take_first;
+use seedbed_node::secs;
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::num::NonZeroU64;
@@ -41,7 +42,12 @@ impl Stack {
     pub fn listen(&mut self, listening: Listening) {
         match self.listener(listening.owner) {
             Some(listener) => listener.listening = listening,
-            None => self.listeners.push(Listener { listening, queue: VecDeque::new() }),
+            None => self.listeners.push(Listener {
+                listening,
+                queue: VecDeque::new(),
+                handshakes: Vec::new(),
+                cookies: Default::default(),
+            }),
         }
     }
 
@@ -83,6 +89,13 @@ impl Stack {
         Some(id)
     }
 
+    /// Whether a dial that may choose its port can choose these ends. Within a machine, it can end `TIME_WAIT` after a second.
+    pub fn can_choose(&self, ends: Ends) -> bool {
+        self.connections.between(ends, None).map(|id| &self.connections[id]).is_none_or(|old| {
+            ends.is_internal && old.phase == Phase::TimeWait && self.out.now > old.quiet_since + secs(1)
+        })
+    }
+
     pub fn status(&self, id: ConnectionId) -> Status {
         self.connections[id].status()
     }
@@ -98,7 +111,7 @@ impl Stack {
     }
 
     pub fn configure(&mut self, id: ConnectionId, settings: Settings) {
-        self.change(id, |connection, _| connection.settings = settings);
+        self.change(id, |connection, out| connection.configure(settings, out.now));
     }
 
     /// Writes some bytes, for which there must be [room](Status::room).

@@ -11,8 +11,10 @@ const BUFFER: usize = 128 << 10;
 const INTERNAL_SEND_BUFFER: usize = 2560 << 10;
 /// The least that Linux allows for sending and for receiving.
 const SMALL_BUFFERS: (usize, usize) = (4608, 2304);
+/// The bytes in one Ethernet frame.
+const FRAME: usize = 1448;
 /// The most bytes in one segment: 45 Ethernet frames, which Linux also passes on as one.
-const SEGMENT_MAX: usize = 45 * 1448;
+const SEGMENT_MAX: usize = 45 * FRAME;
 
 /// The options of a socket that matter to its connection.
 #[derive(Clone, Copy, Debug, Default)]
@@ -139,6 +141,8 @@ pub(super) struct Connection {
     pub quiet_since: VirtualTime,
     pub unanswered_probes: u32,
     pub latest_probe: VirtualTime,
+    /// When keepalive was turned on, unless its idle time has been changed since.
+    pub keepalive_since: VirtualTime,
 }
 
 impl Connection {
@@ -173,6 +177,7 @@ impl Connection {
             quiet_since: now,
             unanswered_probes: 0,
             latest_probe: now,
+            keepalive_since: now,
         }
     }
 
@@ -198,8 +203,12 @@ impl Connection {
         if self.has_small_buffers { SMALL_BUFFERS.1 } else { self.settings.receive_buffer.unwrap_or(BUFFER) }
     }
 
+    /// The room that it offers. Like Linux, it makes no new offer of less than a frame or a sixteenth of its buffer.
     fn window(&self) -> usize {
-        self.receive_capacity().saturating_sub(self.unread.len())
+        let capacity = self.receive_capacity();
+        let room = capacity.saturating_sub(self.unread.len());
+        let is_worth_offering = room >= (capacity / 16).max(FRAME).min(capacity / 2);
+        if is_worth_offering { room } else { room.min(self.offered.saturating_sub(self.received) as usize) }
     }
 
     /// Whether its socket has been closed.

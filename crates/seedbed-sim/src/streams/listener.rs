@@ -4,6 +4,7 @@ use super::connection::Settings;
 use super::segment::{Ends, Owner};
 use crate::address;
 use crate::dice::mix;
+use seedbed_format::VirtualTime;
 use std::net::SocketAddr;
 
 /// What a socket listens for.
@@ -29,4 +30,12 @@ impl Listening {
         (covers && self.address.port() == local.port())
             .then(|| (!own.is_unspecified(), !self.is_v6, mix(address::bits(&remote), self.owner.0 as u64)))
     }
+}
+
+/// All that is left of a dial that a crowded listener has answered.
+pub(super) struct Cookie {
+    /// The numbers of a segment that returns it.
+    pub sequence: u64,
+    pub acknowledged: u64,
+    pub expires: VirtualTime,
 }

@@ -14,6 +14,7 @@
 
 mod calls;
 mod connection;
+mod cookies;
 mod listener;
 mod receiving;
 mod segment;

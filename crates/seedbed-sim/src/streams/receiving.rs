@@ -24,6 +24,11 @@ impl Connection {
                 out.reject(self.ends, segment);
                 self.end(None, out);
             }
+            SegmentKind::Syn
+                if is_handshaking && self.listener.is_some() && segment.end() == self.received =>
+            {
+                self.resend(out)
+            }
             SegmentKind::Rst | SegmentKind::Syn => self.signal(SegmentKind::Receipt, out),
             _ if completes_handshake => {
                 self.phase = Phase::Open;
@@ -132,7 +137,9 @@ impl Connection {
 
     fn take_acknowledgement(&mut self, segment: &Segment, out: &mut Output) {
         let Some(acknowledged) = segment.acknowledged else { return };
-        (self.quiet_since, self.unanswered_probes) = (out.now, 0);
+        if !self.is_remnant() || segment.kind == SegmentKind::Fin {
+            (self.quiet_since, self.unanswered_probes) = (out.now, 0);
+        }
         let limit = acknowledged + segment.window as u64;
         if limit > self.send_limit {
             self.retries = self.retries.filter(|_| !self.is_blocked());

@@ -1,10 +1,11 @@
 //! The stack's tables, and its side towards the network.
 
 use super::connection::{Connection, Finish, Phase, Settings};
-use super::listener::Listening;
+use super::listener::{Cookie, Listening};
 use super::segment::{ConnectionId, Ends, Output, Owner, Segment, SegmentKind, Wake};
 use super::table::Connections;
 use crate::prefetch::take_first;
+use rustc_hash::FxHashMap;
 use seedbed_format::{NodeId, VirtualTime};
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -18,6 +19,9 @@ pub(super) struct Listener {
     pub listening: Listening,
     /// The connections that can be accepted, oldest first.
     pub queue: VecDeque<ConnectionId>,
+    /// Those that were in their handshake when it last took a dial.
+    pub handshakes: Vec<ConnectionId>,
+    pub cookies: FxHashMap<Ends, Cookie>,
 }
 
 /// What a call has done that no other machine may notice yet.
@@ -133,19 +137,37 @@ impl Stack {
             && let Some(listener) = self.listener_for(ends)
         {
             let (Listening { owner, settings, .. }, is_full) = (listener.listening, listener.is_full());
-            if let Some((old, _)) = known {
+            let old = known.map(|(old, _)| old);
+            if let Some(old) = old {
                 self.change(old, |old, _| old.phase = Phase::Closed);
             }
             if !is_full {
+                let is_crowded = self.is_crowded(owner) && old.is_none();
                 let id = self.open(ends, settings, None);
                 self.change(id, |connection, out| {
                     connection.listener = Some(owner);
                     connection.answer_dial(segment, out);
                 });
+                let cookie = is_crowded.then(|| self.turn_into_cookie(id));
+                let listener = self.listener(owner).expect("it has taken the dial");
+                match cookie {
+                    Some(cookie) => _ = listener.cookies.insert(ends, cookie),
+                    None => listener.handshakes.push(id),
+                }
             }
             return;
         }
-        let Some((id, connection)) = known else { return self.out.reject(ends, segment) };
+        let Some((id, connection)) = known else {
+            match self.listener_for(ends).filter(|it| it.has_cookie_for(ends, segment, self.out.now)) {
+                Some(listener) if listener.is_full() => {}
+                Some(&Listener { listening, .. }) => {
+                    self.redeem_cookie(ends, segment, listening);
+                    self.dispatch(ends, segment);
+                }
+                None => self.out.reject(ends, segment),
+            }
+            return;
+        };
         if let Some(owner) = connection.listener
             && connection.phase == Phase::SynReceived
             && connection.is_handshake_ended_by(segment)
@@ -157,6 +179,16 @@ impl Stack {
             self.out.news.push_back((owner, Wake::Readers));
         }
         self.change(id, |connection, out| connection.receive(segment, out));
+    }
+
+    /// Whether the listener has more handshakes under way than its backlog.
+    fn is_crowded(&mut self, owner: Owner) -> bool {
+        let is_under_way =
+            |&id: &_| self.connections.get(id).is_some_and(|it| it.phase == Phase::SynReceived);
+        self.listeners.iter_mut().find(|it| it.listening.owner == owner).is_some_and(|listener| {
+            listener.handshakes.retain(is_under_way);
+            listener.handshakes.len() > listener.listening.backlog
+        })
     }
 
     fn listener_for(&self, ends: Ends) -> Option<&Listener> {

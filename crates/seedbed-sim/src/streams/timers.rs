@@ -1,6 +1,6 @@
 //! When a connection sends something again, probes its peer or gives up. The times are Linux's defaults.
 
-use super::connection::{Connection, Failure, Phase, Retries};
+use super::connection::{Connection, Failure, Phase, Retries, Settings};
 use super::segment::{Output, Segment, SegmentKind};
 use seedbed_format::VirtualTime;
 use seedbed_node::{millis, secs};
@@ -61,6 +61,21 @@ impl Connection {
         self.retries = (!self.lost.is_empty()).then_some(Retries { since: now, count: 0, latest: now });
     }
 
+    pub(super) fn resend(&mut self, out: &mut Output) {
+        self.lost.sort_by_key(|segment| segment.sequence);
+        std::mem::take(&mut self.lost).into_iter().for_each(|segment| self.emit(segment, out));
+    }
+
+    /// Takes its socket's new options.
+    pub(super) fn configure(&mut self, settings: Settings, now: VirtualTime) {
+        match (self.settings.keepalive, settings.keepalive) {
+            (None, Some(_)) => self.keepalive_since = now,
+            (Some(old), Some(new)) if old.idle != new.idle => self.keepalive_since = VirtualTime::ZERO,
+            _ => {}
+        }
+        self.settings = settings;
+    }
+
     fn interval(&self, count: u32) -> Duration {
         let (first, doublings) = match self.phase {
             Phase::SynSent if self.is_hurried && count == 0 => (HURRIED_INTERVAL, 0),
@@ -109,7 +124,7 @@ impl Connection {
         let is_idle = self.phase == Phase::Open && self.acknowledged == self.sent;
         let keepalive = self.settings.keepalive.filter(|_| is_idle)?;
         if self.unanswered_probes == 0 {
-            return Some((self.quiet_since + keepalive.idle, Duty::Probe));
+            return Some((self.quiet_since.max(self.keepalive_since) + keepalive.idle, Duty::Probe));
         }
         let time = self.latest_probe + keepalive.interval;
         let is_over = match self.settings.patience {
@@ -137,10 +152,7 @@ impl Connection {
                 }
                 self.end(Some(Failure::TimedOut), out);
             }
-            Duty::Resend => {
-                self.lost.sort_by_key(|segment| segment.sequence);
-                std::mem::take(&mut self.lost).into_iter().for_each(|segment| self.emit(segment, out));
-            }
+            Duty::Resend => self.resend(out),
             Duty::Probe => {
                 (self.unanswered_probes, self.latest_probe) = (self.unanswered_probes + 1, out.now);
                 self.signal(SegmentKind::Probe, out);

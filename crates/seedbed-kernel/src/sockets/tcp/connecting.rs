@@ -75,10 +75,12 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     if kernel.network.is_group(destination) || !is_internal && send_error == Some(SendError::NoRoute) {
         return Err(Errno::ENETUNREACH);
     }
-    kernel.bind_if_unbound(id).or(Err(Errno::EADDRNOTAVAIL))?;
+    let own = Endpoint { ip: source, ..kernel.inet(id).local };
+    let from_port =
+        |port| Ends { local: Endpoint { port, ..own }.unmapped(), remote: peer.unmapped(), is_internal };
+    let ends = from_port(kernel.bind_for_dial(id, from_port).ok_or(Errno::EADDRNOTAVAIL)?);
     let socket = kernel.inet_mut(id);
     socket.local.ip = source;
-    let ends = Ends { local: socket.local.unmapped(), remote: peer.unmapped(), is_internal };
     let (settings, first) = (socket.stream_settings(), socket.next_number.take());
     let connection = kernel.stack().dial(id.into(), ends, settings, first);
     let mtu = kernel.network.mtu(&route) as i32;

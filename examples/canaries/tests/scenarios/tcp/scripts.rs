@@ -1,7 +1,7 @@
 //! Scripted lives of a connection. Every flight takes 10 ms, so each is the same for every seed.
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use seedbed::prelude::*;
@@ -19,6 +19,10 @@ enum Order {
     Accept,
     Dial(SocketAddr),
     DialFromOwnPort(SocketAddr),
+    /// Starts so many dials, and leaves them open.
+    Crowd(SocketAddr, usize),
+    /// Makes and closes so many connections to its own listener, by two addresses in turn.
+    Churn(usize),
     /// One write of each length.
     Send(Vec<usize>),
     Receive,
@@ -26,6 +30,7 @@ enum Order {
     Finish,
     Close,
     KeepAlive,
+    SwitchKeepAlive(bool),
     GiveUpAfter(Duration),
 }
 
@@ -34,6 +39,7 @@ enum Order {
 struct Puppet {
     listener: Option<Socket>,
     stream: Option<Socket>,
+    crowd: Vec<Socket>,
 }
 
 impl Puppet {
@@ -51,6 +57,20 @@ impl Puppet {
             Accept => self.stream = Some(self.listener.as_ref().unwrap().accept()?.0),
             Dial(peer) => self.stream.insert(new()?).connect(&peer.into())?,
             DialFromOwnPort(peer) => self.stream.insert(on_own_port()?).connect(&peer.into())?,
+            Crowd(peer, count) => {
+                for _ in 0..count {
+                    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+                    socket.connect(&peer.into()).expect_err("it is in progress");
+                    self.crowd.push(socket);
+                }
+            }
+            Churn(count) => {
+                let listener = TcpListener::bind("0.0.0.0:7000")?;
+                for address in ["127.0.0.1:7000", "127.0.0.2:7000"].into_iter().cycle().take(count) {
+                    drop(TcpStream::connect(address)?);
+                    listener.accept()?;
+                }
+            }
             Send(lengths) => return lengths.iter().map(|&length| stream().write(&vec![7; length])).sum(),
             Receive => return stream().read(&mut [0; 1000]),
             ReceiveAll => return stream().read_to_end(&mut Vec::new()),
@@ -59,6 +79,7 @@ impl Puppet {
             KeepAlive => stream().set_tcp_keepalive(
                 &TcpKeepalive::new().with_time(secs(1)).with_interval(secs(1)).with_retries(2),
             )?,
+            SwitchKeepAlive(is_on) => stream().set_keepalive(is_on)?,
             GiveUpAfter(time) => stream().set_tcp_user_timeout(Some(time))?,
         }
         Ok(0)
@@ -137,7 +158,7 @@ fn each_lost_flight_of_a_handshake_costs_a_second(sim: &mut Stage) -> Outcome {
         .into_iter()
         .for_each(|kind| _ = sim.drop(Packets::of_kind(kind).first(1)));
     ask(sim, ada, Dial(address), "0", millis(2020))?;
-    ask(sim, bob, Accept, "0", millis(2010))
+    ask(sim, bob, Accept, "0", millis(1010))
 }
 
 #[seedbed::test(seeds = 1)]
@@ -299,4 +320,75 @@ fn crossed_dials_punch_through_two_homes_and_one_alone_does_not(sim: &mut Stage)
     sim.run_for(secs(3600))?;
     ask(sim, ada, Send(vec![5]), "5", AT_ONCE)?;
     ask(sim, bob, Receive, "5", millis(10))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_dial_that_overflows_both_queues_is_forgotten_until_it_writes(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    ask(sim, ada, Crowd(address, 9), "0", AT_ONCE)?;
+    sim.run_for(millis(1))?;
+    ask(sim, ada, Dial(address), "0", millis(20))?;
+    sim.run_for(millis(100))?;
+    for _ in 0..9 {
+        ask(sim, bob, Accept, "0", AT_ONCE)?;
+    }
+    sim.command(bob, Accept);
+    sim.run_for(secs(30))?;
+    ask(sim, ada, Send(vec![5]), "5", AT_ONCE)?;
+    expect(sim, bob, "0", millis(10))?;
+    ask(sim, bob, Receive, "5", AT_ONCE)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_repeated_dial_is_answered_again(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    sim.partition_one_way(&[bob], &[ada]);
+    sim.command(ada, Dial(address));
+    sim.run_for(millis(3500))?;
+    sim.heal();
+    expect(sim, ada, "0", millis(520))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_little_room_does_not_prolong_a_blocked_writers_patience(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, GiveUpAfter(secs(3)), "0", AT_ONCE)?;
+    sim.command(ada, Send(vec![1 << 20, 1]));
+    for _ in 0..3 {
+        sim.run_for(secs(1))?;
+        ask(sim, bob, Receive, "1000", AT_ONCE)?;
+    }
+    sim.wait(event!(Done(error) if error == "TimedOut")).within(millis(100))?;
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn the_idle_time_starts_when_keepalive_is_turned_on(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, bob, KeepAlive, "0", AT_ONCE)?;
+    ask(sim, bob, SwitchKeepAlive(false), "0", AT_ONCE)?;
+    sim.partition(&[ada], &[bob]);
+    sim.run_for(secs(10))?;
+    ask(sim, bob, SwitchKeepAlive(true), "0", AT_ONCE)?;
+    ask(sim, bob, Receive, "TimedOut", secs(3))
+}
+
+#[seedbed::test(seeds = 1)]
+fn keepalives_do_not_keep_a_closed_peer(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, KeepAlive, "0", AT_ONCE)?;
+    ask(sim, bob, Close, "0", AT_ONCE)?;
+    sim.run_for(secs(59))?;
+    sim.wait(delivered!(tcp::Rst).to(ada)).within(secs(3))?;
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn closed_connections_do_not_use_up_the_ports(sim: &mut Stage) -> Outcome {
+    let (ada, ..) = start(sim);
+    sim.command(ada, Churn(29_000));
+    sim.wait(event!(Done(said) if said == "0")).within(secs(1))?;
+    Ok(())
 }

@@ -97,10 +97,13 @@ impl SelectionArgs {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, build, .. } = &self.trace;
-        let (trace, which, options) = (Trace::read(file)?, self.trace.which(), limits.options());
+        let (mut trace, which, options) = (Trace::read(file)?, self.trace.which(), limits.options());
         spare_input(file, self.pcapng.as_deref(), "--pcapng")?;
         let build = build.resolve_for(file, &trace)?;
         let mut runner = Runner::start(&build, options.clone())?;
+        if which == Which::Shrunk {
+            runner.shrink_if_counted(&mut trace)?;
+        }
         let payloads = self.payloads || self.pcapng.is_some();
         let filter = Filter {
             last: self.last,

@@ -10,7 +10,7 @@ use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use seedbed_format::Trace;
 use seedbed_report::Reporter;
-use seedbed_runner::{Build, Options, Runner};
+use seedbed_runner::{Build, Error, Options, Runner};
 use tokio::sync::oneshot;
 
 use crate::out::{OutFolder, save_as};
@@ -18,8 +18,10 @@ use crate::out::{OutFolder, save_as};
 /// How many groups are polished, starting with those that are not known.
 const GROUPS_MAX: usize = 32;
 
-/// Polishes `jobs` examples at once, and gives each to the report. One that cannot be polished stays as it is.
+/// Polishes `jobs` examples at once, and gives each to the report. One that cannot be polished stays as it is, and
+/// one that does not replay counts as an audit that gave another hash.
 pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, jobs: NonZeroUsize) {
+    reporter.polishing();
     let examples = reporter.tally().example_files().into_iter().take(GROUPS_MAX);
     let polishing = stream::iter(examples).map(|(group, file)| async move {
         // The runtime would wait for one of its own threads, even after Ctrl-C.
@@ -37,8 +39,10 @@ pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, jobs: NonZero
             reporter.polished(group, &trace, &beside);
             Ok(())
         });
-        if let Err(error) = saved {
-            reporter.say(&format!("warning: the example of {group} was not polished: {error:#}"));
+        let Err(error) = saved else { continue };
+        match error.downcast_ref() {
+            Some(Error::LogMismatch { .. }) => reporter.example_diverged(group, &error),
+            _ => reporter.say(&format!("warning: the example of {group} was not polished: {error:#}")),
         }
     }
 }

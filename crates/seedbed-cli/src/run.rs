@@ -138,17 +138,23 @@ impl Args {
                 }
                 Ok(())
             },
-        )?;
-        if (ended == Ended::Interrupted || has_failed_fast) && reporter.tally().totals().done() < planned {
+        );
+        let ended = if reporter.tally().totals().done() == 0 { Ok(ended?) } else { ended };
+        if let Err(error) = &ended {
+            reporter.fail(error);
+        }
+        if (!matches!(ended, Ok(Ended::Finished)) || has_failed_fast)
+            && reporter.tally().totals().done() < planned
+        {
             reporter.stop_early();
         }
         uncalled.warnings().iter().for_each(|warning| reporter.say(warning));
         if self.out.is_none() {
             build.prune(folder.path());
         }
-        let status = reporter.finish()?;
-        ensure!(ended == Ended::Finished, "interrupted");
-        Ok(status.into())
+        let status = reporter.finish();
+        ensure!(ended? == Ended::Finished, "interrupted");
+        Ok(status?.into())
     }
 
     fn seeds(&self) -> Seeds {

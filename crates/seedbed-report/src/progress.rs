@@ -71,6 +71,11 @@ impl Progress {
         self.bar.set_prefix(clauses.take(LONG_RUNS_MAX).collect::<String>());
     }
 
+    /// Shows that the runs are over, and that examples are being polished.
+    pub fn show_polishing(&self) {
+        self.bar.set_prefix("; polishing an example of each group");
+    }
+
     /// Prints `text` above the bar.
     pub fn say(&self, text: &str) {
         self.bar.suspend(|| say(text));

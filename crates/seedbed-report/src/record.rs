@@ -106,6 +106,9 @@ pub struct GroupRecord {
     pub signature: Signature,
     /// How many runs of each scenario had it.
     pub runs: BTreeMap<String, u64>,
+    /// How many more had it until shrinking moved them to another group. Those that are only counted never move.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub departures: BTreeMap<String, u64>,
     /// The reason that was given, if it is known.
     pub known: Option<String>,
     /// The name of its smallest example's file, which is beside the record.
@@ -124,6 +127,7 @@ impl SweepRecord {
             covering_ids: group.smallest.failure.iter().flat_map(|it| it.covering_groups()).skip(1).collect(),
             signature: group.signature.clone(),
             runs: group.runs_by_scenario.clone(),
+            departures: tally.groups.departures.get(&group.id).cloned().unwrap_or_default(),
             known: group.known.clone(),
             artifact: name(&group.smallest.artifact),
             examples: group.sample.values().filter_map(|file| file.file_name()).map(PathBuf::from).collect(),

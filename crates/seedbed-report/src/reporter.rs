@@ -91,6 +91,13 @@ impl Reporter {
             return Ok(());
         }
         self.progress.update(&self.tally);
+        // Only a later comparison needs this, and it costs a file's reading.
+        if self.output.folder.is_some()
+            && saved.verdict.failures.iter().any(|failure| failure.shrunk.is_some())
+            && let Some(Ok(trace)) = saved.artifact.map(Trace::read)
+        {
+            self.tally.groups.add_departures(&trace);
+        }
         self.plots.add(self.started.elapsed(), saved.verdict);
         self.measurements.add(saved, self.subject.as_ref().map(|subject| &subject.plan));
         let is_notable = match saved.verdict.outcome {
@@ -115,9 +122,19 @@ impl Reporter {
         if self.output.json { json::print(&VerdictLine::from(saved)) } else { Ok(()) }
     }
 
-    /// Makes the polished failure in `file` the example of its group.
+    /// Shows that examples are being polished.
+    pub fn polishing(&self) {
+        self.progress.show_polishing();
+    }
+
+    /// Makes the polished failure in `file` the example of its group, or a new failure if it is no longer known.
     pub fn polished(&mut self, group: GroupId, trace: &Trace, file: &Path) {
-        self.tally.polished(group, trace, file).inspect(|warning| self.say(warning));
+        self.tally.polished(group, trace, file);
+    }
+
+    /// Notes that a group's example had another event log when it was replayed.
+    pub fn example_diverged(&mut self, group: GroupId, difference: &dyn std::fmt::Display) {
+        self.tally.example_diverged(group, &format!("replayed for polishing\n{difference}"));
     }
 
     /// See [`Tally::unfinished`].

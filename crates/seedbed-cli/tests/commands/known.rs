@@ -39,7 +39,7 @@ fn a_suite_is_green_with_its_known_failures_and_its_verdicts_are_unchanged() {
     let unseen = format!("[[known]]\ngroup = '{UNSEEN}'\nreason = 'long gone'");
     let green = sweep(&format!("{RUNS}{}{unseen}", listing(&red, ""))).exits(0);
     let green = green.says("KNOWN").says(&format!("no run had the known failure {UNSEEN} (long gone)"));
-    for field in ["outcome", "log_hash", "check", "datagrams"] {
+    for field in ["outcome", "log_hash", "check", "group", "datagrams"] {
         assert_eq!(each(&red, field), each(&green, field));
     }
     let local = project.run("polls --strategy dense --seeds 12 --known suite.toml");
@@ -106,10 +106,7 @@ fn cargo_test_goes_on_past_known_failures_and_reports_idle_entries() {
         fs::write(&list, text).unwrap();
         project.test_at("", "pollers::polls")
     };
-    let known = listing(&seen, "scenario = 'polls'");
-    fs::write(&list, &known).unwrap();
-    let counted = project.run(&format!("polls --strategy dense --seeds 0..30 --known {}", list.display()));
-    let runs = &counted.all("group")[0]["runs"];
+    let (known, runs) = (listing(&seen, "scenario = 'polls'"), seen.all("group")[0]["runs"].clone());
     test(&known).exits(0).says("in the kept regression").says(&format!("({runs} runs): next <week>"));
     let idle = format!("{known}[[known]]\ngroup = '{UNSEEN}'\nreason = 'gone'\nscenario = ");
     test(&format!("{idle}'polls'")).exits(0).says(&format!("no run had the known failure {UNSEEN}"));

@@ -4,7 +4,7 @@
 //! large one cannot dilute a small one, and then all of them together.
 
 use super::share::Share;
-use crate::record::SweepRecord;
+use crate::record::{GroupRecord, SweepRecord};
 use seedbed_format::GroupId;
 use std::collections::BTreeSet;
 
@@ -37,9 +37,15 @@ impl Tests {
         let scenarios = BTreeSet::from_iter(
             sweeps.iter().filter_map(|sweep| sweep.group(id)).flat_map(|it| it.runs.keys()),
         );
+        // A known group keeps the runs that shrinking would have moved out of it, so both sides must include those.
+        let is_known = sweeps.iter().filter_map(|sweep| sweep.group(id)).any(|it| it.known.is_some());
         let in_scenario = |scenario: &String| {
+            let size = |group: &GroupRecord| {
+                let departed = group.departures.get(scenario).filter(|_| is_known);
+                group.runs.get(scenario).into_iter().chain(departed).sum()
+            };
             let [old, new] = sweeps.map(|sweep| Share {
-                count: sweep.group(id).and_then(|group| group.runs.get(scenario)).copied().unwrap_or(0),
+                count: sweep.group(id).map_or(0, size),
                 total: sweep.runs.get(scenario).copied().unwrap_or(0),
             });
             (old.total > 0 && new.total > 0).then_some(Shares { old, new })

@@ -62,9 +62,11 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
 }
 
 /// A line that says what was replayed before the artifact was written.
-fn verification(Artifact { original, shrunk, last_events, .. }: &Artifact) -> String {
+fn verification(Artifact { original, shrunk, last_events, is_counted, .. }: &Artifact) -> String {
     let (original_hash, shrunk_hash) = (original.log.hash, shrunk.log.hash);
-    if original.rules < 2 && original.failure.check == Failure::NO_ESCAPE && last_events.is_empty() {
+    if *is_counted
+        || original.rules < 2 && original.failure.check == Failure::NO_ESCAPE && last_events.is_empty()
+    {
         // Earlier releases saved some refusals without a replay.
         format!("recorded  original (log {original_hash:.8}), which may never have been replayed")
     } else {

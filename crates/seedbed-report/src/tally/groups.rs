@@ -178,6 +178,9 @@ pub(crate) struct FailureGroups {
     by_id: BTreeMap<GroupId, FailureGroup>,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
+    /// How many runs of each scenario had a failure with this id only until it was shrunk.
+    #[cfg(feature = "cli")]
+    pub departures: BTreeMap<GroupId, BTreeMap<String, u64>>,
 }
 
 impl FailureGroups {
@@ -259,6 +262,19 @@ impl FailureGroups {
         Some(group)
     }
 
+    /// Counts the run once for each group out of which shrinking has moved it.
+    #[cfg(feature = "cli")]
+    pub fn add_departures(&mut self, trace: &Trace) {
+        let (before, after): (BTreeSet<_>, BTreeSet<_>) = (trace.artifacts().iter())
+            .map(|it| (it.original.failure.signature().group(), it.shrunk.failure.signature().group()))
+            .unzip();
+        for &id in before.difference(&after) {
+            if self.departures.len() < GROUPS_MAX || self.departures.contains_key(&id) {
+                *self.departures.entry(id).or_default().entry(trace.run.scenario.clone()).or_default() += 1;
+            }
+        }
+    }
+
     /// How many groups are not known.
     #[cfg(feature = "cli")]
     pub fn count_new(&self) -> usize {
@@ -281,19 +297,34 @@ impl super::Tally {
         groups.filter_map(|group| Some((group.id, group.smallest.artifact.clone()?))).collect()
     }
 
-    /// Puts the failure in `file` in the place of a group's example, unless polishing has moved it to another group. Gives a
-    /// warning if it has thereby left the list of known failures.
-    pub(crate) fn polished(&mut self, id: GroupId, trace: &Trace, file: &Path) -> Option<String> {
-        let (group, failure) = (self.groups.by_id.get_mut(&id)?, FailureSummary::from(trace.artifact()?));
-        if group.known.is_some() && self.known.list.entry_for(&trace.run.scenario, &failure).is_none() {
-            return Some(format!(
-                "warning: the example of the known group {id} shrinks to a failure that is not listed\n  {} --shrunk",
-                crate::text::printable(&command("replay", file))
-            ));
+    /// Puts the failure in `file` in the place of a group's example, unless polishing has moved it to another group. If it has
+    /// thereby left the list of known failures, that no longer excuses its run.
+    pub(crate) fn polished(&mut self, id: GroupId, trace: &Trace, file: &Path) {
+        let (verdict, list) = (trace.verdict().0, &self.known.list);
+        let (Some(group), Some(failure)) = (self.groups.by_id.get_mut(&id), verdict.failure()) else {
+            return;
+        };
+        let number = group.smallest.number;
+        if group.known.is_some() && list.entry_for(&trace.run.scenario, failure).is_none() {
+            let saved = Saved { number, run: &trace.run, verdict: &verdict, artifact: Some(file) };
+            self.groups.add_to(saved, 0, None, failure.group() == id);
+            let scenario = self.scenarios.entry(trace.run.scenario.clone()).or_default();
+            // A run that is not among these was excused, unless there are too many to list.
+            if scenario.listed.len() < super::LISTED_MAX
+                && scenario.listed.iter().all(|it| it.number != number)
+            {
+                scenario.known_runs -= 1;
+                scenario.listed.push(Example::of(saved, 0));
+            }
+        } else if failure.group() == id {
+            (group.smallest.failure, group.smallest.artifact) = (Some(failure.clone()), Some(file.into()));
         }
-        if failure.group() == id {
-            (group.smallest.failure, group.smallest.artifact) = (Some(failure), Some(file.into()));
+    }
+
+    /// Counts the run of a group's example as one whose audit gave another hash.
+    pub(crate) fn example_diverged(&mut self, id: GroupId, difference: &str) {
+        if let Some(example) = self.groups.by_id.get(&id).map(|group| &group.smallest) {
+            self.mismatch(example.number, &format!("{difference}\n{}", example.command()));
         }
-        None
     }
 }

@@ -263,10 +263,13 @@ impl Tally {
         self.audits = audits;
     }
 
-    /// Notes that the audit of run `number` gave another hash. Call it once for each mismatch.
+    /// Notes that the audit of run `number` gave another hash. It replaces an earlier note of that run.
     /// `difference` may have several lines.
     pub fn mismatch(&mut self, number: u64, difference: &str) {
-        self.mismatch_count += 1;
+        match self.mismatches.iter().position(|(run, _)| *run == number) {
+            Some(earlier) => _ = self.mismatches.remove(earlier),
+            None => self.mismatch_count += 1,
+        }
         if self.mismatches.len() < KEPT_MAX {
             self.mismatches.push((number, clipped(difference, MESSAGE_MAX)));
         }

@@ -1,13 +1,17 @@
 //! A known failure is counted, and shrunk only when someone asks for that or its seed chooses it.
 
 use std::fs;
+use std::net::SocketAddr;
 
-use seedbed_format::{Digest, Seeds, Series, Strategy, Trace};
+use seedbed::prelude::*;
+use seedbed::{Happening, Monitor, Review, Seen};
+use seedbed_format::{Digest, Failure, Seeds, Series, Strategy, Trace};
 use seedbed_runner::{Build, Options, Runner};
 use serde_json::Value;
 
 use super::{each, listing};
 use crate::fixture::{Project, Said};
+use crate::planted::hardware_random;
 
 const RUN: &str = "two_circumstances --strategy dense --seed 1";
 
@@ -41,6 +45,8 @@ fn a_run_with_known_failures_only_is_executed_once_and_its_files_serve_every_com
         }
         replay(counted, "--shrunk --adapt --build ./build");
         let file = &counted["artifact"];
+        let log = project.sh(&format!("seedbed log {file} --shrunk --json")).exits(0).last("log");
+        assert_eq!(log["log_hash"], replay(counted, "--shrunk")["log_hash"]);
         project
             .sh(&format!("seedbed log {file} && seedbed view {file} --out page.html && seedbed keep {file}"))
             .exits(0);
@@ -81,4 +87,110 @@ fn the_seed_chooses_a_few_known_failures_to_be_shrunk() {
     let is_shrunk =
         |seed| runner.run(&series.run(seed)).unwrap().verdict.failures.iter().any(|it| it.shrunk.is_some());
     assert!((0..5000).position(is_shrunk).is_some_and(|first| first > 1));
+}
+
+/// Emits a number after a second, which is really random if it leaks.
+struct Late(bool);
+
+impl Node for Late {
+    type Config = bool;
+    type Command = ();
+    type Event = u64;
+
+    fn boot(&leaks: &bool, cx: &mut Context<u64>) -> Self {
+        cx.set_timer(secs(1), 0);
+        Self(leaks)
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u64>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<u64>, _: u64) {
+        cx.emit(&if self.0 { hardware_random() } else { 0 });
+    }
+}
+
+/// Fails in the company of a second node, which shrinking shows to be a coincidence. If it leaks, only seed 1 fails.
+#[seedbed::scenario(faults = [], params(leaks = false, needs_company_in = 1000))]
+fn coincidence(sim: &mut Sim<Late>) -> Outcome {
+    struct Blames(NodeId);
+    impl Monitor<u64> for Blames {
+        fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
+            if seen.node == self.0 && matches!(seen.what, Happening::Event(_)) {
+                let booted = review.view.nodes().filter(|&node| review.view.boots(node) > 0).count();
+                let company = if booted > 1 { "in company" } else { "alone" };
+                review.fail_with(Failure {
+                    check: "quiet".into(),
+                    cause: "it spoke".into(),
+                    circumstances: vec![company.into()],
+                    subject: None,
+                    message: "a number".into(),
+                    nodes: vec![seen.node],
+                    location: None,
+                });
+            }
+        }
+    }
+    let (leaks, needs_company_in): (bool, u64) = (sim.param("leaks")?, sim.param("needs_company_in")?);
+    sim.allow_any_workload();
+    let ada = sim.start("ada", leaks && sim.seed() == 1);
+    if sim.seed() == needs_company_in {
+        sim.start("bob", false);
+    } else {
+        sim.start_many(1, false);
+    }
+    if leaks && sim.seed() == 0 {
+        // This uses up the processor time during which every run is repeated.
+        (0..1u64 << 32).for_each(|step| _ = std::hint::black_box(step));
+    } else {
+        sim.monitor(Blames(ada));
+    }
+    sim.run_for(secs(2))
+}
+
+/// A project that lists the failure in company, and not the one without.
+fn with_company_known() -> Project {
+    let project = Project::new();
+    let red = project.run("coincidence --seed 1000").exits(100).says("in company");
+    fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
+    project
+}
+
+#[test]
+fn a_counted_example_that_is_polished_into_an_unlisted_failure_is_red() {
+    let project = with_company_known();
+
+    let red = project.run("coincidence --seed 1 --known known.toml --out night").exits(100).says("(alone)");
+
+    assert!(failures(&red)[0]["shrunk"].is_null());
+    assert!(fs::read_to_string(project.path("night/junit.xml")).unwrap().contains("<failure"));
+}
+
+#[test]
+fn a_counted_example_that_does_not_replay_is_a_divergence() {
+    with_company_known().run("coincidence --seeds 2 --jobs 1 --set leaks=true --known known.toml").exits(107);
+}
+
+#[test]
+fn listing_a_group_does_not_make_it_grow() {
+    let (project, night) = (Project::new(), "coincidence --seeds 40 --set needs_company_in=0 --out");
+    let red = project.run(&format!("{night} monday")).exits(100);
+    fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
+    let green = project.run(&format!("{night} tuesday --known known.toml")).exits(0);
+
+    assert_ne!(red.all("group")[0]["id"], green.all("group")[0]["id"]);
+    project.sh("seedbed compare monday tuesday").exits(0);
+}
+
+#[seedbed::scenario]
+fn rejects_its_second_seed(sim: &mut Sim<Late>) -> Outcome {
+    if sim.seed() == 1 { Err(sim.reject("not this one")) } else { sim.check("it holds", false) }
+}
+
+#[test]
+fn the_verdicts_before_an_error_are_reported() {
+    let project = Project::new();
+    let said =
+        project.run("rejects_its_second_seed --seeds 3 --jobs 1 --out night").exits(2).says("not this one");
+    assert_eq!(said.last("group")["check"], "it holds");
+    assert!(project.path("night/report.html").exists());
 }

@@ -84,3 +84,28 @@ fn a_join_that_reached_few_nodes_is_tried_again(sim: &mut Sim<Larkspur>) -> Outc
     let found = event!(Event::LookupEnded { found, .. } if found.len() == 4);
     sim.wait(found.on(ada)).within(secs(4)).map(drop)
 }
+
+/// Ada has enough neighbours to fill a lookup, and none knows Bob, who is closest of all. Only her farthest peer does.
+#[seedbed::test(seeds = 10, faults = [])]
+fn a_refresh_finds_a_neighbour_that_only_a_far_peer_knows(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let ada = sim.start("ada", Config::new);
+    let mut others: [_; 64] = std::array::from_fn(|index| {
+        sim.start(&format!("peer{index}"), |identity, _| Config::new(identity, Vec::new()).quiet())
+    });
+    let own = sim.record(ada).id.tag();
+    others.sort_by_key(|&node| sim.record(node).id.tag().distance(own));
+    let [bob, .., far] = others;
+    sim.wait(event!(Event::Bootstrapped).on(ada)).within(secs(1))?;
+    let known = others[1..=16].iter().chain([&far]).map(|&node| sim.record(node)).collect();
+    sim.command(ada, Command::Learn(known));
+
+    // Bob becomes known only now, so that no lookup of a random key can come across him.
+    let refresh = event!(Event::LookupStarted { target, .. } if *target == own);
+    sim.wait(refresh.on(ada)).within(secs(600))?;
+    let record = sim.record(bob);
+    let bob = record.id.tag();
+    sim.command(far, Command::Learn(vec![record]));
+    let found = event!(Event::LookupEnded { found, .. } if found.iter().any(|record| record.peer() == bob));
+    sim.wait(found.on(ada)).within(secs(10)).map(drop)
+}

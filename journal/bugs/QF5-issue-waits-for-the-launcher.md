@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The launcher locks a file of its own.
 
-**Test.** `a_key_can_be_issued_while_the_cluster_runs`.
+**Test.** `a_key_can_be_issued_without_a_restart`.

@@ -111,7 +111,7 @@ fn a_cluster_comes_back_after_its_first_key_was_revoked() {
 }
 
 #[test]
-fn a_key_can_be_issued_while_the_cluster_runs() {
+fn a_key_can_be_issued_without_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let _running = Cluster::start(directory.path(), &[]);
     let mut issue = Command::new("timeout");

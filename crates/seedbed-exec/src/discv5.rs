@@ -75,6 +75,8 @@ impl Config {
 }
 
 impl DiscoveryConfig for Config {
+    const HAS_NO_ADAPTER: bool = true;
+
     fn profile(&self) -> Profile {
         self.profile.clone().expect("the kit has the configuration that `for_run` made")
     }

@@ -72,6 +72,10 @@ pub struct Identity {
 /// It is implemented on the configuration, which is always the user's own type, because the node may be wrapped in one
 /// of seedbed's.
 pub trait DiscoveryConfig {
+    /// Whether the node is an executable that can take no command. Only `seedbed-exec` sets it.
+    #[doc(hidden)]
+    const HAS_NO_ADAPTER: bool = false;
+
     /// The timeouts that a node with this configuration keeps to, and the events that it emits.
     fn profile(&self) -> Profile;
 

@@ -140,6 +140,7 @@ impl Profile {
     ///
     /// The kit gives it no commands, and it may have a newer record than the last that it has sent. Nothing shows its table,
     /// its lookups or what it made of a reply, so the rules about those do not judge it.
+    /// The kit panics if a node that has an adapter declares this.
     pub const TAP_ALONE: Profile = Profile {
         reports: Reports { table: false, ..Reports::TAPPED },
         gives_up: GivenUp { split_replies: true, ..GivenUp::NOTHING },

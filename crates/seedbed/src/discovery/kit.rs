@@ -14,7 +14,7 @@ use super::wording::LogWording;
 use rustc_hash::FxHashSet;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{
-    Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Query, Record, RecordTags,
+    Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Profile, Query, Record, RecordTags,
     RequestId, Ticket,
 };
 use seedbed_sim::{Group, Launch, NodeId, Place, Sim, Watch};
@@ -164,7 +164,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     /// [`offer_upgrade`](Self::offer_upgrade) to another type of node.
     pub fn offer_upgrade_as<M: DiscoveryNode>(&mut self, node: NodeId, config: M::Config) {
         let filter = adopt(&self.shared, &config);
-        self.shared.borrow_mut().judge.history.offer_upgrade(node, config.profile(), M::MAY_BLOCK, filter);
+        self.shared.borrow_mut().judge.history.offer_upgrade(node, profile_of(&config), M::MAY_BLOCK, filter);
         self.sim.offer_upgrade_as::<M>(node, config);
     }
 
@@ -239,10 +239,20 @@ fn configured<M: DiscoveryNode>(
 ) -> M::Config {
     let identity = shared.borrow().roster.identities.identity(node);
     let config = configure(identity, bootnodes.into());
-    let mut member = Member::new(name.into(), config.profile(), bootnodes.into(), M::MAY_BLOCK);
+    let mut member = Member::new(name.into(), profile_of(&config), bootnodes.into(), M::MAY_BLOCK);
     member.table_filter = adopt(shared, &config);
     shared.borrow_mut().judge.history.add_member(node, member);
     config
+}
+
+/// The profile that the checks hold a node to.
+fn profile_of<C: DiscoveryConfig>(config: &C) -> Profile {
+    let profile = config.profile();
+    assert!(
+        C::HAS_NO_ADAPTER || !profile.tap_alone,
+        "only a tapped executable may set `tap_alone`; end this node's profile in `..Profile::DEFAULT`"
+    );
+    profile
 }
 
 /// Teaches the checks to read the records of a configuration's type, and gives its table's filter if it declares one.
@@ -262,5 +272,29 @@ impl<L: DiscoveryNode> Deref for Kit<'_, L> {
 impl<L: DiscoveryNode> DerefMut for Kit<'_, L> {
     fn deref_mut(&mut self) -> &mut Sim<L> {
         self.sim
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone)]
+    struct Adapted;
+
+    impl DiscoveryConfig for Adapted {
+        fn profile(&self) -> Profile {
+            Profile::TAP_ALONE
+        }
+
+        fn first_record(_: &Identity, _: SocketAddr) -> Record {
+            unreachable!("no node starts")
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "only a tapped executable may set `tap_alone`")]
+    fn a_node_with_an_adapter_cannot_be_judged_by_its_tap_alone() {
+        profile_of(&Adapted);
     }
 }

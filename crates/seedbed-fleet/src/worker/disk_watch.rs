@@ -5,14 +5,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use seedbed_format::protocol::Usage;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::protocol::work::JobResult;
 
-/// A look-up hangs once it has outlasted this many checks. They are counted and not timed, since the process may be paused.
+/// It hangs once no look-up has ended for this many checks. They are counted and not timed, since the process may be paused.
 const CHECKS_MAX: u32 = 3;
 
 /// The file system that has the builds.
@@ -20,6 +20,8 @@ pub(super) struct Disk {
     directory: PathBuf,
     /// How many checks have found it hanging.
     hangs: AtomicU64,
+    /// How many checks there have been since a look-up ended, be it a slot's or the watch's.
+    silent_checks: AtomicU32,
 }
 
 impl Disk {
@@ -39,33 +41,35 @@ impl Disk {
     fn look_up(&self) {
         // No cache can answer for a new name.
         drop(self.directory.join(format!("{:016x}", fastrand::u64(..))).metadata());
+        self.silent_checks.store(0, Ordering::Relaxed);
     }
 }
 
 pub(super) struct DiskWatch {
     pub disk: Arc<Disk>,
-    /// The latest look-up, and how many checks it has outlasted.
-    look_up: Option<(JoinHandle<()>, u32)>,
+    /// The latest look-up.
+    look_up: Option<JoinHandle<()>>,
 }
 
 impl DiskWatch {
     pub fn new(directory: PathBuf) -> DiskWatch {
-        DiskWatch { disk: Disk { directory, hangs: 0.into() }.into(), look_up: None }
+        DiskWatch { disk: Disk { directory, hangs: 0.into(), silent_checks: 0.into() }.into(), look_up: None }
     }
 
     /// Starts a look-up, unless the last has not ended.
     pub fn check(&mut self) {
         match &mut self.look_up {
-            Some((task, checks)) if !task.is_finished() => *checks += 1,
+            Some(task) if !task.is_finished() => _ = self.disk.silent_checks.fetch_add(1, Ordering::Relaxed),
             _ => {
                 let disk = self.disk.clone();
-                self.look_up = Some((spawn_blocking(move || disk.look_up()), 0));
+                disk.silent_checks.store(0, Ordering::Relaxed);
+                self.look_up = Some(spawn_blocking(move || disk.look_up()));
             }
         }
         self.disk.hangs.fetch_add(self.hangs().into(), Ordering::Relaxed);
     }
 
     pub fn hangs(&self) -> bool {
-        self.look_up.as_ref().is_some_and(|(task, checks)| *checks >= CHECKS_MAX && !task.is_finished())
+        self.disk.silent_checks.load(Ordering::Relaxed) >= CHECKS_MAX
     }
 }

@@ -46,6 +46,13 @@ struct Region {
     backing: Backing,
 }
 
+impl Region {
+    /// What the program can do there without a fault.
+    fn allows(&self) -> i32 {
+        if self.backing == Backing::PastTheEnd { PROT_NONE } else { self.access }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Backing {
     Zeros,
@@ -55,6 +62,8 @@ enum Backing {
     Shared,
     /// A copy of one of the node's own files.
     Copy,
+    /// The pages that lay beyond a file's end when it was mapped.
+    PastTheEnd,
     /// A file of the image. Adding `distance` to an address gives that of its byte in the simulator.
     Image {
         distance: u64,
@@ -121,7 +130,7 @@ impl AddressSpace {
 
     /// The mapped parts of a range, each with its access.
     pub fn accesses(&self, range: &Range<u64>) -> impl Iterator<Item = (Range<u64>, i32)> {
-        self.parts(range).into_iter().map(|(part, region)| (part, region.access))
+        self.parts(range).into_iter().map(|(part, region)| (part, region.allows()))
     }
 
     /// The mapped parts of a range.
@@ -165,7 +174,7 @@ impl AddressSpace {
         };
         let flags = (flags | MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
         if !range.is_empty() {
-            let (length, access) = (range.end - range.start, real_access(region.access));
+            let (length, access) = (range.end - range.start, real_access(region.allows()));
             self.order(Sysno::mmap, [range.start, length, access, flags, IMAGES_DESCRIPTOR, offset]);
             self.regions.borrow_mut().insert(range, region);
         }
@@ -180,7 +189,7 @@ impl AddressSpace {
         self.map(range, Region { access: READ_AND_WRITE, backing: Backing::Stack });
     }
 
-    /// Maps a file at usable pages, from an offset that begins a page. Zeros follow its end. Only an image's can be shared.
+    /// Maps a file at usable pages, from an offset that begins a page. Only an image's can be shared.
     #[allow(clippy::ptr_arg, reason = "a file that is borrowed lies in the build")]
     pub fn map_file(
         &self,
@@ -193,7 +202,7 @@ impl AddressSpace {
         let bytes = file.get(offset as usize..).unwrap_or_default();
         let bytes = &bytes[..bytes.len().min((range.end - range.start) as usize)];
         let filled = range.start..range.start + (bytes.len() as u64).next_multiple_of(PAGE);
-        self.map_zeros(filled.end..range.end, access);
+        self.map(filled.end..range.end, Region { access, backing: Backing::PastTheEnd });
         match file {
             _ if bytes.is_empty() => {}
             Cow::Borrowed(_) => {
@@ -203,7 +212,7 @@ impl AddressSpace {
             }
             Cow::Owned(_) => {
                 self.map(filled.clone(), Region { access: READ_AND_WRITE, backing: Backing::Copy });
-                self.stub.store(filled.start, bytes);
+                self.store(filled.start, bytes);
                 self.protect(filled, access);
             }
         }
@@ -212,8 +221,9 @@ impl AddressSpace {
     /// Changes the access to the mapped parts of a range.
     pub fn protect(&self, range: Range<u64>, access: i32) {
         for (part, region) in self.parts(&range).into_iter().filter(|(_, region)| region.access != access) {
-            self.transcript.make(&self.stub, protection(&part, access));
-            self.regions.borrow_mut().insert(part, Region { access, ..region });
+            let region = Region { access, ..region };
+            self.transcript.make(&self.stub, protection(&part, region.allows()));
+            self.regions.borrow_mut().insert(part, region);
         }
     }
 
@@ -367,6 +377,12 @@ impl AddressSpace {
         self.heap_end.get()
     }
 
+    /// Whether Linux would answer a touch of this address with `SIGBUS`.
+    pub fn is_past_a_files_end(&self, address: u64) -> bool {
+        let region = self.regions.borrow().get(&address).copied();
+        region.is_some_and(|region| region.backing == Backing::PastTheEnd && region.access != PROT_NONE)
+    }
+
     /// Where the simulator has the byte of the image that is mapped at this address.
     pub fn packed_address(&self, address: u64) -> Option<u64> {
         let Backing::Image { distance, .. } = self.regions.borrow().get(&address)?.backing else {
@@ -396,7 +412,7 @@ impl AddressSpace {
 
     fn check_access(&self, at: u64, length: usize, any_of: i32) -> Result<(), Errno> {
         let end = at.checked_add(length as u64);
-        end.filter(|&end| self.is_all(&(at..end), |region| region.access & any_of != 0))
+        end.filter(|&end| self.is_all(&(at..end), |region| region.allows() & any_of != 0))
             .map(drop)
             .ok_or(Errno::EFAULT)
     }

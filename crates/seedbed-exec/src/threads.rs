@@ -328,7 +328,10 @@ impl Thread {
         }
     }
 
-    fn take_fault(&mut self, stop: Stop) {
+    fn take_fault(&mut self, mut stop: Stop) {
+        if stop.signal == libc::SIGSEGV && self.process.space.is_past_a_files_end(stop.address) {
+            stop = Stop::new(libc::SIGBUS, libc::BUS_ADRERR, stop.address);
+        }
         let is_privileged = (stop.signal, stop.code) == (libc::SIGSEGV, libc::SI_KERNEL);
         if is_privileged
             && instructions::emulate(&self.proxy, &self.process.space, &mut self.context.registers)

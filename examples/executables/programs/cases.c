@@ -69,20 +69,38 @@ static void mappings(void) {
   printf("%lx\n", sum);
 }
 
+static char *map_own_file(long length) {
+  int file = open("mapped", O_RDWR | O_CREAT, 0600);
+  dprintf(file, "private");
+  return mmap(0, length, PROT_READ, MAP_PRIVATE, file, 0);
+}
+
+static void on_bus_error(int signal, siginfo_t *info, void *context) {
+  printf("signal %d code %d\n", signal, info->si_code);
+  mmap(info->si_addr, PAGE, PROT_READ, ANONYMOUS | MAP_FIXED, -1, 0);
+}
+
+static void past_the_end(void) {
+  volatile char *bytes = map_own_file(3 * PAGE);
+  handle(SIGBUS, on_bus_error, 0);
+  SHOW(access((char *)bytes + PAGE, F_OK));
+  printf("%d\n", bytes[PAGE - 1] + bytes[PAGE]);
+  SHOW(mprotect((char *)bytes, 3 * PAGE, PROT_READ | PROT_WRITE));
+  printf("%d\n", bytes[2 * PAGE]);
+}
+
 static void memory(void) {
   char *block = strcpy(malloc(1 << 20), "kept"), *heap = sbrk(3 * PAGE);
   for (int shift = 21; shift < 27; shift++) block = realloc(block, 1 << shift);
   printf("%s %d\n", (char *)realloc(block, 1 << 18), heap[2 * PAGE]);
-  int file = open("mapped", O_RDWR | O_CREAT, 0600);
-  SHOW(write(file, "private", 7));
-  puts(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, file, 0));
+  puts(map_own_file(PAGE));
   printf("%.3s\n", (char *)mmap(0, PAGE, PROT_READ, MAP_SHARED, open("/proc/self/exe", O_RDONLY), 0) + 1);
   SHOW(mmap(0, 0, PROT_READ, ANONYMOUS, -1, 0));
   SHOW(mmap(0, 1ul << 60, PROT_READ, ANONYMOUS, -1, 0));
   SHOW(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, 999, 0));
   SHOW(munmap((void *)1, PAGE));
   SHOW(mprotect((void *)PAGE, PAGE, PROT_READ));
-  SHOW(pread(file, (void *)memory, 1, 0));
+  SHOW(pread(open("mapped", O_RDONLY), (void *)memory, 1, 0));
 }
 
 static void on_signal(int signal, siginfo_t *info, void *context) {
@@ -257,7 +275,7 @@ static void send_to_port(void) {
   SHOW(sendto(through_stub(SYS_socket, (void *)AF_INET, SOCK_DGRAM, 0), "", 1, 0, (void *)&to, sizeof to));
 }
 
-static char *kept[5];
+static char *kept[6];
 static __thread long own_number;
 
 // A slow boot that leaves every kind of memory and state behind. It also notes which process simulates it, which only the
@@ -267,6 +285,7 @@ static void slow_boot(void) {
   kept[1] = mmap(0, PAGE, PROT_WRITE, ANONYMOUS, -1, 0), strcpy(kept[1], "moved");
   kept[1] = mremap(kept[1], PAGE, 100 * PAGE, MREMAP_MAYMOVE);
   kept[2] = mmap(0, PAGE, PROT_WRITE, MAP_PRIVATE, open("/bin/program", O_RDONLY), 0), memset(kept[2], 0, PAGE);
+  kept[5] = map_own_file(PAGE);
   own_number = time(0);
   for (counter = 0; counter < 1500000000; counter++) {}
   (void)!asprintf(&kept[3], "%d", getchar());
@@ -275,7 +294,7 @@ static void slow_boot(void) {
   struct sockaddr_in own = {AF_INET, htons(atoi(argument))};
   (void)!bind(socket(AF_INET, SOCK_DGRAM, 0), (void *)&own, sizeof own);
   mprotect(kept[0], PAGE, PROT_READ);
-  printf("%s %s [%s] %s %x %ld\n", kept[0], kept[1], kept[2], kept[3], _MM_GET_ROUNDING_MODE(), own_number);
+  printf("%s %s %s [%s] %s %x %ld\n", kept[5], kept[0], kept[1], kept[2], kept[3], _MM_GET_ROUNDING_MODE(), own_number);
 }
 
 static void booted_by(void) { puts(kept[4]); }
@@ -287,6 +306,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
+  CASE(past_the_end),
 };
 
 int main(void) {

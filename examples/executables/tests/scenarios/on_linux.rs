@@ -47,3 +47,8 @@ fn a_line_that_is_written_through_several_descriptors() {
 fn the_map_of_its_own_memory() {
     assert_same_as_on_linux(&["own_map".into()]);
 }
+
+#[test]
+fn a_mapping_that_is_longer_than_its_file() {
+    assert_same_as_on_linux(&["past_the_end".into()]);
+}

@@ -16,7 +16,7 @@ fn slow_boot(sim: &mut Sim<Lines>) -> Outcome {
     let port = sim.view().address(ada).port();
     sim.command(ada, format!("slow_boot {port}"));
     sim.run_for(secs(1))?;
-    let state = sim.watch(printed(&format!("hidden moved [] {} 4000 ", letter.as_bytes()[0])));
+    let state = sim.watch(printed(&format!("private hidden moved [] {} 4000 ", letter.as_bytes()[0])));
     sim.command(ada, letter + "-");
     sim.wait(state).within(secs(1))?;
     sim.run_for(secs(1))?;

@@ -4,6 +4,7 @@
 //! Cargo compiles a target again whenever a package that it depends on changes, so the lines that can run are never stale.
 
 mod lines;
+mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};

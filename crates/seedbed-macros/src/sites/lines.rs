@@ -2,7 +2,7 @@
 //!
 //! A line is named by the first of these that tells it from all others:
 //!
-//! 1. its statement, without a wait's deadline, and its function's name;
+//! 1. its statement, without a wait's deadline or the names that its patterns bind, and its function's name;
 //! 2. the heads of the blocks around it, such as an `impl` or an arm of a `match`;
 //! 3. its number among those that are still alike, and all the code from the first of them to the last.
 //!
@@ -26,7 +26,7 @@ struct Line<'a> {
 
 /// Five bytes for each line: its indentation, and a digest that no other line of code in the file has.
 pub(super) fn table(title: &str, text: &str) -> Vec<u8> {
-    let text = text.trim_start_matches('\u{feff}');
+    let text = super::variables::numbered(text.trim_start_matches('\u{feff}'));
     let lines = Vec::from_iter(text.lines().enumerate().filter_map(Line::new));
     let mut alike = BTreeMap::<u64, BTreeMap<u64, Vec<usize>>>::new();
     for (place, (key, heads)) in names(title, &lines).enumerate() {
@@ -169,6 +169,30 @@ mod tests {
         assert_eq!(branch("one()"), branch("other()"));
         let wait = |limit| digests(&format!("sim.wait(it).within({limit})?;"), "wait");
         assert_eq!(wait("secs(1)"), wait("secs(2)"));
+    }
+
+    #[test]
+    fn a_wait_keeps_its_digest_whatever_its_patterns_call_their_variables() {
+        let wait = |condition: &str| digests(&format!("sim.wait({condition})\n  .here()?;"), "here");
+        let conditions = [
+            "event!(Got($) => $)",
+            "event!(Got($) => $).on(n)",
+            "event!(Got($) => $).on(other)",
+            "event!(Got($, _) if *$ > limit)",
+            "event!(Got($, _) if *$ > other)",
+            "event!(Got(_, $) if *$ > limit)",
+            "event!(Got($) if $.n == \"n)\")",
+            "event!(Got(true))",
+            "event!(Got(false))",
+            "event!($ if $.is_ok())",
+            "\n  sent!(Ask { id: $, .. } if $ > 1)\n    .or(event!(Got($) => $)),\n",
+            "event!(Got { id: $, .. } => $)",
+            "event!(Got { peer: $, .. } => $)",
+        ];
+        let named = |name| conditions.map(|condition| wait(&condition.replace('$', name)));
+        assert_eq!(named("n"), named("report"));
+        assert_eq!(BTreeSet::from(named("n")).len(), conditions.len());
+        assert_eq!(wait("event!(Got { id } => id)"), wait("event!(Got { id: got } => got)"));
     }
 
     #[test]

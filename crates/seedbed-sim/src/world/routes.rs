@@ -47,6 +47,8 @@ pub(crate) struct Routes {
     chosen_by_ipv4: BTreeMap<Ipv4Addr, Ipv6Addr>,
     /// The addresses that the scenario has been told such nodes will have.
     promised: RefCell<BTreeMap<NodeId, SocketAddrV4>>,
+    /// For such nodes, the address at [`Place::Loopback`] that has been sent to in vain.
+    sought_on_loopback: BTreeMap<NodeId, SocketAddr>,
     /// Whom each address was made for, if it does not tell that itself.
     given: BTreeMap<Ipv4Addr, NodeId>,
     /// For each address that has changed hands, the last node to have it.
@@ -143,6 +145,8 @@ impl Routes {
             ))
         } else if (place, self.families) == (Place::Loopback, Families::V6) {
             Some(format!("{place} has no IPv6"))
+        } else if let Some(&sought) = self.sought_on_loopback.get(&node).filter(|_| !self.is_place_chosen) {
+            Some(not_on_loopback(node, sought))
         } else if let Some(promised) =
             self.promised.borrow().get(&node).filter(|&&promised| promised != address)
         {
@@ -153,6 +157,21 @@ impl Routes {
         } else {
             self.chosen.get(&node).and_then(|_| objection_at(place, *address.ip()))
         }
+    }
+
+    /// Why a run cannot go on after a send to this address, which no node has, if it cannot.
+    ///
+    /// A scenario that names no place may count on [`Place::Loopback`], which was once the only one. Its nodes would
+    /// never meet, and so pass every check that forbids something.
+    pub fn objection_to_stray(&mut self, to: SocketAddr) -> Option<String> {
+        let origin =
+            Origin::of(self.ipv4(to)?).filter(|_| !self.is_place_chosen && self.place != Place::Loopback);
+        let Origin::Node { node, place: Place::Loopback, moves } = origin? else { return None };
+        let site = self.sites.get(node.index());
+        if site.is_none() && moves == 0 {
+            self.sought_on_loopback.insert(node, to);
+        }
+        (moves <= site?.moves).then(|| not_on_loopback(node, to))
     }
 
     /// Gives the node with the next number its first address.
@@ -282,6 +301,16 @@ impl Routes {
             self.taken_port = Some(((self.nat_address(node), public_port).into(), node));
         }
     }
+}
+
+fn not_on_loopback(node: NodeId, sought: SocketAddr) -> String {
+    format!(
+        "a datagram was sent to {sought}, which leads to node {} only at {}, and that is no longer the default. \
+         Use `sim.view().address(node)`, or else `sim.set_place(Place::Loopback)` or `--set default_place=loopback`. \
+         If it was meant for no other node, name any other place",
+        node.0,
+        Place::Loopback
+    )
 }
 
 /// Why a node at this place cannot have a chosen address, if it cannot.

@@ -348,6 +348,37 @@ fn what_no_network_could_have_is_rejected() {
 }
 
 #[test]
+fn a_send_to_a_nodes_loopback_address_is_rejected_unless_a_place_is_named() {
+    fn send(sim: &mut Sim<Puppet>, to: &str) -> Outcome {
+        let (ada, _) = pair(sim);
+        sim.command(ada, Command::Send(at(to), 1));
+        sim.run_for(secs(1))
+    }
+    let scripts: [Script; 5] = [
+        |sim| send(sim, "127.1.0.1:9000"),
+        |sim| send(sim, "[::ffff:127.1.0.1]:7"),
+        |sim| {
+            sim.set_default_place(Place::Internet);
+            send(sim, "127.1.0.1:9000")
+        },
+        |sim| {
+            sim.drop(seedbed_sim::Packets::any());
+            send(sim, "127.1.0.1:9000")
+        },
+        |sim| send(sim, "127.1.0.2:9000").map(|()| _ = sim.start("cyd", ())),
+    ];
+    scripts.into_iter().for_each(|script| is_rejected(script, "default_place=loopback"));
+
+    passes(|sim| send(sim, "127.0.0.1:9000"));
+    passes(|sim| send(sim, "127.1.0.2:9000"));
+    passes(|sim| send(sim, "127.2.0.1:9000"));
+    passes(|sim| {
+        sim.set_place(Place::Lan);
+        send(sim, "127.1.0.1:9000")
+    });
+}
+
+#[test]
 fn a_kits_default_yields_to_the_scenario_and_to_the_run() {
     let first_address = |setting: Option<&str>, script: Script| {
         let mut attempt = attempt(1, Strategy::Plain, Choices::Strategy);

@@ -143,7 +143,15 @@ fn a_held_multicast_is_heard_by_whoever_is_a_member_at_its_release(
 }
 
 fn play(script: &str) -> JudgedRun {
-    runner().run(&run("talk", &[("script", script)])).unwrap()
+    runner().run(&run("talk", &[("script", script), ("default_place", "lan")])).unwrap()
+}
+
+#[test]
+fn a_send_to_a_nodes_loopback_address_is_rejected_unless_a_place_is_named() {
+    for script in ["ada:send-to-loopback", "ada:bind+send-to-loopback"] {
+        let error = runner().run(&run("talk", &[("script", script)])).err().unwrap().to_string();
+        assert!(error.contains("127.1.0.1:7000") && error.contains("default_place=loopback"), "{error}");
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::network::unheard::Kind;
 use crate::dice::Branch;
 use crate::turn::Send;
 use crate::{Datagram, Loss, address};
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{Conclusion, EventId, NodeId};
 use std::net::SocketAddr;
 
 impl World {
@@ -50,6 +50,9 @@ impl World {
         if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
             self.record_mapping(node, &format!("the mapping from {source} to {destination}"), id, end);
         }
+        if made_for.is_none() {
+            self.check_stray(destination);
+        }
         self.decide_fate(slot, event);
         self.follow_taken_port();
         self.count_datagram(node, length as usize);
@@ -84,6 +87,15 @@ impl World {
             false => Kind::Ipv4,
         };
         self.network.unheard.count(kind, from, address::unmapped(to));
+        self.check_stray(to);
+    }
+
+    /// Rejects the run if a datagram for an address that no node has was meant for one all the same.
+    #[cold]
+    fn check_stray(&mut self, to: SocketAddr) {
+        if let Some(why) = self.routes.objection_to_stray(to) {
+            self.conclusion.get_or_insert(Conclusion::Rejected(why));
+        }
     }
 
     /// Counts a datagram that has reached nobody, if no node has had its destination.

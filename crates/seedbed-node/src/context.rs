@@ -1,8 +1,13 @@
 //! A node's typed view of its driver.
 
-use crate::{
-    Driver, Label, Message, Misconduct, TimerId, Unwritten, ValueType, VirtualTime, check_round_trip,
-};
+use crate::driver::{Driver, TimerId};
+use crate::label::Label;
+use crate::message::Message;
+use crate::misconduct::Misconduct;
+use crate::round_trip::check_round_trip;
+use crate::time::VirtualTime;
+use crate::unwritten::Unwritten;
+use crate::value_type::ValueType;
 use serde::Serialize;
 use std::fmt::Debug;
 use std::net::SocketAddr;

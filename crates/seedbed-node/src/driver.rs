@@ -1,8 +1,12 @@
 //! The pluggable world around a node. Nodes use it through a [`Context`](crate::Context).
 
-use crate::{Label, Misconduct, ValueType, VirtualTime};
 use std::fmt::Display;
 use std::net::SocketAddr;
+
+use crate::label::Label;
+use crate::misconduct::Misconduct;
+use crate::time::VirtualTime;
+use crate::value_type::ValueType;
 
 /// Sends datagrams, which may be lost, repeated, delayed or reordered.
 pub trait Transport {

@@ -30,6 +30,7 @@
 #![forbid(unsafe_code)]
 
 pub mod discovery;
+mod message;
 pub mod udp;
 
 mod context;
@@ -45,8 +46,9 @@ mod value_type;
 pub use context::Context;
 pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
 pub use label::{Kind, Label};
+pub use message::Message;
 pub use misconduct::Misconduct;
-pub use node::{Message, Node};
+pub use node::Node;
 #[doc(hidden)]
 pub use round_trip::check_round_trip;
 pub use time::{VirtualTime, micros, millis, secs};

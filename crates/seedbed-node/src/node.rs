@@ -1,15 +1,11 @@
 //! The state machine that a user writes.
 
-use crate::Context;
+use crate::context::Context;
+use crate::message::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Debug;
 use std::net::SocketAddr;
-
-/// A value that can cross a node's boundary as bytes: a command, an event or a published value.
-///
-/// The encoding is postcard, so untagged enums and flattened or skipped fields do not work.
-pub trait Message: Serialize + DeserializeOwned + Debug + 'static {}
 
 impl<T: Serialize + DeserializeOwned + Debug + 'static> Message for T {}
 

@@ -5,10 +5,11 @@
 //! a crate can give one name to different types. So we compare *shapes*: what kinds of data a value
 //! hands to serde, and under which fields and variants.
 
-use crate::Message;
 use serde::ser::{self, Serializer};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+
+use crate::message::Message;
 
 /// The type of one published value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

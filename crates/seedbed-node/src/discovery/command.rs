@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{PeerId, Record};
+use super::record::{PeerId, Record};
 
 /// The caller's name for a command. The request or lookup that it starts reports it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, PeerTag, Query, Record, RecordTags, Ticket, WireEvent};
+use super::command::{Query, Ticket};
+use super::record::{Digest, PeerTag, Record, RecordTags};
+use super::wire::WireEvent;
 
 /// A node's name for one of its requests, unique within a boot. It need not be the id on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 mod command;
 mod defences;
 mod event;
+mod limits;
 mod profile;
 mod record;
 mod upkeep;
@@ -17,6 +18,7 @@ mod wire;
 pub use command::{Command, Query, Ticket};
 pub use defences::{Bans, Defences, Quota, RateLimits, SubnetLimit, Votes};
 pub use event::{Event, LookupId, Origin, Reply, RequestId};
+pub use limits::{DATAGRAM_LIMIT, PAYLOAD_LIMIT};
 pub use profile::{GivenUp, Profile, Reports};
 pub use record::{Digest, PeerId, PeerTag, Record, RecordTag, RecordTags};
 pub use upkeep::{Costs, Upkeep};
@@ -51,12 +53,6 @@ pub mod kind {
         Message,
     }
 }
-
-/// The most bytes that a datagram may hold.
-pub const DATAGRAM_LIMIT: usize = 1280;
-
-/// The most bytes that the kit asks a node to carry in its record, which discv5 limits to 300 in all.
-pub const PAYLOAD_LIMIT: usize = 140;
 
 /// Who a node is. It stays the same across restarts, even those that lose the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

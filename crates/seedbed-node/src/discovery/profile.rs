@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Costs, Defences, PAYLOAD_LIMIT, Upkeep};
+use super::defences::Defences;
+use super::limits::PAYLOAD_LIMIT;
+use super::upkeep::{Costs, Upkeep};
 
 // Each promise here makes a stock check stricter, and each limit, such as `parts_limit`, excuses some requests. They
 // are off because a correct node need not have them, so set each that is true of yours. Only the gain of

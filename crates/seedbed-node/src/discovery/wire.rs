@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, PeerTag, Query, RecordTags};
+use super::command::Query;
+use super::record::{Digest, PeerTag, RecordTags};
 
 /// Something that a tap saw in a node's datagrams.
 ///

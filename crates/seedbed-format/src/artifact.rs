@@ -5,12 +5,20 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attempt::{Attempt, Choices, Horizon};
+use crate::clip::{clipped, clipped_to};
+use crate::ending::{Ending, Participant};
+use crate::exposure::Exposure;
+use crate::failure::Failure;
+use crate::group::{Former, GroupId};
+use crate::ids::EventId;
 use crate::log::Entry;
-use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
-use crate::{
-    Acceptance, Attempt, Choices, Ending, EventId, Exposure, Failure, FailureSummary, Former, GroupId,
-    Horizon, LogSummary, Participant, Rate, Run, Shrunk, StoredSchedule, Until,
-};
+use crate::log_summary::LogSummary;
+use crate::rate::{Acceptance, Rate};
+use crate::run::Run;
+use crate::stored::{StoredSchedule, last_that_fit, shortened};
+use crate::until::Until;
+use crate::verdict::{FailureSummary, Shrunk};
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written, unless it
 /// [was only counted](Self::is_counted).
@@ -81,7 +89,7 @@ pub struct Reproduction {
     pub spare_steps: BTreeSet<EventId>,
     /// The traffic that went nowhere, by kind.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unheard: Vec<crate::Unheard>,
+    pub unheard: Vec<crate::unheard::Unheard>,
 }
 
 impl Reproduction {

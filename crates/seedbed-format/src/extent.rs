@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::digest::Digest;
 
 /// How far a run went on after its first failure. A list of known failures excuses only a run that was judged as far as
 /// any run with those failures can be, since a new failure may lie in the rest.

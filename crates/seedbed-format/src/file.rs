@@ -15,8 +15,10 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
+use crate::digest::Digest;
 use crate::encoding::{Malformed, tagged};
-use crate::{Digest, Trace, v1};
+use crate::trace::Trace;
+use crate::v1;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
 const VERSION: u32 = 4;

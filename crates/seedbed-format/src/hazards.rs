@@ -1,10 +1,11 @@
 //! The terms in which schedules and logs describe a hostile network and an unreliable machine.
 
-use crate::NodeId;
 use seedbed_node::Misconduct;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
+
+use crate::ids::NodeId;
 
 /// A change to a datagram's bytes that its checksum does not catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

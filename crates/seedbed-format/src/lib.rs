@@ -12,16 +12,23 @@
 
 mod artifact;
 mod attempt;
+mod clip;
+mod coverage;
 mod decisions;
 mod digest;
 mod duration;
 pub mod encoding;
+mod ending;
 mod exposure;
 mod extent;
+mod failure;
 mod file;
 mod group;
 mod hazards;
+mod ids;
+mod likeness;
 pub mod log;
+mod log_summary;
 mod measurement;
 mod plan;
 pub mod protocol;
@@ -41,19 +48,21 @@ mod unheard;
 mod until;
 mod v1;
 mod verdict;
+mod verdict_bytes;
 
 pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
-pub use attempt::{
-    Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
-    Participant, Sending, Sketch, Survey, Workload,
-};
+pub use attempt::{Attempt, Choices, Control, Horizon, Sending, Sketch};
+pub use coverage::{Coverage, Survey};
 pub use digest::Digest;
 pub use duration::parse_duration;
+pub use ending::{Conclusion, Ending, Participant, Workload};
 pub use exposure::{Exposure, Script, ScriptCall, StoredScript};
 pub use extent::Extent;
+pub use failure::{Failure, Location};
 pub use file::{DecodeError, ReadError, write_whole};
 pub use group::{BadGroupId, Former, GroupId, Signature};
-pub use log::{EventId, NodeId};
+pub use ids::{EventId, NodeId};
+pub use log_summary::{Checkpoint, LogSummary};
 pub use measurement::{Measurement, Unit};
 pub use plan::{Plan, Series, TooManyRuns};
 pub use provenance::{Provenance, Recipe};
@@ -65,8 +74,10 @@ pub use setting::{Seeds, Setting, SettingError};
 pub use signal::{Exit, Signal};
 pub use stored::StoredSchedule;
 pub use suggest::{suggest, suggest_scenario};
-pub use suite::{KnownFailure, KnownFailures, Suite, SuiteError, Table, Tables};
-pub use trace::{Evidence, LogSummary, RaisedLimits, Trace};
+pub use suite::known::{KnownFailure, KnownFailures};
+pub use suite::tables::{Table, Tables};
+pub use suite::{Suite, SuiteError};
+pub use trace::{Evidence, RaisedLimits, Trace};
 pub use unheard::Unheard;
 pub use until::Until;
 pub use vec1::Vec1;

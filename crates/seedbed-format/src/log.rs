@@ -1,34 +1,19 @@
 //! The event log, as it is regenerated for people and tools.
 
-use crate::schedule::{DiskFault, Forgery, MachineChange, Stall};
+use crate::digest::Digest;
+use crate::failure::Location;
+use crate::hazards::{Forgery, MachineChange};
+use crate::log_summary::LogSummary;
+use crate::schedule::{DiskFault, Stall};
+use crate::signal::{Exit, Signal};
 use crate::streams::{StreamFault, StreamNews, TcpHeader};
-use crate::{Digest, Exit, Label, Location, LogSummary, Signal, VirtualTime};
+use seedbed_node::{Label, VirtualTime};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-/// A node of a run, numbered in the order of declaration. It survives restarts and shrinking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u32);
-
-impl NodeId {
-    /// The number, for indexing.
-    pub fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
-/// Names an event by what caused it, so that it keeps its name when unrelated events change.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct EventId(#[serde(with = "postcard::fixint::le")] pub u64);
-
-impl fmt::Debug for EventId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
+pub use crate::ids::{EventId, NodeId};
 
 /// One line of the event log.
 ///

@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Run, Seeds, Setting, Strategy};
+use crate::run::{Run, Strategy};
+use crate::setting::{Seeds, Setting};
 
 /// The runs of one scenario over a range of seeds. A `[[runs]]` table of a suite has one for each range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,14 +22,20 @@ use std::fmt;
 use std::io::{self, Read, Write};
 use std::time::Duration;
 
+use seedbed_node::VirtualTime;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::attempt::Attempt;
 use crate::encoding::{Malformed, tagged};
+use crate::ending::Ending;
+use crate::failure::Failure;
 use crate::log::Entry;
-use crate::{Attempt, Ending, Failure, Parameter, Strategy, VirtualTime, suggest, v1};
+use crate::run::{Parameter, Strategy};
+use crate::suggest;
+use crate::v1::protocol as v1;
 
-pub use crate::attempt::Sighting;
+pub use crate::ending::Sighting;
 pub use output::without_ci_commands;
 
 /// The environment variable that turns a build into a fork server. Its value is ignored.
@@ -338,7 +344,7 @@ impl From<io::Error> for ProtocolError {
 pub fn receive_hello(from: &mut impl Read) -> Result<(Hello, Version), ProtocolError> {
     let (version, body) = receive_frame(from)?;
     let hello = match version {
-        Version::First => v1::protocol::hello(&body)?,
+        Version::First => v1::hello(&body)?,
         Version::Current => tagged::decode(&body)?,
     };
     Ok((hello, version))
@@ -353,7 +359,7 @@ pub fn send_attempt(
 ) -> Result<(), ProtocolError> {
     let bodies = match version {
         Version::First => {
-            v1::protocol::request(terms, attempt).map_err(|why| ProtocolError::Refused(why.to_string()))?
+            v1::request(terms, attempt).map_err(|why| ProtocolError::Refused(why.to_string()))?
         }
         Version::Current => [tagged::encode(terms), tagged::encode(attempt)],
     };
@@ -376,7 +382,7 @@ pub fn receive_result(
     let (mut failures, mut uncalled, mut unshared) = (Vec::new(), Vec::new(), Vec::new());
     loop {
         let reply = match receive_frame(from)? {
-            (Version::First, body) => v1::protocol::reply(&body)?,
+            (Version::First, body) => v1::reply(&body)?,
             (Version::Current, body) => tagged::decode(&body)?,
         };
         match reply {
@@ -480,7 +486,7 @@ mod tests {
     fn a_version_1_ending_may_lack_its_last_field_but_not_have_a_damaged_one() {
         // An ending, a pass, the hash, no checkpoints, 7 events, and zero or none of everything else.
         let body = [&[1, 0][..], &[9; 32], &[0, 7], &[0; 10]].concat();
-        let read = |last_field: &[u8]| v1::protocol::reply(&[&body, last_field].concat());
+        let read = |last_field: &[u8]| v1::reply(&[&body, last_field].concat());
         assert!(matches!(read(&[]), Ok(Reply::Ending(ending)) if ending.events == 7));
         assert_eq!(read(&[0]), read(&[]));
         assert!(read(&[1, 2, 3]).is_err());

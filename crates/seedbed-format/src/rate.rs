@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Exposure, GroupId};
+use crate::exposure::Exposure;
+use crate::group::GroupId;
 
 /// How often fresh runs had a failure, on a build that has its bug.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

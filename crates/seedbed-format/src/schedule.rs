@@ -6,9 +6,11 @@
 pub use crate::decisions::Decisions;
 pub use crate::hazards::{Damage, Forgery, Impairment, MachineChange, Nat, NatKind, Redeployment, SendError};
 pub use crate::streams::StreamFault;
-use crate::{EventId, NodeId, VirtualTime};
+use seedbed_node::VirtualTime;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+use crate::ids::{EventId, NodeId};
 
 /// Everything that a replay needs besides the run and its build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,8 +3,9 @@
 //! An attempt of a search follows an ordinary schedule, and describes itself as a [`Path`]: what happened, in order,
 //! and what else could have happened at each point. The runner makes the next schedules from that.
 
+use crate::ids::{EventId, NodeId};
 use crate::schedule::{Action, Decision};
-use crate::{Attempt, Choices, EventId, Horizon, NodeId, Run, Schedule, Until, VirtualTime};
+use seedbed_node::VirtualTime;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -22,21 +23,6 @@ pub struct SearchLimits {
 impl Default for SearchLimits {
     fn default() -> Self {
         Self { faults: 1, attempts: 100_000 }
-    }
-}
-
-impl Attempt {
-    /// The attempt of an exhaustive search that takes these decisions and every step that the scenario declares.
-    /// Any other datagram takes its link's least latency.
-    pub fn of_search(run: Run, decisions: Vec<Decision>) -> Self {
-        let schedule =
-            Schedule { latency: Some(Duration::ZERO), absent: Vec::new(), decisions: decisions.into() };
-        Self {
-            horizon: Some(Horizon::default()),
-            until: Until::End,
-            wants_path: true,
-            ..Self::new(run, Choices::Recorded(schedule))
-        }
     }
 }
 

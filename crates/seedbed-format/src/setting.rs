@@ -175,7 +175,8 @@ fn closed(text: &str, low: u64, high: u64, inclusive: bool) -> Result<(u64, u64)
 
 /// Two durations as counts of the largest unit that measures both.
 fn durations(low: &str, high: &str) -> Option<(u64, u64, &'static str)> {
-    let nanos = |text: &str| crate::parse_duration(text.trim()).ok().as_ref().map(Duration::as_nanos);
+    let nanos =
+        |text: &str| crate::duration::parse_duration(text.trim()).ok().as_ref().map(Duration::as_nanos);
     let (low, high) = (u64::try_from(nanos(low)?).ok()?, u64::try_from(nanos(high)?).ok()?);
     [(1_000_000_000, "s"), (1_000_000, "ms"), (1_000, "us"), (1, "ns")]
         .into_iter()

@@ -6,9 +6,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::clip::clipped_to;
+use crate::digest::Digest;
 use crate::encoding::{compact, tagged};
 use crate::log::{Entry, What};
-use crate::{Digest, Schedule};
+use crate::schedule::Schedule;
 
 /// An artifact's copy of a schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,19 +80,6 @@ impl Schedule {
     /// The BLAKE3 of its encoding.
     pub fn digest(&self) -> Digest {
         Digest::of(&compact::encode(self))
-    }
-}
-
-/// Cuts a failure's text, which may quote a value of any size, and says so.
-pub(crate) fn clipped(text: &str) -> String {
-    clipped_to(text, 8 << 10)
-}
-
-/// The same, to about this many bytes.
-pub(crate) fn clipped_to(text: &str, bytes: usize) -> String {
-    match text.split_at(text.floor_char_boundary(bytes)) {
-        (whole, "") => whole.into(),
-        (start, rest) => format!("{start}... and {} bytes more", rest.len()),
     }
 }
 

@@ -6,7 +6,7 @@ use std::fmt;
 /// The kinds of a TCP connection's flights, for patterns such as `packet!(tcp::Syn)`.
 #[allow(non_upper_case_globals)]
 pub mod tcp {
-    use crate::Kind;
+    use seedbed_node::Kind;
 
     /// A dial.
     pub const Syn: Kind = Kind::new("tcp::Syn");

@@ -10,14 +10,21 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vec1::Vec1;
 
+use crate::artifact::{Artifact, Divergence, Reproduction, Which};
+use crate::coverage::Coverage;
+use crate::digest::Digest;
 use crate::encoding::compact;
+use crate::extent::Extent;
+use crate::group::GroupId;
 use crate::log::Executed;
+use crate::log_summary::LogSummary;
 use crate::protocol::Limits;
-use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, GroupId, Recipe,
-    Reproduction, Run, RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
-};
+use crate::provenance::Recipe;
+use crate::run::{Run, Strategy};
+use crate::schedule::Schedule;
+use crate::verdict::{FailureSummary, RunOutcome, Verdict};
 
 /// The file of one run. That of a failed or diverged run is its artifact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,30 +97,6 @@ impl Evidence {
     /// The evidence of a run that had one failure.
     pub fn failed(artifact: Artifact) -> Self {
         Self::Failed(Vec1::new(artifact))
-    }
-}
-
-/// The hashes and totals of an event log, which are stored in place of the log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogSummary {
-    /// The hash of the whole log.
-    pub hash: Digest,
-    /// Hashes of its beginnings, shortest first.
-    pub checkpoints: Vec<Checkpoint>,
-    /// The number of entries.
-    pub events: u64,
-    /// The number of sends.
-    pub datagrams: u64,
-    /// The number of nodes that booted.
-    pub nodes: u32,
-    /// The virtual time at its end.
-    pub time: VirtualTime,
-}
-
-impl From<&Ending> for LogSummary {
-    fn from(ending: &Ending) -> Self {
-        let Ending { log_hash: hash, events, datagrams, nodes, time, .. } = *ending;
-        Self { hash, checkpoints: ending.checkpoints.clone(), events, datagrams, nodes, time }
     }
 }
 

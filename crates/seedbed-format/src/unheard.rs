@@ -1,7 +1,8 @@
 //! Traffic that went nowhere.
 
-use crate::NodeId;
 use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
 
 /// All of an attempt's traffic of one kind that went nowhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

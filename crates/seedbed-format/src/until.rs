@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Former, Signature};
+use crate::failure::Failure;
+use crate::group::{Former, Signature};
 
 /// The failure at which an attempt stops. Up to that point, the choice makes no difference to the event log.
 ///

@@ -1,7 +1,9 @@
 //! The one result of a run.
 
-use crate::encoding::{Malformed, tagged};
-use crate::{Coverage, Digest, Extent, Former, GroupId, Signature, v1};
+use crate::coverage::Coverage;
+use crate::digest::Digest;
+use crate::extent::Extent;
+use crate::group::{Former, GroupId, Signature};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -70,20 +72,6 @@ impl Verdict {
     /// Why a run that failed may have more failures than are listed, as a clause.
     pub fn shortfall(&self) -> Option<&str> {
         self.extent.shortfall().filter(|_| self.outcome == RunOutcome::Fail)
-    }
-
-    /// The bytes in which a verdict is stored.
-    pub fn encode(&self) -> Vec<u8> {
-        tagged::encode(self)
-    }
-
-    /// Reads a stored verdict of any version.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        match bytes {
-            // Version 1 begins with the number of its outcome, and no MessagePack map begins with such a byte.
-            [0..=3, ..] => v1::verdict(bytes),
-            _ => tagged::decode(bytes),
-        }
     }
 }
 

@@ -11,7 +11,8 @@ use toml::Spanned;
 use toml::de::DeTable;
 
 use super::{KEYS, Source, SuiteError, Value};
-use crate::{FailureSummary, GroupId, RunOutcome, Verdict};
+use crate::group::GroupId;
+use crate::verdict::{FailureSummary, RunOutcome, Verdict};
 
 /// A group of failures that a team has seen, and has not fixed yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! A `[[runs]]` table's `matrix`, which crosses lists of values for its parameters.
 
 use super::{Names, Source, SuiteError, Value};
-use crate::Series;
+use crate::plan::Series;
 
 /// How many series a matrix may bring its suite to. Every worker of a sweep holds them all.
 pub(super) const SERIES_MAX: usize = 10_000;

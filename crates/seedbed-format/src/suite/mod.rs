@@ -16,9 +16,9 @@
 //! The document is walked rather than deserialised, so that every mistake, including a name that
 //! only the build can know to be wrong, is shown on its line.
 
-mod known;
+pub(crate) mod known;
 mod matrix;
-mod tables;
+pub(crate) mod tables;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -32,10 +32,13 @@ use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-pub use self::known::{KnownFailure, KnownFailures};
 pub use self::tables::{Table, Tables};
+use crate::plan::{Plan, Series};
 use crate::protocol::ScenarioListing;
-use crate::{Plan, Seeds, Series, Setting, Strategy, suggest};
+use crate::run::Strategy;
+use crate::setting::{Seeds, Setting};
+use crate::suggest;
+pub use known::KnownFailures;
 
 /// The keys at the top of a suite.
 const KEYS: &[&str] =
@@ -163,7 +166,11 @@ impl Suite {
             let scenario = written.get_ref();
             by_name.get(scenario.as_str()).copied().ok_or_else(|| {
                 let title = format!("the build has no scenario `{scenario}`");
-                self.source.error(written.span(), &title, &crate::suggest_scenario(scenario, scenarios))
+                self.source.error(
+                    written.span(),
+                    &title,
+                    &crate::suggest::suggest_scenario(scenario, scenarios),
+                )
             })
         };
         self.known_scenarios.iter().try_for_each(|written| find(written).map(drop))?;
@@ -332,8 +339,9 @@ impl Source {
     /// What a `[[runs]]` table says besides which runs it has.
     fn table_options(&self, value: &Value<'_>) -> Result<Table, SuiteError> {
         let time = |value: &Value<'_>| {
-            let time =
-                crate::parse_duration(&self.text_of(value)?).ok().filter(|time| *time > Duration::ZERO);
+            let time = crate::duration::parse_duration(&self.text_of(value)?)
+                .ok()
+                .filter(|time| *time > Duration::ZERO);
             time.ok_or_else(|| {
                 self.error(value.span(), "bad `wall_limit`", "write a length of time, like \"10m\"")
             })

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use seedbed_node::{Kind, VirtualTime};
 use serde::{Deserialize, Serialize};
 
-use crate::{EventId, Kind, NodeId, VirtualTime};
+use crate::ids::{EventId, NodeId};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry {

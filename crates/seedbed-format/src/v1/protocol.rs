@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use seedbed_node::VirtualTime;
 use serde::{Deserialize, Serialize};
 
+use super::convert::{convert, one_as_list};
 use super::log::{Entry, Label, mark_routine_events};
 use super::records::{Checkpoint, Coverage, Failure, Participant, Run};
 use super::schedule::{Decision, Schedule, Step};
-use super::{convert, one_as_list};
+use crate::digest::Digest;
 use crate::encoding::{Malformed, compact};
-use crate::{Digest, EventId, NodeId, VirtualTime, protocol};
+use crate::ids::{EventId, NodeId};
+use crate::protocol;
 
 /// Reads a build's first message.
 pub(crate) fn hello(body: &[u8]) -> Result<protocol::Hello, Malformed> {
@@ -19,7 +22,10 @@ pub(crate) fn hello(body: &[u8]) -> Result<protocol::Hello, Malformed> {
 }
 
 /// Writes the two messages that ask for an attempt. This fails if version 1 cannot express them.
-pub(crate) fn request(terms: &protocol::Terms, attempt: &crate::Attempt) -> Result<[Vec<u8>; 2], Malformed> {
+pub(crate) fn request(
+    terms: &protocol::Terms,
+    attempt: &crate::attempt::Attempt,
+) -> Result<[Vec<u8>; 2], Malformed> {
     let mut attempt = convert::<Attempt>(attempt)?;
     attempt.run.parameters.values_mut().for_each(|value| *value = as_version_1_read_it(value));
     Ok([compact::encode(&convert::<Terms>(terms)?), compact::encode(&attempt)])

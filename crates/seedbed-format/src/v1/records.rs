@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use seedbed_node::VirtualTime;
 use serde::{Deserialize, Serialize};
 
+use super::convert::{one_as_list, option_as_list};
 use super::log::Entry;
 use super::schedule::Schedule;
-use super::{one_as_list, option_as_list};
+use crate::digest::Digest;
 use crate::encoding::compact;
-use crate::{Digest, NodeId, VirtualTime};
+use crate::ids::NodeId;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Trace {

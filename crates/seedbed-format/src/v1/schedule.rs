@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use seedbed_node::VirtualTime;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventId, NodeId, VirtualTime};
+use crate::ids::{EventId, NodeId};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Schedule {

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 
 use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
 
-use crate::Error;
+use crate::error::Error;
 use crate::libraries::{Libraries, SEARCH_PATH};
 
 const KEPT: &str = "builds";

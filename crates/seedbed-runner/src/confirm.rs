@@ -11,10 +11,10 @@ use seedbed_format::{
 
 use crate::divergence::Execution;
 use crate::ending_cache::EndingCache;
-use crate::runner::On;
+use crate::error::Error;
+use crate::runner::{On, Runner};
 use crate::shrink::{Effort, Separation, Shrunk, first_survey, shrink};
 use crate::stored_events::StoredEvents;
-use crate::{Error, Runner};
 
 /// A follower that shrinking left as it was is executed again for its story only if it has no more events than this.
 const TOLD_EVENTS_MAX: u64 = 100_000;

@@ -17,15 +17,14 @@ use std::time::Duration;
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Executed, Filter};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Digest, Divergence, Ending, Extent, LogSummary, Run, Schedule, Strategy,
-    Trace, Until,
+    Attempt, Choices, Digest, Divergence, Extent, LogSummary, Run, Schedule, Strategy, Trace, Until,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
-use crate::later_failures::may_be_green;
-use crate::runner::On;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::later_failures::{digest_of, may_be_green};
+use crate::runner::{On, Runner};
 
 /// How many log entries are hashed together. For a run of 15 million events, the hashes of a window then take
 /// 250 KB, and the entries of one block about 100 KB.
@@ -78,16 +77,6 @@ impl Dispute {
 fn repeat(run: &Run, schedule: &Option<Schedule>, until: &Until) -> Attempt {
     let choices = schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
     Attempt { until: until.clone(), ..Attempt::new(run.clone(), choices) }
-}
-
-/// A digest of an attempt's log and of its failures, which the log only names.
-pub(crate) fn digest_of(ending: &Ending) -> Digest {
-    let failures = match &ending.conclusion {
-        Conclusion::Failed(failures) => failures.as_slice(),
-        _ => &[],
-    };
-    let failures = Vec::from_iter(failures.iter().map(|it| (&it.check, &it.cause, &it.circumstances)));
-    Digest::of(&compact::encode(&(ending.log_hash, failures)))
 }
 
 impl Runner {

@@ -11,9 +11,9 @@ use seedbed_format::encoding::tagged;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
 
-use crate::runner::On;
+use crate::error::Error;
+use crate::runner::{On, Runner};
 use crate::tries::SHARING_SHOWS;
-use crate::{Error, Runner};
 
 /// How many fresh pairs of attempts are logged, at most, in the hope that the difference recurs.
 const PAIRS: usize = 6;

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use seedbed_format::protocol::ProtocolError;
 use seedbed_format::{Digest, ReadError};
 
-use crate::{FailureAlarm, Staleness};
+use crate::fix::stale::Staleness;
+use crate::tries::FailureAlarm;
 
 /// Why a run, a replay or a compilation did not produce its result.
 #[derive(Debug, thiserror::Error)]

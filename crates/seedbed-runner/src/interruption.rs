@@ -10,8 +10,6 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 use seedbed_format::protocol::Unfinished;
 
-use crate::{Error, Runner};
-
 /// Follows the reports of an attempt's virtual time, which come once a second.
 pub(crate) struct Progress {
     shortest_hang: Duration,
@@ -44,21 +42,6 @@ impl Progress {
     /// Whether virtual time stood still for long, and for more than half of the attempt.
     fn has_hung(&self) -> bool {
         self.unchanged > self.shortest_hang.as_secs().max(self.reports / 2).max(1)
-    }
-}
-
-impl Runner {
-    /// Gives `None` if the latest attempt could not have finished on any machine. An interrupted one stays an error.
-    pub(crate) fn unless_hopeless<T>(&self, result: Result<T, Error>) -> Result<Option<T>, Error> {
-        self.or_why_hopeless(result).map(Result::ok)
-    }
-
-    /// The same, with the reason in place of `None`.
-    pub(crate) fn or_why_hopeless<T>(&self, result: Result<T, Error>) -> Result<Result<T, String>, Error> {
-        match result {
-            Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
-            other => other.map(Ok),
-        }
     }
 }
 

@@ -9,8 +9,13 @@ use std::time::{Duration, Instant};
 
 use seedbed_format::{KnownFailures, Plan};
 
+use crate::build::Build;
+use crate::error::Error;
+use crate::judge::JudgedRun;
+use crate::options::Options;
 use crate::repeats::Repeats;
-use crate::{Build, Cancel, Error, JudgedRun, Options, Runner};
+use crate::runner::Runner;
+use crate::server::Cancel;
 
 /// How to work through a plan.
 #[derive(Clone, Debug)]

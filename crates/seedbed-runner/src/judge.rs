@@ -15,11 +15,12 @@ use seedbed_format::{
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
+use crate::error::Error;
 use crate::later_failures::Continuation;
 use crate::later_failures::extent_of;
-use crate::runner::{On, decided};
+use crate::runner::{On, Runner, decided};
 use crate::shrink::Separation;
-use crate::{Error, FailureAlarm, LaterFailure, Runner, Tries};
+use crate::tries::{FailureAlarm, LaterFailure, Tries};
 
 /// A run that has a verdict, with the trace that supports it.
 #[derive(Clone, Debug)]

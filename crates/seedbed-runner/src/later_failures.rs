@@ -5,19 +5,20 @@
 
 use std::time::Duration;
 
+use seedbed_format::encoding::compact;
 use seedbed_format::log::Executed;
 use seedbed_format::{
-    Artifact, Attempt, Checkpoint, Choices, Conclusion, Ending, Evidence, Extent, Failure, Run,
+    Artifact, Attempt, Checkpoint, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure, Run,
     StoredSchedule, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
 use crate::counting::{self, Treatment};
-use crate::dispute::digest_of;
 use crate::divergence::Execution;
-use crate::runner::On;
+use crate::error::Error;
+use crate::runner::{On, Runner};
 use crate::shrink::Separation;
-use crate::{Error, LaterFailure, Runner};
+use crate::tries::LaterFailure;
 
 /// In haste, each failure gets this fraction of the whole budget.
 const BUDGET_DIVISOR: u64 = 16;
@@ -237,4 +238,14 @@ pub(crate) fn extent_of(ending: &Ending) -> Extent {
         }
         (extent, ..) => extent.clone(),
     }
+}
+
+/// A digest of an attempt's log and of its failures, which the log only names.
+pub(crate) fn digest_of(ending: &Ending) -> Digest {
+    let failures = match &ending.conclusion {
+        Conclusion::Failed(failures) => failures.as_slice(),
+        _ => &[],
+    };
+    let failures = Vec::from_iter(failures.iter().map(|it| (&it.check, &it.cause, &it.circumstances)));
+    Digest::of(&compact::encode(&(ending.log_hash, failures)))
 }

@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 
 use seedbed_format::{Artifact, Evidence, KnownFailures, Trace, Which};
 
+use crate::cargo::{Package, Target};
+use crate::error::Error;
 use crate::replay::only_failures;
-use crate::{Error, Package, Target};
 
 const DIRECTORY: &str = "seedbed-regressions";
 const KNOWN: &str = "known.toml";

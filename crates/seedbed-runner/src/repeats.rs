@@ -13,9 +13,11 @@ use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOut
 
 use crate::counting::is_listed;
 use crate::divergence::Execution;
-use crate::runner::On;
+use crate::error::Error;
+use crate::judge::JudgedRun;
+use crate::runner::{On, Runner};
+use crate::tries::Tries;
 use crate::unshared::{SHORT_EVENTS, is_short};
-use crate::{Error, JudgedRun, Runner, Tries};
 
 /// The first run, and one in this many after it, is repeated whatever that costs.
 const REPEAT_EVERY: u64 = 20;

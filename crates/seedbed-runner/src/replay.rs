@@ -15,8 +15,9 @@ use seedbed_format::{
 pub use self::diff::StoredLog;
 use crate::dispute::expect_log;
 use crate::divergence::Execution;
-use crate::runner::{On, decided};
-use crate::{Error, JudgedRun, Runner};
+use crate::error::Error;
+use crate::judge::JudgedRun;
+use crate::runner::{On, Runner, decided};
 
 /// What a replay showed.
 #[derive(Clone, Debug)]

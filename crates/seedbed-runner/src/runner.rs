@@ -5,81 +5,24 @@
 //! attempt that checks another therefore goes to the second server, which starts when first needed.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
-use std::num::NonZeroUsize;
-use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{
-    Guard, Hello, Limits, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
+    Guard, Hello, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
 };
 use seedbed_format::{
-    Attempt, Conclusion, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace, VirtualTime,
+    Attempt, Conclusion, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace,
 };
 
+use crate::build::Build;
+use crate::error::Error;
 use crate::interruption::Progress;
+use crate::options::Options;
 use crate::server::Server;
-use crate::{Activity, Build, Cancel, Error, Uncalled};
 
 /// How many times its limit a repeat without sharing may compute.
 const UNSHARED_SLOWDOWN: u32 = 50;
-
-/// How a runner executes attempts.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// How long an attempt may compute, or be stuck. If it is `None`, a scenario may choose how long it computes.
-    pub wall_limit: Option<Duration>,
-    /// The bytes that an attempt may have allocated at once.
-    pub memory_limit: u64,
-    // This shows what the nodes thought. It is off because it costs one more execution of each run, so set it while
-    // reading one failure. The gain was not measured. See `journal/what-a-node-installs.md`.
-    /// Which `tracing` events to print from a further replay of each run, written like `RUST_LOG`.
-    pub log_filter: Option<String>,
-    /// How many simulated events may be spent on shrinking one failure. It is counted in events, not
-    /// seconds, so that every machine arrives at the same artifact.
-    pub shrink_budget: u64,
-    /// Once a check has failed, an attempt that reaches its time limit counts as hung only if its virtual time has stood
-    /// still for this long. Any other may just be on a slow machine, so its run is tried again.
-    pub shortest_hang: Duration,
-    /// A command and its first arguments, to which the build's command line is appended: a sandbox, say.
-    pub wrapper: Vec<OsString>,
-    /// How many cores one run may use.
-    pub cores: NonZeroUsize,
-    /// Stops the runner from another thread.
-    pub cancel: Cancel,
-    /// Gets the seed and the virtual time of each long attempt, about once a second.
-    pub progress: Option<Sender<(u64, VirtualTime)>>,
-    /// Gets what the runner is doing, while a failure is measured or its fix is confirmed.
-    pub activity: Activity,
-    /// Collects the shared functions that no attempt has called.
-    pub uncalled: Uncalled,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            wall_limit: None,
-            memory_limit: Limits::default().memory,
-            log_filter: None,
-            shrink_budget: 5_000_000,
-            shortest_hang: Duration::from_secs(10),
-            wrapper: Vec::new(),
-            cores: NonZeroUsize::MIN,
-            cancel: Cancel::default(),
-            progress: None,
-            activity: Activity::default(),
-            uncalled: Uncalled::default(),
-        }
-    }
-}
-
-impl Options {
-    /// The defaults, and the `tracing` events that `RUST_LOG` asks for.
-    pub fn from_environment() -> Self {
-        Self { log_filter: std::env::var("RUST_LOG").ok(), ..Self::default() }
-    }
-}
 
 /// Which of a runner's two servers executes an attempt.
 #[derive(Clone, Copy, Debug)]
@@ -312,6 +255,19 @@ impl Runner {
         self.output = result.output;
         self.sent_failures = result.failures;
         result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_line_clause(&self.output))))
+    }
+
+    /// Gives `None` if the latest attempt could not have finished on any machine. An interrupted one stays an error.
+    pub(crate) fn unless_hopeless<T>(&self, result: Result<T, Error>) -> Result<Option<T>, Error> {
+        self.or_why_hopeless(result).map(Result::ok)
+    }
+
+    /// The same, with the reason in place of `None`.
+    pub(crate) fn or_why_hopeless<T>(&self, result: Result<T, Error>) -> Result<Result<T, String>, Error> {
+        match result {
+            Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
+            other => other.map(Ok),
+        }
     }
 }
 

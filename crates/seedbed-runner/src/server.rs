@@ -13,7 +13,9 @@ use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms,
 use seedbed_format::{Attempt, VirtualTime};
 
 use self::channel::Channel;
-use crate::{Build, Error, Options};
+use crate::build::Build;
+use crate::error::Error;
+use crate::options::Options;
 
 /// How long a build may take to start, at least and by default. It starts in milliseconds, unless a constructor waits.
 const START_MIN: Duration = Duration::from_secs(10);

@@ -10,7 +10,7 @@ use std::mem::discriminant;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, Ending, NodeId, Reproduction};
 
-use crate::fix::Tracker;
+use crate::fix::tracker::Tracker;
 
 /// How much of the end of the log is kept.
 const LAST_EVENTS: usize = 1000;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use seedbed_format::{Attempt, Divergence, LogSummary, VirtualTime};
 
 use crate::divergence::Execution;
-use crate::runner::On;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::{On, Runner};
 
 /// A pass that took no more processor time than this is repeated with sharing off, which can be ten times slower.
 const SHORT: Duration = Duration::from_millis(300);

@@ -10,8 +10,8 @@ use std::{env, fs};
 
 use seedbed_format::Recipe;
 
-use super::Features;
-use crate::Error;
+use super::target::Features;
+use crate::error::Error;
 
 /// Every flag that a recipe may have. Files travel, and other flags of cargo's can run any program.
 const FLAGS: [&str; 6] =
@@ -48,7 +48,7 @@ impl Invocation {
 
     /// Cargo, in the same directory and with the same configuration.
     pub fn cargo(&self) -> Command {
-        let mut cargo = super::cargo();
+        let mut cargo = super::command::cargo();
         cargo.current_dir(Path::new(".").join(&self.directory)).args(&self.configuration);
         cargo.envs(self.target_directory.iter().map(|directory| ("CARGO_TARGET_DIR", directory)));
         cargo.envs(self.platform.iter().map(|platform| ("CARGO_BUILD_TARGET", platform)));

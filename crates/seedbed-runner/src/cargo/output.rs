@@ -7,8 +7,10 @@ use std::process::Command;
 use seedbed_format::Provenance;
 use serde::Deserialize;
 
-use super::{CargoTarget, Package, output};
-use crate::{Build, Error};
+use super::command::output;
+use super::package::{CargoTarget, Package};
+use crate::build::Build;
+use crate::error::Error;
 
 /// The part of `cargo metadata` that says where a workspace is compiled to.
 #[derive(Clone, Debug, Default, Deserialize)]

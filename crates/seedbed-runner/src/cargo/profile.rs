@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use toml::{Table, Value};
 
-use super::Target;
+use super::target::Target;
 
 /// The profile's name, which is also that of its directory in `target/`.
 const NAME: &str = "seedbed-run";

@@ -3,9 +3,10 @@
 use std::env;
 use std::path::{Path, PathBuf};
 
+use super::command::output;
 use super::invocation::Invocation;
 use super::output::Directories;
-use super::{Package, output};
+use super::package::Package;
 use crate::libraries::SEARCH_PATH;
 use crate::{Build, Error};
 

@@ -14,15 +14,17 @@ use seedbed_format::{
 };
 
 use super::excuse::Excuse;
+use super::ruled_out::RuledOut;
+use super::stale::Staleness;
 use super::trial::Finding;
 use super::wanted::Wanted;
-use super::{RuledOut, Staleness};
 use crate::confirm::{Confirmed, replay_of};
 use crate::counting::are_all_known;
+use crate::error::Error;
 use crate::later_failures::extent_of;
 use crate::replay::only_failures;
+use crate::runner::Runner;
 use crate::shrink::Separation;
-use crate::{Error, Runner};
 
 /// What became of a failure's schedule under changed code or parameters.
 #[derive(Clone, Debug)]

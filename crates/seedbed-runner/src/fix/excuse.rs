@@ -7,9 +7,10 @@ use seedbed_format::log::Filter;
 use seedbed_format::schedule::{Action, Decision, Step};
 use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Ending, Failure, Horizon, Schedule, Which};
 
-use super::Staleness;
+use super::stale::Staleness;
 use super::wanted::Wanted;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::Runner;
 
 /// The checks that correct code passes whatever is left out.
 pub(super) const UNCONDITIONAL: [&str; 3] = [Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK];

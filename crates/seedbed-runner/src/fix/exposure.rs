@@ -5,42 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_format::log::{Entry, Filter, What};
-use seedbed_format::{Attempt, Ending, Exposure, Run, Script};
+use seedbed_format::log::Filter;
+use seedbed_format::{Attempt, Ending, Exposure, Run};
 
+use super::tracker::Tracker;
 use super::wanted::Wanted;
 use super::{RuledOut, Staleness};
 use crate::runner::On;
 use crate::{Error, Runner};
-
-/// Follows a log on behalf of one check.
-pub(crate) struct Tracker {
-    check: String,
-    /// How often it held.
-    pub(super) holds: u64,
-}
-
-impl Tracker {
-    pub fn of(check: &str) -> Self {
-        Self { check: check.into(), holds: 0 }
-    }
-
-    /// Takes the log's next entry.
-    pub fn push(&mut self, entry: &Entry) {
-        self.holds += u64::from(matches!(&entry.what, What::CheckHeld(name) if *name == self.check));
-    }
-
-    /// The exposure of the log, which has this ending.
-    pub fn exposure(&self, ending: &Ending, defaults: BTreeMap<String, String>) -> Exposure {
-        let is_counted = ending.coverage.exercised.contains_key(&self.check);
-        Exposure {
-            script: ending.script.as_ref().map(Script::stored),
-            holds: self.holds,
-            is_counted,
-            defaults,
-        }
-    }
-}
 
 impl Runner {
     /// Executes an attempt on behalf of the wanted failure's check.

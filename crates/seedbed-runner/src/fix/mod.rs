@@ -17,13 +17,14 @@ mod nearby;
 mod pool;
 mod rediscovery;
 mod retiming;
+mod ruled_out;
 mod searched;
-mod stale;
+pub(crate) mod stale;
+pub(crate) mod tracker;
 mod trial;
 mod wanted;
 
 pub use self::adapt::Adapted;
-pub(crate) use self::exposure::Tracker;
-pub use self::rediscovery::RuledOut;
 pub use self::stale::Staleness;
 pub use self::trial::Presence;
+pub use ruled_out::RuledOut;

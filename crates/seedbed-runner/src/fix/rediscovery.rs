@@ -5,16 +5,14 @@
 //! scenario's checks hold among any nodes, most fresh runs have only those of the shrunk schedule, which is cheaper.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use seedbed_format::{
-    Attempt, Conclusion, Ending, Extent, Failure, GroupId, Rate, Signature, Strategy, Trace, Which,
-};
+use seedbed_format::{Attempt, Conclusion, Ending, Extent, Failure, Rate, Signature, Strategy, Trace, Which};
 
 use super::Staleness;
 use super::nearby::cost;
+use super::ruled_out::RuledOut;
 use super::searched::Sought;
 use super::trial::Finding;
 use super::wanted::Wanted;
@@ -29,36 +27,6 @@ use crate::{Error, Runner};
 const EXTRA_EVENTS: [u64; 2] = [500_000, 2_000_000];
 /// What starting an attempt costs besides the processor time that it reports.
 const ATTEMPT_TIME: Duration = Duration::from_micros(300);
-
-/// What a trial that did not find a failure has shown. It displays as a clause, which with `#` does not call the
-/// failure's build the old one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RuledOut {
-    /// How many fresh runs did not have the failure.
-    pub runs: u32,
-    /// How many of those had another.
-    pub other_failures: u32,
-    /// Whether any of them reached the failure's check.
-    pub(super) reaches_check: bool,
-    /// Those of their other failures that may have taken its place.
-    pub hiders: BTreeSet<GroupId>,
-    /// How often the old build had it.
-    pub old: Option<Rate>,
-}
-
-impl fmt::Display for RuledOut {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "not found in {} runs", self.runs)?;
-        if self.other_failures > 0 {
-            write!(f, ", of which {} failed in other ways", self.other_failures)?;
-        }
-        let build = if f.alternate() { "its own build" } else { "the old build" };
-        match &self.old {
-            Some(Rate { failures, runs, .. }) => write!(f, "; {build} failed {failures} of {runs}"),
-            None => Ok(()),
-        }
-    }
-}
 
 /// What one fresh run showed.
 #[derive(Default)]

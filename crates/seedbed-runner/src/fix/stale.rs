@@ -2,7 +2,7 @@
 
 use seedbed_format::Rate;
 
-use super::RuledOut;
+use super::ruled_out::RuledOut;
 
 /// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use seedbed_format::{Artifact, Attempt, Choices, Failure, Run, Trace, Until};
 
+use super::ruled_out::RuledOut;
+use super::stale::Staleness;
 use super::wanted::Wanted;
-use super::{RuledOut, Staleness};
+use crate::error::Error;
 use crate::replay::only_failures;
-use crate::{Error, Runner};
+use crate::runner::Runner;
 
 /// What came of looking for a failure.
 pub(super) enum Finding {

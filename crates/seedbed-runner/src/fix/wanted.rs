@@ -11,7 +11,7 @@ use seedbed_format::{
     Strategy, Trace, Until, VirtualTime,
 };
 
-use crate::Error;
+use crate::error::Error;
 use crate::replay::only_failures;
 
 /// How much later than the stored failure an attempt may fail.

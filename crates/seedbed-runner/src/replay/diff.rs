@@ -7,8 +7,8 @@ use seedbed_format::{Divergence, Participant, Trace, Which};
 
 use crate::dispute::expect_log;
 use crate::divergence::{Execution, keep_first_difference};
-use crate::runner::On;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::{On, Runner};
 
 /// One of a trace's event logs, and a runner of the trace's build.
 pub struct StoredLog<'a> {

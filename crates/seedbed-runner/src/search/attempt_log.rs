@@ -3,7 +3,7 @@
 use seedbed_format::log::Executed;
 use seedbed_format::{Checkpoint, Digest, Ending, LogSummary, VirtualTime};
 
-use crate::dispute::digest_of;
+use crate::later_failures::digest_of;
 
 /// The release that this search belongs to.
 pub(super) const RELEASE: &str = env!("CARGO_PKG_VERSION");

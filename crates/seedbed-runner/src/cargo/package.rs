@@ -1,0 +1,194 @@
+//! What cargo says of a package.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use seedbed_format::{Recipe, suggest};
+use serde::Deserialize;
+
+use super::command::{cargo, output};
+use super::output::Directories;
+use crate::error::Error;
+
+/// A member of the cargo workspace around the current directory.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Package {
+    /// Its name.
+    pub name: String,
+    /// What cargo calls it. Its name may also be that of a dependency, such as its own last release.
+    id: String,
+    /// Its edition of Rust.
+    pub edition: String,
+    /// Its `Cargo.toml`.
+    pub manifest_path: PathBuf,
+    /// The directory of its workspace's manifest, which may be its own.
+    #[serde(skip)]
+    pub workspace_root: PathBuf,
+    /// Its features, and what each activates.
+    pub features: BTreeMap<String, Vec<String>>,
+    targets: Vec<CargoTarget>,
+    #[serde(default)]
+    dependencies: Vec<CargoDependency>,
+    /// Its table `[package.metadata]`.
+    pub(super) metadata: serde_json::Value,
+    /// Where its workspace is compiled to.
+    #[serde(skip)]
+    pub(super) directories: Directories,
+    /// Whether any member of its workspace has features.
+    #[serde(skip)]
+    pub has_features_around: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct CargoDependency {
+    name: String,
+    rename: Option<String>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(super) struct CargoTarget {
+    pub(super) name: String,
+    kind: Vec<String>,
+    test: bool,
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Package>,
+    workspace_root: PathBuf,
+    #[serde(flatten)]
+    directories: Directories,
+}
+
+impl Package {
+    /// The package called `name`; without one, the only package, or else the one around the current directory.
+    pub fn find(name: Option<&str>) -> Result<Self, Error> {
+        Self::find_around(name, &env::current_dir().unwrap_or_default())
+    }
+
+    /// The same, with the absolute path `here` in place of the current directory.
+    pub(crate) fn find_around(name: Option<&str>, here: &Path) -> Result<Self, Error> {
+        let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
+        let Ok(Metadata { packages, workspace_root, directories }) = serde_json::from_slice(&output.stdout)
+        else {
+            let why = String::from_utf8_lossy(&output.stderr);
+            return Err(Error::Input(format!(
+                "cargo cannot read a project here: {}",
+                why.trim().trim_start_matches("error: ")
+            )));
+        };
+        let names = || packages.iter().map(|package| package.name.as_str());
+        let found = match (name, &packages[..]) {
+            (Some(name), _) => packages
+                .iter()
+                .find(|package| package.name == name)
+                .ok_or_else(|| format!("the workspace has no package `{name}`; {}", suggest(name, names()))),
+            (None, [only]) => Ok(only),
+            (None, _) => {
+                let around = packages.iter().filter(|package| here.starts_with(package.directory()));
+                around.max_by_key(|package| package.directory()).ok_or_else(|| {
+                    format!("choose a package with --package: {}", Vec::from_iter(names()).join(", "))
+                })
+            }
+        };
+        let has_features_around = packages.iter().any(|package| !package.features.is_empty());
+        found
+            .map(|package| Self { workspace_root, directories, has_features_around, ..package.clone() })
+            .map_err(Error::Input)
+    }
+
+    /// The directory of its manifest.
+    pub fn directory(&self) -> &Path {
+        self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
+    }
+
+    /// Whether one of its targets is a crate of this name.
+    pub fn has_crate(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
+    /// Whether it has a test target of this name.
+    pub fn has_test(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target.name == name && target.kind == ["test"])
+    }
+
+    /// Whether it depends on this package under another name.
+    pub fn renames(&self, name: &str) -> bool {
+        self.dependencies
+            .iter()
+            .any(|it| it.name == name && it.rename.as_ref().is_some_and(|new| new != name))
+    }
+
+    /// Whether plain `cargo test` leaves out every target whose crate has this name, as it does one with `test = false`.
+    pub fn skips_tests_of(&self, name: &str) -> bool {
+        self.has_crate(name) && !self.targets.iter().any(|it| it.test && it.name.replace('-', "_") == name)
+    }
+
+    /// Why no test tries the kept regressions of such a target, and what to do.
+    pub fn why_skipped(target: &str) -> String {
+        format!(
+            "`cargo test` leaves out the target `{target}`. Give it `test = true` in `Cargo.toml`, and put `#[ignore]` on \
+             its slow tests, whose regressions are still tried"
+        )
+    }
+
+    /// The git commit that is checked out around it, if there is one.
+    pub(super) fn commit(&self) -> Option<String> {
+        let mut git = Command::new("git");
+        // Excluding every tag leaves the commit's hash.
+        git.args(["describe", "--always", "--dirty", "--abbrev=40", "--exclude=*"])
+            .current_dir(self.directory());
+        let output = git.output().ok().filter(|output| output.status.success())?;
+        Some(String::from_utf8_lossy(&output.stdout).trim().into())
+    }
+
+    /// The manifest of its workspace, which holds the profiles.
+    pub(super) fn workspace_manifest(&self) -> Result<toml::Table, Error> {
+        let path = self.workspace_root.join("Cargo.toml");
+        let text = fs::read_to_string(&path).map_err(|error| Error::Io(path.clone(), error))?;
+        text.parse().map_err(|error| Error::Input(format!("cannot read {}: {error}", path.display())))
+    }
+
+    /// The names of the packages that its tests may use, its own included.
+    pub(super) fn packages_used(&self) -> Result<Vec<String>, Error> {
+        let mut tree = cargo();
+        tree.args(["tree", "--all-features", "--prefix=none", "--package", &self.id])
+            .stderr(Stdio::inherit());
+        let lines = String::from_utf8_lossy(&output(&mut tree)?.stdout).into_owned();
+        Ok(lines.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect())
+    }
+
+    /// Has `cargo` compile some of its test targets with a recipe's features. The profile is left to the caller.
+    pub(super) fn test_command(&self, mut cargo: Command, recipe: &Recipe, selection: &[&str]) -> Command {
+        cargo.args(["test", "--no-run", "--message-format=json-render-diagnostics"]);
+        match &recipe.packages {
+            Some(flags) => cargo.args(flags),
+            None => cargo.args(["--package", &self.id]),
+        };
+        let manifest = if recipe.packages.is_some() { &self.workspace_root } else { self.directory() };
+        cargo.arg("--manifest-path").arg(manifest.join("Cargo.toml"));
+        cargo.args(selection).args(&recipe.features);
+        cargo
+    }
+
+    /// Cargo's flags for the test target called `name`, or whose crate is.
+    pub(super) fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
+        let tested = || self.targets.iter().filter(|target| target.test);
+        let named = tested().filter(|target| target.name == name || target.name.replace('-', "_") == name);
+        match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
+            Some(target) => Ok(match target.kind.first().map(String::as_str) {
+                Some("test") => vec!["--test", &target.name],
+                Some("bin") => vec!["--bin", &target.name],
+                Some("example") => vec!["--example", &target.name],
+                Some("bench") => vec!["--bench", &target.name],
+                _ => vec!["--lib"],
+            }),
+            None => {
+                let hint = suggest(name, tested().map(|target| target.name.as_str()));
+                Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
+            }
+        }
+    }
+}

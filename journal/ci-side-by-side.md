@@ -30,3 +30,9 @@ one core. Two tests take five minutes each on a loaded machine.
 - **Small test targets were not merged.** Each costs about 10 s of processor time of the 2,500 that the workspace's tests take to compile.
 
 The machine was too loaded to time the whole of it when this was written.
+
+## The processors' records are taken at once
+
+`tools/processors/check` became the longest chain, at 19 of CI's 24 minutes. It took two records on the real processor, then two on emulated ones,
+and then booted three more emulators in turn. They now run side by side, and are compared afterwards. On a loaded machine, the parts that moved
+took 175 s, beside 481 s for the slower emulated record.

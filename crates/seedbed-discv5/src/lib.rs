@@ -30,6 +30,7 @@ mod bad_peer;
 pub mod cipher;
 pub mod curve;
 pub mod id;
+mod malformed;
 pub mod message;
 pub mod packet;
 pub mod record;
@@ -38,6 +39,7 @@ mod rlp;
 mod tap;
 
 pub use bad_peer::{BadPeer, BadPeerConfig};
+pub use malformed::Malformed;
 #[cfg(feature = "adapter")]
 pub use {
     adapter::{
@@ -51,19 +53,4 @@ pub use {
 #[cfg(feature = "adapter")]
 pub fn bad_peers<L: seedbed::discovery::DiscoveryNode>() -> seedbed::discovery::NodeType<L> {
     seedbed::discovery::NodeType::of::<BadPeer>(BadPeerConfig::new).bad_peers()
-}
-
-/// Why bytes were refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed: {0}")]
-pub struct Malformed(pub &'static str);
-
-impl From<alloy_rlp::Error> for Malformed {
-    fn from(_: alloy_rlp::Error) -> Self {
-        Malformed("not the expected RLP")
-    }
-}
-
-fn require(condition: bool, otherwise: &'static str) -> Result<(), Malformed> {
-    if condition { Ok(()) } else { Err(Malformed(otherwise)) }
 }

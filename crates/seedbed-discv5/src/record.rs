@@ -8,8 +8,8 @@ use sha3::{Digest, Keccak256};
 
 use crate::curve::{self, KeyPair, PublicKey};
 use crate::id::Id;
+use crate::malformed::{Malformed, require};
 use crate::rlp::Items;
-use crate::{Malformed, require};
 
 /// The longest record that discv5 allows.
 pub const RECORD_MAX: usize = 300;

@@ -1,8 +1,8 @@
 //! The closing report, as plain text. What needs attention comes last, next to the prompt.
 
-use crate::tally::{Example, FailureGroup};
+use crate::status::Status;
+use crate::tally::{Audits, Example, FailureGroup, Tally, UnreachedEnd};
 use crate::text::{counted, grouped, printable, rounded};
-use crate::{Audits, Status, Tally, UnreachedEnd};
 use seedbed_format::{GroupId, KnownFailure};
 use std::fmt;
 

@@ -8,9 +8,10 @@ mod growth;
 mod hidden;
 mod share;
 
-use crate::record::{GroupRecord, SweepRecord};
+use crate::measurements::ComparedMeasurement;
+use crate::record::{GroupRecord, Subject, SweepRecord};
+use crate::status::Status;
 use crate::text::{command, counted, grouped, printable};
-use crate::{ComparedMeasurement, Status, Subject};
 use growth::{Growth, Tests};
 use hidden::{Findings, HiddenBug, Untried};
 use seedbed_format::{GroupId, Signature};

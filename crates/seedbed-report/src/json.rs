@@ -2,8 +2,8 @@
 //!
 //! Seeds are strings, because JavaScript rounds large integers.
 
-use crate::wording::{kind, payload, peer};
-use crate::{Names, Saved, Tally, UnreachedEnd};
+use crate::tally::{Saved, Tally, UnreachedEnd};
+use crate::wording::{Names, kind, payload, peer};
 use seedbed_format::log::Entry;
 use seedbed_format::search::SearchSummary;
 use seedbed_format::{Digest, FailureSummary, GroupId, RunOutcome, Shrunk, Trace};

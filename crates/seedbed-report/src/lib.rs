@@ -15,6 +15,8 @@ mod closing;
 #[cfg(feature = "cli")]
 mod comparison;
 #[cfg(feature = "cli")]
+mod file_names;
+#[cfg(feature = "cli")]
 mod files;
 #[cfg(feature = "cli")]
 pub mod json;

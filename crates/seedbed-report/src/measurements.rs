@@ -3,7 +3,7 @@
 //! A *cell* is a scenario with a strategy and settings: one `[[runs]]` table, or one combination of its `matrix`. A range
 //! is one setting, so its runs share a cell. The percentiles are exact, at the cost of eight bytes for each value.
 
-use crate::Saved;
+use crate::tally::Saved;
 use crate::text::{counted, printable};
 use seedbed_format::{Measurement, Plan, Unit};
 use serde::{Deserialize, Serialize};

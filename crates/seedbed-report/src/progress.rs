@@ -1,11 +1,12 @@
 //! Progress on standard error: a bar on a terminal, and a line every so often elsewhere.
 
+use crate::status::Status;
+use crate::tally::Tally;
 use crate::text::{grouped, rounded};
-use crate::without_ci_commands;
-use crate::{Status, Tally};
 use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 use seedbed_format::VirtualTime;
+use seedbed_format::protocol::without_ci_commands;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::mpsc::{self, RecvTimeoutError};

@@ -3,8 +3,9 @@
 //! Teams keep these files from night to night, so fields are only ever added. The version is raised when a reader
 //! that skipped a field would draw a wrong conclusion.
 
-use crate::files::RECORD;
-use crate::{Distribution, Tally};
+use crate::file_names::RECORD;
+use crate::measurements::Distribution;
+use crate::tally::Tally;
 use seedbed_format::{GroupId, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,12 +1,17 @@
 //! Everything that a command prints and writes about a sweep, from the first verdict to the last.
 
-use crate::files::{self, OpenedArtifact, Plots};
+use crate::file_names::HTML;
+use crate::files;
+use crate::files::plots::Plots;
+use crate::files::results::OpenedArtifact;
 use crate::json::{self, GroupLine, SummaryLine, VerdictLine};
 use crate::measurements::{self, Measurements};
 use crate::progress::{Progress, say};
-use crate::tally::Example;
+use crate::record::Subject;
+use crate::status::Status;
+use crate::story;
+use crate::tally::{Audits, Example, GroupExample, Saved, Tally};
 use crate::text::printable;
-use crate::{Audits, GroupExample, Saved, Status, Subject, Tally, story};
 use seedbed_format::{RunOutcome, Trace, VirtualTime};
 use std::collections::BTreeMap;
 use std::io;
@@ -240,7 +245,7 @@ impl Reporter {
         // The reports come first, so that a script that has read the summary line finds them.
         let written = output.folder.as_ref().map_or(Ok(()), |folder| {
             write_reports(folder, error.as_deref())?;
-            say(&printable(&format!("Report: {}", folder.join(files::HTML).display())));
+            say(&printable(&format!("Report: {}", folder.join(HTML).display())));
             Ok(())
         });
         let print = || {

@@ -7,8 +7,8 @@ use seedbed_node::discovery::{Event, Query};
 use seedbed_node::{Misconduct, millis};
 use sha2::{Digest, Sha256};
 
-use super::persona::{Persona, send_opener};
-use super::{ANSWER_SIZE, Asker, BadPeer, Context, TRICKLE_TIMER, described, sign, unmapped};
+use super::persona::{Asker, Context, Persona, send_opener, sign};
+use super::{ANSWER_SIZE, BadPeer, TRICKLE_TIMER, described, unmapped};
 use crate::curve::KeyPair;
 use crate::id::Id;
 use crate::message::Body;

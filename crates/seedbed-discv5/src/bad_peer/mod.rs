@@ -22,9 +22,7 @@ use crate::record::Record;
 use misdeeds::Trickle;
 #[cfg(feature = "adapter")]
 pub(crate) use misdeeds::invented;
-use persona::Persona;
-
-type Context<'a> = seedbed_node::Context<'a, Event>;
+use persona::{Asker, Context, Persona, sign};
 
 const TICK: Duration = secs(1);
 const TICK_TIMER: u64 = 0;
@@ -67,16 +65,6 @@ pub struct BadPeer {
     known: BTreeMap<Id, Record>,
     ticks: usize,
     trickle: Option<Trickle>,
-}
-
-/// A request that has arrived.
-#[derive(Clone)]
-struct Asker {
-    /// Which of the peer's identities was asked.
-    persona: usize,
-    id: Id,
-    addr: SocketAddr,
-    request_id: Vec<u8>,
 }
 
 impl Node for BadPeer {
@@ -209,10 +197,6 @@ impl BadPeer {
             self.personas[asker.persona].answer(cx, asker, Body::Nodes { total, records }, part);
         }
     }
-}
-
-fn sign(key: &KeyPair, seq: u64, addr: SocketAddr) -> Record {
-    Record::sign(key, seq, addr, &[]).expect("a record without a payload is short")
 }
 
 fn described(record: &Record) -> discovery::Record {

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use seedbed_node::Label;
-use seedbed_node::discovery::{Query, kind};
+use seedbed_node::discovery::{Event, Query, kind};
 
-use super::{Asker, Context, sign};
 use crate::cipher::{Key, Nonce, derive_keys};
 use crate::curve::{KeyPair, identity_proof};
 use crate::id::Id;
@@ -156,4 +155,20 @@ pub(super) fn send_opener(cx: &mut Context, source: Id, to: Id, addr: SocketAddr
 
 fn header(cx: &mut Context, auth: Auth) -> Header {
     Header { iv: cx.random(), nonce: cx.random(), auth }
+}
+
+pub(super) type Context<'a> = seedbed_node::Context<'a, Event>;
+
+/// A request that has arrived.
+#[derive(Clone)]
+pub(super) struct Asker {
+    /// Which of the peer's identities was asked.
+    pub(super) persona: usize,
+    pub(super) id: Id,
+    pub(super) addr: SocketAddr,
+    pub(super) request_id: Vec<u8>,
+}
+
+pub(super) fn sign(key: &KeyPair, seq: u64, addr: SocketAddr) -> Record {
+    Record::sign(key, seq, addr, &[]).expect("a record without a payload is short")
 }

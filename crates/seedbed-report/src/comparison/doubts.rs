@@ -1,7 +1,7 @@
 //! What keeps two sweeps from showing that nothing is new, whatever became of their groups.
 
-use crate::Status;
 use crate::record::{GroupRecord, SweepRecord};
+use crate::status::Status;
 use crate::text::{counted, grouped};
 
 /// A sentence for each doubt.

@@ -2,9 +2,10 @@
 
 use super::plots::Plot;
 use super::results::SweepResults;
-use crate::tally::Example;
+use crate::measurements::Distribution;
+use crate::status::Status;
+use crate::tally::{Example, Tally};
 use crate::text::{counted, grouped, rounded};
-use crate::{Distribution, Status, Tally};
 use askama::Template;
 
 #[derive(Template)]

@@ -5,9 +5,9 @@
 //! `<error>`, because tools show `<skipped>` as green. Each known group is one skipped case, for that reason.
 
 use super::results::SweepResults;
-use crate::tally::{Example, FailureGroup, ScenarioTally};
+use crate::status::Status;
+use crate::tally::{Example, FailureGroup, ScenarioTally, Tally, UnreachedEnd};
 use crate::text::{counted, printable};
-use crate::{Status, Tally, UnreachedEnd};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {

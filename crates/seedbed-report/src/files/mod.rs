@@ -5,23 +5,19 @@ mod html;
 mod junit;
 mod markdown;
 mod ownership;
-mod plots;
-mod results;
+pub(crate) mod plots;
+pub(crate) mod results;
 
 use ownership::check_replaceable;
 pub(crate) use ownership::{check_room, remove_reports};
-pub(crate) use plots::Plots;
-pub(crate) use results::{OpenedArtifact, SweepResults};
+pub(crate) use results::SweepResults;
 
+use crate::file_names::{HTML, JUNIT, MARKDOWN, RECORD};
+use crate::record::SweepRecord;
 use crate::text::within;
-use crate::{SweepRecord, view};
+use crate::view;
 use seedbed_format::write_whole;
 use std::io::{self, Write};
-
-pub(crate) const HTML: &str = "report.html";
-pub(crate) const RECORD: &str = "report.json";
-const JUNIT: &str = "junit.xml";
-const MARKDOWN: &str = "summary.md";
 
 /// Writes every file into the sweep's folder, which is made if need be.
 pub(crate) fn write_reports(sweep: &SweepResults<'_>) -> io::Result<()> {

@@ -1,9 +1,10 @@
 //! Tells seedbed's reports, of any release, from other tools' files with the same names.
 
-use super::{HTML, JUNIT, MARKDOWN, RECORD};
 use serde_json::Value;
 use std::path::Path;
 use std::{fs, io};
+
+use crate::file_names::{HTML, JUNIT, MARKDOWN, RECORD};
 
 /// The content security policy that the report and every run's page declare.
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";

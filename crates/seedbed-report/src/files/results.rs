@@ -1,10 +1,12 @@
 //! What the report files of a finished sweep are made from.
 
 use super::plots::Plots;
+use crate::measurements::Distribution;
 use crate::progress::say;
-use crate::tally::Example;
+use crate::record::Subject;
+use crate::tally::{Example, Tally};
 use crate::text::{printable, within};
-use crate::{Distribution, Subject, Tally, story, view};
+use crate::{story, view};
 use seedbed_format::Trace;
 use std::path::Path;
 use std::time::Duration;

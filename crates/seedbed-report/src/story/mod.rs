@@ -26,8 +26,9 @@ pub use divergence::{difference, parting};
 #[cfg(feature = "cli")]
 pub(crate) use divergence::{unseen_difference, where_they_differ};
 
+use crate::status::Status;
 use crate::text::{command, counted, printable, run_title};
-use crate::{Names, Status};
+use crate::wording::Names;
 use seedbed_format::schedule::{Action, Decision, Redeployment, Step};
 use seedbed_format::{
     Artifact, Evidence, Extent, Failure, FailureSummary, Location, Reproduction, Trace, Unheard, Vec1,

@@ -3,7 +3,8 @@
 //! An entry in a list of known failures excuses a failure. It is no evidence about the checks that come after a missed
 //! wait, so some run must have got past it. Other parameters are another test, so each setting needs a run of its own.
 
-use super::{Saved, Tally};
+use super::saved::Saved;
+use super::state::Tally;
 use crate::text::counted;
 use seedbed_format::{Extent, KnownFailures, Plan, RunOutcome};
 use std::collections::BTreeMap;

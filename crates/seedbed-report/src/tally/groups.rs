@@ -3,7 +3,7 @@
 //! The example does not depend on the order in which verdicts arrive.
 
 use super::saved::Saved;
-use crate::Status;
+use crate::status::Status;
 use crate::text::{clipped, command, counted, grouped, shell_word, within};
 use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;

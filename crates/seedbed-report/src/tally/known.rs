@@ -1,6 +1,8 @@
 //! What a list of known failures changes in a tally.
 
-use super::{FailureGroup, KEPT_MAX, Saved, Tally};
+use super::groups::FailureGroup;
+use super::saved::Saved;
+use super::state::{KEPT_MAX, Tally};
 use seedbed_format::{GroupId, KnownFailure, KnownFailures};
 use std::collections::BTreeSet;
 

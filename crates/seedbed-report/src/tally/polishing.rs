@@ -3,7 +3,9 @@
 //! A known failure is mostly only counted, so polishing is the first to replay and shrink it, and may find that the list
 //! does not excuse it. Whatever ends a sweep therefore polishes the same [examples](Tally::examples), or says that it did not.
 
-use super::{Example, LISTED_MAX, MESSAGE_MAX, Saved, Tally};
+use super::groups::{Example, MESSAGE_MAX};
+use super::saved::Saved;
+use super::state::{LISTED_MAX, Tally};
 use crate::text::{clipped, counted};
 use seedbed_format::{GroupId, Trace};
 use std::path::{Path, PathBuf};

@@ -8,9 +8,10 @@ mod timeline;
 pub use excerpt::{EVENTS_MAX, Excerpt};
 pub use timeline::Timeline;
 
+use crate::file_names::HTML;
+use crate::status::Status;
 use crate::story::{commands, shrinking_caveat};
 use crate::text::{command, printable, run_title};
-use crate::{Status, files};
 use askama::Template;
 use seedbed_format::{Failure, Trace};
 use std::path::Path;
@@ -57,7 +58,7 @@ pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
 /// # Panics
 /// If the trace stores no events.
 pub fn page_of_report(trace: &Trace, file: &Path, is_known: bool) -> String {
-    render(trace, file, &Timeline::stored(trace), Some(files::HTML), is_known)
+    render(trace, file, &Timeline::stored(trace), Some(HTML), is_known)
 }
 
 fn render(

@@ -1,6 +1,6 @@
 //! A stretch of one event log, in the shape that `web/timeline.js` reads.
 
-use super::Excerpt;
+use super::excerpt::Excerpt;
 use crate::causes::{Causes, has_few_decisions};
 use crate::routine;
 use crate::story::{unseen_difference, where_they_differ};

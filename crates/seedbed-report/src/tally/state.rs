@@ -1,0 +1,400 @@
+//! The tally itself, and how a verdict is added to it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
+
+use super::coverage::Reached;
+use super::groups::{Example, FailureGroups, MESSAGE_MAX};
+use super::saved::Saved;
+use super::{coverage, ends, known, left_out};
+use crate::status::Status;
+use crate::text::clipped;
+
+/// How many runs that did not pass are listed one by one, for each scenario.
+pub(super) const LISTED_MAX: usize = 1000;
+
+/// How many distinct reasons for unfinished attempts, and how many audit mismatches, are kept.
+pub(super) const KEPT_MAX: usize = 100;
+
+/// How many runs have each verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Runs that passed.
+    pub pass: u64,
+    /// Runs that failed.
+    pub fail: u64,
+    /// Runs that diverged.
+    pub diverged: u64,
+    /// Runs that closed as inconclusive.
+    pub inconclusive: u64,
+}
+
+impl Totals {
+    /// Runs that have a verdict.
+    pub fn done(&self) -> u64 {
+        self.pass + self.fail + self.diverged + self.inconclusive
+    }
+
+    /// The count of each outcome.
+    pub fn by_outcome(&self) -> [(RunOutcome, u64); 4] {
+        [
+            (RunOutcome::Pass, self.pass),
+            (RunOutcome::Fail, self.fail),
+            (RunOutcome::Diverged, self.diverged),
+            (RunOutcome::Inconclusive, self.inconclusive),
+        ]
+    }
+
+    fn add(&mut self, outcome: RunOutcome) {
+        *match outcome {
+            RunOutcome::Pass => &mut self.pass,
+            RunOutcome::Fail => &mut self.fail,
+            RunOutcome::Diverged => &mut self.diverged,
+            RunOutcome::Inconclusive => &mut self.inconclusive,
+        } += 1;
+    }
+}
+
+/// How far the repetition of runs on other machines has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Audits {
+    /// Audits that have finished, mismatches included.
+    pub done: u64,
+    /// Audits that are still owed.
+    pub pending: u64,
+    /// Audits that hung or died on every try, although their runs had finished.
+    pub abandoned: u64,
+    /// The processor time of them all.
+    pub cpu: Duration,
+}
+
+/// One scenario's share of the sweep.
+#[derive(Debug, Default)]
+pub(crate) struct ScenarioTally {
+    pub totals: Totals,
+    pub cpu: Duration,
+    /// The share of `cpu` that went to passes.
+    pub passing_cpu: Duration,
+    /// The runs that had known failures only.
+    pub known_runs: u64,
+    /// The further runs that had known failures only, but were not judged to their end.
+    pub cut_short_runs: u64,
+    /// The runs that failed and were not judged to their end, whether or not their failures are known.
+    pub shortfalls: u64,
+    /// How many of the known runs left each window open.
+    pub open_windows: BTreeMap<String, u64>,
+    /// The first runs that did not pass, apart from the known ones.
+    pub listed: Vec<Example>,
+    pub coverage: coverage::Sum,
+}
+
+impl ScenarioTally {
+    /// How many of its runs passed, failed, had known failures only, diverged and were inconclusive.
+    #[cfg(feature = "cli")]
+    pub fn counts(&self) -> [u64; 5] {
+        let Totals { pass, fail, diverged, inconclusive } = self.totals;
+        [pass, fail - self.known_runs, self.known_runs, diverged, inconclusive]
+    }
+}
+
+/// The attempts that were left unfinished for one reason.
+#[derive(Debug)]
+pub(crate) struct UnfinishedAttempts {
+    pub attempts: u64,
+    pub first_run: u64,
+}
+
+/// The running account of a sweep. Displaying it gives the closing report.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub(crate) planned: u64,
+    pub(crate) totals: Totals,
+    pub(crate) scenarios: BTreeMap<String, ScenarioTally>,
+    pub(crate) groups: FailureGroups,
+    pub(crate) known: known::Known,
+    pub(crate) ends: ends::Ends,
+    pub(crate) left_out: left_out::LeftOut,
+    pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
+    pub(crate) audits: Audits,
+    pub(crate) mismatch_count: u64,
+    /// The first mismatches: each run's number and the difference.
+    pub(crate) mismatches: Vec<(u64, String)>,
+    /// The known groups whose examples were not polished, and why.
+    pub(crate) unpolished: BTreeMap<GroupId, String>,
+    pub(crate) datagrams: u64,
+    pub(crate) cpu: Duration,
+    pub(crate) shrink_cpu: Duration,
+    /// Which runs have been counted, 64 to a word.
+    pub(super) counted: BTreeMap<u64, u64>,
+    /// The same for the runs that failed.
+    pub(super) failed: BTreeMap<u64, u64>,
+    pub(super) sometimes_excused: bool,
+    pub(super) is_open_ended: bool,
+    /// Why the command started no more runs, if it stopped early.
+    pub(crate) stopped_early: Option<&'static str>,
+}
+
+impl Tally {
+    /// A tally of `planned` runs, all pending.
+    pub fn new(planned: u64) -> Self {
+        Self { planned, ..Self::default() }
+    }
+
+    /// A tally of as many runs as it is given, for when time decides their number. None is pending, unless it is
+    /// [stopped early](Self::stop_early).
+    pub fn open_ended() -> Self {
+        Self { is_open_ended: true, ..Self::default() }
+    }
+
+    /// Notes that the runs were stopped before their time was up, so that at least one more was due.
+    pub fn stop_early(&mut self) {
+        self.planned += u64::from(self.is_open_ended);
+    }
+
+    /// Stops an unmet `sometimes` from counting, for when one seed of a larger sweep is run again.
+    #[must_use]
+    pub fn excusing_sometimes(self) -> Self {
+        Self { sometimes_excused: true, ..self }
+    }
+
+    /// Counts a verdict. Returns false, and changes nothing, if its run has been counted already.
+    ///
+    /// # Panics
+    /// If the run's number is not below the number planned.
+    pub fn record(&mut self, saved: Saved<'_>) -> bool {
+        let Saved { number, run, verdict, .. } = saved;
+        assert!(
+            self.is_open_ended || number < self.planned,
+            "run {number} is not one of the {} planned",
+            self.planned
+        );
+        let (word, bit) = (self.counted.entry(number / 64).or_default(), 1 << (number % 64));
+        if *word & bit != 0 {
+            return false;
+        }
+        *word |= bit;
+        if verdict.outcome == RunOutcome::Fail {
+            *self.failed.entry(number / 64).or_default() |= bit;
+        }
+
+        // A run that was not tried again has its reason here, and no unfinished attempt is listed for it.
+        if let (RunOutcome::Inconclusive, Extent::CutShort(why)) = (verdict.outcome, &verdict.extent) {
+            self.unfinished(number, why);
+        }
+        self.totals.add(verdict.outcome);
+        self.planned += u64::from(self.is_open_ended);
+        self.datagrams += verdict.datagrams;
+        self.cpu += verdict.cpu;
+        self.shrink_cpu += verdict.shrink_cpu;
+        self.left_out.add(number);
+        self.known.add(saved);
+        self.groups.add(saved, &self.known.list);
+        self.ends.add(saved, &self.known.list);
+        let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
+        scenario.totals.add(verdict.outcome);
+        scenario.cpu += verdict.cpu;
+        if verdict.outcome == RunOutcome::Pass {
+            scenario.passing_cpu += verdict.cpu;
+        }
+        scenario.shortfalls += u64::from(verdict.shortfall().is_some());
+        scenario.coverage.add(&verdict.coverage);
+        if self.known.list.accepts(&run.scenario, verdict) {
+            scenario.known_runs += u64::from(verdict.outcome == RunOutcome::Fail);
+            for name in &verdict.coverage.open_windows {
+                *scenario.open_windows.entry(name.clone()).or_default() += 1;
+            }
+            return true;
+        }
+        scenario.cut_short_runs += u64::from(self.known.list.lists_all(&run.scenario, verdict));
+        if scenario.listed.len() < LISTED_MAX {
+            scenario.listed.push(Example::of_first_new(saved, &self.known.list));
+        }
+        true
+    }
+
+    /// Notes that an attempt of run `number` did not finish, and why.
+    pub fn unfinished(&mut self, number: u64, reason: &str) {
+        let mut reason = clipped(reason, MESSAGE_MAX);
+        if self.unfinished.len() >= KEPT_MAX && !self.unfinished.contains_key(&reason) {
+            reason = "other reasons".into();
+        }
+        self.unfinished
+            .entry(reason)
+            .or_insert(UnfinishedAttempts { attempts: 0, first_run: number })
+            .attempts += 1;
+    }
+
+    /// Gives it all the tables of a sweep that has a time limit. Each needs a verdict for the sweep to pass.
+    #[must_use]
+    pub fn with_tables(mut self, tables: Tables) -> Self {
+        self.left_out.tables = tables;
+        self
+    }
+
+    /// Notes that the time was up before this many runs had started. They are not pending.
+    pub fn not_started(&mut self, runs: u64) {
+        self.left_out.not_started = runs;
+    }
+
+    /// Notes that the sweep was ended by its limit on this thing.
+    pub fn stopped_by(&mut self, limit: &'static str) {
+        self.left_out.stopped_by = Some(limit);
+    }
+
+    /// The tables of which nothing ran, counted from 1. It is empty while a run is pending.
+    pub fn tables_not_run(&self) -> Vec<usize> {
+        self.left_out.tables(self.pending())
+    }
+
+    pub(crate) fn left_out_clause(&self) -> String {
+        self.left_out.clause(self.pending())
+    }
+
+    /// Replaces the counts of audits.
+    pub fn audits(&mut self, audits: Audits) {
+        self.audits = audits;
+    }
+
+    /// Notes that the audit of run `number` gave another hash. It replaces an earlier note of that run.
+    /// `difference` may have several lines.
+    pub fn mismatch(&mut self, number: u64, difference: &str) {
+        match self.mismatches.iter().position(|(run, _)| *run == number) {
+            Some(earlier) => _ = self.mismatches.remove(earlier),
+            None => self.mismatch_count += 1,
+        }
+        if self.mismatches.len() < KEPT_MAX {
+            self.mismatches.push((number, clipped(difference, MESSAGE_MAX)));
+        }
+    }
+
+    /// Counts `count` further mismatches, whose differences are not at hand.
+    pub fn unlisted_mismatches(&mut self, count: u64) {
+        self.mismatch_count += count;
+    }
+
+    /// The verdicts so far.
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    /// Runs whose verdict is `diverged`, or whose audit gave another hash.
+    pub(crate) fn diverged(&self) -> u64 {
+        self.totals.diverged + self.mismatch_count
+    }
+
+    /// The totals, with each run whose audit gave another hash under `diverged` and not under its verdict. Of many
+    /// mismatches only the first are at hand, and the others are taken for passes while there are any.
+    #[cfg(feature = "cli")]
+    pub(crate) fn totals_after_audits(&self) -> Totals {
+        let has_failed =
+            |number: u64| self.failed.get(&(number / 64)).is_some_and(|word| word >> (number % 64) & 1 == 1);
+        let seen_to_fail = self.mismatches.iter().filter(|(number, _)| has_failed(*number)).count() as u64;
+        let Totals { pass, fail, diverged, inconclusive } = self.totals;
+        let passes = (self.mismatch_count - seen_to_fail).min(pass);
+        let failures = (self.mismatch_count - passes).min(fail);
+        Totals {
+            pass: pass - passes,
+            fail: fail - failures,
+            diverged: diverged + passes + failures,
+            inconclusive,
+        }
+    }
+
+    /// Runs that have no verdict yet.
+    pub fn pending(&self) -> u64 {
+        self.planned - self.totals.done() - self.left_out.not_started
+    }
+
+    /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
+    /// It is empty while a run is pending, since that run may yet meet them, and leaves out those that are known.
+    pub fn unmet(&self) -> Vec<(&str, &str)> {
+        // A run that was cut short might have met them. It keeps the status from being green by itself.
+        let is_unmet = |&(scenario, name): &(&str, &str)| {
+            self.known_sometimes(scenario, name).is_none() && self.scenarios[scenario].cut_short_runs == 0
+        };
+        self.never_held().into_iter().filter(is_unmet).collect()
+    }
+
+    /// Like [`unmet`](Self::unmet), for those that the list of known failures has.
+    pub fn unjudged(&self) -> Vec<(&str, &str)> {
+        let is_known = |&(scenario, name): &(&str, &str)| self.known_sometimes(scenario, name).is_some();
+        self.never_held().into_iter().filter(is_known).collect()
+    }
+
+    fn never_held(&self) -> Vec<(&str, &str)> {
+        if self.sometimes_excused || self.pending() > 0 {
+            return Vec::new();
+        }
+        self.for_each_scenario(coverage::Sum::unmet)
+    }
+
+    /// The scenario and name of each check that never had anything to judge.
+    pub fn unexercised(&self) -> Vec<(&str, &str)> {
+        self.for_each_scenario(coverage::Sum::unexercised)
+    }
+
+    /// The scenario and name of each fault that the scenario allowed, and that occurred in none of its runs.
+    pub fn unused_faults(&self) -> Vec<(&str, &str)> {
+        self.for_each_scenario(coverage::Sum::unused_faults)
+    }
+
+    /// How the command should exit if it stopped now.
+    pub fn status(&self) -> Status {
+        if self.diverged() > 0 {
+            Status::Diverged
+        } else if self.totals.fail > self.known_runs() + self.cut_short_runs() || !self.unmet().is_empty() {
+            Status::Failed
+        } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
+            || self.cut_short_runs() > 0
+            || self.left_out.stopped_by.is_some()
+            || !self.tables_not_run().is_empty()
+            || !self.unpolished.is_empty()
+            || !self.ends_hidden_by_known().is_empty()
+        {
+            Status::Inconclusive
+        } else {
+            Status::Passed
+        }
+    }
+
+    /// How often each named situation occurred, over all scenarios.
+    pub(crate) fn reached(&self) -> BTreeMap<&str, Reached> {
+        self.over_scenarios(|coverage| &coverage.reached)
+    }
+
+    /// How much traffic of each kind went nowhere, over all scenarios.
+    pub(crate) fn unheard(&self) -> BTreeMap<&str, Reached> {
+        self.over_scenarios(|coverage| &coverage.unheard)
+    }
+
+    /// How often each check, and each rule of a check, had something to judge, over all scenarios.
+    #[cfg(feature = "cli")]
+    pub(crate) fn exercised(&self) -> BTreeMap<&str, Reached> {
+        self.over_scenarios(|coverage| &coverage.exercised)
+    }
+
+    fn over_scenarios(
+        &self,
+        counts: fn(&coverage::Sum) -> &BTreeMap<String, Reached>,
+    ) -> BTreeMap<&str, Reached> {
+        let mut all = BTreeMap::<&str, Reached>::new();
+        for (name, reached) in self.scenarios.values().flat_map(|scenario| counts(&scenario.coverage)) {
+            all.entry(name).or_default().add(*reached);
+        }
+        all
+    }
+
+    /// How many attempts did not finish.
+    pub fn unfinished_attempts(&self) -> u64 {
+        self.unfinished.values().map(|unfinished| unfinished.attempts).sum()
+    }
+
+    fn for_each_scenario(&self, names: fn(&coverage::Sum) -> Vec<&str>) -> Vec<(&str, &str)> {
+        self.scenarios
+            .iter()
+            .flat_map(|(scenario, of)| names(&of.coverage).into_iter().map(|name| (scenario.as_str(), name)))
+            .collect()
+    }
+}

@@ -3,7 +3,11 @@
 //! Computing takes no virtual time, so a loop that watches a clock or polls a socket would never end. Once a node has
 //! made many calls without going idle, further calls therefore take time. The thread that makes them is suspended now
 //! and then, so inputs still arrive and other threads still run. The pauses start short, for a spin of microseconds.
+//!
+//! The pauses follow from the whole node's work, but each thread's loop is judged by itself. It began when the thread
+//! last waited for a time or an input. A thread that another wakes has looped no longer than that one has.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
@@ -16,12 +20,12 @@ use crate::threads::Wait;
 use crate::{Host, Kernel, Role, ThreadId};
 
 /// How many calls take no time.
-const FREE_CALLS: u32 = 10_000;
-const CALLS_PER_PAUSE: u32 = 100;
+const FREE_CALLS: u64 = 10_000;
+const CALLS_PER_PAUSE: u64 = 100;
 const PAUSE_MIN: Duration = Duration::from_micros(1);
 const PAUSE_MAX: Duration = Duration::from_micros(200);
-/// A node that makes this many calls without going idle is *spinning*, and the run cannot end before its loop does.
-const CALLS_MAX: u32 = 5_000_000;
+/// A loop during which its node makes this many calls is *spinning*, and the run cannot end before it does.
+const CALLS_MAX: u64 = 5_000_000;
 const PAUSE_WHILE_SPINNING: Duration = Duration::from_millis(1);
 /// A loop of any calls is [`Loop::Long`] once it has lasted as long as a runtime that only yields takes to be spinning.
 const LONG_LOOP: Duration = POLL_TIME.saturating_mul(POLLS_MAX);
@@ -30,104 +34,196 @@ const LOOP_MAX: Duration = Duration::from_secs(10);
 /// How much longer it may last in a boot that has left the run, to take the [`Offer`] of input.
 const OFFER_TIME: Duration = Duration::from_secs(1);
 /// If this many of the calls between two pauses are polls, the node is a runtime whose tasks do little but yield.
-const POLLS_OF_A_RUNTIME: u32 = 15;
+const POLLS_OF_A_RUNTIME: u64 = 15;
 /// Such a node is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
 const POLL_TIME: Duration = Duration::from_nanos(175);
 const POLLS_MAX: u32 = 1_000_000;
 /// A thread in `spin_loop` pauses for this part of the time for which its node has been busy.
 const SPIN_PAUSE_DIVISOR: u32 = 8;
 
+/// What a node has done in some time without going idle.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    calls: u64,
+    /// How many of those polled an epoll instance without waiting.
+    polls: u64,
+    /// For how long any thread was in a pause.
+    lasted: Duration,
+}
+
+impl Work {
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            calls: self.calls.saturating_sub(earlier.calls),
+            polls: self.polls.saturating_sub(earlier.polls),
+            lasted: self.lasted.saturating_sub(earlier.lasted),
+        }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self {
+            calls: self.calls.max(other.calls),
+            polls: self.polls.max(other.polls),
+            lasted: self.lasted.max(other.lasted),
+        }
+    }
+
+    fn is_spinning(self) -> bool {
+        self.calls >= CALLS_MAX || self.polls >= u64::from(POLLS_MAX)
+    }
+
+    fn as_loop(self) -> Option<Loop> {
+        if self.is_spinning() {
+            Some(Loop::Spinning)
+        } else {
+            (self.lasted >= LONG_LOOP).then_some(Loop::Long)
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Busy {
-    /// The calls since the node was last idle.
-    calls: u32,
-    /// How many of those polled an epoll instance without waiting, and how many had at the last pause.
-    pub polls: u32,
-    polls_at_pause: u32,
+    /// Since the node was last idle.
+    work: Work,
+    polls_at_pause: u64,
+    /// What `work` was when the running thread's loop began. Until a thread runs, when the turn began.
+    start: Work,
+    /// The same for every thread, once calls take time.
+    starts: BTreeMap<ThreadId, Start>,
     /// The threads that are in a pause, and so are not idle.
     paused: Vec<ThreadId>,
     /// The length of all pauses since the boot, which is what the processor's clocks show.
     pub spent: Duration,
-    /// How long any thread has been in a pause since the node was last idle, and when the last pause ends.
-    lasted: Duration,
+    /// When the last pause ends.
     until: VirtualTime,
     /// Whether the running thread has come out of a pause.
     is_looping: bool,
     /// The loops whose threads are stalled, or wait for a stall to end. The node's other threads may go idle meanwhile.
     stalled: Vec<StalledLoop>,
     has_left_run: bool,
-    pub offer: Offer,
+    is_offer_made: bool,
+    is_offer_taken: bool,
+    /// How much longer than usual a loop may last.
+    extra_time: Duration,
+    /// The threads that have taken the offer.
+    listeners: Vec<ThreadId>,
+    /// The thread whose loop has been refused.
+    refused: Option<ThreadId>,
 }
 
-/// A thread, and the counts with which its loop goes on.
+#[derive(Default)]
+struct Start {
+    work: Work,
+    /// If not, `work` is settled when the thread wakes.
+    is_awake: bool,
+}
+
+/// A thread, and the counts with which its node and its own loop go on.
+#[derive(Clone, Copy)]
 struct StalledLoop {
     thread: ThreadId,
-    calls: u32,
-    polls: u32,
-    lasted: Duration,
-}
-
-fn are_too_many(calls: u32, polls: u32) -> bool {
-    calls >= CALLS_MAX || polls >= POLLS_MAX
+    of_node: Work,
+    own: Work,
 }
 
 impl Busy {
     pub fn begin_turn(&mut self) {
         if self.paused.is_empty() {
-            (self.calls, self.polls, self.polls_at_pause) = (0, 0, 0);
-            self.lasted = Duration::ZERO;
+            (self.work, self.polls_at_pause) = (Work::default(), 0);
+            if !self.starts.is_empty() {
+                self.starts.clear();
+            }
         }
+        self.start = self.work;
     }
 
     /// Counts a call if it takes no time, and says whether it does not.
     #[inline]
     pub fn count_free_call(&mut self) -> bool {
-        let is_free = self.calls < FREE_CALLS;
-        self.calls += u32::from(is_free);
+        let is_free = self.work.calls < FREE_CALLS;
+        self.work.calls += u64::from(is_free);
         is_free
+    }
+
+    /// Notes a call that waits on an epoll instance for so long.
+    #[inline]
+    pub fn count_poll(&mut self, timeout: Option<Duration>) {
+        self.work.polls += u64::from(timeout == Some(Duration::ZERO));
+    }
+
+    /// Whether calls have begun to take time.
+    #[inline]
+    pub fn takes_time(&self) -> bool {
+        self.work.calls > FREE_CALLS
+    }
+
+    /// Notes, between two slices, what a thread waits for and whether it can run.
+    #[cold]
+    pub fn note_thread(&mut self, thread: ThreadId, wait: Option<Wait>, can_run: bool) {
+        let start = self.starts.entry(thread).or_default();
+        let is_held_up =
+            matches!(wait, Some(Wait::Stall | Wait::EndOfAnyStall)) || self.paused.contains(&thread);
+        if can_run && !start.is_awake && !is_held_up {
+            let has_timed_out = wait.is_some();
+            start.work = if has_timed_out { self.work } else { start.work.max(self.start) };
+        }
+        start.is_awake = can_run || is_held_up;
+    }
+
+    /// Forgets a thread that has ended, since another may get its number.
+    pub fn forget(&mut self, thread: ThreadId) {
+        self.starts.remove(&thread);
+        self.listeners.retain(|&listener| listener != thread);
+    }
+
+    fn start_of(&self, thread: ThreadId) -> Work {
+        self.starts.get(&thread).map(|start| start.work).unwrap_or_default()
     }
 
     /// Notes that a thread is given the processor.
     #[inline]
     pub fn begin_slice(&mut self, thread: ThreadId) {
         self.is_looping = !(self.paused.is_empty() && self.stalled.is_empty()) && self.resume_loop(thread);
+        self.start = self.start_of(thread);
     }
 
     #[cold]
     fn resume_loop(&mut self, thread: ThreadId) -> bool {
         let stalled = self.stalled.extract_if(.., |it| it.thread == thread).next();
-        if let Some(StalledLoop { calls, polls, lasted, .. }) = stalled {
-            self.polls_at_pause += polls.saturating_sub(self.polls);
-            (self.calls, self.polls) = (self.calls.max(calls), self.polls.max(polls));
-            self.lasted = self.lasted.max(lasted);
+        if let Some(StalledLoop { of_node, own, .. }) = stalled {
+            self.polls_at_pause += of_node.since(self.work).polls;
+            self.work = self.work.max(of_node);
+            self.starts.insert(thread, Start { work: self.work.since(own), is_awake: true });
         }
         self.paused.extract_if(.., |paused| *paused == thread).count() > 0 || stalled.is_some()
     }
 
     /// Notes that the running thread stops for a stall, which does not end any loop that it is in.
     pub fn stall(&mut self, thread: ThreadId) {
-        let Self { calls, polls, lasted, .. } = *self;
-        self.stalled.extend(self.is_looping.then_some(StalledLoop { thread, calls, polls, lasted }));
+        let (of_node, own) = (self.work, self.work.since(self.start));
+        self.stalled.extend(self.is_looping.then_some(StalledLoop { thread, of_node, own }));
     }
 
-    /// Notes that the node looks for a command or a datagram.
+    /// Notes that a thread looks for a command or a datagram.
     #[inline]
-    pub fn look_for_input(&mut self) {
-        if self.offer == Offer::Made {
-            self.offer = Offer::Taken;
+    pub fn look_for_input(&mut self, thread: ThreadId) {
+        if self.is_offer_made && !self.listeners.contains(&thread) {
+            self.is_offer_taken = true;
+            self.listeners.push(thread);
         }
     }
 
-    /// The loop in which the node ends its turn, if that may be endless.
+    /// The threads that end the turn in a loop that may be endless.
+    fn loops(&self) -> impl Iterator<Item = (ThreadId, Loop)> {
+        let paused = self.paused.iter().map(|&thread| (thread, self.work.since(self.start_of(thread))));
+        let stalled = self.stalled.iter().map(|it| (it.thread, it.own));
+        paused.chain(stalled).filter_map(|(thread, work)| Some((thread, work.as_loop()?)))
+    }
+
+    /// The one of those loops that has got furthest.
     #[inline]
     pub fn present_loop(&self) -> Option<Loop> {
-        let running = (!self.paused.is_empty()).then_some((self.calls, self.polls, self.lasted));
-        let mut loops =
-            running.into_iter().chain(self.stalled.iter().map(|it| (it.calls, it.polls, it.lasted)));
-        if loops.clone().any(|(calls, polls, _)| are_too_many(calls, polls)) {
-            return Some(Loop::Spinning);
-        }
-        loops.any(|(.., lasted)| lasted >= LONG_LOOP).then_some(Loop::Long)
+        self.loops().map(|(_, busy_loop)| busy_loop).max()
     }
 }
 
@@ -162,10 +258,10 @@ impl Kernel {
         if self.threads().any(|thread| thread.wait == Some(Wait::Stall)) {
             return Ok(self.give_way());
         }
-        self.busy.calls = (self.busy.calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE);
-        let pause =
-            (self.busy.lasted / SPIN_PAUSE_DIVISOR).clamp(POLL_TIME * CALLS_PER_PAUSE, PAUSE_WHILE_SPINNING);
-        self.busy.polls += (pause.as_nanos() / POLL_TIME.as_nanos()) as u32;
+        self.busy.work.calls = (self.busy.work.calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE);
+        let pause = (self.busy.work.lasted / SPIN_PAUSE_DIVISOR)
+            .clamp(POLL_TIME * CALLS_PER_PAUSE as u32, PAUSE_WHILE_SPINNING);
+        self.busy.work.polls += (pause.as_nanos() / POLL_TIME.as_nanos()) as u64;
         match self.take_time(true, pause) {
             Err(Stop::Refused(refusal)) => Err(refusal),
             _ => Ok(true),
@@ -174,12 +270,13 @@ impl Kernel {
 
     /// How many more calls would neither take time nor be refused. A host may let that many readings of a clock bypass the kernel.
     pub fn calls_without_pause(&self) -> u32 {
-        (self.busy.calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE) - 1 - self.busy.calls
+        let calls = self.busy.work.calls;
+        ((calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE) - 1 - calls) as u32
     }
 
     /// Counts such readings.
     pub fn count_clock_reads(&mut self, count: u32) {
-        self.busy.calls += count.min(self.calls_without_pause());
+        self.busy.work.calls += u64::from(count.min(self.calls_without_pause()));
     }
 
     /// Says that the boot has ended for the run, and goes on only to show whether its loop would end.
@@ -193,13 +290,22 @@ impl Kernel {
 
     /// What has become of the input that such a boot is offered before it is refused.
     pub fn offer(&self) -> Offer {
-        self.busy.offer
+        let Busy { is_offer_made, is_offer_taken, listeners, refused, .. } = &self.busy;
+        if !is_offer_made {
+            Offer::NotMade
+        } else if !is_offer_taken {
+            Offer::Made
+        } else if self.busy.loops().map(|it| it.0).chain(*refused).all(|thread| listeners.contains(&thread)) {
+            Offer::Taken
+        } else {
+            Offer::TakenByAnother
+        }
     }
 
     /// Whether the object is to seem ready, though it is not.
     #[inline]
     pub(crate) fn is_offered(&self, id: ObjectId) -> bool {
-        self.busy.offer != Offer::NotMade && self.brings_input(id)
+        self.busy.is_offer_made && self.brings_input(id)
     }
 
     /// An executable's commands reach it through its standard input.
@@ -212,7 +318,7 @@ impl Kernel {
     }
 
     fn offer_input(&mut self) {
-        self.busy.offer = Offer::Made;
+        self.busy.is_offer_made = true;
         let offered = self.descriptors.objects().filter(|&(id, _)| self.brings_input(id));
         for id in Vec::from_iter(offered.map(|(id, _)| id)) {
             self.notify(id, libc::EPOLLIN | libc::EPOLLOUT);
@@ -222,10 +328,10 @@ impl Kernel {
     /// Notes whether a call takes the input that is offered, if any is.
     #[inline]
     pub(crate) fn note_answer_to_offer(&mut self, call: &Call<'_>) {
-        if self.busy.offer == Offer::Made
+        if self.busy.is_offer_made
             && self.descriptors.id(call.arguments[0]).is_ok_and(|id| self.depends_on_others(call.number, id))
         {
-            self.busy.look_for_input();
+            self.busy.look_for_input(self.running_thread());
         }
     }
 
@@ -246,43 +352,45 @@ impl Kernel {
         if host.is_outside() {
             return Ok(());
         }
-        self.busy.calls += 1;
-        if self.busy.calls <= FREE_CALLS { Ok(()) } else { self.take_time(can_wait, Duration::ZERO) }
+        self.busy.work.calls += 1;
+        if self.busy.work.calls <= FREE_CALLS { Ok(()) } else { self.take_time(can_wait, Duration::ZERO) }
     }
 
     #[cold]
     fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
         let (thread, role) = (self.running_thread(), self.setup.role);
-        if self.busy.lasted >= LOOP_MAX && self.busy.has_left_run && self.busy.offer == Offer::NotMade {
-            self.busy.lasted -= OFFER_TIME;
+        let own = self.busy.work.since(self.busy.start);
+        if own.lasted >= LOOP_MAX && self.busy.has_left_run && !self.busy.is_offer_made {
+            self.busy.extra_time = OFFER_TIME;
             self.offer_input();
         }
         let busy = &mut self.busy;
         busy.paused.retain(|&paused| paused != thread);
         // The scenario has no turns to go idle between, and its clocks show the time of the run.
         if role == Role::Scenario {
-            busy.calls = 0;
+            busy.work.calls = 0;
             return Ok(());
         }
-        if busy.lasted >= LOOP_MAX {
+        if own.lasted >= LOOP_MAX + busy.extra_time {
+            busy.refused = Some(thread);
             return Err(refuse(
                 "kept its runtime busy without ever waiting",
-                format!("{} system calls", busy.calls),
+                format!("{} system calls", own.calls),
             ));
         }
-        if !busy.calls.is_multiple_of(CALLS_PER_PAUSE) {
+        if !busy.work.calls.is_multiple_of(CALLS_PER_PAUSE) {
             return Ok(());
         }
-        let pause = match busy.polls - std::mem::replace(&mut busy.polls_at_pause, busy.polls) {
-            _ if are_too_many(busy.calls, busy.polls) => PAUSE_WHILE_SPINNING,
-            polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE),
-            _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.calls - FREE_CALLS) / CALLS_PER_PAUSE)),
+        let pause = match busy.work.polls - std::mem::replace(&mut busy.polls_at_pause, busy.work.polls) {
+            _ if busy.work.is_spinning() => PAUSE_WHILE_SPINNING,
+            polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE) as u32,
+            _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.work.calls - FREE_CALLS) / CALLS_PER_PAUSE) as u32),
         };
         let pause = pause.max(pause_min);
         busy.spent += pause;
         let start = busy.until.max(self.now);
         busy.until = start.max(self.now + pause);
-        busy.lasted += busy.until - start;
+        busy.work.lasted += busy.until - start;
         if !can_wait {
             // It cannot be suspended, so its clocks run ahead, and then stand until the run has caught up.
             self.now = self.now + pause;

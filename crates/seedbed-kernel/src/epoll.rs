@@ -3,8 +3,6 @@
 //! As on Linux, a change to an object only marks the interests in it. A wait then looks at what the marked objects are
 //! ready for, in the order in which they were marked.
 
-use std::time::Duration;
-
 use bytemuck::{Pod, Zeroable};
 use libc::{EPOLLET, EPOLLIN, EPOLLONESHOT};
 use syscalls::{Errno, Sysno};
@@ -156,7 +154,7 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let epoll = kernel.epoll(epoll)?;
     let room = usize::try_from(room as i32).ok().filter(|&room| room > 0).ok_or(Errno::EINVAL)?;
 
-    kernel.busy.polls += u32::from(timeout == Some(Duration::ZERO));
+    kernel.busy.count_poll(timeout);
 
     let (mut count, mut place) = (0, 0);
     for _ in 0..kernel.interests.len() {

@@ -6,7 +6,7 @@ use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::prefetch::{Depth, prefetch};
 use crate::streams::SharedStack;
-use crate::turn::{Effects, Nodes, Turn};
+use crate::turn::{Effects, LoopEnd, Nodes, Turn};
 use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
@@ -125,11 +125,11 @@ impl Nodes for LocalNodes {
         std::mem::swap(out, &mut self.effects);
     }
 
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool> {
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd {
         let LocalNode { hosted: Some(hosted), disk, stack, spinning: Some(turn), .. } =
             &mut self.nodes[node.index()]
         else {
-            return Some(false);
+            return LoopEnd::Never;
         };
         hosted.leave_run();
         let (mut turn, disk) = (**turn, disk.clone());
@@ -160,9 +160,10 @@ impl Nodes for LocalNodes {
         });
         drop(host.take_printed(node));
         match offer(self) {
-            Offer::NotMade => Some(has_left),
-            Offer::Made if !has_left => Some(false),
-            Offer::Made | Offer::Taken => None,
+            Offer::NotMade if has_left => LoopEnd::Ends,
+            Offer::NotMade | Offer::Made if !has_left => LoopEnd::Never,
+            Offer::TakenByAnother if !has_left => LoopEnd::AnotherListens,
+            _ => LoopEnd::Listens,
         }
     }
 

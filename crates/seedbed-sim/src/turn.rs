@@ -131,6 +131,16 @@ impl Effects {
     }
 }
 
+/// What becomes of a busy loop that nothing reaches from outside.
+pub(crate) enum LoopEnd {
+    Ends,
+    /// It looks for a command or a datagram, which might have ended it.
+    Listens,
+    /// It goes on, and only another thread looks for one.
+    AnotherListens,
+    Never,
+}
+
 /// The nodes of a run, with their disks and the results that they share.
 pub(crate) trait Nodes {
     /// Adds the node with the next number. One that the schedule leaves out has no program.
@@ -155,9 +165,8 @@ pub(crate) trait Nodes {
     fn collect(&mut self, out: &mut Effects);
 
     /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it from outside any more.
-    /// It is `None` if the node stays in the loop, but a command or a datagram might have ended that.
     /// Whatever it does meanwhile is no part of the run, and its boot must get no further turn.
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool>;
+    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd;
 
     /// Whether this signal would end the node's present boot at once.
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool;
@@ -227,7 +236,7 @@ mod tests {
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
         }
 
-        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> Option<bool> {
+        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd {
             self.0.leaves_its_loop(node, host)
         }
 

@@ -210,6 +210,11 @@ impl Kernel {
             return None;
         }
         let Self { threads, now, busy, .. } = self;
+        if busy.takes_time() {
+            for (index, thread) in &threads.all {
+                busy.note_thread(ThreadId(index as u32), thread.wait, thread.can_run(*now));
+            }
+        }
         let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);
         let other = threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding);
         threads.running = other.or(yielding)?;
@@ -257,6 +262,7 @@ impl Kernel {
     pub fn end_thread(&mut self) {
         let threads = &mut self.threads;
         threads.all.remove(threads.running.index());
+        self.busy.forget(threads.running);
         threads.wake_all(Wait::End(threads.running));
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use seedbed_format::NodeId;
 
 use super::World;
-use crate::turn::Nodes;
+use crate::turn::{LoopEnd, Nodes};
 use crate::{Host, Loop};
 
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub(crate) struct BusyLoops {
     /// Those that have been stopped in one that an input might have ended, and in one that nothing would have.
     listening: BTreeSet<NodeId>,
     endless: BTreeSet<NodeId>,
+    /// Those of `listening` that were stopped in a long loop which did not itself listen.
+    doubtful: BTreeSet<NodeId>,
     /// A node of which the run therefore cannot tell whether its loop was endless.
     pub undecided: Option<NodeId>,
 }
@@ -41,9 +43,9 @@ impl BusyLoops {
         self.looping.get(&node) == Some(&Loop::Spinning)
     }
 
-    /// The nodes that have been in an endless loop, or have spun and never shown that they can stop.
+    /// The nodes that have been in an endless or a doubtful loop, or have spun and never shown that they can stop.
     pub fn unexcused(&self) -> BTreeSet<NodeId> {
-        &(&self.entered - &self.left) | &self.endless
+        &(&self.entered - &self.left) | &(&self.endless | &self.doubtful)
     }
 
     /// Finds out whether a node that will not run again would have left its loop, if it is in one.
@@ -52,10 +54,14 @@ impl BusyLoops {
             return;
         };
         match (processes.leaves_its_loop(node, host), busy_loop) {
-            (Some(true) | None, Loop::Long) => {}
-            (Some(true), Loop::Spinning) => _ = self.left.insert(node),
-            (None, Loop::Spinning) => _ = self.listening.insert(node),
-            (Some(false), _) => _ = self.endless.insert(node),
+            (LoopEnd::Ends | LoopEnd::Listens, Loop::Long) => {}
+            (LoopEnd::AnotherListens, Loop::Long) => {
+                self.listening.insert(node);
+                self.doubtful.insert(node);
+            }
+            (LoopEnd::Ends, Loop::Spinning) => _ = self.left.insert(node),
+            (LoopEnd::Listens | LoopEnd::AnotherListens, Loop::Spinning) => _ = self.listening.insert(node),
+            (LoopEnd::Never, _) => _ = self.endless.insert(node),
         }
     }
 

@@ -461,3 +461,104 @@ fn a_stopped_loop_may_wait_for_room_in_a_connection(sim: &mut Sim<Blocking<Eager
     sim.kill(ada);
     Ok(())
 }
+
+/// Gives its threads the job that its configuration names, and waits for a command.
+struct Team;
+
+impl BlockingNode for Team {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(job: String, link: Link<Blocking<Self>>) {
+        static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        fn work(length: u64) {
+            let start = Instant::now();
+            while start.elapsed() < millis(length) {}
+        }
+        fn repeat(mut round: impl FnMut() + Send + 'static) {
+            thread::spawn(move || {
+                loop {
+                    round();
+                }
+            });
+        }
+        let [(to_one, one), (to_other, other)] = [(); 2].map(|()| mpsc::channel());
+        match job.as_str() {
+            "ends" => drop(thread::spawn(|| work(1000))),
+            "hangs" => repeat(|| work(1)),
+            "polls" | "polls-and-hangs" => {
+                let socket = std::net::UdpSocket::bind(link.address()).unwrap();
+                socket.set_nonblocking(true).unwrap();
+                repeat(move || drop(socket.recv(&mut [])));
+                (job != "polls").then(|| repeat(|| work(1)));
+            }
+            "sleeps" | "locks" => {
+                for locks in [job == "locks"; 2] {
+                    repeat(move || {
+                        let guard = locks.then(|| LOCK.lock());
+                        work(5);
+                        drop(guard);
+                        thread::sleep(millis(2));
+                    });
+                    thread::sleep(millis(3));
+                }
+            }
+            "is-fed" => {
+                for jobs in [one, other] {
+                    repeat(move || work(jobs.recv().unwrap()));
+                }
+                repeat(move || {
+                    for worker in [&to_one, &to_other] {
+                        worker.send(5).unwrap();
+                        thread::sleep(millis(3));
+                    }
+                });
+            }
+            _ => {
+                to_one.send(0).unwrap();
+                repeat(move || to_other.send(one.recv().unwrap()).unwrap());
+                repeat(move || to_one.send(other.recv().unwrap()).unwrap());
+                repeat(|| thread::sleep(millis(10)));
+            }
+        }
+        link.blocking_command();
+    }
+}
+
+#[seedbed::scenario(params(job = "", length = 300))]
+fn works_in_threads(sim: &mut Sim<Blocking<Team>>) -> Outcome {
+    let (job, length) = (sim.param("job")?, sim.param("length")?);
+    sim.start("ada", job);
+    sim.run_for(millis(length))
+}
+
+fn outcome_of_team(job: &str, length: &str) -> String {
+    let run = run("works_in_threads", &[("job", job), ("length", length)]);
+    let ending = runner().attempt(&Attempt::new(run, Choices::Recorded(Schedule::default())), drop);
+    ending.map_or_else(|why| why.to_string(), |ending| format!("{:?}", ending.conclusion))
+}
+
+#[test]
+fn a_thread_that_listens_excuses_only_its_own_loop() {
+    for job in ["ends", "polls"] {
+        assert_eq!(outcome_of_team(job, "300"), "Passed", "{job}");
+    }
+    for job in ["hangs", "polls-and-hangs"] {
+        let outcome = outcome_of_team(job, "300");
+        assert!(outcome.contains("ada was stopped in a busy loop"), "{job}: {outcome}");
+    }
+}
+
+#[test]
+fn threads_that_are_busy_in_turn_are_in_no_endless_loop() {
+    for job in ["sleeps", "locks", "is-fed"] {
+        assert_eq!(outcome_of_team(job, "11000"), "Passed", "{job}");
+    }
+}
+
+#[test]
+fn threads_that_only_wake_each_other_are_in_an_endless_loop() {
+    let outcome = outcome_of_team("rallies", "11000");
+    assert!(outcome.contains("kept its runtime busy without ever waiting"), "{outcome}");
+}

@@ -34,6 +34,12 @@ pub(crate) struct Flight {
     pub serial: u64,
     /// Whether another slot has taken its datagram over, so that its arrival means nothing.
     pub is_recalled: bool,
+    /// Whether it is a duplicate or a forgery, which no gate copies again.
+    pub is_copy: bool,
+    /// How many copies gates have made of it.
+    pub gate_copies: u32,
+    /// Whether its receiver is open, and a gate would catch it if some member of the home took its port.
+    pub awaits_gate: bool,
     has_ended: bool,
 }
 
@@ -97,6 +103,9 @@ impl Flights {
             local_port: None,
             serial: self.started,
             is_recalled: false,
+            is_copy: false,
+            gate_copies: 0,
+            awaits_gate: false,
             has_ended: false,
         };
         self.started += 1;

@@ -28,6 +28,14 @@ struct Site {
     is_mapped: bool,
 }
 
+/// A port of a shared NAT, and the member whose new mapping has it.
+#[derive(Clone, Copy)]
+pub(crate) struct TakenPort {
+    pub address: SocketAddr,
+    pub is_tcp: bool,
+    pub member: NodeId,
+}
+
 #[derive(Default)]
 pub(crate) struct Routes {
     /// The place of the nodes that have yet to be declared.
@@ -53,10 +61,10 @@ pub(crate) struct Routes {
     given: BTreeMap<Ipv4Addr, NodeId>,
     /// For each address that has changed hands, the last node to have it.
     reused: BTreeMap<Ipv4Addr, NodeId>,
-    /// For each home and public port of its NAT, the last node to send through that.
-    forwarded: BTreeMap<(u8, u16), NodeId>,
-    /// A port of a shared NAT that has just got a new user, until the world has dealt with that.
-    pub taken_port: Option<(SocketAddr, NodeId)>,
+    /// For each home, public port of its NAT and whether that is of TCP, the last node to send through that.
+    forwarded: BTreeMap<(u8, u16, bool), NodeId>,
+    /// A port of a shared NAT that has just got a new mapping, until the world has dealt with that.
+    pub taken_port: Option<TakenPort>,
 }
 
 /// Giving out addresses.
@@ -292,13 +300,13 @@ impl Routes {
         self.sites[node.index()].is_mapped = self.families(node) != Families::V6;
     }
 
-    /// Notes that a node has sent through this port of its NAT.
-    pub fn note_mapping(&mut self, node: NodeId, public_port: u16) {
-        if let Some(home) = self.home(node)
-            && self.forwarded.insert((home, public_port), node) != Some(node)
-            && self.shares_a_nat(node)
-        {
-            self.taken_port = Some(((self.nat_address(node), public_port).into(), node));
+    /// Notes that a node has got a mapping at this port of its NAT.
+    pub fn note_mapping(&mut self, member: NodeId, public_port: u16, is_tcp: bool) {
+        let Some(home) = self.home(member) else { return };
+        self.forwarded.insert((home, public_port, is_tcp), member);
+        if self.shares_a_nat(member) {
+            let address = (self.nat_address(member), public_port).into();
+            self.taken_port = Some(TakenPort { address, is_tcp, member });
         }
     }
 }
@@ -418,12 +426,12 @@ impl Routes {
         self.home(node).is_some_and(|home| self.members[&Place::Home(home)].len() > 1)
     }
 
-    /// The members of a home, if it has several and this is a port of its NAT that none of them has used.
+    /// The members of a home, if it has several and this is the address of its NAT.
     pub fn rivals_for(&self, address: SocketAddr) -> Option<&[NodeId]> {
         let IpAddr::V4(ip) = address.ip().to_canonical() else { return None };
         let Origin::HomeNat(home) = Origin::of(ip)? else { return None };
         let members = self.members.get(&Place::Home(home))?;
-        (members.len() > 1 && !self.forwarded.contains_key(&(home, address.port()))).then_some(members)
+        (members.len() > 1).then_some(members)
     }
 
     /// Whether a datagram can pass between two nodes without leaving their home, or their one machine.
@@ -474,6 +482,12 @@ impl Routes {
     /// swap of addresses does not change them. A port of a home's NAT is for its latest user, or else the first member.
     #[inline]
     pub fn made_for(&self, address: SocketAddr) -> Option<NodeId> {
+        self.made_for_over(address, false)
+    }
+
+    /// The same for either protocol. A NAT's port that has had no user of that one is for its user of the other.
+    #[inline]
+    pub fn made_for_over(&self, address: SocketAddr, is_tcp: bool) -> Option<NodeId> {
         let ip = self.ipv4(address)?;
         if let Some(&node) = self.given.get(&ip) {
             return Some(node);
@@ -487,7 +501,8 @@ impl Routes {
             }
             Origin::HomeNat(home) => {
                 let first = || self.members.get(&Place::Home(home))?.first();
-                self.forwarded.get(&(home, address.port())).or_else(first).copied()
+                let user = |is_tcp| self.forwarded.get(&(home, address.port(), is_tcp));
+                user(is_tcp).or_else(|| user(!is_tcp)).or_else(first).copied()
             }
         });
         told.or_else(|| {
@@ -498,13 +513,19 @@ impl Routes {
     /// The node that a datagram is for, which may be one that is declared later.
     #[inline]
     pub fn receiver(&self, datagram: &Datagram) -> Option<NodeId> {
-        datagram.to.or_else(|| self.made_for(datagram.destination))
+        datagram.to.or_else(|| self.made_for_over(datagram.destination, datagram.tcp.is_some()))
     }
 
     /// The declared node that an address belongs to, whether or not the node is there now.
     #[inline]
     pub fn owner(&self, address: SocketAddr) -> Option<NodeId> {
-        self.owner_given(address, self.made_for(address))
+        self.owner_over(address, false)
+    }
+
+    /// The same for either protocol.
+    #[inline]
+    pub fn owner_over(&self, address: SocketAddr, is_tcp: bool) -> Option<NodeId> {
+        self.owner_given(address, self.made_for_over(address, is_tcp))
     }
 
     /// The same, for a caller that knows whom it was [made for](Self::made_for).

@@ -7,8 +7,8 @@ use seedbed_format::log::What;
 use seedbed_format::{Choices, Conclusion, Strategy};
 use seedbed_node::{VirtualTime, millis, secs};
 use seedbed_sim::{
-    Faults, Happening, Impairment, Monitor, Nat, NatKind, NodeId, Outcome, Place, Review, Seen, Sim,
-    delivered, event, packet,
+    Faults, Happening, Impairment, LinkQuality, Monitor, Nat, NatKind, NodeId, Outcome, Place, Review, Seen,
+    Sim, delivered, event, packet,
 };
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -312,6 +312,88 @@ fn a_datagram_that_is_held_before_its_mapping_is_copied_into_the_gate() {
         sim.release(gate);
         sim.run_for(secs(1))
     });
+}
+
+#[test]
+fn a_port_whose_mapping_has_ended_is_not_its_former_users() {
+    let scripts: [Script; 2] = [
+        |sim| {
+            let [peer, ada, bob] = peer_and_home(sim);
+            punch(sim, peer, ada)?;
+            sim.run_for(secs(130))?;
+            sim.drop(packet!(Answer).to(ada));
+            sim.command(bob, Command::Send(sim.view().address(ada), 1));
+            punch(sim, peer, bob)
+        },
+        |sim| {
+            let [peer, ada, bob] = peer_and_home(sim);
+            punch(sim, peer, ada)?;
+            sim.rebind(ada);
+            sim.drop(packet!(Answer).to(ada));
+            sim.command(bob, Command::Send(sim.view().address(ada), 1));
+            punch(sim, peer, bob)
+        },
+    ];
+    assert_eq!(scripts.map(|script| punched(script).0), [[1, 2, 3]; 2]);
+}
+
+#[test]
+fn the_first_member_and_a_former_user_meet_their_gates_when_they_take_a_port() {
+    punched(|sim| {
+        let [peer, ada, _] = peer_and_home(sim);
+        for _ in 0..2 {
+            let gate = sim.hold(packet!(Answer).to(ada));
+            punch(sim, peer, ada)?;
+            assert_eq!(sim.held(gate).len(), 3);
+            sim.release(gate);
+            sim.run_for(secs(130))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_leaves_before_its_mapping_is_not_copied_again() {
+    let script: Script = |sim| {
+        let [peer, _, bob] = peer_and_home(sim);
+        sim.duplicate(packet!(Answer).from(peer));
+        sim.duplicate(packet!(Answer).to(bob));
+        sim.command(peer, Command::Send(at("38.141.223.251:9000"), 1));
+        sim.run_for(millis(1))?;
+        sim.command(bob, Command::Send(sim.view().address(peer), 1));
+        sim.run_for(secs(1))
+    };
+    assert_eq!(punched(script).0, [1, 1, 1]);
+    let log = play_attempt(&attempt(0, Strategy::Dense, Choices::Strategy), script).1;
+    let copies = log.iter().filter(|entry| matches!(entry.what, What::Duplicate(_)));
+    assert_eq!(BTreeSet::from_iter(copies.map(|entry| entry.id)).len(), 2);
+}
+
+#[test]
+fn a_strategy_neither_drops_nor_copies_what_a_members_gate_will_hold() {
+    punched(|sim| {
+        let [peer, _, bob] = peer_and_home(sim);
+        sim.allow(Faults::DROP | Faults::DUPLICATE);
+        let gate = sim.hold(packet!(Answer).to(bob));
+        punch(sim, peer, bob)?;
+        assert_eq!(sim.held(gate).len(), 3);
+        sim.discard(gate);
+        Ok(())
+    });
+}
+
+#[test]
+fn another_members_gate_saves_no_datagram_from_a_lossy_link() {
+    let lost = punched(|sim| {
+        let [peer, ada, bob] = peer_and_home(sim);
+        for member in [ada, bob] {
+            sim.set_link(&[peer], &[member], LinkQuality { loss: 1.0, ..LinkQuality::default() });
+        }
+        sim.drop(packet!(Answer).to(ada));
+        sim.command(bob, Command::Send(sim.view().address(ada), 1));
+        punch(sim, peer, bob)
+    });
+    assert_eq!(lost.0, [0; 0]);
 }
 
 #[test]

@@ -93,10 +93,10 @@ impl Machine {
 #[derive(Default)]
 pub(crate) struct Impairments {
     machines: Vec<Machine>,
-    /// By the NAT's public address.
-    mappings: BTreeMap<IpAddr, nat::Mappings>,
+    /// By the NAT's public address, and whether they are of TCP.
+    mappings: BTreeMap<(IpAddr, bool), nat::Mappings>,
     /// The same for IPv6, which a NAT filters and does not translate.
-    pinholes: BTreeMap<NodeId, nat::Mappings>,
+    pinholes: BTreeMap<(NodeId, bool), nat::Mappings>,
 }
 
 impl Impairments {
@@ -199,7 +199,13 @@ impl Impairments {
 
     pub fn forget_mappings(&mut self, node: NodeId) {
         self.mappings.values_mut().for_each(|mappings| mappings.forget(node));
-        self.pinholes.remove(&node);
+        self.pinholes.retain(|&(owner, _), _| owner != node);
+    }
+
+    /// Whether a datagram that is about to leave is for a port of a NAT that has a mapping.
+    pub fn has_mapping_for(&self, Datagram { destination, tcp, sent, .. }: &Datagram) -> bool {
+        let mappings = self.mappings.get(&(destination.ip().to_canonical(), tcp.is_some()));
+        mappings.is_some_and(|mappings| mappings.is_in_use(destination.port(), *sent))
     }
 
     pub fn is_behind_nat(&self, node: NodeId) -> bool {
@@ -251,23 +257,18 @@ impl Impairments {
         if is_inside && !routes.is_of_a_nat(destination) {
             return None;
         }
+        let (local, peer, is_tcp) =
+            ((from, source.port()), address::unmapped(destination), datagram.tcp.is_some());
         if address::is_ipv6(destination) {
-            let (kept, peer) = (
-                Nat { kind: NatKind::PortPreserving, ..nat },
-                (address::unmapped(destination), datagram.tcp.is_some()),
-            );
-            self.pinholes.entry(from).or_default().send(kept, (from, source.port()), peer, sent);
+            let kept = Nat { kind: NatKind::PortPreserving, ..nat };
+            self.pinholes.entry((from, is_tcp)).or_default().send(kept, local, peer, sent);
             return Some(sent + nat.timeout);
         }
         let public = routes.nat_address(from);
-        let mappings = self.mappings.entry(public).or_default();
-        let port = mappings.send(
-            nat,
-            (from, source.port()),
-            (address::unmapped(destination), datagram.tcp.is_some()),
-            sent,
-        );
-        routes.note_mapping(from, port);
+        let (port, is_new) = self.mappings.entry((public, is_tcp)).or_default().send(nat, local, peer, sent);
+        if is_new {
+            routes.note_mapping(from, port, is_tcp);
+        }
         datagram.source = SocketAddr::new(public, port);
         Some(sent + nat.timeout)
     }
@@ -311,7 +312,7 @@ impl Impairments {
         now: VirtualTime,
     ) -> Result<Option<u16>, Loss> {
         let Datagram { from, source, destination, .. } = *datagram;
-        let is_public = routes.is_of_a_nat(destination);
+        let (is_public, is_tcp) = (routes.is_of_a_nat(destination), datagram.tcp.is_some());
         if from == to && !is_public {
             return Ok(None);
         }
@@ -327,19 +328,18 @@ impl Impairments {
             None => Ok(None),
             Some(_) if !is_public && routes.are_inside(from, to) => Ok(None),
             Some(nat) if !is_public => {
-                let pinholes =
-                    self.pinholes.get(&to).filter(|_| address::is_ipv6(destination)).ok_or(Loss::Nat)?;
-                let local = pinholes.receive(nat, (source, datagram.tcp.is_some()), destination.port(), now);
+                let pinholes = self
+                    .pinholes
+                    .get(&(to, is_tcp))
+                    .filter(|_| address::is_ipv6(destination))
+                    .ok_or(Loss::Nat)?;
+                let local = pinholes.receive(nat, source, destination.port(), now);
                 local.map(|_| None).ok_or(Loss::Nat)
             }
             Some(nat) => {
-                let mappings = self.mappings.get(&destination.ip().to_canonical()).ok_or(Loss::Nat)?;
-                let local = mappings.receive(
-                    nat,
-                    (address::unmapped(source), datagram.tcp.is_some()),
-                    destination.port(),
-                    now,
-                );
+                let mappings =
+                    self.mappings.get(&(destination.ip().to_canonical(), is_tcp)).ok_or(Loss::Nat)?;
+                let local = mappings.receive(nat, address::unmapped(source), destination.port(), now);
                 local.map(|(_, port)| Some(port)).ok_or(Loss::Nat)
             }
         }

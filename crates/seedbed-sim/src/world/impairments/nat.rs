@@ -1,4 +1,4 @@
-//! The mappings of one NAT, which serves one node or a whole home.
+//! The mappings of one NAT, which serves one node or a whole home. UDP and TCP each have their own.
 
 use seedbed_format::schedule::{Nat, NatKind};
 use seedbed_format::{NodeId, VirtualTime};
@@ -12,13 +12,10 @@ const PUBLIC_PORTS: u32 = (u16::MAX - FIRST_PUBLIC_PORT) as u32;
 /// A node behind the NAT, and one of its ports.
 pub(super) type Local = (NodeId, u16);
 
-/// An address outside, and whether it is one of TCP. The two protocols share a mapping's port, but not its peers.
-type Peer = (SocketAddr, bool);
-
 struct Mapping {
     local: Local,
     /// The destinations that the node has sent to through it, each with the time at which that is forgotten.
-    peers: BTreeMap<Peer, VirtualTime>,
+    peers: BTreeMap<SocketAddr, VirtualTime>,
     expires: VirtualTime,
 }
 
@@ -30,8 +27,8 @@ pub(super) struct Mappings {
 }
 
 impl Mappings {
-    /// Notes a datagram on its way out, and returns the public port that it gets.
-    pub fn send(&mut self, nat: Nat, local: Local, destination: Peer, now: VirtualTime) -> u16 {
+    /// Notes a datagram on its way out, and returns the public port that it gets, and whether its mapping is new.
+    pub fn send(&mut self, nat: Nat, local: Local, destination: SocketAddr, now: VirtualTime) -> (u16, bool) {
         self.by_public_port.retain(|_, mapping| mapping.expires > now);
         let serves = |mapping: &Mapping| {
             mapping.local == local
@@ -44,11 +41,10 @@ impl Mappings {
         let expires = now + nat.timeout;
         let unused = Mapping { local, peers: BTreeMap::new(), expires };
         let mapping = self.by_public_port.entry(port).or_insert(unused);
-        let of_other_protocol = mapping.peers.iter().filter(|(peer, _)| peer.1 != destination.1);
-        mapping.expires = of_other_protocol.fold(expires, |latest, (_, &forgotten)| latest.max(forgotten));
+        mapping.expires = expires;
         mapping.peers.retain(|_, forgotten| *forgotten > now);
         mapping.peers.insert(destination, expires);
-        port
+        (port, existing.is_none())
     }
 
     /// The next port that no mapping has. If they have all, one of them loses its port.
@@ -66,18 +62,22 @@ impl Mappings {
     }
 
     /// Where a datagram from `source` to `public_port` leads, if the NAT lets it in.
-    pub fn receive(&self, nat: Nat, source: Peer, public_port: u16, now: VirtualTime) -> Option<Local> {
+    pub fn receive(&self, nat: Nat, source: SocketAddr, public_port: u16, now: VirtualTime) -> Option<Local> {
         let mapping = self.by_public_port.get(&public_port).filter(|mapping| mapping.expires > now)?;
-        let is_live = |&(peer, forgotten): &(&Peer, &VirtualTime)| *forgotten > now && peer.1 == source.1;
+        let is_live = |&(_, forgotten): &(&SocketAddr, &VirtualTime)| *forgotten > now;
         let mut peers = mapping.peers.iter().filter(is_live).map(|(peer, _)| peer);
         let is_let_in = match nat.kind {
             NatKind::FullCone => peers.next().is_some(),
-            NatKind::RestrictedCone => peers.any(|peer| peer.0.ip() == source.0.ip()),
+            NatKind::RestrictedCone => peers.any(|peer| peer.ip() == source.ip()),
             NatKind::PortRestrictedCone | NatKind::PortPreserving | NatKind::Symmetric => {
                 peers.any(|peer| *peer == source)
             }
         };
         is_let_in.then_some(mapping.local)
+    }
+
+    pub fn is_in_use(&self, public_port: u16, now: VirtualTime) -> bool {
+        self.by_public_port.get(&public_port).is_some_and(|mapping| mapping.expires > now)
     }
 
     pub fn forget(&mut self, node: NodeId) {

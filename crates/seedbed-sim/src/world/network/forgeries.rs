@@ -41,6 +41,7 @@ impl Network {
             routes.receiver(&datagram),
             &payload,
         );
+        self.flights[copy].is_copy = true;
         timeline.record_datagram(
             &self.flights[copy],
             Some(id),

@@ -61,7 +61,8 @@ impl GateState {
     fn matches(&self, flight: &Flight) -> bool {
         let is_hidden = flight.datagram.tcp.is_some()
             && matches!(self.treatment, Treatment::Duplicate | Treatment::Damage(_) | Treatment::Forge(_));
-        self.quota > 0 && !is_hidden && flight.matches(&self.packets)
+        let is_copied_already = flight.is_copy && self.copies();
+        self.quota > 0 && !is_hidden && !is_copied_already && flight.matches(&self.packets)
     }
 
     /// Counts a datagram whose send lies just before `position`. The log keeps nothing before `log_start`.
@@ -152,6 +153,13 @@ impl Network {
             .collect()
     }
 
+    /// Whether a gate could come to catch a datagram whose receiver is open.
+    fn could_be_caught(&self, slot: u32) -> bool {
+        let datagram = &self.flights[slot].datagram;
+        let mut gates = self.live_gates.iter().map(|&gate| &self.gates[gate]);
+        datagram.to.is_none() && gates.any(|gate| gate.quota > 0 && self.could_match(datagram, &gate.packets))
+    }
+
     fn treat(&mut self, slot: u32, routes: &Routes, timeline: &mut Timeline) -> bool {
         let position = timeline.log.end();
         let gated = self.hold_drop_or_delay(slot, position, routes, timeline);
@@ -161,6 +169,7 @@ impl Network {
         let copies = self.catch_for_copies(slot, position, &timeline.log);
         if gated == Gated::Passed {
             if copies.is_empty() {
+                self.flights[slot].awaits_gate = self.could_be_caught(slot);
                 return false;
             }
             self.transmit(slot, timeline);
@@ -217,7 +226,9 @@ impl Network {
         routes: &Routes,
         timeline: &mut Timeline,
     ) {
-        for (number, treatment) in (0..).zip(copies) {
+        for treatment in copies {
+            let number = u64::from(self.flights[slot].gate_copies);
+            self.flights[slot].gate_copies += 1;
             let copy = match treatment {
                 Treatment::Forge(forgery) => self.forge(slot, number + 1, forgery, false, routes, timeline),
                 _ => self.duplicate(slot, number, false, timeline),

@@ -1,15 +1,16 @@
 //! Datagrams for a NAT that several nodes share. Whom such a datagram is for can be settled while it travels.
 //!
-//! One for a port that no member has used names no receiver, and travels on the link to the first member. When a member
-//! takes a port, the datagrams on their way there move to that member's link, and meet the gates for it.
+//! One for a port that has no mapping names no receiver, and travels on the link to its last user or the first member.
+//! If a member's gate could catch it, nothing else loses or copies it meanwhile. When a member takes a port, the
+//! datagrams on their way there move to that member's link, and meet the gates for it.
 
 use super::Network;
-use crate::world::routes::Routes;
+use crate::world::impairments::Impairments;
+use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
-use crate::{Datagram, Packets, address};
+use crate::{Datagram, Loss, Packets, address};
 use seedbed_format::NodeId;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 /// The datagrams of one link that have moved to another.
 pub(in crate::world) struct Handover {
@@ -23,8 +24,15 @@ pub(in crate::world) struct Handover {
 
 impl Network {
     /// Takes the receiver out of a datagram that is about to leave, if its NAT could yet lead it to any member.
-    pub(in crate::world) fn leave_receiver_open(&mut self, datagram: &mut Datagram, routes: &Routes) {
-        if let Some(members) = routes.rivals_for(datagram.destination) {
+    pub(in crate::world) fn leave_receiver_open(
+        &mut self,
+        datagram: &mut Datagram,
+        routes: &Routes,
+        impairments: &Impairments,
+    ) {
+        if let Some(members) = routes.rivals_for(datagram.destination)
+            && !impairments.has_mapping_for(datagram)
+        {
             datagram.to = None;
             members.clone_into(self.behind_nats.entry(datagram.destination.ip().to_canonical()).or_default());
         }
@@ -38,19 +46,25 @@ impl Network {
         members.any(|&member| packets.matches(&Datagram { to: Some(member), ..*datagram }, None))
     }
 
-    /// Puts the datagrams that are on their way to a NAT's port in the order of their links to its new user.
-    pub(in crate::world) fn hand_over(&mut self, port: SocketAddr, member: NodeId) -> Vec<Handover> {
+    /// The datagrams that are on their way to a port and do not name its new user, oldest first.
+    pub(in crate::world) fn bound_for(&self, port: TakenPort) -> Vec<u32> {
+        let mut slots = Vec::from_iter(self.flights.under_way().filter(|&slot| {
+            let Datagram { to, destination, tcp, .. } = self.flights[slot].datagram;
+            (address::unmapped(destination), tcp.is_some()) == (port.address, port.is_tcp)
+                && to != Some(port.member)
+        }));
+        slots.sort_by_key(|&slot| self.flights[slot].serial);
+        slots
+    }
+
+    /// Puts them in the order of their links to that member.
+    pub(in crate::world) fn hand_over(&mut self, slots: &[u32], member: NodeId) -> Vec<Handover> {
         let mut by_link = BTreeMap::<_, Vec<_>>::new();
-        for slot in self.flights.under_way() {
-            if address::unmapped(self.flights[slot].datagram.destination) == port
-                && self.link(slot).1 != member
-            {
-                by_link.entry(self.link(slot)).or_default().push(slot);
-            }
+        for &slot in slots.iter().filter(|&&slot| self.link(slot).1 != member) {
+            by_link.entry(self.link(slot)).or_default().push(slot);
         }
         let mut handovers = Vec::new();
-        for (old @ (sender, former_receiver), mut slots) in by_link {
-            slots.sort_by_key(|&slot| self.flights[slot].serial);
+        for (old @ (sender, former_receiver), slots) in by_link {
             let new = (sender, member);
             let [on_old, on_new] = [old, new]
                 .map(|link| self.flights.under_way().filter(|&slot| self.link(slot) == link).count());
@@ -70,7 +84,8 @@ impl Network {
         handovers
     }
 
-    /// Gives a datagram its receiver, and shows it to the gates that match it only now. Says whether there are any.
+    /// Gives a datagram its receiver, and shows it to the gates that match it only now. Says whether any
+    /// gate has had a part in its fate.
     pub(in crate::world) fn readdress(
         &mut self,
         slot: u32,
@@ -83,8 +98,13 @@ impl Network {
         self.flights[slot].name_receiver(member);
         let mut gates = self.gates_for(slot);
         gates.retain(|gate| !before.contains(gate));
+        let has_awaited_gate = std::mem::take(&mut self.flights[slot].awaits_gate);
         if gates.is_empty() {
-            return false;
+            if has_awaited_gate && self.is_lost_on_link(slot) {
+                let slot = self.recall(slot);
+                self.lose(slot, Loss::Dropped, false, timeline);
+            }
+            return has_awaited_gate;
         }
         self.treat_again(slot, gates, routes, timeline);
         true
@@ -98,6 +118,8 @@ impl Network {
         let (id, datagram, receiver) = (flight.id, flight.datagram, flight.receiver);
         let new = self.flights.add(id, datagram, receiver, &payload);
         self.flights[new].errors_to = errors_to;
+        self.flights[new].is_copy = self.flights[slot].is_copy;
+        self.flights[new].gate_copies = self.flights[slot].gate_copies;
         self.flights[new].ready = self.flights[slot].ready;
         if datagram.tcp.is_some() {
             let carried = self.segments.unload(slot);

@@ -160,6 +160,7 @@ impl Network {
         let original = &self.flights[slot];
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
         let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, original.receiver, &payload);
+        self.flights[copy].is_copy = true;
         // Later datagrams can overtake a strategy's copy. If it stood in for its original, they would have been reordered.
         if decided && self.keeps_order(slot) {
             self.flights[slot].copy = Some((copy, self.flights[copy].id));
@@ -237,7 +238,7 @@ impl Network {
             return Err(Loss::Dropped);
         }
         let destination = flight.datagram.destination;
-        let Some(owner) = routes.owner(destination) else {
+        let Some(owner) = routes.owner_over(destination, flight.datagram.tcp.is_some()) else {
             return self.arrive_for_group(slot, routes, impairments, now);
         };
         flight.arrive(owner, now);

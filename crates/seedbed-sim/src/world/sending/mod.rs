@@ -5,6 +5,7 @@ mod groups;
 
 use super::World;
 use super::network::unheard::Kind;
+use super::routes::TakenPort;
 use crate::dice::Branch;
 use crate::turn::Send;
 use crate::{Datagram, Loss, address};
@@ -37,7 +38,7 @@ impl World {
         }
         let receiver = routes.receiver(&datagram);
         let mapping_ends = if impairments.are_any() {
-            network.leave_receiver_open(&mut datagram, routes);
+            network.leave_receiver_open(&mut datagram, routes, impairments);
             let spared = network.spared_for(&datagram, receiver);
             impairments.translate_source(&mut datagram, spared, routes)
         } else {
@@ -61,16 +62,15 @@ impl World {
     /// If a send has just given a member a port of its home's NAT, makes it the receiver of what is on its way there.
     #[inline]
     pub(super) fn follow_taken_port(&mut self) {
-        if let Some((port, member)) = self.routes.taken_port.take() {
-            self.hand_over(port, member);
+        if let Some(port) = self.routes.taken_port.take() {
+            self.hand_over(port);
         }
     }
 
     #[cold]
-    fn hand_over(&mut self, port: SocketAddr, member: NodeId) {
-        let handovers = self.network.hand_over(port, member);
-        let mut slots = Vec::from_iter(handovers.iter().flat_map(|handover| &handover.slots).copied());
-        slots.sort_by_key(|&slot| self.network.flight(slot).serial);
+    fn hand_over(&mut self, port: TakenPort) {
+        let (slots, member) = (self.network.bound_for(port), port.member);
+        let handovers = self.network.hand_over(&slots, member);
         let mut is_any_caught = false;
         for slot in slots {
             is_any_caught |= self.network.readdress(slot, member, &self.routes, &mut self.timeline);

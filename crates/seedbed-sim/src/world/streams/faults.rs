@@ -53,7 +53,7 @@ impl World {
     /// Resets the connections that `node` has with `peer`.
     pub fn reset_connections(&mut self, node: NodeId, peer: NodeId, id: EventId) {
         let remotes = self.with_stack(node, |stack| stack.remotes());
-        let is_with_peer = |remote: &_| self.routes.owner(*remote) == Some(peer);
+        let is_with_peer = |remote: &_| self.routes.owner_over(*remote, true) == Some(peer);
         let remotes = Vec::from_iter(remotes.into_iter().filter(is_with_peer));
         let reset = |stack: &mut Stack| {
             stack.reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })

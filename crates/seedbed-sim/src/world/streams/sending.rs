@@ -40,7 +40,7 @@ impl World {
         // Like a turn's effects, they are numbered for each peer.
         let mut peers = Vec::new();
         for segment in segments.into_iter().filter(|segment| segment.kind != SegmentKind::Receipt) {
-            let peer = self.routes.made_for(segment.ends.remote).map_or(0, |peer| peer.0 + 1);
+            let peer = self.routes.made_for_over(segment.ends.remote, true).map_or(0, |peer| peer.0 + 1);
             let number = peers.iter().filter(|&&earlier| earlier == peer).count() as u64;
             peers.push(peer);
             let id = follow(root, Branch::Answer, mix(u64::from(node.0) << 32 | u64::from(peer), number));
@@ -60,7 +60,11 @@ impl World {
             (stack.take_segment(), stack.alarm())
         });
         while let Some(segment) = next {
-            let id = self.turns.next_id(cause, Branch::Segment, self.routes.made_for(segment.ends.remote));
+            let id = self.turns.next_id(
+                cause,
+                Branch::Segment,
+                self.routes.made_for_over(segment.ends.remote, true),
+            );
             self.streams.leaving.push_back(Leaving { node, id, cause, event, segment });
             next = self.with_stack(node, Stack::take_segment);
         }
@@ -111,7 +115,7 @@ impl World {
         };
         let mut datagram = Datagram {
             from,
-            to: self.routes.owner(segment.ends.remote),
+            to: self.routes.owner_over(segment.ends.remote, true),
             source: segment.ends.local,
             destination: segment.ends.remote,
             label: Label::new(segment.kind.label()),
@@ -121,7 +125,7 @@ impl World {
         };
         let receiver = self.routes.receiver(&datagram);
         if self.impairments.are_any() {
-            self.network.leave_receiver_open(&mut datagram, &self.routes);
+            self.network.leave_receiver_open(&mut datagram, &self.routes, &self.impairments);
             let spared = self.network.spared_for(&datagram, receiver);
             self.impairments.translate_source(&mut datagram, spared, &mut self.routes);
         }

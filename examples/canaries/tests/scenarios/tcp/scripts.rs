@@ -1,7 +1,7 @@
 //! Scripted lives of a connection. Every flight takes 10 ms, so each is the same for every seed.
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use seedbed::prelude::*;
@@ -32,6 +32,8 @@ enum Order {
     KeepAlive,
     SwitchKeepAlive(bool),
     GiveUpAfter(Duration),
+    SendDatagram(SocketAddr),
+    ReceiveDatagram,
 }
 
 /// Carries out orders with blocking calls, and reports a count or an error for each.
@@ -74,6 +76,8 @@ impl Puppet {
             Send(lengths) => return lengths.iter().map(|&length| stream().write(&vec![7; length])).sum(),
             Receive => return stream().read(&mut [0; 1000]),
             ReceiveAll => return stream().read_to_end(&mut Vec::new()),
+            SendDatagram(peer) => return UdpSocket::bind(own)?.send_to(&[7], peer),
+            ReceiveDatagram => return UdpSocket::bind(own)?.recv(&mut [0]),
             Finish => stream().shutdown(Shutdown::Write)?,
             Close => self.stream = None,
             KeepAlive => stream().set_tcp_keepalive(
@@ -443,4 +447,21 @@ fn a_lost_segment_times_no_round_trip(sim: &mut Stage) -> Outcome {
     sim.drop(packet!(tcp::Data).first(1));
     ask(sim, ada, Send(vec![2]), "2", AT_ONCE)?;
     ask(sim, bob, Receive, "2", millis(220 + 10))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_nat_has_separate_ports_for_tcp_and_udp(sim: &mut Stage) -> Outcome {
+    let (ada, ..) = start(sim);
+    sim.set_place(Place::Home(0));
+    let [talker, dialler] = ["talker", "dialler"].map(|name| sim.start(name, ()));
+    let (outside, port) = (sim.view().address(ada), SocketAddr::from(([38, 141, 223, 251], 9000)));
+    ask(sim, talker, SendDatagram(outside), "1", AT_ONCE)?;
+    sim.command(ada, DialFromOwnPort(port));
+    sim.command(dialler, DialFromOwnPort(outside));
+    sim.wait(event!(Done(count) if count == "0").times(2)).within(millis(21))?;
+    ask(sim, ada, SendDatagram(port), "1", AT_ONCE)?;
+    ask(sim, talker, ReceiveDatagram, "1", millis(10))?;
+    ask(sim, talker, SendDatagram(outside), "1", AT_ONCE)?;
+    ask(sim, ada, Send(vec![5]), "5", AT_ONCE)?;
+    ask(sim, dialler, Receive, "5", millis(10))
 }

@@ -20,6 +20,7 @@ use super::process::stop_signal;
 use super::target::SweepArgs;
 use crate::compare::subject;
 use crate::out::OutFolder;
+use crate::polish::Polisher;
 
 /// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
 const IDLE_WARNING_DELAY: Duration = Duration::from_secs(5);
@@ -135,6 +136,12 @@ impl<'a> Following<'a> {
         if let Some(files) = &self.files {
             files.folder.remove_other_builds(sweep.spec.build)?;
         }
+        let is_trusted = match self.trust {
+            Trust::None => false,
+            Trust::Key(own) => sweep.spec.submitter == Some(own),
+            Trust::Any => true,
+        };
+        let mut polisher = Polisher::new(std::thread::available_parallelism()?);
         let mut follower = Follower::new(self.id, until);
         let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
         while let Some(update) = follower.next(client).await? {
@@ -144,6 +151,9 @@ impl<'a> Following<'a> {
             };
             let update = self.last.insert(update);
             report_update(reporter, &plan, update, &artifacts)?;
+            if is_trusted {
+                polisher.anticipate(reporter);
+            }
             if update.load.workers > update.load.workers_benched || !update.verdicts.is_empty() {
                 had_workers_at = Some(Instant::now());
             } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
@@ -160,14 +170,9 @@ impl<'a> Following<'a> {
                 Err(_) => {}
             }
         }
-        let is_trusted = match self.trust {
-            Trust::None => false,
-            Trust::Key(own) => sweep.spec.submitter == Some(own),
-            Trust::Any => true,
-        };
         let why_not = match &self.files {
             Some(Files { folder, .. }) if is_trusted => {
-                crate::polish::examples(reporter, folder, std::thread::available_parallelism()?).await;
+                polisher.finish(reporter, folder).await;
                 return Ok(());
             }
             Some(_) => "another key submitted the build, so only `--trust-build` executes it",

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
-use super::holder::{HeldLease, LeaseHolder};
+use super::holder::HeldLease;
 use super::location::WorkerKey;
 
 /// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
@@ -15,16 +15,16 @@ const AUDIT_EARLY_AFTER: Duration = Duration::from_secs(1);
 
 impl Dispatcher {
     pub(super) fn start_early_audits(&mut self, inspected: &[WorkerKey], now: Instant) {
+        // With one slot, nothing can run beside a run.
+        if self.slots < 2 {
+            return;
+        }
         let mut audited = BTreeSet::new();
         for holder in inspected.iter().map(|worker| &self.holders[worker]) {
             let is_long = |held: &&HeldLease| !held.job.is_audit() && now - held.since > AUDIT_EARLY_AFTER;
             for HeldLease { job, .. } in holder.running.iter().filter(is_long) {
                 let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
-                // On the only machine, one that took a slot from another run would not end the sweep sooner.
-                let could_take_it = |other: &LeaseHolder| {
-                    !other.location.shares_machine_with(holder.location) || other.has_free_slot(now)
-                };
-                if backlog.may_audit_early(job.run) && self.holders.values().any(could_take_it) {
+                if backlog.may_audit_early(job.run) {
                     backlog.audit(job.run, holder.location);
                     audited.insert(job.sweep);
                 }

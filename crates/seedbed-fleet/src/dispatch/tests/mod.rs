@@ -74,6 +74,24 @@ fn audits_of_the_longest_runs_do_not_prolong_a_night() {
     assert!(audits < 20_500 / 20 + 10, "{audits} audits were started");
 }
 
+#[test]
+fn on_one_busy_machine_the_longest_run_is_audited_as_it_goes() {
+    for workers in [1, 2] {
+        let mut fleet = Model::with_workers(0);
+        for _ in 0..workers {
+            fleet.add("only", Kind { slots: 32 / workers, memory: 64 * GIB, ..PLAIN });
+        }
+        fleet.is_audited = |run| run == 0;
+        let night = plan(&[series("storm", 1), networks(360, "50..91"), networks(40, "250..501")].concat());
+        let sweep = fleet.submit(night);
+        fleet.finish(sweep);
+
+        let began = fleet.starts.iter().find(|start| start.job.is_audit()).unwrap().time;
+        println!("with {workers} workers, the storm's audit began at {began:.1?}");
+        assert!(began < secs(5.0));
+    }
+}
+
 /// A fleet whose workers each have memory for one storm and nothing beside it.
 fn fleet_without_spare_memory(workers: usize) -> Model {
     let mut fleet = Model::with_workers(0);

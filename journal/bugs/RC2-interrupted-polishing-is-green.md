@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A command that ends with an error or such a signal leaves its known groups unpolished.
 
-**Test.** None in the repository: it was checked by signalling `run` and `sweep`.
+**Test.** `a_night_that_is_interrupted_while_polishing_has_no_green_report`.

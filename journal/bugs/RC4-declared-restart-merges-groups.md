@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Declared faults stay in a found schedule, and nothing asked whether its failure needs them.
 
-**Fix.** It must fail in the same words without them. The other direction is as it was: a stored failure that needs a declared fault matches one that does not.
+**Fix.** It must fail in the same words without them. The other direction is JB4.
 
 **Test.** `a_new_group_is_not_taken_for_an_old_one_with_another_need`.

@@ -6,6 +6,8 @@ Status: open
 
 **Cause.** An edit may rename a site, so an equal cause is enough.
 
-**Fix.** Only in part: a site that the failure's run listed is another bug, and so is any other site of its own build. For the rest, a build must say whether it still has the stored site.
+**Fix.** Only in part. Another site is another bug if the failure's run listed it, if the old build's fresh runs panicked there when the failure was measured, or if the build is the failure's own. What is left is a like panic that the old build never showed.
 
-**Test.** `tests/open-bugs/ids/like-panics.sh`.
+**What failed.** Asking whether the new build's table still has the stored site. The tables of two small edits each gave the wrong answer. A true fix, from `expect` to `unwrap_or_default`, removes the site, so its twin is still taken for it. And a bug that moves into a copy of its function leaves the site in the table, so unfixed code would seem to have another bug. A sound rule needs the old build's table too, which an artifact does not hold.
+
+**Test.** `a_like_panic_that_the_old_build_had_too_is_not_the_stored_one`, and `tests/open-bugs/ids/like-panics.sh` for what is left.

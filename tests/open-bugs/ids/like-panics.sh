@@ -5,7 +5,8 @@ source "$(dirname "$0")/../common.sh"
 binary=$(build twins) || exit 2
 [ "$(run twins --build "$binary" --seeds 0..1 --set bug=1)" = 100 ] || broken "no failure"
 file=$(jq -r 'select(.type == "group") | .artifact' "$work/out")
-bisect() { status replay "$file" --bisect --jobs 2 --build "$binary" --set "bug=$1"; }
+cp "$binary" edited && echo >>edited
+bisect() { status replay "$file" --bisect --jobs 2 --build ./edited --set "bug=$1"; }
 [ "$(bisect 0)" = 0 ] || broken "correct code is not good"
 [ "$(bisect 2)" != 1 ] || wrong "the other panic makes it bad"
 finish

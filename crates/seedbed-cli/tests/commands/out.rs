@@ -26,7 +26,7 @@ fn after_a_green_night() -> Project {
 }
 
 /// Calls `interrupt` on a command once it has printed a verdict. Returns its exit status and its last line.
-fn interrupted(project: &Project, arguments: &str, interrupt: impl FnOnce(Pid)) -> (Option<i32>, String) {
+pub fn interrupted(project: &Project, arguments: &str, interrupt: impl FnOnce(Pid)) -> (Option<i32>, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_seedbed"));
     command.args(arguments.split(' ')).args(["--build", "./build", "--out", "out", "--json"]);
     command.current_dir(project.path("")).process_group(0).stdout(Stdio::piped()).stderr(Stdio::null());

@@ -120,7 +120,7 @@ impl Runner {
     /// builds need no measurement then, but must have this one's scenario. It does not look for the failure.
     pub fn accept(&mut self, trace: &mut Trace) -> Result<(), Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
-        let wanted = Wanted::of(&run, trace)?;
+        let wanted = Wanted::of(&run, trace, &self.build)?;
         let (tracker, ending) = self.track(&wanted, wanted.whole())?;
         let exposure = tracker.exposure(&ending, self.defaults(&run)?);
         let acceptance = Acceptance { exposure, unmatched: ending.unmatched, hiders: None };
@@ -185,7 +185,7 @@ impl Runner {
     /// has accepted that it does not. A kept regression outlives other ids, but not the end of its conversation.
     pub fn has_conversation(&mut self, trace: &Trace) -> Result<bool, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
-        let wanted = Wanted::of(&run, trace)?;
+        let wanted = Wanted::of(&run, trace, &self.build)?;
         let kind = |entry: &Entry| entry.what.datagram().map(|datagram| datagram.label.kind);
         let mut missing =
             Vec::from_iter(wanted.artifact.events().iter().filter(|it| it.decided).filter_map(kind));
@@ -197,7 +197,7 @@ impl Runner {
     /// Every failure that the shrunk schedule of `trace` has on this build, each shrunk and so in its own group.
     pub fn failures_under(&mut self, trace: &Trace) -> Result<Vec<Trace>, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
-        let wanted = Wanted::of(&run, trace)?;
+        let wanted = Wanted::of(&run, trace, &self.build)?;
         let (artifact, whole) = (wanted.artifact, Attempt { until: Until::End, ..wanted.whole() });
         let ending = self.attempt(&whole, drop)?;
         let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };

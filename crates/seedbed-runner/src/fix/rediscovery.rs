@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Conclusion, Ending, Extent, Failure, Rate, Signature, Strategy, Trace, Which};
+use seedbed_format::{
+    Attempt, Conclusion, Ending, Extent, Failure, GroupId, Rate, Signature, Strategy, Trace, Which,
+};
 
 use super::Staleness;
 use super::nearby::cost;
@@ -37,6 +39,8 @@ struct Fresh {
     reaches_check: bool,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
+    /// The ids of its failures that have the wanted one's cause at another site.
+    twins: BTreeSet<GroupId>,
     /// Why it was not judged to its end.
     unfinished: Option<String>,
     events: u64,
@@ -77,7 +81,7 @@ impl Runner {
         let run = self.run_of(trace);
         let artifact = trace.artifact_mut().expect("it is a failure");
         let mut wanted = Wanted::new(&run, artifact);
-        wanted.is_unedited = is_unedited;
+        (wanted.is_unedited, wanted.has_same_sites) = (is_unedited, is_unedited);
         let (tracker, ending) = self.track(&wanted, wanted.itself())?;
         if wanted.failure_in(&ending).is_none() {
             return Ok(());
@@ -105,6 +109,7 @@ impl Runner {
                 } else {
                     fresh.hiders.iter().for_each(|it| *rate.hiders.entry(it.group()).or_default() += 1);
                 }
+                fresh.twins.iter().for_each(|&twin| *rate.hiders.entry(twin).or_default() += 1);
                 time += fresh.time;
                 activity.set(format!(
                     "measuring: the failure's build has failed {} of {} runs",
@@ -184,6 +189,10 @@ impl Runner {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
             fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
+            let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
+            let twins =
+                failures.filter(|it| it.cause == wanted.stored.failure.cause && wanted.is_elsewhere(it));
+            fresh.twins.extend(twins.map(|it| it.signature().group()));
             if wanted.failure_in(ending).is_none() {
                 fresh.note_others(ending, &wanted.stored.failure.check);
                 return Ok(None);

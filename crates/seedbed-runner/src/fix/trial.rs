@@ -52,7 +52,7 @@ impl Runner {
     /// A fresh run might find another bug of the same group. So `false` is no evidence of a fix.
     pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
-        let wanted = Wanted::of(&run, trace)?;
+        let wanted = Wanted::of(&run, trace, &self.build)?;
         let finding = self.search_near(&wanted).and_then(|found| match found {
             Some(found) => Ok(Finding::Found(found.into())),
             None => self.unless_obstructed(&wanted, Finding::Absent(RuledOut::default())),
@@ -84,8 +84,12 @@ impl Runner {
         run: &Run,
         measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
     ) -> Result<Finding, Error> {
-        let wanted = Wanted::of(run, trace)?;
-        if let Some(near) = self.search_near(&wanted).transpose() {
+        let wanted = Wanted::of(run, trace, &self.build)?;
+        let near = self.search_near(&wanted).transpose();
+        // Only a measurement says whether the old build had a like failure at that other site too.
+        let is_doubtful = matches!(&near, Some(Ok(Attempt { until: Until::Failure(found), .. }))
+            if wanted.artifact.rate.is_none() && wanted.has_other_site(found));
+        if let Some(near) = near.filter(|_| !is_doubtful) {
             return self.settle(&wanted, near.map(|found| Finding::Found(found.into())));
         }
         measure(trace)?;
@@ -93,7 +97,10 @@ impl Runner {
             self.measure(trace, Self::EFFORT_DEFAULT)?;
         }
         self.adopt_limits(trace);
-        let wanted = Wanted::of(run, trace)?;
+        let wanted = Wanted::of(run, trace, &self.build)?;
+        if is_doubtful && let Some(near) = self.search_near(&wanted).transpose() {
+            return self.settle(&wanted, near.map(|found| Finding::Found(found.into())));
+        }
         let finding = self.rediscover(&wanted).and_then(|finding| self.unless_obstructed(&wanted, finding));
         self.settle(&wanted, finding)
     }

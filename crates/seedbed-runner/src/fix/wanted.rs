@@ -7,10 +7,11 @@ use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, GroupId, Reproduction, Run, Schedule, Sending, Sketch,
-    Strategy, Trace, Until, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, GroupId, Reproduction, Run, Schedule, Sending, Signature,
+    Sketch, Strategy, Trace, Until, VirtualTime,
 };
 
+use crate::build::Build;
 use crate::error::Error;
 use crate::replay::only_failures;
 
@@ -28,9 +29,11 @@ pub(super) struct Wanted<'a> {
     pub schedule: Schedule,
     /// The datagrams that were sent under the schedule, as far as the artifact has them.
     sends: Vec<Sending>,
-    /// Whether it is sought on its own build, where no edit can have renamed its site.
+    /// Whether it is sought on its own build with its own parameters.
     pub is_unedited: bool,
-    /// The ids that its run listed. One at another site is another bug, however alike.
+    /// Whether it is sought on its own build, where no edit can have renamed its site.
+    pub has_same_sites: bool,
+    /// The ids that its run listed, or that its build's fresh runs had. One at another site is another bug, however alike.
     listed: BTreeSet<GroupId>,
 }
 
@@ -40,13 +43,24 @@ impl<'a> Wanted<'a> {
         let schedule = stored.schedule.whole().cloned().unwrap_or_default();
         let mut seen = BTreeSet::new();
         let sends = artifact.events().iter().filter_map(sending).filter(|it| seen.insert(it.id)).collect();
-        Self { run, artifact, stored, schedule, sends, is_unedited: false, listed: BTreeSet::new() }
+        Self {
+            run,
+            artifact,
+            stored,
+            schedule,
+            sends,
+            is_unedited: false,
+            has_same_sites: false,
+            listed: BTreeSet::new(),
+        }
     }
 
-    /// The first failure of `trace`.
-    pub fn of(run: &'a Run, trace: &'a Trace) -> Result<Self, Error> {
+    /// The first failure of `trace`, to be sought on `build`.
+    pub fn of(run: &'a Run, trace: &'a Trace, build: &Build) -> Result<Self, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
-        Ok(Self { listed: trace.known.clone(), ..Self::new(run, artifact) })
+        let seen = artifact.rate.iter().flat_map(|rate| rate.hiders.keys());
+        let listed = trace.known.iter().chain(seen).copied().collect();
+        Ok(Self { listed, has_same_sites: trace.build == build.digest(), ..Self::new(run, artifact) })
     }
 
     /// How late an attempt may fail, unless the failure is a missed deadline.
@@ -66,10 +80,14 @@ impl<'a> Wanted<'a> {
     }
 
     /// Whether a failure is at a site that is not the wanted one's under any name.
-    fn is_elsewhere(&self, failure: &Failure) -> bool {
-        let (own, other) = (self.stored.failure.signature(), failure.signature());
-        own.site().zip(other.site()).is_some_and(|(own, other)| own != other)
-            && (self.is_unedited || self.listed.contains(&other.group()))
+    pub fn is_elsewhere(&self, failure: &Failure) -> bool {
+        let other = failure.signature();
+        self.has_other_site(&other) && (self.has_same_sites || self.listed.contains(&other.group()))
+    }
+
+    /// Whether a signature names a site, and the wanted one names another.
+    pub fn has_other_site(&self, other: &Signature) -> bool {
+        self.stored.failure.signature().site().zip(other.site()).is_some_and(|(own, other)| own != other)
     }
 
     /// The [needs](Decision::need) of the schedule without its spare steps, if those decide the failure's group.

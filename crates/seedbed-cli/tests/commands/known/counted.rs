@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 
+use rustix::process::{Signal, kill_process_group};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
 use seedbed_format::{Digest, Failure, Seeds, Series, Strategy, Trace};
@@ -11,6 +12,7 @@ use serde_json::Value;
 
 use super::{each, listing};
 use crate::fixture::{Project, Said};
+use crate::out::interrupted;
 use crate::planted::hardware_random;
 use crate::sweep::Fleet;
 
@@ -111,14 +113,15 @@ impl Node for Late {
 }
 
 /// Fails in the company of a second node, which shrinking shows to be a coincidence. If it leaks, only seed 1 fails.
-#[seedbed::test(faults = [], params(leaks = false, needs_company_in = 1000))]
+#[seedbed::test(faults = [], params(leaks = false, needs_company_in = 1000, hangs_alone = false))]
 #[ignore = "it fails on purpose"]
 fn coincidence(sim: &mut Sim<Late>) -> Outcome {
-    struct Blames(NodeId);
+    struct Blames(NodeId, bool);
     impl Monitor<u64> for Blames {
         fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
             if seen.node == self.0 && matches!(seen.what, Happening::Event(_)) {
                 let booted = review.view.nodes().filter(|&node| review.view.boots(node) > 0).count();
+                while std::hint::black_box(self.1 && booted == 1) {}
                 let company = if booted > 1 { "in company" } else { "alone" };
                 review.fail_with(Failure {
                     check: "quiet".into(),
@@ -144,7 +147,8 @@ fn coincidence(sim: &mut Sim<Late>) -> Outcome {
         // This uses up the processor time during which every run is repeated.
         (0..1u64 << 32).for_each(|step| _ = std::hint::black_box(step));
     } else {
-        sim.monitor(Blames(ada));
+        let hangs_alone = sim.param("hangs_alone")?;
+        sim.monitor(Blames(ada, hangs_alone));
     }
     sim.run_for(secs(2))
 }
@@ -237,4 +241,23 @@ fn a_polished_example_keeps_its_runs_list() {
     let file = group["artifact"].as_str().unwrap();
     assert!(file.contains("polished"));
     assert_eq!(seedbed_format::Trace::read(&project.path(file)).unwrap().known.len(), 1);
+}
+
+#[test]
+fn a_night_that_is_interrupted_while_polishing_has_no_green_report() {
+    let project = with_company_known();
+    let runs = "[[runs]]\nscenario = 'coincidence'\nseeds = '1..2'\nset = { hangs_alone = true }\n";
+    let known = fs::read_to_string(project.path("known.toml")).unwrap();
+    fs::write(project.path("night.toml"), format!("{runs}{known}")).unwrap();
+    for night in ["run coincidence --seed 1 --set hangs_alone=true --known known.toml", "sweep night.toml"] {
+        // Polishing takes the company away, and then hangs until the signal comes.
+        let (status, _) =
+            interrupted(&project, night, |group| kill_process_group(group, Signal::INT).unwrap());
+
+        assert_eq!(status, Some(1), "{night}");
+        let report: Value =
+            serde_json::from_slice(&fs::read(project.path("out/report.json")).unwrap()).unwrap();
+        assert_eq!(report["status"], 106, "{night}: {report}");
+        project.sh("grep '<error' out/junit.xml && rm -r out").exits(0);
+    }
 }

@@ -182,3 +182,41 @@ fn a_known_failure_that_needs_no_fault_is_known_under_a_schedule_that_has_one() 
     let groups = project.run("counts --seeds 10 --set bugs=noise,copy --known known.toml").all("group");
     adapt(&project, groups[0]["artifact"].as_str().unwrap(), "bugs=noise").exits(0);
 }
+
+/// Panics in the same words at either of two sites.
+struct Twins;
+
+impl Node for Twins {
+    type Config = [bool; 2];
+    type Command = ();
+    type Event = ();
+
+    fn boot(&[first, second]: &[bool; 2], _: &mut Context<()>) -> Self {
+        assert!(!first, "the peer is known");
+        assert!(!second, "the peer is known");
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(bugs = ""))]
+fn has_twins(sim: &mut Sim<Twins>) -> Outcome {
+    let bugs: String = sim.param("bugs")?;
+    sim.start("ada", [bugs.contains("first") && sim.seed().is_multiple_of(2), bugs.contains("second")]);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_like_panic_that_the_old_build_had_too_is_not_the_stored_one() {
+    let project = Project::new();
+    project.sh("cp -L build edited && echo >> edited").exits(0);
+    let bisect = |file: &str, build, bugs| {
+        project.sh(&format!("seedbed replay {file} --bisect --build ./{build} --set bugs={bugs}"))
+    };
+    let file = failure(&project, "has_twins --set bugs=first,second --out both");
+    bisect(&file, "edited", "first,second").exits(1);
+    assert_ne!(bisect(&file, "edited", "second").status, 1);
+    let file = failure(&project, "has_twins --set bugs=first --out one");
+    assert_ne!(bisect(&file, "build", "second").status, 1);
+}

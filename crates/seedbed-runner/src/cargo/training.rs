@@ -6,7 +6,8 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, Run, Suite, Until, VirtualTime};
+use seedbed_format::protocol::Limits;
+use seedbed_format::{Attempt, Choices, Run, Suite, Table, Until, VirtualTime};
 
 use crate::runner::On;
 use crate::{Build, Error, Options, Runner};
@@ -16,25 +17,44 @@ const RUNS: usize = 32;
 const EVENTS: u64 = 400_000;
 const WALL_LIMIT: Duration = Duration::from_secs(120);
 
+/// A run to train on. Its table may raise its limits. It cannot lower them, since counting makes a build slower.
+#[derive(Debug)]
+pub(super) struct Sample {
+    run: Run,
+    wall_limit: Duration,
+    memory_limit: u64,
+}
+
 /// The first runs of the suite's tables, in turn.
-pub(super) fn sample(suite: &Suite) -> Vec<Run> {
-    let of_rank = |rank| suite.tables().0.iter().filter_map(move |table| table.run_at(rank));
-    (0..RUNS as u64).flat_map(of_rank).filter_map(|run| suite.plan().run(run)).take(RUNS).collect()
+pub(super) fn sample(suite: &Suite) -> Vec<Sample> {
+    let sample = |table: &Table, rank| {
+        Some(Sample {
+            run: suite.plan().run(table.run_at(rank)?)?,
+            wall_limit: table.wall_limit.unwrap_or_default().max(WALL_LIMIT),
+            memory_limit: table.memory_limit.unwrap_or_default().max(Limits::default().memory),
+        })
+    };
+    let of_rank = |rank| suite.tables().0.iter().filter_map(move |table| sample(table, rank));
+    (0..RUNS as u64).flat_map(of_rank).take(RUNS).collect()
 }
 
 /// Executes the beginning of each run. The build writes its counts to files whose paths start with `counts`.
-pub(super) fn execute(build: &Build, runs: &[Run], counts: &Path) -> Result<(), Error> {
+pub(super) fn execute(build: &Build, samples: &[Sample], counts: &Path) -> Result<(), Error> {
     let variable = OsString::from_iter(["LLVM_PROFILE_FILE=".as_ref(), counts.as_os_str()]);
-    let options =
-        Options { wrapper: vec!["env".into(), variable], wall_limit: Some(WALL_LIMIT), ..Options::default() };
-    let waiting = Mutex::new(runs.iter());
-    let work = || {
-        let mut runner = Runner::start(build, options.clone())?;
-        std::iter::from_fn(|| waiting.lock().unwrap().next()).try_for_each(|run| begin(&mut runner, run))
+    let train = |&Sample { ref run, wall_limit, memory_limit }: &Sample| {
+        let wrapper = vec!["env".into(), variable.clone()];
+        let options = Options { wrapper, wall_limit: Some(wall_limit), memory_limit, ..Options::default() };
+        begin(&mut Runner::start(build, options)?, run)
     };
+    let (large, usual): (Vec<_>, Vec<_>) =
+        samples.iter().partition(|sample| sample.memory_limit > Limits::default().memory);
+    // The machine may not hold two of these.
+    large.into_iter().try_for_each(train)?;
+    let waiting = Mutex::new(usual.iter().copied());
+    let work = || std::iter::from_fn(|| waiting.lock().unwrap().next()).try_for_each(train);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| {
-        let threads = Vec::from_iter((0..cores.min(runs.len())).map(|_| scope.spawn(work)));
+        let threads = Vec::from_iter((0..cores.min(usual.len())).map(|_| scope.spawn(work)));
         threads.into_iter().try_for_each(|thread| thread.join().expect("training does not panic"))
     })
 }
@@ -58,5 +78,17 @@ fn begin(runner: &mut Runner, run: &Run) -> Result<(), Error> {
 fn every_table_is_sampled_however_small_it_is() {
     let text = "[[runs]]\nscenario = 'common'\nseeds = 9000\n[[runs]]\nscenario = 'rare'\nseeds = 2";
     let runs = sample(&Suite::parse("suite.toml", text).unwrap());
-    assert_eq!((runs.len(), runs.iter().filter(|run| run.scenario == "rare").count()), (RUNS, 2));
+    assert_eq!((runs.len(), runs.iter().filter(|it| it.run.scenario == "rare").count()), (RUNS, 2));
+}
+
+#[test]
+fn a_table_raises_the_limits_of_its_own_samples() {
+    let limits = ["memory_limit = 100_000\nwall_limit = '1h'", "memory_limit = 64\nwall_limit = '1s'", ""];
+    let text = limits.map(|limits| format!("[[runs]]\nscenario = 's'\nseeds = 1\n{limits}\n")).concat();
+    let samples = sample(&Suite::parse("suite.toml", &text).unwrap());
+    let usual = (Limits::default().memory, WALL_LIMIT);
+    assert_eq!(
+        Vec::from_iter(samples.iter().map(|it| (it.memory_limit, it.wall_limit))),
+        [(100_000 << 20, Duration::from_secs(3600)), usual, usual]
+    );
 }

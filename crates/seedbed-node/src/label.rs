@@ -88,6 +88,7 @@ macro_rules! kinds {
         pub const $name: $crate::Kind = $crate::Kind::new(stringify!($name));
     )*};
 }
+pub(crate) use kinds;
 
 /// A datagram's description. Zero means "not stated" in each number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

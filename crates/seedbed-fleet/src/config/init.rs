@@ -1,19 +1,16 @@
 //! Creating a cluster: its identity, certificates, configuration files and first data directories.
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-
-use serde::Serialize;
+use std::path::Path;
 
 use super::certificates::Authority;
+use super::cluster_files::{ClusterFiles, write_new};
+use super::error::ConfigError;
 use super::keys::{AuthorityFile, edit, key_of};
-use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, SIZES, WorkerConfig};
+use super::roles::{ClientConfig, CoordinatorConfig, SIZES, WorkerConfig, listen_address};
 use crate::durable;
-use crate::ledger::{Ledger, LedgerSettings};
-use crate::wire::{CoordinatorId, Role};
+use crate::ledger::config::LedgerSettings;
+use crate::ledger::handle::Ledger;
+use crate::wire::{Membership, Role};
 
 /// Where a new cluster's coordinators are.
 #[derive(Clone, Debug)]
@@ -21,32 +18,6 @@ pub struct Layout {
     /// The `host:port` of each: one, three or five. A coordinator with a loopback address listens there, and any
     /// other on all interfaces. Workers listen on loopback only if all coordinators do.
     pub coordinators: Vec<String>,
-}
-
-/// Where a cluster's files are, in the directory given to [`init`].
-#[derive(Clone, Debug)]
-pub struct ClusterFiles(pub PathBuf);
-
-impl ClusterFiles {
-    /// The configuration of coordinator `id`.
-    pub fn coordinator(&self, id: CoordinatorId) -> PathBuf {
-        self.0.join(format!("coordinator-{id}.toml"))
-    }
-
-    /// The key that issues the others, and the list of those issued.
-    pub fn authority(&self) -> PathBuf {
-        self.0.join("authority.toml")
-    }
-
-    /// The configuration that all workers share.
-    pub fn worker(&self) -> PathBuf {
-        self.0.join("worker.toml")
-    }
-
-    /// The configuration for submitting and reading sweeps. It is written last.
-    pub fn client(&self) -> PathBuf {
-        self.0.join("client.toml")
-    }
 }
 
 /// Writes a new cluster's files into `directory`, readable by their owner alone. Overwrites nothing.
@@ -118,28 +89,4 @@ pub(crate) fn set_retention(path: &Path, settings: &LedgerSettings) -> Result<()
         }
         file["ledger"]["keep_days"] = toml_edit::value(i64::from(settings.keep_days));
     })
-}
-
-/// Where to listen in order to be reached at `address`.
-pub(super) fn listen_address(address: &str) -> Result<SocketAddr, String> {
-    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    let (host, port) = parts.ok_or_else(|| format!("`{address}` is not a HOST:PORT"))?;
-    let ip: IpAddr = match address.parse::<SocketAddr>() {
-        Ok(literal) if literal.ip().is_loopback() => literal.ip(),
-        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    Ok(SocketAddr::new(ip, port))
-}
-
-/// Writes a file that only its owner can read. Overwrites nothing.
-pub(super) fn write_new(path: &Path, config: &impl Serialize) -> Result<(), ConfigError> {
-    let text = toml::to_string_pretty(config).map_err(|error| ConfigError::new(path, error))?;
-    let mut options = OpenOptions::new();
-    let written = options.write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    });
-    written.map_err(|error| ConfigError::new(path, error))
 }

@@ -11,8 +11,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::certificates::Authority;
-use super::init::write_new;
-use super::{ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, WorkerConfig, read};
+use super::cluster_files::{ClusterFiles, write_new};
+use super::error::ConfigError;
+use super::roles::{ClientConfig, CoordinatorConfig, WorkerConfig, read, read_membership};
 use crate::durable;
 use crate::wire::{Endpoint, KeyId, Membership, Role};
 
@@ -59,7 +60,7 @@ pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, 
     // A coordinator may reach the others by routes of its own.
     let first_of_its_kind = if holder == Holder::Worker { files.worker() } else { files.client() };
     let coordinators = match first_of_its_kind.exists() {
-        true => super::read_membership(&first_of_its_kind)?.coordinators,
+        true => read_membership(&first_of_its_kind)?.coordinators,
         false => cluster.coordinators.clone(),
     };
     let cluster = Membership { tls, coordinators, ..cluster };
@@ -97,9 +98,9 @@ fn require_issued(files: &ClusterFiles, key: KeyId) -> Result<KeyId, ConfigError
 }
 
 fn revocable_key_in(path: &Path, files: &ClusterFiles) -> Result<KeyId, ConfigError> {
-    let cluster = super::read_membership(path)?;
+    let cluster = read_membership(path)?;
     let endpoint = Endpoint::new(&cluster).map_err(|error| ConfigError::new(path, error))?;
-    if cluster.id != super::read_membership(&files.coordinator(1))?.id {
+    if cluster.id != read_membership(&files.coordinator(1))?.id {
         return Err(ConfigError::new(path, "belongs to another cluster"));
     }
     if let Role::Coordinator(_) = endpoint.role() {

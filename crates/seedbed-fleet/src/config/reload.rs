@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::read_membership;
+use super::roles::read_membership;
 use crate::wire::{Endpoint, Reloader};
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Retention;
+use super::record::Retention;
 use crate::wire::CoordinatorId;
 
 pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);

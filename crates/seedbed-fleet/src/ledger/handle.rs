@@ -9,19 +9,21 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tokio::sync::watch;
 
-use super::backup::BackupOffer;
+use super::backup_offer::BackupOffer;
+use super::command::{Command, CommandResult};
+use super::config::LedgerConfig;
 use super::incarnation::Incarnation;
+use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
 use super::raft::timing::{ELECTION_MS_MAX, stretched};
+use super::record::Position;
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
+use super::serve;
 use super::snapshot::{self, Snapshot};
 use super::stalls::STALL;
+use super::status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
 use super::store::{self, DiskSpace, Store};
-use super::{
-    Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, LedgerStatus, LedgerView, Position,
-    QueryError, StopReason, serve,
-};
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
 /// One coordinator's handle on the replicated ledger. Clones are cheap.

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Position;
+use super::record::Position;
 use crate::ledger::raft_types::LogId;
 
 /// A summary of the writes on one disk.

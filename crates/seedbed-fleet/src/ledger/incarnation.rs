@@ -6,11 +6,11 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::StoreError;
 use super::raft::Raft;
 use super::raft_types::Ballot;
 use super::roster::Roster;
 use super::store::Store;
+use super::store_error::StoreError;
 use super::survey::DiskSurvey;
 
 /// An open store, and the Raft instance that runs on it. Every holder must drop this once `ended` is cancelled, so

@@ -25,9 +25,10 @@
 //! | `handle` | [`Ledger`], through which all of it is used |
 
 mod backup;
+mod backup_offer;
 mod command;
-mod config;
-mod handle;
+pub(crate) mod config;
+pub(crate) mod handle;
 mod history;
 mod incarnation;
 mod lifecycle;
@@ -35,7 +36,7 @@ mod machine;
 mod peers;
 mod raft;
 mod raft_types;
-mod record;
+pub(crate) mod record;
 mod rejoin;
 mod replica;
 mod retirement;
@@ -61,7 +62,7 @@ pub use command::{
 };
 pub use config::{LedgerConfig, LedgerSettings};
 pub use handle::Ledger;
-pub use machine::{LedgerView, QueryError};
+pub use machine::view::{LedgerView, QueryError};
 pub(crate) use record::is_repeatable;
 pub use record::{
     Admitted, Audit, AuditFinding, EarlyResult, PackedVerdict, Pending, Position, RaisedAlarm, Retention,
@@ -69,5 +70,5 @@ pub use record::{
 };
 pub use replica::LedgerError;
 pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
-pub use store::is_opening_store;
+pub use store::opening::is_opening_store;
 pub use store_error::StoreError;

@@ -23,12 +23,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
 
-use super::StoreError;
 use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
     payload_bytes,
 };
 use super::stalls::DiskPace;
+use super::store_error::StoreError;
 use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
@@ -502,9 +502,9 @@ pub async fn within<T>(
 #[cfg(test)]
 fn peers_of_the_first_of(coordinators: usize) -> Peers {
     let directory = tempfile::tempdir().unwrap();
-    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into(); coordinators] };
+    let layout = crate::config::init::Layout { coordinators: vec!["127.0.0.1:0".into(); coordinators] };
     let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
-    Peers::new(1, crate::config::CoordinatorConfig::load(&file).unwrap().1)
+    Peers::new(1, crate::config::roles::CoordinatorConfig::load(&file).unwrap().1)
 }
 
 #[test]

@@ -7,9 +7,11 @@ use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
+use super::command::CommandResult;
+use super::record::Position;
 use super::roster::Voters;
-use super::stored::{Storable, commands_size};
-use super::{CommandResult, Position};
+use super::stored::commands_size;
+use super::stored::storable::Storable;
 
 /// About how much of the log travels in one message.
 pub const MESSAGE_BYTES: usize = 2 << 20;

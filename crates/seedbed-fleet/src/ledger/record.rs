@@ -10,7 +10,7 @@ use seedbed_format::{Digest, KnownFailures, Provenance, RunOutcome, Tables, Verd
 use seedbed_runner::{FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
-use super::StoreError;
+use super::store_error::StoreError;
 use crate::protocol::work::Job;
 use crate::wire::KeyId;
 

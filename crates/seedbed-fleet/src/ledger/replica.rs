@@ -8,15 +8,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::command::{Command, CommandResult, Refusal, WRITE_BYTES_MAX};
+use super::config::LedgerConfig;
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Proposal;
-use super::stored::{Storable, commands_size};
+use super::record::Position;
+use super::status::{Leadership, LedgerPhase};
+use super::stored::commands_size;
+use super::stored::storable::Storable;
 use super::survey::Attendance;
-use super::{
-    Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, Position, Refusal, WRITE_BYTES_MAX,
-};
 use crate::wire::Endpoint;
 
 /// One coordinator's copy of the ledger.

@@ -9,7 +9,7 @@ use openraft::{EmptyNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
 use super::raft_types::{LogId, RaftEntry, StoredMembership};
-use super::stored::Storable;
+use super::stored::storable::Storable;
 use crate::wire::CoordinatorId;
 
 type Membership = openraft::Membership<CoordinatorId, EmptyNode>;

@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::StoreError;
 use super::peers::{PeerError, within};
-use super::store::{StateStore, StateView, Store};
+use super::store::Store;
+use super::store::state::{StateStore, StateView};
+use super::store_error::StoreError;
 use crate::wire::{BEAT_INTERVAL, Connection, Receiver, Sender};
 
 const PAGE_BYTES: usize = 1 << 20;

@@ -16,7 +16,7 @@ use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
 use crate::builds::{BuildSource, Glibc, Manifest};
-use crate::ledger::{AuditFinding, SweepId};
+use crate::ledger::record::{AuditFinding, SweepId};
 use crate::wire::{KeyId, encoded_size};
 
 /// The largest trace or artifact that a worker may report.

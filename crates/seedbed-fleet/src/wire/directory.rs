@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{CoordinatorId, KeyId, Membership};
+use super::key_id::KeyId;
+use super::membership::Membership;
+use super::role::CoordinatorId;
 
 pub(super) struct Directory {
     /// Where this process calls each coordinator, in order of their ids.

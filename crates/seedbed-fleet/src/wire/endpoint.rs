@@ -20,9 +20,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::directory::Directory;
+use super::frame::{Connection, WireError};
+use super::identity::{ClusterIdentity, Disagreement};
+use super::key_id::KeyId;
 use super::membership::{Membership, authority_name};
 use super::paced::PacedSocket;
-use super::{ClusterIdentity, Connection, CoordinatorId, Disagreement, KeyId, Role, Service, WireError};
+use super::role::{CoordinatorId, Role, Service};
 use crate::descriptors::DescriptorBudget;
 
 /// Long enough for a one-core coordinator that a thousand workers call at once.

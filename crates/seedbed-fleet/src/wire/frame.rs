@@ -18,8 +18,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsStream;
 
+use super::identity::Disagreement;
+use super::key_id::KeyId;
 use super::paced::PacedSocket;
-use super::{Disagreement, KeyId};
 
 /// The largest message that may be sent or received.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;

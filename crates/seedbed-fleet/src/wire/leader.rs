@@ -17,8 +17,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 
+use super::endpoint::Endpoint;
+use super::frame::{BEAT_INTERVAL, QUIET_AFTER};
+use super::role::{CoordinatorId, Service};
 use super::route::{Notice, Obstacle, Route, RouteWatcher, Session};
-use super::{BEAT_INTERVAL, CoordinatorId, Endpoint, QUIET_AFTER, Service};
 
 /// Messages read ahead of the caller. Beyond this the leader is held back by TCP.
 const READ_AHEAD: usize = 16;

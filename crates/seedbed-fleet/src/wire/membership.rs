@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterIdentity, KeyId};
+use super::identity::ClusterIdentity;
+use super::key_id::KeyId;
 
 /// How a process belongs to its cluster: the `[cluster]` table of every file.
 #[derive(Clone, Serialize, Deserialize)]

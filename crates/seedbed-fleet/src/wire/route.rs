@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::frame::Silence;
-use super::{Connection, CoordinatorId, Endpoint, Service, WireError};
+use super::endpoint::Endpoint;
+use super::frame::{Connection, Silence, WireError};
+use super::role::{CoordinatorId, Service};
 
 /// How long a coordinator may send nothing before its connection is made afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(8);

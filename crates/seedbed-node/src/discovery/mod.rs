@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 /// The kinds of datagram in a discovery protocol, for labels.
 pub mod kind {
-    crate::kinds! {
+    crate::label::kinds! {
         /// An undecryptable packet, sent to draw a challenge.
         Opener,
         /// WHOAREYOU. One that is sent again has the same bytes.

@@ -5,11 +5,10 @@ use metrics::counter;
 use seedbed_format::{RunOutcome, Verdict};
 use seedbed_runner::{Dispute, DisputeRole, FailureAlarm};
 
-use super::reports::OpenReport;
-use super::runs::REASONS_MAX;
+use super::effects::{Context, REASONS_MAX, found};
+use super::pending::{OpenReport, Write};
+use super::state::Leader;
 use super::validation::clip;
-use super::writes::Write;
-use super::{Context, Leader, found};
 use crate::dispatch::WorkerLocation;
 use crate::ledger::{
     Audit, AuditFinding, Command, CommandResult, EarlyResult, LedgerView, QueryError, Refusal, StoreError,

@@ -15,37 +15,40 @@
 //! | `writes` | The commands under way, and what follows each |
 
 mod audits;
+mod effects;
+mod machines;
 mod own_machine;
+mod pending;
 mod reports;
 mod running;
+mod running_records;
 mod runs;
 mod sessions;
+mod state;
+mod submission;
 mod sweeps;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod workers;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Instant;
 
 use fastrand::Rng;
 use seedbed_format::{Run, Verdict};
 
-use own_machine::Machines;
-use running::RunningRecords;
-pub(crate) use sessions::SessionId;
-use sessions::Sessions;
-use sweeps::Submission;
+pub(crate) use effects::{Context, LeaderEffect, Reservation, SessionId, Ticket};
+pub(crate) use state::Leader;
 pub(crate) use sweeps::sample_costs;
 pub(crate) use validation::InspectedReport;
-pub(crate) use writes::Ticket;
-use writes::Write;
 
 use crate::dispatch::{Dispatcher, FleetLoad};
-use crate::ledger::{Command, CommandResult, LedgerView, QueryError, StoreError, SweepId};
+use crate::ledger::{CommandResult, StoreError, SweepId};
 use crate::protocol::work::{Alarm, Job, Join, ToWorker};
+use running_records::RunningRecords;
+use workers::Sessions;
 
 /// Something that has happened.
 pub(crate) enum LeaderEvent {
@@ -67,49 +70,6 @@ pub(crate) enum LeaderEvent {
     Recalled(Vec<(Run, Verdict)>),
     /// Another [`TICK`](crate::dispatch::TICK) has passed.
     Tick,
-}
-
-/// Something that the driver must do.
-#[derive(Debug)]
-pub(crate) enum LeaderEffect {
-    /// Send this to a worker.
-    Send(SessionId, ToWorker),
-    /// Hang up on a worker.
-    Close(SessionId),
-    /// Write this to the ledger, and answer once a quorum has synced it.
-    Commit(Ticket, Command),
-}
-
-/// Memory that the driver has set aside for some reports. The leader drops this when it has saved them all.
-pub(crate) type Reservation = Arc<dyn Send + Sync>;
-
-/// The circumstances of an event.
-#[derive(Clone, Copy)]
-pub(crate) struct Context<'a> {
-    /// This coordinator's copy. It must show every write of earlier terms, and every write that has been answered.
-    pub ledger: &'a LedgerView<'a>,
-    pub now: Instant,
-}
-
-/// Everything that a leader keeps in memory. After a method has failed, the term must end.
-pub(crate) struct Leader {
-    dispatcher: Dispatcher,
-    /// The open sweeps.
-    sweeps: BTreeMap<SweepId, Arc<Submission>>,
-    refresh_at: Instant,
-    /// Whether a client's sweep has been opened since the last effects. Those that open together share one tick.
-    has_opened: bool,
-    sessions: Sessions,
-    writes: BTreeMap<Ticket, Write>,
-    last_ticket: Ticket,
-    running: RunningRecords,
-    /// The machines that each open sweep has had.
-    machines: BTreeMap<SweepId, Machines>,
-    /// The reports to confirm with the next effects.
-    confirmations: BTreeMap<SessionId, Vec<Job>>,
-    effects: Vec<LeaderEffect>,
-    /// Draws the ids of unfinished attempts.
-    random: Rng,
 }
 
 impl Leader {
@@ -175,14 +135,5 @@ impl Leader {
     /// The fleet and its work, in numbers.
     pub fn load(&self, now: Instant) -> FleetLoad {
         self.dispatcher.load(now)
-    }
-}
-
-/// The answer to a query, or `None` if the thing asked about does not exist, as when its sweep was deleted.
-fn found<T>(answer: Result<T, QueryError>) -> Result<Option<T>, StoreError> {
-    match answer {
-        Ok(answer) => Ok(Some(answer)),
-        Err(QueryError::Refused(_)) => Ok(None),
-        Err(QueryError::Store(error)) => Err(error),
     }
 }

@@ -4,58 +4,16 @@
 //! had no other. Otherwise the audit is abandoned, and the sweep is not green. On the only machine, a match on the run's own
 //! worker is repeated once if there is another worker by then.
 
-use std::collections::HashSet;
-
 use super::audits::finding_of_match;
-use super::reports::OpenReport;
-use super::runs::{REASONS_MAX, Unfinished};
-use super::writes::Write;
-use super::{Context, Leader, found};
+use super::effects::{Context, found};
+use super::pending::{OpenReport, Write};
+use super::runs::Unfinished;
+use super::state::Leader;
 use crate::dispatch::WorkerLocation;
-use crate::ledger::{AuditFinding, LedgerView, QueryError, StoreError};
+use crate::ledger::{AuditFinding, LedgerView, StoreError};
 use crate::protocol::work::Job;
 
-/// A leader learns of the machines that left before its term from about this many evenly spaced verdicts.
-const RECALLED_VERDICTS: u64 = 1024;
-
 const REASON: &str = "it matched only on its run's own machine, though the sweep has had another";
-
-/// The machines that one sweep has had, apart from those that are connected.
-#[derive(Default)]
-pub(super) struct Machines {
-    /// Two at most, since one of any two is not an audit's own.
-    seen: Vec<WorkerLocation>,
-    has_recalled: bool,
-    /// The runs whose audits have been queued again for another machine.
-    requeued: HashSet<u64>,
-    /// Those that have been queued again although the sweep seemed to have only one.
-    requeued_for_a_worker: HashSet<u64>,
-}
-
-impl Machines {
-    fn add(&mut self, location: WorkerLocation) {
-        if self.seen.len() < 2 && !self.seen.iter().any(|seen| seen.shares_machine_with(location)) {
-            self.seen.push(location);
-        }
-    }
-
-    /// Adds those that the ledger names.
-    fn recall(&mut self, ledger: &LedgerView, Job { sweep, run, .. }: Job) -> Result<(), QueryError> {
-        let mut attempts = ledger.unfinished(sweep, run..run.saturating_add(1), REASONS_MAX)?;
-        if !std::mem::replace(&mut self.has_recalled, true) {
-            attempts.extend(ledger.unfinished(sweep, 0..u64::MAX, REASONS_MAX)?);
-            let saved = ledger.sweep(sweep)?.totals.saved();
-            for cursor in (0..saved).step_by(saved.div_ceil(RECALLED_VERDICTS).max(1) as usize) {
-                for verdict in ledger.verdicts(sweep, cursor, 1)? {
-                    let audit = ledger.audit(sweep, verdict.run)?.map(|audit| audit.worker);
-                    audit.iter().chain([&verdict.worker]).for_each(|it| self.add(WorkerLocation::named(it)));
-                }
-            }
-        }
-        attempts.iter().for_each(|attempt| self.add(WorkerLocation::named(&attempt.worker)));
-        Ok(())
-    }
-}
 
 impl Leader {
     pub(super) fn note_machine_left(&mut self, location: WorkerLocation) {

@@ -6,42 +6,17 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use seedbed_format::{RunOutcome, Until};
 
+use super::effects::{Context, LeaderEffect, Reservation, SessionId};
+use super::pending::{OpenReport, Write};
 use super::runs::Unfinished;
-use super::sessions::{SessionId, WorkerName};
-use super::sweeps::Submission;
+use super::state::Leader;
 use super::validation::{InspectedReport, REASON_BYTES_MAX, clip};
-use super::writes::Write;
-use super::{Context, Leader, LeaderEffect, Reservation};
-use crate::dispatch::WorkerKey;
 use crate::ledger::{Command, CommandResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
-use crate::protocol::work::{Alarm, Job, JobKind, JobResult, ToWorker};
-
-/// A report that has been taken in, and not yet confirmed.
-pub(super) struct OpenReport {
-    pub job: Job,
-    pub worker: WorkerName,
-    pub submission: Arc<Submission>,
-    /// The processor time that the job took.
-    pub cpu: Duration,
-    _reservation: Reservation,
-    session: SessionId,
-}
-
-impl OpenReport {
-    /// Adds an audit's cost to the command that stores its result.
-    pub fn costing(&self, command: Command) -> Command {
-        Command::Costing(self.job.sweep, self.cpu, command.into())
-    }
-
-    pub fn worker_key(&self) -> WorkerKey {
-        self.worker.location.worker
-    }
-}
+use crate::protocol::work::{Alarm, JobKind, JobResult, ToWorker};
 
 impl Leader {
     /// Records that a worker has seen a run fail or diverge.

@@ -3,66 +3,13 @@
 //! A leader lists the attempts of a worker that it loses. If the two vanish together, the next leader does that from
 //! these records. Nothing waits for them, so one may lack an attempt that began a moment before.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use super::pending::Write;
 use super::runs::Unfinished;
-use super::sessions::WorkerName;
-use super::sweeps::GRACE;
-use super::writes::Write;
-use super::{Context, Leader};
-use crate::dispatch::WorkerKey;
-use crate::ledger::{Command, RunningJobs, StoreError};
-use crate::protocol::work::Job;
-
-pub(super) struct RunningRecords {
-    /// What earlier leaders recorded of the workers that have not joined this one.
-    inherited: BTreeMap<WorkerKey, RunningJobs>,
-    /// When those workers are given up.
-    give_up_at: Instant,
-    records: BTreeMap<WorkerKey, Record>,
-    /// The workers whose records may be out of date.
-    due: BTreeSet<WorkerKey>,
-}
-
-struct Record {
-    worker: WorkerName,
-    /// What the ledger has, or is being given.
-    jobs: Vec<Job>,
-    /// Writes may overtake each other, so a worker has one at a time.
-    is_writing: bool,
-}
-
-impl RunningRecords {
-    pub fn inherit(Context { ledger, now }: Context) -> Result<RunningRecords, StoreError> {
-        let inherited =
-            ledger.running()?.into_iter().map(|it| (WorkerName::new(&it.worker).location.worker, it));
-        Ok(RunningRecords {
-            inherited: inherited.collect(),
-            give_up_at: now + GRACE,
-            records: BTreeMap::new(),
-            due: BTreeSet::new(),
-        })
-    }
-
-    /// Begins to keep a worker's record, from where an earlier leader left it.
-    pub fn adopt(&mut self, worker: &WorkerName) {
-        let key = worker.location.worker;
-        let jobs = self.inherited.remove(&key).map_or(Vec::new(), |earlier| earlier.jobs);
-        self.records.entry(key).or_insert(Record { worker: worker.clone(), jobs, is_writing: false });
-        self.check(key);
-    }
-
-    /// Has a worker's record brought up to date, or dropped if the worker has left.
-    pub fn check(&mut self, worker: WorkerKey) {
-        self.due.insert(worker);
-    }
-
-    pub fn written(&mut self, worker: WorkerKey) {
-        self.records.entry(worker).and_modify(|record| record.is_writing = false);
-        self.check(worker);
-    }
-}
+use super::state::Leader;
+use super::workers::WorkerName;
+use crate::ledger::{Command, RunningJobs};
 
 impl Leader {
     pub(super) fn record_running(&mut self, now: Instant) {

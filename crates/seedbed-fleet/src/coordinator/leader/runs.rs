@@ -4,36 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::counter;
-use seedbed_format::{RunOutcome, Trace, Verdict};
+use seedbed_format::{Trace, Verdict};
 use seedbed_runner::{TRIES, Tries};
 
-use super::reports::OpenReport;
-use super::sessions::WorkerName;
-use super::writes::Write;
-use super::{Context, Leader, found};
+use super::effects::{Context, REASONS_MAX, found};
+use super::pending::{OpenReport, Saving, Write};
+use super::state::Leader;
+use super::workers::WorkerName;
 use crate::ledger::{
     Command, CommandEffect, CommandResult, INLINE_BYTES_MAX, LedgerView, PackedVerdict, QueryError, Refusal,
     StoreError, UnfinishedAttempt,
 };
 use crate::protocol::work::Job;
 
-/// How many of a run's attempts an inconclusive trace gives reasons for.
-pub(super) const REASONS_MAX: usize = 1000;
-
 /// How often a trace's upload begins again, before its run is repeated instead.
 const UPLOADS_MAX: u32 = 3;
-
-/// A verdict on its way to the ledger, by commands that are sent one at a time.
-pub(super) struct Saving {
-    pub report: OpenReport,
-    /// The id with which the attempt is listed, if the ledger refuses its pass.
-    attempt: u64,
-    outcome: RunOutcome,
-    commands: Vec<Command>,
-    /// The command that is under way.
-    step: usize,
-    uploads: u32,
-}
 
 /// An attempt that gave no verdict, as in [`UnfinishedAttempt`].
 pub(super) struct Unfinished {

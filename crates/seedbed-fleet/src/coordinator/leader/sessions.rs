@@ -3,68 +3,20 @@
 //! When a worker is lost its jobs are requeued, and those that it had started are listed as unfinished without using
 //! a try. Should it come back, it keeps whichever are still needed.
 
-use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Instant;
 
+use super::effects::{Context, LeaderEffect, SessionId};
+use super::pending::Write;
 use super::runs::Unfinished;
-use super::validation::InspectedReport;
-use super::writes::Write;
-use super::{Context, Leader, LeaderEffect, Reservation};
-use crate::dispatch::{Grant, WorkerKey, WorkerLocation};
+use super::state::Leader;
+use super::workers::{Session, WorkerName};
+use crate::dispatch::Grant;
 use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec, is_repeatable};
 use crate::protocol::work::{AuditStage, Job, Join, Lease, ToWorker};
 use crate::wire::encoded_size;
 
 /// Leases share a message up to this size. Each carries its run's parameters, and an audit's also its trace.
 const LEASES_BYTES: usize = 1 << 20;
-
-/// Names one connection of a worker. The driver chooses it, and never uses it twice in a term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct SessionId(pub u64);
-
-/// A worker's name, in the forms that people and the dispatcher use.
-#[derive(Clone)]
-pub(super) struct WorkerName {
-    pub name: Arc<str>,
-    pub location: WorkerLocation,
-}
-
-impl WorkerName {
-    pub fn new(name: &str) -> WorkerName {
-        WorkerName { location: WorkerLocation::named(name), name: name.into() }
-    }
-}
-
-pub(super) struct Session {
-    pub worker: WorkerName,
-    /// How many of its alarms are on their way to the ledger.
-    pub unsaved_alarms: usize,
-    /// The reports that wait for those alarms.
-    pub deferred: Vec<(Vec<InspectedReport>, Reservation)>,
-}
-
-/// The one session of each connected worker.
-#[derive(Default)]
-pub(super) struct Sessions {
-    by_id: HashMap<SessionId, Session>,
-    by_worker: HashMap<WorkerKey, SessionId>,
-}
-
-impl Sessions {
-    /// `None` if the session has ended, or has been replaced.
-    pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
-        self.by_id.get_mut(&id)
-    }
-
-    pub fn locations(&self) -> impl Iterator<Item = WorkerLocation> {
-        self.by_id.values().map(|session| session.worker.location)
-    }
-
-    pub fn has(&self, worker: WorkerKey) -> bool {
-        self.by_worker.contains_key(&worker)
-    }
-}
 
 impl Leader {
     pub(super) fn join(&mut self, id: SessionId, join: &Join, now: Instant) {

@@ -8,32 +8,21 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use seedbed_format::{Plan, Run, RunOutcome, Verdict};
+use seedbed_format::{Run, RunOutcome, Verdict};
 
-use super::writes::Write;
-use super::{Context, Leader, found};
+use super::effects::{Context, found};
+use super::pending::Write;
+use super::running_records::GRACE;
+use super::state::Leader;
+use super::submission::Submission;
 use crate::dispatch::Backlog;
-use crate::ledger::{Command, LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
+use crate::ledger::{Command, LedgerView, QueryError, StoreError, SweepId, SweepState};
 use crate::protocol::work::Job;
 
-/// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
-pub(super) const GRACE: Duration = Duration::from_millis(500);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A new leader learns costs from this many evenly spaced verdicts of each of this many recent sweeps.
 const RECALLED_VERDICTS: u64 = 256;
 const RECALLED_SWEEPS: usize = 8;
-
-/// What never changes about a sweep.
-pub(super) struct Submission {
-    pub sweep: Sweep,
-    pub plan: Arc<Plan>,
-}
-
-impl Submission {
-    fn read(ledger: &LedgerView, id: SweepId) -> Result<Arc<Submission>, QueryError> {
-        Ok(Arc::new(Submission { sweep: ledger.sweep(id)?, plan: ledger.plan(id)?.into() }))
-    }
-}
 
 impl Leader {
     /// Takes over the sweeps that an earlier leader left open.

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use seedbed_format::{Checkpoint, Digest, Evidence, LogSummary, Plan, Suite, Trace, VirtualTime};
 
-use super::{Context, Leader, LeaderEffect, LeaderEvent, SessionId, Ticket};
+use super::effects::{Context, LeaderEffect};
+use super::state::Leader;
+use super::{LeaderEvent, SessionId, Ticket};
 use crate::ledger::simulated::State;
 use crate::ledger::{Command, INLINE_BYTES_MAX, SweepId, SweepSpec};
 use crate::protocol::work::{Job, JobReport, JobResult, Join, Lease, ToWorker};

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{Digest, Run, RunOutcome, Trace, Verdict};
 
-use super::sweeps::Submission;
+use super::submission::Submission;
 use crate::ledger::{AuditFinding, PackedVerdict};
 use crate::protocol::work::{Job, JobReport, JobResult, VERDICT_BYTES_MAX};
 

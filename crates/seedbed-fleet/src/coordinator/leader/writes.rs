@@ -1,47 +1,9 @@
 //! The commands that are on their way to the ledger, and what follows the answer to each.
 
-use seedbed_runner::Dispute;
-
-use super::reports::OpenReport;
-use super::runs::Saving;
-use super::sessions::SessionId;
-use super::validation::InspectedReport;
-use super::{Context, Leader, LeaderEffect, Reservation};
-use crate::dispatch::WorkerKey;
+use super::effects::{Context, LeaderEffect, Ticket};
+use super::pending::{Saving, Write};
+use super::state::Leader;
 use crate::ledger::{Command, CommandResult, StoreError, SweepId};
-use crate::protocol::work::Job;
-
-/// Matches a command with its answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket(u64);
-
-/// Why a command was sent.
-pub(super) enum Write {
-    /// It notes the alarm with this id, from this session.
-    Alarm(SessionId, u64),
-    /// It records what this worker has started.
-    Running(WorkerKey),
-    /// It asks a quorum whether the sweep of this session's report exists.
-    Probe(SessionId, Box<InspectedReport>, Reservation),
-    /// It lists an attempt whose worker was lost.
-    LostAttempt,
-    /// It lists an attempt that did not finish.
-    Unfinished(OpenReport),
-    /// It lists a pass that the ledger refused, because an earlier attempt had failed.
-    RefusedPass(OpenReport),
-    /// It saves a verdict, or uploads its trace.
-    Save(Saving),
-    /// It stores the result of an early audit.
-    EarlyResult(OpenReport),
-    /// It saves that such a result matches its run's verdict.
-    EarlyMatch(Job),
-    /// It saves what an audit found.
-    Finding(OpenReport),
-    /// It saves a mismatch as far as it has been located.
-    Dispute(OpenReport, Box<Dispute>),
-    /// It admits runs of this sweep.
-    Admission(SweepId),
-}
 
 impl Leader {
     pub(super) fn commit(&mut self, command: Command, write: Write) {

@@ -18,14 +18,22 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::file::{BackupReader, BackupWriter, parent_of};
-use super::config::DAY;
+use super::backup_offer::BackupOffer;
+use super::command::Command;
+use super::config::{DAY, LedgerSettings};
+use super::machine::view::LedgerView;
 use super::peers::within;
 use super::raft_types::{Proposal, RaftEntry, founding_entry};
+use super::record::{Retention, Sweep};
 use super::snapshot::receive_rows;
-use super::store::{StateStore, Store};
-use super::stored::Storable;
-use super::{Command, LedgerSettings, LedgerView, Retention, Sweep};
-use crate::config::{self, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
+use super::store::Store;
+use super::store::state::StateStore;
+use super::stored::storable::Storable;
+use crate::config;
+use crate::config::cluster_files::ClusterFiles;
+use crate::config::error::ConfigError;
+use crate::config::init::Layout;
+use crate::config::roles::CoordinatorConfig;
 use crate::durable::{create_directory, sync_directory};
 use crate::wire::{ClusterIdentity, Connection, Endpoint, LeaderLink, SLOW_ELECTION_WAIT, Service};
 
@@ -37,9 +45,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A backup begins again if its leader is lost, up to this many attempts in all.
 const ATTEMPTS: u32 = 5;
 const INTERRUPTED: &str = "interrupted; nothing was restored";
-
-/// A coordinator's first message to a caller that wants a backup. The pages follow `Ok`.
-pub(super) type BackupOffer = Result<(), String>;
 
 /// Writes a backup of the cluster to `path`, which must not exist, and returns its size.
 pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {

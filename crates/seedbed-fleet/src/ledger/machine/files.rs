@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use seedbed_format::Digest;
 
+use super::StateMachine;
 use super::schema::{self, FileRow};
-use super::{QueryError, StateMachine};
-use crate::ledger::{CHUNK_BYTES, CommandEffect, FILE_BYTES_MAX, Refusal};
+use super::view::QueryError;
+use crate::ledger::command::{CHUNK_BYTES, CommandEffect, FILE_BYTES_MAX, Refusal};
 
 /// How long an unreferenced file waits for the command that will refer to it.
 pub(super) const GRACE: Duration = Duration::from_secs(3600);

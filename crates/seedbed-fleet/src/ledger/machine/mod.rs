@@ -16,7 +16,7 @@ pub(super) mod schema;
 mod sweeps;
 #[cfg(test)]
 mod tests;
-mod view;
+pub(super) mod view;
 
 use std::time::Duration;
 
@@ -24,8 +24,10 @@ pub use view::{LedgerView, QueryError};
 
 use self::rows::{Changes, Rows, Writes};
 use self::schema::Globals;
+use super::command::{Command, CommandEffect, CommandResult, Refusal};
+use super::record::{Position, Sweep, SweepState};
+use super::store_error::StoreError;
 use super::stored::FORMAT;
-use super::{Command, CommandEffect, CommandResult, Position, Refusal, StoreError, Sweep, SweepState};
 
 /// Applies writes to some stored rows.
 pub struct StateMachine<'a> {

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use super::rows::{Changes, Rows};
 use super::schema::{self, RunRow};
-use crate::ledger::{Pending, StoreError, SweepId};
+use crate::ledger::record::{Pending, SweepId};
+use crate::ledger::store_error::StoreError;
 
 /// The largest sweep then has 10,000 blocks, and a block's row is still smaller than a verdict.
 const BLOCK_RUNS: u64 = 1024;

@@ -11,8 +11,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::ledger::StoreError;
-use crate::ledger::stored::Storable;
+use crate::ledger::store_error::StoreError;
+use crate::ledger::stored::storable::Storable;
 
 /// Keys and values, in key order.
 pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;

@@ -7,11 +7,11 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::rows::Key;
-use crate::ledger::stored::Storable;
-use crate::ledger::{
+use crate::ledger::record::{
     Audit, EarlyResult, Position, RaisedAlarm, Retention, RunningJobs, SavedVerdict, Sweep, SweepId,
     UnfinishedAttempt,
 };
+use crate::ledger::stored::storable::Storable;
 
 /// The first byte of a key. Tag 0 belongs to the store.
 pub mod tag {

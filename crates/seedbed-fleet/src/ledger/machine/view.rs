@@ -10,10 +10,12 @@ use seedbed_runner::FailureAlarm;
 use super::progress;
 use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
-use crate::ledger::{
-    Audit, CHUNK_BYTES, EarlyResult, Pending, Position, Refusal, Retention, RunningJobs, SavedVerdict,
-    StoreError, Sweep, SweepId, SweepState, UnfinishedAttempt,
+use crate::ledger::command::{CHUNK_BYTES, Refusal};
+use crate::ledger::record::{
+    Audit, EarlyResult, Pending, Position, Retention, RunningJobs, SavedVerdict, Sweep, SweepId, SweepState,
+    UnfinishedAttempt,
 };
+use crate::ledger::store_error::StoreError;
 
 /// Why a [`LedgerView`] gave no answer.
 #[derive(Debug, thiserror::Error)]

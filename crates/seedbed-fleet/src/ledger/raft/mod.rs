@@ -12,10 +12,10 @@ use openraft::{Config, SnapshotPolicy};
 
 pub use self::timing::ElectionBackoff;
 use self::timing::{ELECTION_MS_MAX, ELECTION_MS_MIN, HEARTBEAT_MS, stretched};
-use super::StoreError;
 use super::peers::Peers;
 use super::raft_types::Types;
 use super::store::Store;
+use super::store_error::StoreError;
 use crate::wire::CoordinatorId;
 
 pub type Raft = openraft::Raft<Types, storage::Storage>;

@@ -11,14 +11,14 @@ use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMach
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
-use super::ElectionBackoff;
-use crate::ledger::StoreError;
+use super::timing::ElectionBackoff;
 use crate::ledger::raft_types::{
     LogId, MESSAGE_BYTES, RaftEntry, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes,
 };
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::stalls::{DiskPace, watch_disk};
 use crate::ledger::store::Store;
+use crate::ledger::store_error::StoreError;
 
 /// Entries are applied together up to about this size. More would only delay the first one's answer.
 const BATCH_BYTES: u64 = 512 << 10;

@@ -9,7 +9,8 @@ use bytes::Bytes;
 
 use crate::ledger::StoreError;
 use crate::ledger::machine::rows::{Rows, Scan, Writes};
-use crate::ledger::store::database::{Durability, Storage};
+use crate::ledger::store::database::Storage;
+use crate::ledger::store::durability::Durability;
 
 /// Clones are handles on one disk. The default is an empty one.
 #[derive(Clone, Default)]

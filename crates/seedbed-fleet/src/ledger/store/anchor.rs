@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use fjall::{AbstractTree, Keyspace};
 use rustix::fs::{Advice, fadvise};
 
-use super::inspect::or_empty;
 use super::journal::{BatchEnd, batch_end, journals};
-use crate::ledger::StoreError;
+use super::listing::or_empty;
+use crate::ledger::store_error::StoreError;
 
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 

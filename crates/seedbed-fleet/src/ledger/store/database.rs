@@ -22,14 +22,16 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use twox_hash::XxHash3_64;
 
 use super::anchor::Anchor;
-use super::inspect::{self, list};
+use super::durability::Durability;
+use super::inspect;
 use super::journal::{batch_bytes, cut_torn_write};
+use super::listing::list;
 use super::receipt::Receipt;
 use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
-use crate::ledger::StoreError;
 use crate::ledger::machine::rows::{Key, Rows, Scan, Writes};
-use crate::ledger::stored::Storable;
+use crate::ledger::store_error::StoreError;
+use crate::ledger::stored::storable::Storable;
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -60,15 +62,6 @@ pub enum Values {
     Repetitive,
     /// Kept out of the tree, and so out of its compactions.
     Large,
-}
-
-/// When a batch reaches the disk.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Durability {
-    /// Before the write returns, and before any view shows it.
-    Synced,
-    /// By the next [`Database::sync`].
-    Later,
 }
 
 /// What the log needs of a database. The seeded histories provide it in memory.

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crate::durable::{create_directory, sync_directory};
-use crate::ledger::StoreError;
+use crate::ledger::store_error::StoreError;
 use crate::wire::ClusterIdentity;
 
 pub fn path(data: &Path) -> PathBuf {

@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use twox_hash::XxHash3_128;
 
-use super::database::Durability;
+use super::durability::Durability;
 use super::journal::{self, journals};
-use crate::ledger::StoreError;
+use super::listing::{list, or_empty};
+use crate::ledger::store_error::StoreError;
 
 /// A magic number, two versions, a checksum, and the position and length of the table of contents.
 const TRAILER_BYTES: usize = 4 + 2 + 16 + 8 + 8;
@@ -136,15 +137,4 @@ fn section_count(path: &Path) -> Option<u32> {
         .ok()?;
     let count = contents.strip_prefix(b"TOC!").filter(|_| trailer.starts_with(b"SFA!"))?;
     Some(u32::from_le_bytes(*count.first_chunk()?))
-}
-
-/// What is in `directory`, if it exists.
-pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    or_empty(fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()))
-}
-
-/// The default value, in place of a file that does not exist.
-pub fn or_empty<T: Default>(result: io::Result<T>) -> io::Result<T> {
-    result
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }

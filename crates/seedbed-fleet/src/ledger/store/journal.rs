@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use twox_hash::XxHash3_64;
 
-use super::inspect::list;
+use super::listing::list;
 
 const SECTOR_BYTES: usize = 512;
 

@@ -14,9 +14,9 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use super::inspect::{list, or_empty};
+use super::listing::{list, or_empty};
 use crate::durable::sync_directory;
-use crate::ledger::StoreError;
+use crate::ledger::store_error::StoreError;
 
 pub const LEDGER: &str = "ledger";
 pub const LOG: &str = "log";

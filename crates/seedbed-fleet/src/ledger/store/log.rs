@@ -10,13 +10,14 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Durability, Storage, Tree, Values};
-use crate::ledger::StoreError;
+use super::database::{Database, DatabaseView, Storage, Tree, Values};
+use super::durability::Durability;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote, payload_bytes};
 use crate::ledger::roster::Roster;
-use crate::ledger::stored::Storable;
+use crate::ledger::store_error::StoreError;
+use crate::ledger::stored::storable::Storable;
 use crate::wire::{ClusterIdentity, CoordinatorId, KeyId};
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];

@@ -5,15 +5,17 @@
 
 mod anchor;
 pub(super) mod database;
+pub(super) mod durability;
 mod founder;
 mod inspect;
 mod journal;
 mod layout;
+mod listing;
 pub(super) mod log;
-mod opening;
+pub(super) mod opening;
 mod receipt;
 mod spare;
-mod state;
+pub(super) mod state;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -30,19 +32,19 @@ pub use self::layout::set_aside;
 use self::layout::{LEDGER, LOG};
 pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
-pub use self::opening::is_opening_store;
 use self::spare::SpareRoom;
-pub use self::state::{StateStore, StateView};
 use super::history::HistorySummary;
-use super::machine::LedgerView;
+use super::machine::view::LedgerView;
 use super::raft_types::{LogId, MESSAGE_BYTES, founding_entry, position_of};
+use super::record::Position;
 use super::roster::{Roster, cluster_size};
 use super::stalls::Hangs;
+use super::store_error::StoreError;
 use super::stored::FORMAT;
 use super::survey::DiskReport;
-use super::{Position, StoreError};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
+pub use state::StateStore;
 
 /// Marks `data` as a founding disk of `cluster`: the only kind that may start without a history.
 pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::descriptors::DescriptorBudget;
-use crate::ledger::StoreError;
+use crate::ledger::store_error::StoreError;
 
 thread_local! {
     static IS_OPENING: Cell<bool> = const { Cell::new(false) };

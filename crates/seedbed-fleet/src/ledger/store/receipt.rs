@@ -10,7 +10,7 @@ use std::path::Path;
 
 use twox_hash::XxHash3_64;
 
-use crate::ledger::StoreError;
+use crate::ledger::store_error::StoreError;
 
 pub struct Receipt {
     file: File,

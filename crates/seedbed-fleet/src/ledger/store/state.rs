@@ -21,13 +21,16 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum};
+use super::database::{Database, DatabaseView, Tree, Values, checksum};
+use super::durability::Durability;
+use crate::ledger::command::CommandResult;
 use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Key, Rows, Scan};
 use crate::ledger::machine::schema::tag;
 use crate::ledger::raft_types::{Ballot, RaftEntry, SnapshotMeta, StoredMembership, position_of};
-use crate::ledger::stored::Storable;
-use crate::ledger::{CommandResult, Position, StoreError};
+use crate::ledger::record::Position;
+use crate::ledger::store_error::StoreError;
+use crate::ledger::stored::storable::Storable;
 
 const TREES: [Tree; 4] = [
     Tree { first_tag: 0, values: Values::Small },

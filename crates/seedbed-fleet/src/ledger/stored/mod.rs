@@ -10,52 +10,21 @@
 //! by that format's rules. For the same reason two coordinators can hold one row in different formats, so no answer
 //! may depend on a row's bytes.
 
+pub(super) mod storable;
 mod v1;
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use seedbed_format::Digest;
-use seedbed_format::encoding::{compact, tagged};
-use serde::de::DeserializeOwned;
+use seedbed_format::encoding::tagged;
 use serde::{Deserialize, Serialize};
 
 pub use self::v1::row_length;
-use super::{Command, StoreError};
+use super::command::Command;
+use super::store_error::StoreError;
+pub use storable::Storable;
+use storable::{TAGGED, unreadable};
 
 /// Raised whenever an older release could misread the rows or commands. Every older format still opens.
 pub const FORMAT: u32 = 4;
-
-/// Begins every record since format 2. In format 1 each began with a number, and none was ever written like this.
-const TAGGED: &[u8] = &[0x80, 0x00];
-
-/// A value that can be kept in a row or a log entry.
-pub trait Storable: Serialize + DeserializeOwned {
-    fn encode(&self) -> Bytes {
-        compact::encode(self).into()
-    }
-
-    fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
-        compact::decode(bytes).map_err(unreadable)
-    }
-}
-
-/// Stores a type as a record. `$v1` reads the bytes that format 1 had for it, and converts into it.
-macro_rules! record {
-    ($type:ty, $v1:ty) => {
-        impl Storable for $type {
-            fn encode(&self) -> Bytes {
-                [TAGGED, &tagged::encode(self)].concat().into()
-            }
-
-            fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
-                let from_v1 = || compact::decode::<$v1>(bytes).map(Self::from);
-                bytes.strip_prefix(TAGGED).map_or_else(from_v1, tagged::decode).map_err(unreadable)
-            }
-        }
-    };
-}
-use record;
 
 /// The commands of a log entry since format 3. Format 2 stored a bare list, so its reader refuses this.
 #[derive(Serialize, Deserialize)]
@@ -107,22 +76,9 @@ impl Storable for Vec<Command> {
     }
 }
 
-impl Storable for () {}
-impl Storable for u64 {}
-impl Storable for String {}
-impl Storable for Bytes {}
-impl Storable for Digest {}
-impl Storable for Vec<u8> {}
-impl Storable for (Digest, Duration) {}
-
-/// Bytes are decoded only after their checksum has matched, so this is not damage and must not cause a repair.
-fn unreadable(error: impl std::fmt::Display) -> StoreError {
-    StoreError::Failed(format!("the data was written by another version of seedbed: {error}"))
-}
-
 #[test]
 fn a_record_gains_fields_and_variants_and_a_bad_one_is_an_error() {
-    use super::SweepId;
+    use super::record::SweepId;
 
     #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
     enum Later {
@@ -143,7 +99,7 @@ fn a_record_gains_fields_and_variants_and_a_bad_one_is_an_error() {
 
 #[test]
 fn a_log_entry_keeps_the_rules_of_its_format_and_no_earlier_reader_takes_it() {
-    let commands = vec![Command::Cancel(super::SweepId(7))];
+    let commands = vec![Command::Cancel(super::record::SweepId(7))];
     let of_format_2 = Vec::<Command>::decode(&[TAGGED, &tagged::encode(&commands)].concat()).unwrap();
     assert!(matches!(&of_format_2[..], [Command::OfFormat(2, it)] if matches!(**it, Command::Cancel(_))));
 
@@ -169,7 +125,7 @@ fn many_commands_are_compressed_and_still_count_at_their_full_size() {
 
 #[test]
 fn started_jobs_are_read_by_name_from_format_3_and_by_position_since() {
-    use super::{RunningJobs, SweepId};
+    use super::record::{RunningJobs, SweepId};
     use crate::protocol::work::Job;
 
     #[derive(Serialize)]

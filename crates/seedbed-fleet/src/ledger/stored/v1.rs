@@ -10,9 +10,11 @@ use seedbed_format::encoding::{Malformed, compact, tagged};
 use seedbed_format::{Digest, Plan, RunOutcome};
 use serde::Deserialize;
 
-use super::{Storable, TAGGED, record, unreadable};
+use super::storable::{Storable, TAGGED, record, unreadable};
+use crate::ledger;
 use crate::ledger::machine::schema::{self, tag};
-use crate::ledger::{self, AuditFinding, Position, StoreError, SweepId, SweepState};
+use crate::ledger::record::{AuditFinding, Position, SweepId, SweepState};
+use crate::ledger::store_error::StoreError;
 
 /// Declares a struct as it was, and converts it to today's. Fields that were added since follow `with`.
 macro_rules! frozen {

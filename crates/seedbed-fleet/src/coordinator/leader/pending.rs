@@ -1,0 +1,77 @@
+//! What the leader remembers of each command until the ledger answers it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seedbed_format::RunOutcome;
+use seedbed_runner::Dispute;
+
+use super::effects::{Reservation, SessionId};
+use super::submission::Submission;
+use super::validation::InspectedReport;
+use super::workers::WorkerName;
+use crate::dispatch::WorkerKey;
+use crate::ledger::{Command, SweepId};
+use crate::protocol::work::Job;
+
+/// A report that has been taken in, and not yet confirmed.
+pub(super) struct OpenReport {
+    pub job: Job,
+    pub worker: WorkerName,
+    pub submission: Arc<Submission>,
+    /// The processor time that the job took.
+    pub cpu: Duration,
+    pub(super) _reservation: Reservation,
+    pub(super) session: SessionId,
+}
+
+impl OpenReport {
+    /// Adds an audit's cost to the command that stores its result.
+    pub fn costing(&self, command: Command) -> Command {
+        Command::Costing(self.job.sweep, self.cpu, command.into())
+    }
+
+    pub fn worker_key(&self) -> WorkerKey {
+        self.worker.location.worker
+    }
+}
+
+/// A verdict on its way to the ledger, by commands that are sent one at a time.
+pub(super) struct Saving {
+    pub report: OpenReport,
+    /// The id with which the attempt is listed, if the ledger refuses its pass.
+    pub(super) attempt: u64,
+    pub(super) outcome: RunOutcome,
+    pub(super) commands: Vec<Command>,
+    /// The command that is under way.
+    pub(super) step: usize,
+    pub(super) uploads: u32,
+}
+
+/// Why a command was sent.
+pub(super) enum Write {
+    /// It notes the alarm with this id, from this session.
+    Alarm(SessionId, u64),
+    /// It records what this worker has started.
+    Running(WorkerKey),
+    /// It asks a quorum whether the sweep of this session's report exists.
+    Probe(SessionId, Box<InspectedReport>, Reservation),
+    /// It lists an attempt whose worker was lost.
+    LostAttempt,
+    /// It lists an attempt that did not finish.
+    Unfinished(OpenReport),
+    /// It lists a pass that the ledger refused, because an earlier attempt had failed.
+    RefusedPass(OpenReport),
+    /// It saves a verdict, or uploads its trace.
+    Save(Saving),
+    /// It stores the result of an early audit.
+    EarlyResult(OpenReport),
+    /// It saves that such a result matches its run's verdict.
+    EarlyMatch(Job),
+    /// It saves what an audit found.
+    Finding(OpenReport),
+    /// It saves a mismatch as far as it has been located.
+    Dispute(OpenReport, Box<Dispute>),
+    /// It admits runs of this sweep.
+    Admission(SweepId),
+}

@@ -1,0 +1,38 @@
+//! All that the leader holds in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use fastrand::Rng;
+
+use super::effects::{LeaderEffect, SessionId, Ticket};
+use super::machines::Machines;
+use super::pending::Write;
+use super::running_records::RunningRecords;
+use super::submission::Submission;
+use super::workers::Sessions;
+use crate::dispatch::Dispatcher;
+use crate::ledger::SweepId;
+use crate::protocol::work::Job;
+
+/// Everything that a leader keeps in memory. After a method has failed, the term must end.
+pub(crate) struct Leader {
+    pub(super) dispatcher: Dispatcher,
+    /// The open sweeps.
+    pub(super) sweeps: BTreeMap<SweepId, Arc<Submission>>,
+    pub(super) refresh_at: Instant,
+    /// Whether a client's sweep has been opened since the last effects. Those that open together share one tick.
+    pub(super) has_opened: bool,
+    pub(super) sessions: Sessions,
+    pub(super) writes: BTreeMap<Ticket, Write>,
+    pub(super) last_ticket: Ticket,
+    pub(super) running: RunningRecords,
+    /// The machines that each open sweep has had.
+    pub(super) machines: BTreeMap<SweepId, Machines>,
+    /// The reports to confirm with the next effects.
+    pub(super) confirmations: BTreeMap<SessionId, Vec<Job>>,
+    pub(super) effects: Vec<LeaderEffect>,
+    /// Draws the ids of unfinished attempts.
+    pub(super) random: Rng,
+}

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use crate::client::{Client, Own};
 use crate::release::{Change, Release};
-use crate::request_log::{REQUEST_LOG, is_failed_update};
+use crate::request_log::{REQUEST_LOG, is_failed_update, may_follow_update};
 use crate::settings::{JOIN_INTERVAL, JOIN_PEERS};
 use crate::setup::{Setup, listening};
 
@@ -55,6 +55,7 @@ pub fn upgrading<Old: Client, New: Client, L: DiscoveryNode>(
 /// A running `Discv5` service. Start it as a [`Sigp`].
 pub struct Adapter<C: Client> {
     service: Arc<<C::Release as Release>::Service>,
+    link: Link<Self>,
     reporter: Reporter<Self>,
     /// Where it listens.
     addresses: Arc<[SocketAddr]>,
@@ -66,6 +67,7 @@ impl<C: Client> Clone for Adapter<C> {
     fn clone(&self) -> Self {
         Adapter {
             service: self.service.clone(),
+            link: self.link,
             reporter: self.reporter.clone(),
             addresses: self.addresses.clone(),
             unannounced: self.unannounced.clone(),
@@ -82,7 +84,8 @@ impl<C: Client> TokioNode for Adapter<C> {
         let reporter = Reporter::attach(link, &setup.identity, &setup.keyring);
         let unannounced = Arc::new(Notify::new());
         let signal = unannounced.clone();
-        reporter.read_log(REQUEST_LOG, is_failed_update, move || signal.notify_one());
+        let is_signal = if setup.workers == 0 { is_failed_update } else { may_follow_update };
+        reporter.read_log(REQUEST_LOG, is_signal, move || signal.notify_one());
         if setup.workers == 0 {
             return Self::serve(setup, link, reporter, unannounced).await;
         }
@@ -105,7 +108,8 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
         reporter.follow_record(R::newer_records(&service));
         let mut events = R::start(&mut service).await;
 
-        let node = Adapter { service: Arc::new(service), reporter, addresses: addresses.into(), unannounced };
+        let node =
+            Adapter { service: Arc::new(service), link, reporter, addresses: addresses.into(), unannounced };
         let table = RefCell::new(TableReporter::new(link));
         let report =
             |peer| table.borrow_mut().observe(peer, R::stored(&node.service, peer).map(|(_, record)| record));
@@ -127,7 +131,7 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
         if !C::BOOTNODES_BY_MULTIADDR {
             learn(&setup.bootnodes);
         }
-        tokio::spawn(node.clone().join(link, PeerId(decoded(&record).id.0), setup.bootnodes.clone()));
+        tokio::spawn(node.clone().join(PeerId(decoded(&record).id.0), setup.bootnodes.clone()));
 
         // The crate's events have a loop of their own, so that they never wait for the disk.
         let listen = async {
@@ -175,9 +179,12 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
 
     /// Offers a record to the table unless it holds one as new, which the crate would replace. Returns its id if so.
     fn add(&self, record: &Record) -> Option<PeerId> {
-        R::stored(&self.service, record.id).is_none_or(|(seq, _)| seq < record.seq).then(|| {
-            R::store(&self.service, &record.bytes);
-            record.id
+        // Otherwise a worker could store a newer one between the two calls.
+        self.link.uninterrupted(|| {
+            R::stored(&self.service, record.id).is_none_or(|(seq, _)| seq < record.seq).then(|| {
+                R::store(&self.service, &record.bytes);
+                record.id
+            })
         })
     }
 
@@ -208,9 +215,9 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
         found_anyone
     }
 
-    async fn join(self, link: Link<Self>, own_id: PeerId, bootnodes: Vec<Record>) {
+    async fn join(self, own_id: PeerId, bootnodes: Vec<Record>) {
         let mut joined = self.try_to_join(own_id, &bootnodes).await;
-        link.emit(&Event::Bootstrapped);
+        self.link.emit(&Event::Bootstrapped);
         while !bootnodes.is_empty() && !joined {
             tokio::time::sleep(JOIN_INTERVAL).await;
             joined = self.try_to_join(own_id, &bootnodes).await;

@@ -8,7 +8,20 @@ pub const REQUEST_LOG: RequestLog = RequestLog { fields: &["message", "request",
 
 /// Whether a line says that a peer's entry could not be updated. The table has then dropped it, and no event says so.
 pub(crate) fn is_failed_update(line: &tracing::Metadata<'_>) -> bool {
-    line.fields().iter().map(|field| field.name()).eq(["message", "node", "reason"])
+    has_fields(line, ["message", "node", "reason"])
+}
+
+/// Whether a line says that, or that the crate has taken in a lookup's reply, or is answering from its table.
+///
+/// The crate announces a record that it has heard of before it stores that. So another thread may look too early.
+pub(crate) fn may_follow_update(line: &tracing::Metadata<'_>) -> bool {
+    is_failed_update(line)
+        || has_fields(line, ["message", "peer_count", "query_id"])
+        || has_fields(line, ["message", "to", "response"])
+}
+
+fn has_fields(line: &tracing::Metadata<'_>, names: [&str; 3]) -> bool {
+    line.fields().iter().map(|field| field.name()).eq(names)
 }
 
 fn parse(values: &[String]) -> Option<LoggedRequest> {

@@ -13,8 +13,16 @@ use super::history::{History, Lookup, OddPart, Request};
 use super::observation::EndedRequest;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, kind};
+use seedbed_node::millis;
+use std::time::Duration;
 
-const UNSENT_ON_RENEWAL: &str = "left unsent when the peer's handshake renewed their session";
+pub(super) const UNSENT_ON_RENEWAL: &str = "left unsent when the peer's handshake renewed their session";
+pub(super) const CHANGED_TOTAL: &str = "after a reply had changed its total";
+/// It is then unknown which datagrams the node has read, and which of them it is acting on.
+pub(super) const STALLED: &str = "when a stall had put the node behind";
+
+/// How late a timer may fire. tokio rounds up to a millisecond, and a queue of timers on top of it does so again.
+const TIMER_ROUNDING: Duration = millis(2);
 
 /// The peer for which a tapped lookup may be waiting, if its request can have stayed in the node as [`stage`] describes,
 /// or that peer has sent an odd part.
@@ -28,7 +36,7 @@ pub(super) fn stranded_request(
         Some(&peer) => (peer, UNSENT_ON_RENEWAL),
         None => history[node].odd_part_since(lookup.started).map(|(peer, part)| match part {
             OddPart::Empty => (peer, "after a part with no records"),
-            OddPart::OtherTotal => (peer, "after a reply had changed its total"),
+            OddPart::OtherTotal => (peer, CHANGED_TOTAL),
         })?,
     };
     Some((history.node_of(peer)?, phrase))
@@ -50,7 +58,7 @@ pub(super) fn failure(history: &History, ended: &EndedRequest<'_>) -> &'static s
     let &EndedRequest { node, request, inferred, .. } = ended;
     let timed_out = || match request.progress.challenged_after_crossing && request.answers.is_empty() {
         true => "when challenged by a peer whose handshake had crossed an opener",
-        false => stage(history, node, request),
+        false => other_request(history, ended).unwrap_or_else(|| stage(history, node, request)),
     };
     if inferred {
         // The wire does not show when the node gave up, so any such packet counts until it would have anyway.
@@ -64,6 +72,24 @@ pub(super) fn failure(history: &History, ended: &EndedRequest<'_>) -> &'static s
         }
         Some(_) => input(history, node),
         None => timed_out(),
+    }
+}
+
+/// What a tap has seen of another request to the same peer, if that explains why this one timed out.
+fn other_request(history: &History, ended: &EndedRequest<'_>) -> Option<&'static str> {
+    let &EndedRequest { node, request, inferred, .. } = ended;
+    let (member, peer) = (&history[node], ended.peer?);
+    let timeout = member.profile.reply_timeout;
+    // The peer's challenge to what it could not read stands in the way of later requests until it expires.
+    let earliest = request.started - (timeout + history[peer].profile.challenge_lifetime);
+    let is_due =
+        |fetch: &Request| (timeout..=timeout + TIMER_ROUNDING).contains(&(history.now - fetch.started));
+    if member.wire.old_keys.were_used(peer, earliest..=request.started + timeout) {
+        Some("after a request had followed a handshake under the old keys")
+    } else if !inferred && member.wire.answered_fetches(request.peer).any(is_due) {
+        Some("at the timeout of an answered request for the peer's record")
+    } else {
+        None
     }
 }
 
@@ -316,5 +342,121 @@ mod tests {
             receive(&mut fixture, kind::Challenge).wait(2 * REQUEST_DEADLINE).circumstance()
         };
         assert_ne!(challenged(true), challenged(false));
+    }
+
+    #[test]
+    fn a_stale_handshake_does_not_split_the_group_of_a_damaged_one() {
+        let refused = |is_stale_too, is_damaged| {
+            let mut fixture = Fixture::of(Check::ValidHandshakeAccepted);
+            let stale = fixture.send(BOB, ADA, kind::Handshake, vec![0; 340]);
+            let valid = fixture.handshake(BOB, ADA);
+            if is_stale_too {
+                fixture.deliver(&stale);
+            }
+            if is_damaged {
+                fixture.forge_handshake(BOB, ADA);
+            }
+            fixture.deliver(&valid).wait(millis(1)).circumstance()
+        };
+        assert_eq!(refused(true, true), refused(false, true));
+        assert_ne!(refused(true, true), refused(true, false));
+    }
+
+    #[test]
+    fn a_lookup_that_loses_a_peer_with_two_totals_has_a_group_of_its_own() {
+        let missed = |second_total| {
+            let mut fixture = Fixture::with(Check::LookupFindsClosest, TAPPED);
+            let lookup = fixture.store(ADA, BOB, 1).look_up(ADA, CAL);
+            let far = tag(BOB).log_distance(tag(CAL)).unwrap();
+            let asked = fixture.ask_on_wire(ADA, BOB, Query::FindNodes(vec![far]));
+            let reply = Label::new(kind::Nodes).request(RequestId::of_wire_id(asked.wire_id()).0);
+            receive(receive(&mut fixture, reply.part(1, 2)), reply.part(2, second_total))
+                .reply_on_wire(asked, &[]);
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) }).circumstance()
+        };
+        assert_eq!(missed(3), super::CHANGED_TOTAL);
+        assert_ne!(missed(2), super::CHANGED_TOTAL);
+    }
+
+    #[test]
+    fn a_request_under_the_old_keys_has_a_group_for_as_long_as_it_does_harm() {
+        let lost = |key: &[u8], after| {
+            let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+            for (key, kind) in [(&b"new"[..], kind::Handshake), (key, kind::FindNodes)] {
+                let encrypted = Event::Encrypted { key: Digest::of(key), nonce: [0; _], tag: [0; _] };
+                fixture.emit(ADA, encrypted).send(ADA, BOB, kind, Vec::new());
+            }
+            let request = fixture.wait(after).ask(ADA, BOB);
+            fixture.end(request, Reply::Missing).circumstance()
+        };
+        assert_ne!(lost(b"old", millis(10)), lost(b"new", millis(10)));
+        assert_eq!(lost(b"old", secs(10)), lost(b"new", millis(10)));
+    }
+
+    #[test]
+    fn a_request_that_ends_at_the_timeout_of_an_answered_one_has_a_group_of_its_own() {
+        let lost = |is_answered, after| {
+            let mut fixture = Fixture::with(
+                Check::UndisturbedRequestSucceeds,
+                Profile { reply_timeout: secs(1), ..TAPPED },
+            );
+            let fetch = fixture.ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
+            if is_answered {
+                fixture.reply_on_wire(fetch, &[BOB]);
+            }
+            let request = fixture.ask(ADA, BOB);
+            fixture.wait(after).wake(ADA).end(request, Reply::Missing).circumstance()
+        };
+        assert_ne!(lost(true, millis(1001)), lost(false, millis(1001)));
+        assert_eq!(lost(true, millis(990)), lost(false, millis(1001)));
+    }
+
+    #[test]
+    fn a_record_that_is_asked_for_right_behind_a_handshake_belongs_to_the_session() {
+        let overwritten = |after| {
+            let mut fixture = Fixture::with(Check::RecordMonotonic, TAPPED);
+            fixture.store(ADA, BOB, 2).handshake(ADA, BOB);
+            let fetch = fixture.wait(after).ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
+            let reply = Label::new(kind::Nodes).request(RequestId::of_wire_id(fetch.wire_id()).0);
+            fixture.send(ADA, BOB, Label { kind: kind::FindNodes, ..reply }, Vec::new());
+            shake_hands(&mut fixture, ADA, BOB);
+            receive(&mut fixture, reply).reply_on_wire(fetch, &[BOB]).store(ADA, BOB, 1).circumstance()
+        };
+        assert_eq!(overwritten(millis(0)), "when a session with the owner began");
+        assert_eq!(overwritten(millis(1)), "when the owner's list of nodes arrived");
+    }
+
+    #[test]
+    fn a_join_that_may_wait_for_an_unsent_request_has_that_requests_phrase() {
+        let upkeep = Upkeep { joins_within: Some(secs(1)), ..Upkeep::NONE };
+        let mut fixture = Fixture::with(Check::UpkeepRuns, Profile { upkeep, ..TAPPED });
+        shake_hands(&mut fixture, ADA, ADAS_BOOTNODE);
+        shake_hands(&mut fixture, ADAS_BOOTNODE, ADA);
+        assert_eq!(fixture.wait(secs(2)).circumstance(), super::UNSENT_ON_RENEWAL);
+    }
+
+    #[test]
+    fn after_a_stall_nothing_is_said_of_what_the_node_has_read() {
+        let mut fixture = Fixture::of(Check::RecordMonotonic);
+        receive(fixture.store(ADA, BOB, 2), kind::Challenge).stall(ADA, millis(20));
+        assert_eq!(fixture.store(ADA, BOB, 1).circumstance(), super::STALLED);
+
+        let mut fixture = Fixture::of(Check::ReplyWhole);
+        let request = fixture.ask(ADA, BOB);
+        let [first, second, _] = fixture.answer(request, [1, 2]).split_reply(BOB, ADA);
+        fixture.deliver(&first).deliver(&second).stall(ADA, millis(20));
+        assert_eq!(fixture.end(request, complete([1])).circumstance(), super::STALLED);
+    }
+
+    #[test]
+    fn a_part_that_left_before_its_sender_stalled_is_still_of_the_reply() {
+        let mut fixture = Fixture::with(Check::ReplyWhole, TAPPED);
+        let old = fixture.ask(ADA, BOB);
+        let reply = Label::new(kind::Nodes).request(RequestId::of_wire_id(old.wire_id()).0);
+        let request =
+            receive(&mut fixture, reply.part(1, 2)).end(old, Reply::Missing).wait(secs(1)).ask_again(old);
+        let first = fixture.send(BOB, ADA, reply.part(1, 2), vec![0; 300]);
+        fixture.stall(BOB, millis(20)).answer(request, [1, 2]).deliver(&first);
+        assert_eq!(fixture.end(request, complete([1])).circumstance(), "when the first part arrived");
     }
 }

@@ -288,6 +288,11 @@ impl Fixture {
         self.lose(from, to)
     }
 
+    pub fn forge_handshake(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
+        self.judge.history.forged_handshake(to, from);
+        self.forge_as(from, to, kind::Handshake)
+    }
+
     pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Fixture {
         self.emit(node, Event::Published(record(node, seq, content)))
     }

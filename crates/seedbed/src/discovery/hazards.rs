@@ -78,7 +78,9 @@ impl Hazards {
                 let sender = judge.history.member(node);
                 let may_be_meant = |other| {
                     let tag = judge.history.member(other).and_then(|other| other.tag());
-                    sender.zip(tag).is_none_or(|(sender, tag)| sender.may_be_asking(tag, seen.time))
+                    // A node that is not ours may have answered there under any number of ids.
+                    !view.is_ours(other)
+                        || sender.zip(tag).is_none_or(|(sender, tag)| sender.may_be_asking(tag, seen.time))
                 };
                 if self.other_owners(datagram, &judge.history).any(may_be_meant) {
                     self.misaddressed.insert((node, datagram.sent));

@@ -12,6 +12,12 @@ fn the_correct_node_passes_among_bad_peers(sim: &mut Sim<Larkspur>) -> Outcome {
     stock(sim)
 }
 
+/// Requests for the ids that a bad peer invented then reach an honest node, which cannot read them.
+#[seedbed::test(seeds = 64, params(defect = "none", shape = "bad_peers", nodes = 6, faults = "prompt,swap_addresses", ..Network::STOCK.parameters()))]
+fn a_node_may_take_over_a_bad_peers_address(sim: &mut Sim<Larkspur>) -> Outcome {
+    stock(sim)
+}
+
 fn wrong_pongs() -> NodeType<Larkspur> {
     NodeType::of::<Larkspur>(|identity, bootnodes| {
         Config::new(identity, bootnodes).with_defects(Defect::PongWrongSeq)

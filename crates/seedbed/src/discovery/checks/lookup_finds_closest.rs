@@ -5,8 +5,9 @@
 //! holds during faults too, which is when a node can drop part of a reply.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::circumstances::CHANGED_TOTAL;
 use crate::discovery::excuses::Excuses;
-use crate::discovery::history::Lookup;
+use crate::discovery::history::{Lookup, OddPart};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{PeerTag, Profile, RecordTags};
@@ -73,12 +74,18 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
     let farthest = returned.get(lookup.size.saturating_sub(1)).copied().unwrap_or(u64::MAX);
     // A lookup cannot know that a node is dead without asking it.
     let is_owed = |peer| if owes_dead_too { history.owner(peer).is_some() } else { is_live(peer) };
+    // A lookup may turn to the table some time after it began. `table-kept` judges the eviction itself.
+    let has_left_table = |peer| {
+        lookup.source_of(peer).is_none()
+            && member.table.get(peer).is_none_or(|entry| entry.since > lookup.started)
+    };
     let is_missed = |&peer: &PeerTag| {
         distance(peer) < farthest
             && returned.binary_search(&distance(peer)).is_err()
             && Some(peer) != member.tag()
             && !lookup.unanswered.contains(&peer)
             && is_owed(peer)
+            && !has_left_table(peer)
             && !history.is_foreign(peer)
             && !history.may_pass_over(node, lookup, peer)
     };
@@ -117,6 +124,9 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
         );
         let circumstance = if lookup.named_with_copy.contains(&missed) {
             "after a part of the reply that named it arrived twice"
+        } else if matches!(member.odd_part_since(lookup.started), Some((peer, OddPart::OtherTotal)) if peer == missed)
+        {
+            CHANGED_TOTAL
         } else if source.is_none() {
             "which was in the table"
         } else {
@@ -224,5 +234,19 @@ mod tests {
         ended(REPLY_TIMEOUT, &[BOB]).holds();
         ended(REPLY_TIMEOUT / 2, &[]).holds();
         ended(REPLY_TIMEOUT, &[]).fails("a lookup dropped a partial reply");
+    }
+
+    #[test]
+    fn a_peer_that_is_evicted_meanwhile_is_owed_only_if_a_reply_names_it() {
+        let evicted = |named: &[NodeId]| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let lookup = fixture.store(ADA, BOB, 1).calm().look_up(ADA, BOB);
+            let request = fixture.ask_for(lookup, ADA, DEE);
+            fixture.wait(millis(1)).evict(ADA, BOB).end(request, Reply::Complete(records_of(named)));
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(&[DEE]) });
+            fixture
+        };
+        evicted(&[]).holds();
+        evicted(&[BOB]).fails(LEFT_OUT);
     }
 }

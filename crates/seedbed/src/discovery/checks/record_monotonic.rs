@@ -3,6 +3,8 @@
 //! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::circumstances::STALLED;
+use crate::discovery::excuses::Excuses;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -76,6 +78,10 @@ fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, fi
 
 /// What made a node store a record of `owner`, in place of the one that it had stored at `old_stored_at`.
 fn origin(node: NodeId, owner: PeerTag, old_stored_at: VirtualTime, history: &History) -> &'static str {
+    const NEW_SESSION: &str = "when a session with the owner began";
+    if history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now) {
+        return STALLED;
+    }
     let is_owner = |sender: NodeId| {
         history.node_of(owner) == Some(sender)
             || (!history[sender].is_ours && history.records.invented_at(owner).is_some())
@@ -91,7 +97,8 @@ fn origin(node: NodeId, owner: PeerTag, old_stored_at: VirtualTime, history: &Hi
         kind::Handshake if knew_better => {
             "when the owner answered a challenge that was sent with the better record at hand"
         }
-        kind::Challenge | kind::Handshake => "when a session with the owner began",
+        kind::Challenge | kind::Handshake => NEW_SESSION,
+        kind::Nodes if history.is_getting_sessions_record(node, owner) => NEW_SESSION,
         kind::Nodes => "when the owner's list of nodes arrived",
         _ => "when another message of the owner arrived",
     }

@@ -27,7 +27,9 @@ impl Checker for ReplyMatchesRequest {
 fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
     let is_excused = || history.is_excused(Rule::ReplyMatchesRequest, node, peer, request.started);
-    if request.wire_id.is_none() || !history[peer].profile.reports.answers {
+    let may_be_unreported =
+        !records.is_empty() && history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started);
+    if request.wire_id.is_none() || !history[peer].profile.reports.answers || may_be_unreported {
         // Whatever the nodes report, the simulator knows whether anything came.
         if !request.progress.heard && !is_excused() {
             let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
@@ -147,5 +149,21 @@ mod tests {
         let request = fixture.ask(ADA, BOB);
         let pong = fixture.answer(request, []).wait(millis(1)).send(BOB, ADA, kind::Pong, vec![]);
         fixture.deliver(&pong).end(request, complete([])).holds();
+    }
+
+    #[test]
+    fn a_part_may_arrive_before_a_stalled_peers_tap_has_seen_the_whole_answer() {
+        let first_part_taken = |is_stalled| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            let [first, ..] = fixture.split_reply(BOB, ADA);
+            if is_stalled {
+                fixture.stall(BOB, millis(50));
+            }
+            fixture.deliver(&first).end(request, Reply::Partial(records([1])));
+            fixture
+        };
+        first_part_taken(true).undecided();
+        first_part_taken(false).fails(STRAY);
     }
 }

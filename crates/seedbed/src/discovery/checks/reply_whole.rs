@@ -5,10 +5,12 @@
 //! more parts than the node's profile says that it reads is excused too.
 
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::circumstances::STALLED;
+use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Answer, NodeMap, Request, Upcoming};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{RecordTags, Reply};
+use seedbed_node::discovery::{RecordTags, Reply, RequestId};
 use std::collections::{BTreeSet, VecDeque};
 
 const CHECK: Check = Check::ReplyWhole;
@@ -113,19 +115,27 @@ fn judge(
         history.list(&missing),
     );
     let peer = history.node_of(request.peer);
-    let is_of_reply =
-        |part: &&Part| Some(part.from) == peer && answers.iter().any(|answer| answer.at == part.sent_at);
+    // A tap reports an answer at its last part, and a stall may come between the parts.
+    let is_tapped = peer.is_some_and(|peer| history[peer].profile.reports.wire);
+    let number = request.wire_id.filter(|_| is_tapped).map(|wire_id| RequestId::of_wire_id(wire_id).0);
+    let is_of_reply = |part: &&Part| {
+        Some(part.from) == peer
+            && part.sent_at >= request.started
+            && (Some(part.request) == number || answers.iter().any(|answer| answer.at == part.sent_at))
+    };
     let mut parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
     // The peer may have answered several requests at one instant.
     let labelled = parts.last().map(|last| last.request);
     parts.retain(|part| Some(part.request) == labelled);
-    // A restart is beside the point if the node stopped at the first part that it got.
-    let cause = if parts.len() == 1 || answers.iter().all(|other| other.boot == answer.boot) {
+    let is_behind = parts.len() > 1 && history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now);
+    // A restart is beside the point if the node may have stopped at the first part that it got.
+    let cause = if parts.len() == 1 || is_behind || answers.iter().all(|other| other.boot == answer.boot) {
         "a complete reply lacks records"
     } else {
         "a complete reply lacks records after its sender restarted"
     };
-    findings.fail(CHECK, (cause, circumstance(&parts, request)), [node].into_iter().chain(peer), message);
+    let circumstance = if is_behind { STALLED } else { circumstance(&parts, request) };
+    findings.fail(CHECK, (cause, circumstance), [node].into_iter().chain(peer), message);
 }
 
 /// Which parts had arrived when the node took a reply to be complete.

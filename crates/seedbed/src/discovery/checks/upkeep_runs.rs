@@ -5,6 +5,7 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::circumstances::UNSENT_ON_RENEWAL;
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Lookup, NodeMap, TableEntry};
 use seedbed_format::NodeId;
@@ -57,7 +58,11 @@ impl Checker for UpkeepRuns {
         }
         if let Some((node, ())) = self.joining.overdue(seen, history, findings) {
             let message = format!("{} has not looked up its own id since it booted", history[node].name);
-            findings.fail(CHECK, "a node did not join", [node], message);
+            let cause = "a node did not join";
+            match history[node].wire.bootnode_renewed_session {
+                true => findings.fail(CHECK, (cause, UNSENT_ON_RENEWAL), [node], message),
+                false => findings.fail(CHECK, cause, [node], message),
+            }
         }
     }
 }

@@ -99,6 +99,12 @@ impl Checker for ValidHandshakeAccepted {
                 self.owed.take_if(|owed| owed.challenger == node);
                 self.accepted(node, peer, history, findings);
             }
+            // After a stall it may answer the handshake's request under the keys of a message that came later.
+            Observation::Emitted { node, event: &Event::Answered { peer, .. } } => {
+                let is_unseen =
+                    |owed: &Owed| history[owed.peer].tag() == Some(peer) && owed.may_be_unseen(history);
+                self.deferred.close_all(node, is_unseen, findings);
+            }
             Observation::Resumed { node } => {
                 self.paces.get_mut(node).released_at = Some(now);
                 let paused_at = history[node].paused_at().unwrap_or(now);
@@ -160,9 +166,7 @@ impl ValidHandshakeAccepted {
 
     /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake.
     fn challenged(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
-        let is_unseen = |owed: &Owed| {
-            owed.peer == peer && history.is_excused(Excuses::UNSEEN_SESSION, node, None, owed.arrived_at)
-        };
+        let is_unseen = |owed: &Owed| owed.peer == peer && owed.may_be_unseen(history);
         self.deferred.close_all(node, is_unseen, findings);
         let message = history[peer].tag().and_then(|tag| history.answering(node, tag));
         let Some(message) = message.filter(|message| message.label.kind != kind::Opener) else { return };
@@ -191,6 +195,9 @@ impl ValidHandshakeAccepted {
             && challenge.peer == from
             // A challenge belongs to an address, and a NAT may have given the peer another.
             && challenge.addressing.destination == canonical(*datagram.source)
+            // An earlier copy may have used the challenge up.
+            && !(challenge.answer_arrived
+                && history.is_excused(Excuses::UNSEEN_SESSION, challenger, None, challenge.issued_at))
             && !pace.late_challenges.contains(&challenge.issued_at)
             && !history.is_excused(Rule::HandshakeAccepted, challenger, None, history.now)
         {
@@ -227,6 +234,10 @@ impl ValidHandshakeAccepted {
 }
 
 impl Owed {
+    fn may_be_unseen(&self, history: &History) -> bool {
+        history.is_excused(Excuses::UNSEEN_SESSION, self.challenger, None, self.arrived_at)
+    }
+
     fn report(&self, history: &History, findings: &mut Findings) {
         let &Owed { challenger, peer, issued_at, circumstance, .. } = self;
         let Member { name, profile, .. } = &history[challenger];
@@ -257,10 +268,11 @@ fn circumstance(
     } else if challenge.met_other_handshake && other_lacked_record {
         // With no record to check its signature against, a node turns a handshake down by another path.
         "after another handshake from the peer, without the record that was asked for"
+    } else if challenge.met_forged_handshake {
+        // A node that loses its challenge to a stale handshake loses it to a damaged one too, but not the reverse.
+        "after a damaged or forged handshake"
     } else if challenge.met_other_handshake {
         "after another handshake from the peer"
-    } else if challenge.met_forged_handshake {
-        "after a damaged or forged handshake"
     } else if challenge.addressing.held_former_address {
         "after the peer had moved"
     } else if later().any(|other| other.peer != challenge.peer && other.issued_at == challenge.issued_at) {
@@ -400,5 +412,32 @@ mod tests {
         answered_by(ADA, true).holds();
         answered_by(ADA, false).fails(REFUSED);
         answered_by(CAL, false).undecided();
+    }
+
+    #[test]
+    fn after_a_stall_a_tapped_node_may_answer_under_other_keys() {
+        let answers_after = |stall: Option<std::time::Duration>| {
+            let mut fixture = arrived(millis(1));
+            stall.inspect(|&length| _ = fixture.stall(BOB, length));
+            let request = fixture.ask(ADA, BOB);
+            fixture.answer(request, []).wait(secs(1));
+            fixture
+        };
+        answers_after(Some(millis(5))).holds();
+        answers_after(None).fails(REFUSED);
+    }
+
+    #[test]
+    fn a_copy_is_not_owed_if_the_first_may_have_been_accepted_unseen() {
+        let mut fixture = Fixture::with(super::CHECK, TAPPED);
+        let handshake = fixture.handshake(ADA, BOB);
+        let opener = fixture.send(ADA, BOB, kind::Opener, vec![]);
+        fixture.deliver(&handshake).stall(BOB, millis(5)).deliver(&opener).send(
+            BOB,
+            ADA,
+            kind::Challenge,
+            vec![],
+        );
+        fixture.wait(millis(5)).duplicate(&handshake).wait(secs(1)).holds();
     }
 }

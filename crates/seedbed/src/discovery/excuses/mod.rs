@@ -104,6 +104,8 @@ impl Excuses {
     pub const LATE_CHALLENGE: Excuses = Excuses(&[PAUSED_NOW, &[node(&[Muted], ChallengeLifetime)]]);
     /// It may have made a session and dropped it again, unseen by its tap.
     pub const UNSEEN_SESSION: Excuses = Excuses(&[&[node(&[Stalled], Since).only_if(is_tapped)]]);
+    /// It may have sent only some parts of an answer so far, and its tap reports an answer at the last.
+    pub const UNFINISHED_ANSWER: Excuses = Excuses(&[&[node(&[Stalled, Muted], Since).only_if(is_tapped)]]);
     /// It may have stopped waiting for a reply, unseen by its tap.
     pub const UNSEEN_GIVING_UP: Excuses = Excuses(&[BLIND_TAP]);
     /// It may have stopped waiting for the peer, or not yet have begun, though its requests and challenges seem open.

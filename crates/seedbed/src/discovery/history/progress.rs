@@ -16,6 +16,8 @@ pub(crate) struct Progress {
     pub sent: bool,
     /// When a tap first saw this very request leave.
     pub seen_leaving_at: Option<VirtualTime>,
+    /// It saw it leave right behind a handshake.
+    pub followed_handshake: bool,
     /// Any datagram from the peer has arrived.
     pub heard: bool,
     /// A challenge from the peer has arrived.
@@ -70,6 +72,14 @@ impl History {
         match seen {
             Observation::Sent(MemberDatagram { from, to, label, .. }) if can_ask(label.kind) => {
                 self.update(from, to, |progress| progress.sent = true);
+                if self[from].profile.reports.wire {
+                    self[from].wire.old_keys.sent(to, label.kind, now);
+                    if self.sessions.handshake_sent_at(from, to) == Some(now) {
+                        self.update_requests(from, to, |request| {
+                            request.progress.followed_handshake |= request.id.0 == label.request
+                        });
+                    }
+                }
                 if label.kind == kind::Handshake {
                     self.update(from, to, |progress| progress.handshake_sent_at = Some(now));
                     self.sessions.handshake_sent(from, to, now);
@@ -126,6 +136,9 @@ impl History {
                     progress.first_accepted.get_or_insert(Accepted { at: now, renews_session });
                     progress.handshake_accepted_at = Some(now);
                 });
+            }
+            Event::Encrypted { key, .. } if self[node].profile.reports.wire => {
+                self[node].wire.old_keys.key = Some(key);
             }
             Event::Wire(WireEvent::RequestSent { peer, wire_id, .. }) => {
                 self.update_one(node, peer, wire_id, |progress| {

@@ -113,6 +113,14 @@ impl History {
         })
     }
 
+    /// Whether `node` is handling the reply to a request for the peer's record that left right behind its handshake.
+    pub fn is_getting_sessions_record(&self, node: NodeId, peer: PeerTag) -> bool {
+        self.answering(node, peer).is_some_and(|reply| {
+            let mut fetches = self[node].wire.answered_fetches(peer);
+            fetches.any(|fetch| fetch.id.0 == reply.label.request && fetch.progress.followed_handshake)
+        })
+    }
+
     /// When the session of `node` with `peer` at this address last worked, if the node must still have had it at `time`.
     pub fn session_worked_at(
         &self,

@@ -3,6 +3,7 @@
 //! The wire shows neither why a request was made nor whether the node was still waiting when its reply came. Both are
 //! inferred, and any doubt counts in the node's favour.
 
+use super::old_keys::OldKeys;
 use super::progress::Progress;
 use super::requests::Question;
 use super::{History, Lookup, Member, Request};
@@ -42,6 +43,9 @@ pub(crate) struct Wire {
     challenges: FxHashMap<PeerTag, VirtualTime>,
     /// Who last sent an odd part, and when that arrived.
     odd_part: Option<(PeerTag, OddPart, VirtualTime)>,
+    pub old_keys: OldKeys,
+    /// Whether a bootnode's handshake has renewed their session.
+    pub bootnode_renewed_session: bool,
 }
 
 /// What is odd about a part of a split reply.
@@ -122,6 +126,14 @@ impl Wire {
     /// Whether a recent request to this peer has had no reply.
     pub(super) fn awaits(&self, peer: PeerTag) -> bool {
         self.unanswered.iter().any(|&(asked, _)| asked == peer)
+    }
+
+    /// The recent requests for this peer's own record whose replies have arrived.
+    pub fn answered_fetches(&self, peer: PeerTag) -> impl Iterator<Item = &Request> {
+        let answered = self.sent_to(peer).filter(|seen| seen.answered_at.is_some()).map(|seen| &seen.request);
+        answered.filter(
+            |request| matches!(&request.query, Question::FindNodes(distances) if distances[..] == [0]),
+        )
     }
 
     pub(super) fn last_opener(&self, peer: PeerTag) -> Option<VirtualTime> {
@@ -250,6 +262,7 @@ impl Member {
 
     /// Notes in each open lookup that has not asked this peer that its handshake has renewed their session.
     pub(super) fn session_renewed(&mut self, peer: PeerTag, now: VirtualTime) {
+        self.wire.bootnode_renewed_session |= self.bootnodes.iter().any(|record| record.id.tag() == peer);
         for lookup in self.lookups.iter_mut().filter(|lookup| !lookup.responders.contains(&peer)) {
             // `unanswered` also has the requests that may be another lookup's.
             let is_its_own = |seen: &SeenRequest| seen.request.origin == Origin::Lookup(lookup.id);

@@ -120,6 +120,8 @@ impl Rates {
         let reports = member.profile.reports;
         let has_event = if label.kind == kind::Challenge { reports.wire } else { reports.answers };
         if can_ask(label.kind) {
+            // A datagram may wake a node whose timer is due, and that request then makes it wait for the sender.
+            self.latest.take_if(|latest| (latest.to, latest.source) == (from, canonical(*destination)));
             let exchange = self.exchange(from, *destination);
             exchange.awaited_until = Some(member.unpaused(history.now) + member.profile.settling);
             if label.kind == kind::Handshake {

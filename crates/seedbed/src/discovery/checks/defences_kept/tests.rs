@@ -214,3 +214,13 @@ fn a_lookup_must_pass_over_a_rejected_record_unless_its_node_has_met_the_owner()
     returned(true).undecided();
     returned(false).fails("a lookup took a record that the filter rejects");
 }
+
+#[test]
+fn a_datagram_may_be_awaited_if_a_request_to_its_sender_leaves_as_it_arrives() {
+    let mut fixture = limited(Check::DefencesKept, PER_IP, None);
+    let ping = fixture.knock(BOB, 3, true).send(BOB, ADA, kind::Ping, Vec::new());
+    fixture.deliver(&ping).send(ADA, BOB, kind::Ping, Vec::new());
+    fixture
+        .emit(ADA, Event::Answered { peer: tag(BOB), wire_id: Digest::of(&[]), records: records([]) })
+        .holds();
+}

@@ -1,8 +1,8 @@
 //! Turns records into log entries, for attempts that ask for their log.
 
-use crate::Host;
+use crate::host::Host;
 use crate::record::{LogRecord, NO_NODE, RecordKind};
-use crate::world::World;
+use crate::world::state::World;
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::ValueType;

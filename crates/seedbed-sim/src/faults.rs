@@ -4,11 +4,12 @@ mod set;
 
 pub use set::Faults;
 
-use crate::Dice;
 use seedbed_format::schedule::{Action, Arrival, DiskFault, Fate, Forgery, StreamFault};
 use seedbed_node::{millis, secs};
 use std::ops::Range;
 use std::time::Duration;
+
+use crate::dice::Dice;
 
 impl From<DiskFault> for Faults {
     fn from(fault: DiskFault) -> Self {

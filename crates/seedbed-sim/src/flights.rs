@@ -1,8 +1,10 @@
 //! Every datagram on its way, in one table of reusable slots.
 
-use crate::{Datagram, Packets};
+use seedbed_format::log::Datagram;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::{Index, IndexMut};
+
+use crate::condition::pattern::Packets;
 
 /// A datagram and its payload, from its send until it is handled or lost.
 pub(crate) struct Flight {

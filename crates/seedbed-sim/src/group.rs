@@ -1,8 +1,9 @@
 //! Sets of nodes that stay meaningful when the shrinker removes some of them.
 
-use crate::{Each, PerNode};
 use seedbed_format::NodeId;
 use std::rc::Rc;
+
+use crate::condition::combined::{Each, PerNode};
 
 /// Some nodes. It dereferences to those that the schedule has not left out.
 #[derive(Clone, Debug)]

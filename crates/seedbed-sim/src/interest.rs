@@ -2,11 +2,12 @@
 //!
 //! Thanks to the index, an event costs nothing for the windows and watches that it does not touch.
 
-use crate::{Happening, Seen};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use seedbed_format::{Kind, NodeId};
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+
+use crate::monitor::{Happening, Seen};
 
 /// A class of events that a [`Monitor`](crate::Monitor) or a [`Condition`](crate::Condition) must be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -57,10 +57,20 @@ mod view;
 mod wording;
 mod world;
 
-pub use condition::{
-    Agreed, Condition, Each, Either, Events, Exited, Flaw, Holds, Momentary, Packets, PerNode, Picked,
-    Sighting, Snapshot, State, Times, Traffic, agreed, exited, published, state,
-};
+pub use condition::combined::{Each, PerNode};
+pub use condition::either::Either;
+pub use condition::events::{Events, Sighting};
+pub use condition::exits::{Exited, exited};
+pub use condition::flaw::Flaw;
+pub use condition::holds::Holds;
+pub use condition::interface::Condition;
+pub use condition::packets::Traffic;
+pub use condition::pattern::Packets;
+pub use condition::picked::Picked;
+pub use condition::snapshots::{Agreed, Snapshot, agreed};
+pub use condition::state;
+pub use condition::state::{State, published};
+pub use condition::times::{Momentary, Times};
 pub use dice::Dice;
 #[doc(hidden)]
 pub use dice::SplitMix64;
@@ -84,9 +94,16 @@ pub use seedbed_format::schedule::{
 pub use seedbed_format::streams::{StreamFault, TcpHeader, tcp};
 pub use seedbed_format::{Coverage, EventId, Exit, Failure, Label, NodeId, Parameter, Signal};
 pub use setup::Setup;
-pub use sim::{AfterEach, Gate, Outcome, Sim, Stopped, Wait, Watch, Window, WrittenWait};
+pub use sim::handle::{Outcome, Sim, Stopped};
+pub use sim::responses::AfterEach;
+pub use sim::wait_names::WrittenWait;
+pub use sim::waits::Wait;
+pub use sim::watches::Watch;
+pub use sim::windows::Window;
 pub use stand_in::{StandIn, StandIns};
-pub use strategy::Strategy;
+pub use strategy::interface::Strategy;
 pub use view::View;
 pub use wording::Wording;
-pub use world::{Bounds, NameAnswer, NameQuery};
+pub use world::names::{NameAnswer, NameQuery};
+pub use world::network::gate_state::Gate;
+pub use world::usage::Bounds;

@@ -2,12 +2,14 @@
 
 use crate::dice::mix;
 use crate::disk::{Disk, DiskUpdate};
+use crate::host::{Activation, Host, HostedBoot, Offer};
 use crate::memo::Memo;
-use crate::port::TurnPort;
+use crate::port::{Conditions, TurnPort};
 use crate::prefetch::{Depth, prefetch};
+use crate::process::{Input, Program};
+use crate::setup::Setup;
 use crate::streams::SharedStack;
 use crate::turn::{Effects, LoopEnd, Nodes, Turn};
-use crate::{Activation, Conditions, Host, HostedBoot, Input, Offer, Program, Setup};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
 use std::time::Duration;

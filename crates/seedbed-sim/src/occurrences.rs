@@ -1,8 +1,9 @@
 //! Which of the allowed faults have occurred, so that a report can name one that never did.
 
+use crate::faults::Faults;
 use crate::record::{LogRecord, RecordKind};
-use crate::{Datagram, Faults, Loss};
 use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::{Forgery, MachineChange};
 use seedbed_format::{EventId, NodeId};
 use std::collections::{BTreeMap, VecDeque};

@@ -1,8 +1,12 @@
 //! How a scenario lets schedules and strategies ask things of its nodes.
 
+use crate::dice::Dice;
 use crate::message::encode_command;
-use crate::world::{Prompts, World};
-use crate::{Dice, Launch, Seen, StandIns, View};
+use crate::monitor::Seen;
+use crate::process::Launch;
+use crate::stand_in::StandIns;
+use crate::view::View;
+use crate::world::state::{Prompts, World};
 use rustc_hash::FxHashSet;
 use seedbed_format::schedule::Prompt;
 use seedbed_format::{EventId, NodeId};

@@ -1,8 +1,8 @@
 //! Going back in the log, for a check that is written after the events that it judges.
 
-use crate::View;
 use crate::log::Log;
 use crate::record::RecordKind;
+use crate::view::View;
 use seedbed_format::VirtualTime;
 use std::ops::Range;
 

@@ -1,8 +1,12 @@
 //! A scenario as a value, and the entry point that plays one attempt of it.
 
-use crate::host::panic_message;
-use crate::strategy::StrategyError;
-use crate::{Faults, Host, Launch, Outcome, Sim, WrittenWait, panics};
+use crate::faults::Faults;
+use crate::host::{Host, panic_message};
+use crate::panics;
+use crate::process::Launch;
+use crate::sim::handle::{Outcome, Sim};
+use crate::sim::wait_names::WrittenWait;
+use crate::strategy::custom::StrategyError;
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Location, Parameter, Strategy};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -1,6 +1,10 @@
 //! How a scenario helps the shrinker to remove the nodes that only set a failure up.
 
-use crate::{Launch, NodeId, Prompt, View};
+use seedbed_format::NodeId;
+use seedbed_format::schedule::Prompt;
+
+use crate::process::Launch;
+use crate::view::View;
 
 /// Tells the shrinker which prompt has the same effect as an event. Set it with
 /// [`Sim::stand_ins`](crate::Sim::stand_ins).

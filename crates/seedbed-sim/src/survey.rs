@@ -3,10 +3,11 @@
 use crate::dice::{Branch, follow};
 use crate::flights::Flight;
 use crate::record::{LogRecord, NO_NODE, RecordKind};
-use crate::strategy::copy_id;
-use crate::world::World;
-use crate::{Datagram, StandIn};
+use crate::stand_in::StandIn;
+use crate::strategy::view::copy_id;
+use crate::world::state::World;
 use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::log::Datagram;
 use seedbed_format::schedule::{Action, Arrival, Decision, Decisions, Fate, Prompt, Step, Trigger};
 use seedbed_format::{EventId, NodeId, Sending, Survey, VirtualTime};
 use std::cmp::Reverse;

@@ -7,9 +7,13 @@
 
 use crate::bytes::{Bytes, Span};
 use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
+use crate::host::Host;
+use crate::points::PointCounts;
+use crate::port::Conditions;
 use crate::prefetch::Depth;
+use crate::process::{Input, Program};
+use crate::setup::Setup;
 use crate::streams::SharedStack;
-use crate::{Conditions, Host, Input, PointCounts, Program, Setup};
 use seedbed_format::schedule::Stall;
 use seedbed_format::{EventId, Exit, Failure, Label, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
@@ -41,7 +45,7 @@ pub(crate) struct Boot {
     pub address: SocketAddr,
     /// The length of its subnet's prefix.
     pub prefix: u8,
-    pub ipv6: Option<crate::Ipv6Addresses>,
+    pub ipv6: Option<crate::place::Ipv6Addresses>,
 }
 
 /// Something that a node did. Its spans lie in [`Effects::bytes`].
@@ -112,7 +116,7 @@ pub(crate) struct Effects {
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
     /// The busy loop in which the turn ended, if that may be endless.
-    pub busy_loop: Option<crate::Loop>,
+    pub busy_loop: Option<crate::host::Loop>,
     pub points: PointCounts,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
     pub unread_since: Option<VirtualTime>,

@@ -1,8 +1,13 @@
 //! What checks and prompters may know about the run besides its events.
 
+use crate::address;
+use crate::monitor::{Happening, Seen};
 use crate::record::RecordKind;
-use crate::world::{NodeState, Status, World};
-use crate::{Datagram, Gate, Happening, Seen, address};
+use crate::world::network::gate_state::Gate;
+use crate::world::nodes::past::Status;
+use crate::world::nodes::table::NodeState;
+use crate::world::state::World;
+use seedbed_format::log::Datagram;
 use seedbed_format::{Exit, NodeId, VirtualTime};
 use seedbed_node::{Message, Unwritten, ValueType};
 use std::net::SocketAddr;
@@ -34,7 +39,7 @@ impl<'a> View<'a> {
     }
 
     /// The base latency of links that have none of their own, and the time that a sync takes.
-    pub fn links(self) -> &'a crate::Links {
+    pub fn links(self) -> &'a crate::faults::Links {
         &self.0.network.links
     }
 
@@ -119,7 +124,7 @@ impl<'a> View<'a> {
     /// A few datagrams that will probably arrive next. This is only for [prefetching](crate::prefetch).
     #[doc(hidden)]
     #[inline]
-    pub fn upcoming_arrivals(self) -> impl Iterator<Item = &'a crate::Datagram> {
+    pub fn upcoming_arrivals(self) -> impl Iterator<Item = &'a seedbed_format::log::Datagram> {
         self.0.upcoming_arrivals()
     }
 
@@ -164,7 +169,7 @@ impl<'a> View<'a> {
     }
 
     /// The versions of IP that the node has.
-    pub fn families(self, node: NodeId) -> crate::Families {
+    pub fn families(self, node: NodeId) -> crate::place::Families {
         self.0.routes.families(node)
     }
 

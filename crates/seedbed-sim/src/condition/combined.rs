@@ -1,9 +1,14 @@
 //! Conditions made of others.
 
-use crate::{Condition, Flaw, Interest, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::collections::BTreeSet;
 use std::ops::Range;
+
+use super::flaw::Flaw;
+use super::interface::Condition;
+use crate::interest::Interest;
+use crate::monitor::Seen;
+use crate::view::View;
 
 pub(super) struct Both<E, A: Condition<E>, B: Condition<E>> {
     first: (A, Option<A::Output>),

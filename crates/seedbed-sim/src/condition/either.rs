@@ -1,8 +1,13 @@
 //! The condition that one of two others holds.
 
-use crate::{Condition, Flaw, Interest, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::ops::Range;
+
+use super::flaw::Flaw;
+use super::interface::Condition;
+use crate::interest::Interest;
+use crate::monitor::Seen;
+use crate::view::View;
 
 /// Which of the two conditions of an [`or`](Condition::or) held, with what it gave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,12 @@
 //! Conditions on the events that nodes emit.
 
+use super::combined::PerNode;
+use super::flaw::Flaw;
+use super::interface::Condition;
 use super::scope::Scope;
-use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
+use crate::interest::Interest;
+use crate::monitor::{Happening, Seen};
+use crate::view::View;
 use seedbed_format::{NodeId, VirtualTime};
 use std::fmt::Debug;
 use std::mem::discriminant;

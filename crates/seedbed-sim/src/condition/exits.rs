@@ -1,7 +1,11 @@
 //! The condition that a node has exited.
 
+use super::flaw::Flaw;
+use super::interface::Condition;
 use super::scope::Scope;
-use crate::{Condition, Flaw, Happening, Interest, Seen, View};
+use crate::interest::Interest;
+use crate::monitor::{Happening, Seen};
+use crate::view::View;
 use seedbed_format::{Exit, NodeId};
 use std::ops::Range;
 

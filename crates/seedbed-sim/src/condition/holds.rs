@@ -1,7 +1,11 @@
 //! Conditions on what a gate has caught.
 
+use super::flaw::Flaw;
+use super::interface::Condition;
 use super::packets::show;
-use crate::{Condition, Flaw, Gate, Seen, View};
+use crate::monitor::Seen;
+use crate::view::View;
+use crate::world::network::gate_state::Gate;
 use seedbed_format::NodeId;
 use std::ops::Range;
 

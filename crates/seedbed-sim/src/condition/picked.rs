@@ -1,8 +1,15 @@
 //! A condition on events that gives a part of the event.
 
-use crate::{Condition, Events, Flaw, Interest, Momentary, Seen, Sighting, View};
 use seedbed_format::NodeId;
 use std::fmt::Debug;
+
+use super::events::{Events, Sighting};
+use super::flaw::Flaw;
+use super::interface::Condition;
+use super::times::Momentary;
+use crate::interest::Interest;
+use crate::monitor::Seen;
+use crate::view::View;
 
 /// What `event!(Asked { id } => id)` makes: it holds when [`Events`] would, and gives the value after the arrow.
 pub struct Picked<E, T> {

@@ -1,7 +1,11 @@
 //! Conditions on several nodes at one instant.
 
+use super::flaw::Flaw;
+use super::interface::Condition;
 use super::scope::Scope;
-use crate::{Condition, Flaw, Happening, Interest, Seen, View};
+use crate::interest::Interest;
+use crate::monitor::{Happening, Seen};
+use crate::view::View;
 use seedbed_format::NodeId;
 use seedbed_node::Message;
 use std::marker::PhantomData;

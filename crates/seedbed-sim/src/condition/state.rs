@@ -1,7 +1,12 @@
 //! Conditions on the values that nodes publish.
 
+use super::combined::PerNode;
+use super::flaw::Flaw;
+use super::interface::Condition;
 use super::scope::Scope;
-use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
+use crate::interest::Interest;
+use crate::monitor::{Happening, Seen};
+use crate::view::View;
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,8 +1,16 @@
 //! Counting how often something happens.
 
-use crate::{Condition, Events, Flaw, Interest, PerNode, Seen, Traffic, View};
 use seedbed_format::NodeId;
 use std::collections::BTreeMap;
+
+use super::combined::PerNode;
+use super::events::Events;
+use super::flaw::Flaw;
+use super::interface::Condition;
+use super::packets::Traffic;
+use crate::interest::Interest;
+use crate::monitor::Seen;
+use crate::view::View;
 
 /// A condition that holds only at an event, so that its occurrences can be counted or each be answered.
 ///

@@ -1,7 +1,8 @@
 //! The earlier operations without which a later one would leave a disk that no file system does.
 
-use super::{Operation, Reach};
 use std::collections::BTreeSet;
+
+use super::log::{Operation, Reach};
 
 /// A disk writes a sector whole or not at all.
 pub(super) const SECTOR: u64 = 512;

@@ -1,6 +1,7 @@
 //! A disk outside any run, for testing the code that turns system calls into its operations.
 
-use super::{Disk, Files};
+use super::Disk;
+use super::files::Files;
 use crate::turn::{Effect, Effects};
 use seedbed_format::VirtualTime;
 use std::time::Duration;

@@ -3,9 +3,11 @@
 //! They are forgotten, and nothing becomes durable without a sync. So a crash can lose whatever is visible and unsynced, however much has been
 //! written since. `journal/bugs/K5-old-write-survives.md` has the alternatives.
 
-use super::{Attribute, InodeId, Operation, Reach};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
+
+use super::log::{Operation, Reach};
+use super::tree::{Attribute, InodeId};
 
 /// This many of the latest operations are never obsolete.
 pub(super) const RECENT: usize = 4096;

@@ -1,8 +1,9 @@
 //! Which unsynced operations a loss of power keeps, and how a story tells of them.
 
+use super::DiskUpdate;
 use super::dependencies::{SECTOR, add_dependencies};
-use super::{DiskUpdate, Operation, Reach};
-use crate::Dice;
+use super::log::{Operation, Reach};
+use crate::dice::Dice;
 use seedbed_format::schedule::KeptWrite;
 
 /// The fate of each unsynced operation of a disk.

@@ -1,6 +1,6 @@
 //! The choices that a scenario offers. The seed makes them, a schedule records them, and a search tries them all.
 
-use super::Sim;
+use super::handle::Sim;
 use crate::dice::{Branch, follow};
 use crate::record::{NO_NODE, RecordKind};
 use crate::{Datagram, Dice, Gate, Launch};

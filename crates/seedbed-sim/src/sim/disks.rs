@@ -1,6 +1,6 @@
 //! The scenario's own actions on the nodes' disks. Shrinking never removes these actions.
 
-use super::Sim;
+use super::handle::Sim;
 use crate::disk::assert_is_file_path;
 use crate::{DiskFault, Launch};
 use seedbed_format::NodeId;

@@ -1,7 +1,7 @@
 //! The end of an attempt: running on after the scenario has returned, and summing up.
 
+use super::handle::{Outcome, Sim};
 use super::stepping::TimeLimit;
-use super::{Outcome, Sim};
 use crate::record::COUNTED;
 use crate::world::World;
 use crate::{Launch, View};

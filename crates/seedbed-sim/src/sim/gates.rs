@@ -1,20 +1,11 @@
 //! Forcing a race by script: catching the datagrams that match a pattern, and letting them go.
 
-use super::Sim;
+use super::handle::Sim;
+use crate::world::network::gate_state::Gate;
 use crate::world::{Basis, Treatment};
 use crate::{Datagram, Holds, Launch, Loss, Packets};
 use seedbed_format::NodeId;
 use std::time::Duration;
-
-/// A rule that catches matching datagrams as they are sent, ahead of any strategy.
-///
-/// Gates compose. The oldest matching [`hold`](Sim::hold) or [`drop`](Sim::drop) takes a datagram. Unless it is
-/// dropped, every matching [`delay`](Sim::delay) and [`duplicate`](Sim::duplicate) applies too, and the copies meet
-/// the other gates in turn.
-///
-/// A gate that has caught nothing when the run ends fails it: its race never formed.
-#[derive(Clone, Copy, Debug)]
-pub struct Gate(pub(crate) usize);
 
 impl Gate {
     /// A condition: the gate has caught at least `count` datagrams.

@@ -1,6 +1,7 @@
 //! The scenario's own forgeries, impairments and redeployments. Shrinking never removes these.
 
-use super::{Gate, Sim};
+use super::Gate;
+use super::handle::Sim;
 use crate::world::{Lasts, Treatment};
 use crate::{Launch, Packets};
 use seedbed_format::NodeId;

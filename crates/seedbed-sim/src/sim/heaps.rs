@@ -4,7 +4,7 @@
 //! scenario's own lines have a heap of their own, and every method that reaches the scheduler, the recorder or the nodes
 //! does so [`inside`](Sim::inside). From there, what watches every attempt alike runs on [a third](crate::Host::on_checks_heap).
 
-use super::Sim;
+use super::handle::Sim;
 use crate::Launch;
 
 impl<L: Launch> Sim<L> {

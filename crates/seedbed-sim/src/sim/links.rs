@@ -1,6 +1,6 @@
 //! The network when nothing goes wrong, and the datagrams that faults leave alone.
 
-use super::Sim;
+use super::handle::Sim;
 use crate::{Faults, Launch, LinkQuality, Links, Packets};
 use seedbed_format::NodeId;
 

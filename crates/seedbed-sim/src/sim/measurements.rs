@@ -1,6 +1,6 @@
 //! The numbers that a run reports.
 
-use super::Sim;
+use super::handle::Sim;
 use crate::Launch;
 use seedbed_format::Measurement;
 

@@ -2,10 +2,11 @@
 
 use crate::bytes::{Bytes, Span};
 use crate::message::decode;
+use crate::monitor::{Happening, Seen};
 use crate::record::{LogRecord, RecordKind};
-use crate::world::World;
-use crate::{Datagram, Happening, Seen};
+use crate::world::state::World;
 use seedbed_format::VirtualTime;
+use seedbed_format::log::Datagram;
 use seedbed_node::Message;
 
 /// The log forgets these events while a long wait goes on, so they are copied out first.

@@ -4,11 +4,11 @@
 //! requests. Call [`Monitors::apply_requests`] after showing an event or sounding an alarm.
 
 use crate::alarms::Alarms;
-use crate::interest::Subscribers;
-use crate::monitor::Request;
+use crate::interest::{Interest, Subscribers};
+use crate::monitor::{Happening, Monitor, Request, Review, Seen};
 use crate::rewind::Rewind;
-use crate::world::World;
-use crate::{Happening, Interest, Monitor, Review, Seen, View};
+use crate::view::View;
+use crate::world::state::World;
 use seedbed_format::search::Footprint;
 use seedbed_format::{Coverage, VirtualTime};
 

@@ -1,9 +1,12 @@
 //! `after_each`: every time that one thing happens, another must follow in time.
 
-use super::Sim;
-use crate::condition::Alarmed;
-use crate::interest::Subscribers;
-use crate::{Condition, Flaw, Interest, Launch, Momentary, Monitor, Review, Seen};
+use super::handle::Sim;
+use crate::condition::flaw::Flaw;
+use crate::condition::interface::{Alarmed, Condition};
+use crate::condition::times::Momentary;
+use crate::interest::{Interest, Subscribers};
+use crate::monitor::{Monitor, Review, Seen};
+use crate::process::Launch;
 use rustc_hash::FxHashSet;
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@
 
 use seedbed_format::{ScriptCall, VirtualTime};
 
-use super::Sim;
+use super::handle::Sim;
 use crate::Launch;
 
 /// Notes a call, in the words of a `format!` that is evaluated only if the attempt is logged.

@@ -1,6 +1,6 @@
 //! Confining an exhaustive search, and telling its recorder what the scenario and the monitors do.
 
-use super::Sim;
+use super::handle::Sim;
 use super::stepping::TimeLimit;
 use crate::Launch;
 use crate::world::{Basis, Source};

@@ -3,24 +3,9 @@
 //! A name that no run reaches is known only if the scenario's attribute has it. So runs check that declaration: once a
 //! literal name has been reached it must be declared, and it cannot go silent later.
 
-use super::Sim;
+use super::handle::Sim;
 use crate::Launch;
 use seedbed_format::Coverage;
-use std::collections::BTreeSet;
-
-/// The `sometimes` checks that a run has reached.
-pub(super) struct Reached {
-    pub any: bool,
-    literals: BTreeSet<String>,
-    /// Whether a name is written in the code. One that a run makes up cannot be declared.
-    is_literal: fn(&str) -> bool,
-}
-
-impl Default for Reached {
-    fn default() -> Self {
-        Self { any: false, literals: BTreeSet::new(), is_literal: |_| false }
-    }
-}
 
 impl<L: Launch> Sim<L> {
     /// Notes something that must be true in at least one run of a test or sweep.

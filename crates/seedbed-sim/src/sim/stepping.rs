@@ -1,8 +1,9 @@
 //! Letting the world move on, one entry of the log at a time. `docs/internals/order.md` has the rules.
 
-use super::{Outcome, Sim};
-use crate::world::Basis;
-use crate::{Launch, View};
+use super::handle::{Outcome, Sim};
+use crate::process::Launch;
+use crate::view::View;
+use crate::world::search::recorder::Basis;
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
 

@@ -1,9 +1,12 @@
 //! Waiting for a condition, always with a virtual deadline.
 
+use super::handle::{Outcome, Sim, Stopped, failure};
 use super::stepping::TimeLimit;
-use super::{Outcome, Sim, Stopped, Watch, failure};
+use super::watches::Watch;
+use crate::condition::interface::Condition;
+use crate::interest::Interest;
+use crate::process::Launch;
 use crate::record::RecordKind;
-use crate::{Condition, Interest, Launch};
 use seedbed_format::{Failure, Former, Location, NodeId, VirtualTime};
 use std::collections::BTreeSet;
 use std::time::Duration;

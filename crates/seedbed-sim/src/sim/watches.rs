@@ -1,8 +1,12 @@
 //! Watching for a condition while the scenario does other things. A wait is built on a watch.
 
-use super::{Sim, failure};
-use crate::condition::Alarmed;
-use crate::{Condition, Flaw, Interest, Launch, Monitor, Review, Seen, View};
+use super::handle::{Sim, failure};
+use crate::condition::flaw::Flaw;
+use crate::condition::interface::{Alarmed, Condition};
+use crate::interest::Interest;
+use crate::monitor::{Monitor, Review, Seen};
+use crate::process::Launch;
+use crate::view::View;
 use seedbed_format::Location;
 use std::cell::RefCell;
 use std::ops::Range;

@@ -1,11 +1,16 @@
 //! `never` and `always`: monitors over a window `[start, end)` of virtual time.
 
 use super::dispatch::read_log;
-use super::{Outcome, Sim};
-use crate::condition::{Alarmed, Unit};
-use crate::monitor::Purpose;
+use super::handle::{Outcome, Sim};
+use crate::condition::combined::Unit;
+use crate::condition::flaw::Flaw;
+use crate::condition::interface::{Alarmed, Condition};
+use crate::condition::state::State;
+use crate::interest::Interest;
+use crate::monitor::{Happening, Monitor, Purpose, Review, Seen};
+use crate::process::Launch;
 use crate::record::RecordKind;
-use crate::{Condition, Flaw, Happening, Interest, Launch, Monitor, Review, Seen, State, View};
+use crate::view::View;
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::ops::{Bound, ControlFlow, RangeBounds};

@@ -3,10 +3,12 @@
 //! A name may have up to 48 bytes, and the strategy must be in the same test executable as the scenario. If it panics,
 //! or makes a move in the wrong method, the command stops with an error that names it.
 
-use super::{Action, HandledEvent, Move, Outgoing, RunView, Step, Strategy, Trigger};
-use crate::Dice;
+use super::interface::{Move, Strategy};
+use super::view::{HandledEvent, Outgoing, RunView};
+use crate::dice::Dice;
 use crate::host::panic_message;
 use seedbed_format::NodeId;
+use seedbed_format::schedule::{Action, Step, Trigger};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 /// Every function in the executable that has `#[seedbed::strategy]`.

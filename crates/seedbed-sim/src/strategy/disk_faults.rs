@@ -1,8 +1,9 @@
 //! Full disks and failing syncs. They have dice of their own, so allowing them leaves the other faults as they were.
 
-use super::{HandledEvent, Move, RunView};
-use crate::{Dice, DiskFault};
-use seedbed_format::schedule::{Action, Step, Trigger};
+use super::interface::Move;
+use super::view::{HandledEvent, RunView};
+use crate::dice::Dice;
+use seedbed_format::schedule::{Action, DiskFault, Step, Trigger};
 use seedbed_format::{EventId, NodeId};
 use seedbed_node::{millis, secs};
 use std::time::Duration;

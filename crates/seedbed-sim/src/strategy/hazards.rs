@@ -6,8 +6,10 @@
 //! Half of the faults of a node are timed to fall just after it has sent a datagram, and so between a request and its
 //! answer. A forgery mostly involves a third node that the receiver or sender has lately talked to.
 
-use super::{HandledEvent, Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults};
+use super::interface::{Move, Strategy};
+use super::view::{HandledEvent, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
 use seedbed_format::schedule::{
     Action, Damage, Fate, Forgery, Impairment, Nat, NatKind, Redeployment, SendError, Step, Trigger,
 };

@@ -1,6 +1,7 @@
 //! Datagrams that a strategy keeps back until something happens to their pair of nodes.
 
-use super::{HandledEvent, HandledInput, Move, RunView, copy_id};
+use super::interface::Move;
+use super::view::{HandledEvent, HandledInput, RunView, copy_id};
 use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 

@@ -3,8 +3,10 @@
 //! Every built-in strategy uses these, so each can reach any node at any moment, even a node that never sends.
 
 use super::disk_faults::DiskFaults;
-use super::{Move, RunView};
-use crate::{Dice, Faults};
+use super::interface::Move;
+use super::view::RunView;
+use crate::dice::Dice;
+use crate::faults::Faults;
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::Range;

@@ -10,9 +10,11 @@
 //! duplicated. A datagram is delayed only where `reorder` is allowed too.
 
 use super::holds::{Awaited, Hold, Holds};
+use super::interface::{Move, Strategy};
 use super::random::{DENSE, Random, Rates};
-use super::{HandledEvent, Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults};
+use super::view::{HandledEvent, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Fate;

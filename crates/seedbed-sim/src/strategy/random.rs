@@ -3,10 +3,12 @@
 //! `dense` loses 7% of datagrams, duplicates 64% and delays 95% by 28 ms to 2 s. Each node restarts every 3.6 s, pauses
 //! every 7 s and is cut off every 54 s. `plain` never delays, pauses or partitions.
 
+use super::interface::{Move, Strategy};
 use super::outages::{Gaps, Outages};
 use super::ticks::Ticks;
-use super::{Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults};
+use super::view::{Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
 use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_node::{millis, secs};
 use std::ops::Range;

@@ -1,6 +1,7 @@
 //! Replay: each datagram meets the fates that the schedule lists for its id.
 
-use super::{Move, Outgoing, RunView, Strategy};
+use super::interface::{Move, Strategy};
+use super::view::{Outgoing, RunView};
 use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{EventId, Schedule};
 

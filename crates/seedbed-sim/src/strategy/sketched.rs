@@ -3,8 +3,9 @@
 //! A [`Sketch`] is a schedule together with the datagrams that were sent under it. Each new datagram is matched with
 //! the most similar of those. It gets that one's fates, and triggers the steps that followed that one.
 
+use super::interface::{Move, Strategy};
 use super::recorded::Recorded;
-use super::{Move, Outgoing, RunView, Strategy, copy_id};
+use super::view::{Outgoing, RunView, copy_id};
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{EventId, Kind, NodeId, Sending, Sketch, VirtualTime};

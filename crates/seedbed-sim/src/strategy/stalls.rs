@@ -3,8 +3,11 @@
 //! A stall names the nth point of some kind in a turn, and must be planned before that turn. A *blind* draw guesses how
 //! many points there will be. An *aimed* one expects as many as the node's previous turn with such an input had.
 
-use super::{HandledEvent, HandledInput, Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults, PointCounts};
+use super::interface::{Move, Strategy};
+use super::view::{HandledEvent, HandledInput, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
+use crate::points::PointCounts;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Point, Stall};
 use seedbed_format::{Kind, NodeId, VirtualTime};

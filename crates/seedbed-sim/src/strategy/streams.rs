@@ -2,9 +2,11 @@
 //!
 //! They have dice of their own, which only a flight of TCP advances. Each run draws how frequent each of them is.
 
+use super::interface::{Move, Strategy};
 use super::stalls::Aiming;
-use super::{HandledEvent, Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults};
+use super::view::{HandledEvent, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::Fate;
 use seedbed_format::streams::{StreamFault, tcp};

@@ -1,7 +1,8 @@
 //! A strategy's regular wakes.
 
-use super::{Move, RunView};
-use crate::Faults;
+use super::interface::Move;
+use super::view::RunView;
+use crate::faults::Faults;
 use seedbed_format::VirtualTime;
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
 //! Everything that a strategy may know about a run.
 
 use crate::dice::{Branch, follow};
-use crate::{Faults, Links, PointCounts};
+use crate::faults::{Faults, Links};
+use crate::points::PointCounts;
 use seedbed_format::{EventId, Label, NodeId, VirtualTime};
 use std::time::Duration;
 

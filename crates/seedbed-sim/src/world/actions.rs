@@ -1,28 +1,17 @@
 //! Changes to nodes that need several parts of the world, whether the scenario or a step of the schedule makes them.
 
-use super::nodes::Waiting;
-use super::scheduler::StepSource;
-use super::{Lasts, World};
+use super::impairments::Lasts;
+use super::nodes::waiting::Waiting;
+use super::scheduler::admitted::StepSource;
+use super::state::{Prompts, World};
 use crate::dice::{Branch, follow};
+use crate::faults::Faults;
+use crate::process::Program;
 use crate::record::RecordKind;
-use crate::{Faults, Loss, Program};
-use seedbed_format::schedule::{Action, Impairment, Prompt, Redeployment, Trigger};
+use seedbed_format::log::Loss;
+use seedbed_format::schedule::{Action, Impairment, Redeployment, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::VecDeque;
-
-/// The scenario's prompter, without its types.
-pub(crate) trait Prompts {
-    /// The encoded request that the prompter makes up from the random bits in `draw`.
-    fn invent(&self, world: &World, prompt: &Prompt, draw: u64) -> Option<Vec<u8>>;
-    /// The encoded command, or `None` if the prompt makes no sense now.
-    fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>>;
-    /// Whether a prompt that gave no command is a decision all the same. If it `is_new`, this marks it as one.
-    fn keeps_skipped(&self, _prompt: &mut Prompt, _is_new: bool) -> bool {
-        false
-    }
-    /// Whether `event`, which a prompt was to stand in for, has happened anyway and led to a request to `peer`.
-    fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool;
-}
 
 impl World {
     /// Declares a node. One that the schedule leaves out has no program.
@@ -224,7 +213,9 @@ impl World {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Unsealed, strategy};
+    use crate::Unsealed;
+    use crate::strategy::selection::idle;
+    use seedbed_format::schedule::Prompt;
     use seedbed_format::schedule::{Decision, Step};
     use seedbed_node::millis;
 
@@ -244,7 +235,7 @@ mod tests {
 
     #[test]
     fn taken_steps_leave_no_room_behind_and_tied_ones_keep_their_order() {
-        let strategy = strategy::idle();
+        let strategy = idle();
         let mut world = World::new(EventId(0), Faults::empty(), strategy, Box::new(Unsealed(drop)));
         let mut added = Vec::new();
         for round in 1..1000 {

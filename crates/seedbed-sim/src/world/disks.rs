@@ -1,6 +1,6 @@
 //! What the world does to the nodes' disks. Each change to its log of a disk is passed on to the disk itself.
 
-use super::World;
+use super::state::World;
 use crate::DiskFault;
 use crate::disk::DiskUpdate;
 use crate::record::RecordKind;

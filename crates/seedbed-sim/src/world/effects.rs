@@ -1,8 +1,8 @@
 //! How the effects of a node's turn are applied, one at a time.
 
-use super::World;
 use super::network::unheard::Kind;
 use super::nodes::Timer;
+use super::state::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::Branch;
 use crate::queue::Task;

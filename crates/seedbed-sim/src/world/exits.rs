@@ -1,25 +1,12 @@
 //! Signals that the scenario sends, and processes that end by themselves.
 
-use super::World;
-use super::failures::DOWNTIME_AFTER_PANIC;
+use super::failure_list::DOWNTIME_AFTER_PANIC;
 use super::nodes::Waiting;
+use super::state::World;
 use super::turns::InputKind;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use seedbed_format::{EventId, Exit, NodeId, Signal};
-use std::time::Duration;
-
-/// How the process of a node that is not ours ends when it panics, and when it hangs or runs away.
-pub(super) const PANICKED: Exit = Exit::Status(101);
-pub(super) const KILLED: Exit = Exit::Signal(9);
-
-/// What the scenario has said about exits.
-#[derive(Default)]
-pub(crate) struct Exits {
-    pub are_allowed: bool,
-    /// How long after its exit a node boots again, if it does.
-    pub downtime: Option<Duration>,
-}
 
 impl World {
     /// Gives a node a signal: at once, when it resumes, or never if it is down.

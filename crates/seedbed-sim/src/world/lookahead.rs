@@ -2,7 +2,7 @@
 //!
 //! A datagram was last touched when it was sent, thousands of events ago. `journal/one-order.md` has the measurements.
 
-use super::World;
+use super::state::World;
 use crate::Datagram;
 use crate::prefetch::{Depth, prefetch};
 use crate::queue::{LOOKAHEAD, Task};

@@ -1,6 +1,6 @@
 //! Restarts after which a node has another's address, a mapped address or another version.
 
-use super::World;
+use super::state::World;
 use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;

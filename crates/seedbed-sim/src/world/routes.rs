@@ -3,9 +3,11 @@
 //! Most addresses [tell](Origin) whom they were made for, and need no table. One of IPv6 is looked up by the IPv4
 //! address that it goes with, which a node has here even if it cannot use it.
 
+use crate::address;
 use crate::place::{self, Origin};
-use crate::{Datagram, Families, Ipv6Addresses, Place, address};
+use crate::place::{Families, Ipv6Addresses, Place};
 use seedbed_format::NodeId;
+use seedbed_format::log::Datagram;
 use seedbed_format::schedule::Forgery;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,8 +4,9 @@
 //! own. What the node does in that turn descends from the event that it was handling when the thread stalled, and is
 //! numbered on from there. So its effects have the same ids with and without the stall, and shrinking can remove it.
 
-use super::World;
 use super::nodes::Waiting;
+use super::nodes::stalled_thread::StalledThread;
+use super::state::World;
 use super::turns::{EffectIds, Handled, InputKind};
 use crate::Faults;
 use crate::dice::Branch;
@@ -14,17 +15,6 @@ use crate::record::RecordKind;
 use crate::strategy::Move;
 use crate::turn::StallReport;
 use seedbed_format::{EventId, NodeId};
-
-/// A thread whose stall has not ended.
-pub(crate) struct StalledThread {
-    /// The id of the stall, and of its end.
-    id: EventId,
-    number: u32,
-    name: String,
-    /// The event that its node was handling, and how far the numbering of that event's effects has come.
-    cause: EventId,
-    effect_ids: EffectIds,
-}
 
 impl World {
     /// Tells the nodes where to stall threads during the turn that is about to start.

@@ -1,11 +1,12 @@
 //! The part of the world that a strategy is shown.
 
-use super::network::Network;
-use super::nodes::NodeTable;
-use super::scheduler::Scheduler;
+use super::network::state::Network;
+use super::nodes::table::NodeTable;
+use super::scheduler::state::Scheduler;
 use super::turns::{Handled, InputKind};
-use crate::strategy::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};
-use crate::{Faults, Links, PointCounts};
+use crate::faults::{Faults, Links};
+use crate::points::PointCounts;
+use crate::strategy::view::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::time::Duration;
 

@@ -1,10 +1,13 @@
 //! The nodes' code, and the turn that is under way: its input, its effects, and the ids that they get.
 
+use super::loop_counts::BusyLoops;
 use crate::bytes::{Bytes, Span};
 use crate::dice::{Branch, follow};
+use crate::host::Host;
 use crate::local_nodes::LocalNodes;
+use crate::points::PointCounts;
+use crate::process::Input;
 use crate::turn::{Effect, Effects, Nodes, Turn};
-use crate::{Host, Input, PointCounts};
 use seedbed_format::{EventId, Exit, Failure, NodeId, Signal, VirtualTime};
 
 /// An [`Input`](crate::Input) whose bytes stay where the world keeps them.
@@ -79,7 +82,7 @@ pub(crate) struct Turns {
     /// What came of the latest call of a node's code.
     effects: Effects,
     effect_ids: EffectIds,
-    pub busy_loops: super::busy_loops::BusyLoops,
+    pub busy_loops: BusyLoops,
 }
 
 impl Turns {

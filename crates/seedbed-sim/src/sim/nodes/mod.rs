@@ -3,7 +3,7 @@
 mod names;
 mod places;
 
-use super::Sim;
+use super::handle::Sim;
 use crate::message::encode_command;
 use crate::world::Basis;
 use crate::{Group, Launch, Program, Setup};

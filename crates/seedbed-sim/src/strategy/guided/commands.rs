@@ -3,8 +3,9 @@
 //! A command races with the other inputs of its node, so it is moved next to one of them: just before or after a datagram
 //! arrives, just before a timer fires, or just after any turn.
 
-use crate::Dice;
-use crate::strategy::{HandledEvent, Move, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::strategy::interface::Move;
+use crate::strategy::view::{HandledEvent, Outgoing, RunView};
 use rustc_hash::FxHashSet;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 

@@ -4,8 +4,8 @@
 //! testing; Groce et al., ISSTA 2012). Some episodes are gentle, because a liveness check ignores
 //! requests that faults could have made fail.
 
-use super::{odds, share};
-use crate::Dice;
+use super::odds;
+use crate::dice::Dice;
 use std::time::Duration;
 
 /// The most faults in one episode, so that nodes which answer faults with more traffic cannot flood the run.
@@ -130,4 +130,8 @@ impl FaultMix {
     pub fn has(&self, disturbance: Disturbance) -> bool {
         self.rates.iter().any(|&(kept, _)| kept == disturbance)
     }
+}
+
+pub(super) fn share(whole: Duration, thousandths: u64) -> Duration {
+    whole * thousandths as u32 / 1000
 }

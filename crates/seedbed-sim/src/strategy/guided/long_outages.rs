@@ -3,9 +3,10 @@
 //! A protocol gives up on a peer after a timeout, or after several periods of silence. So an outage takes its length from a
 //! timer that is set, and lasts from one to [`PERIODS_MAX`] times as long, within the longest fault.
 
-use crate::faults::LONGEST_FAULT_DEFAULT;
-use crate::strategy::{Move, RunView};
-use crate::{Dice, Faults};
+use crate::dice::Dice;
+use crate::faults::{Faults, LONGEST_FAULT_DEFAULT};
+use crate::strategy::interface::Move;
+use crate::strategy::view::RunView;
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use seedbed_node::secs;

@@ -41,12 +41,14 @@ mod odds;
 mod planner;
 
 use super::holds::Holds;
+use super::interface::{Move, Strategy};
 use super::outages::{Gaps, Outages};
 use super::ticks::Ticks;
-use super::{HandledEvent, HandledInput, Move, Outgoing, RunView, Strategy};
-use crate::{Dice, Faults};
+use super::view::{HandledEvent, HandledInput, Outgoing, RunView};
+use crate::dice::Dice;
+use crate::faults::Faults;
 use commands::CommandAimer;
-use fault_mix::FaultMix;
+use fault_mix::{FaultMix, share};
 use long_outages::LongOutages;
 use planner::Planner;
 use seedbed_format::schedule::Fate;
@@ -119,10 +121,6 @@ pub(super) struct Guided {
     nodes: Vec<NodeHistory>,
     /// The kinds of packet seen so far.
     kinds: Vec<Kind>,
-}
-
-fn share(whole: Duration, thousandths: u64) -> Duration {
-    whole * thousandths as u32 / 1000
 }
 
 impl Guided {

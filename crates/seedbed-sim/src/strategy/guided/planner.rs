@@ -1,10 +1,11 @@
 //! Turns an episode's mix of faults into moves: its first prompts, and its reactions to each datagram and event.
 
-use super::fault_mix::{Disturbance, FaultMix};
-use super::{odds, share};
-use crate::Dice;
+use super::fault_mix::{Disturbance, FaultMix, share};
+use super::odds;
+use crate::dice::Dice;
 use crate::strategy::holds::{Awaited, Hold, Holds};
-use crate::strategy::{HandledEvent, HandledInput, Move, Outgoing, PendingTimer, RunView};
+use crate::strategy::interface::Move;
+use crate::strategy::view::{HandledEvent, HandledInput, Outgoing, PendingTimer, RunView};
 use seedbed_format::schedule::{Action, Arrival, Fate, Step, Trigger};
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 use seedbed_node::{micros, millis};

@@ -7,9 +7,11 @@ mod nat;
 
 use super::routes::Routes;
 use super::timeline::Timeline;
+use crate::address;
+use crate::faults::Faults;
 use crate::queue::Task;
 use crate::record::RecordKind;
-use crate::{Datagram, Faults, Loss, address};
+use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::{Impairment, MachineChange, Nat, NatKind, SendError};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use seedbed_node::Misconduct;

@@ -3,7 +3,7 @@
 //! A datagram itself never changes, so that every reader of the log sees what was sent. One that is damaged on its way
 //! is lost, and a damaged copy travels in its place.
 
-use super::Network;
+use super::state::Network;
 use crate::Loss;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;

@@ -4,12 +4,14 @@
 //! If a member's gate could catch it, nothing else loses or copies it meanwhile. When a member takes a port, the
 //! datagrams on their way there move to that member's link, and meet the gates for it.
 
-use super::Network;
+use super::state::Network;
+use crate::address;
+use crate::condition::pattern::Packets;
 use crate::world::impairments::Impairments;
 use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
-use crate::{Datagram, Loss, Packets, address};
 use seedbed_format::NodeId;
+use seedbed_format::log::{Datagram, Loss};
 use std::collections::BTreeMap;
 
 /// The datagrams of one link that have moved to another.

@@ -1,7 +1,7 @@
 //! What sets one datagram's journey apart from the others': its link's own quality, and the faults that it is spared.
 
-use super::Network;
 use super::order::LinkEnds;
+use super::state::Network;
 use crate::dice::{Branch, follow, scale};
 use crate::{Datagram, Dice, Faults, LinkQuality, Packets};
 use seedbed_format::{EventId, NodeId};

@@ -1,7 +1,7 @@
 //! The flights that carry segments of TCP. They travel like datagrams, but each is handed back to its sender at its end.
 
 use super::carried::{Carried, Segments};
-use super::{Network, TICK};
+use super::state::{Network, TICK};
 use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::queue::{StreamTask, Task};

@@ -1,6 +1,6 @@
 //! What a node was like at the recent positions of the log, for the checks that are written after their events.
 
-use super::Published;
+use super::table::Published;
 use crate::log::Log;
 use seedbed_format::Exit;
 use std::collections::VecDeque;

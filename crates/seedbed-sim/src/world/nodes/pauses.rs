@@ -1,27 +1,15 @@
 //! Pauses, and the inputs that wait until a node resumes.
 
-use super::{NodeTable, Timer};
-use crate::Resumption;
+use super::table::NodeTable;
+use super::timers::Timer;
+use super::waiting::Waiting;
 use crate::dice::{Branch, follow};
+use crate::port::Resumption;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use crate::world::timeline::Timeline;
 use crate::world::turns::InterruptedTurn;
-use seedbed_format::streams::StreamNews;
-use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
-
-/// Something that a node has still to do because it was paused.
-pub(crate) enum Waiting {
-    RestOfTurn(Box<InterruptedTurn>),
-    Datagram(u32),
-    Timer(Due, u64),
-    Synced { id: EventId, cause: EventId, token: u64, has_failed: bool },
-    Command { id: EventId, bytes: Vec<u8> },
-    Signal(EventId, Signal),
-    PortClosed(EventId),
-    EndOfStall(EventId),
-    StreamNews(EventId, StreamNews),
-}
+use seedbed_format::{EventId, NodeId, VirtualTime};
 
 impl NodeTable {
     /// How a node resumes from the fault with this id. An id is a hash, so half of all faults have each order. In a split

@@ -2,7 +2,7 @@
 //!
 //! A run draws them from the seed and records them. A replay reads them from its schedule.
 
-use super::Scheduler;
+use super::state::Scheduler;
 use crate::disk::{DiskUpdate, Operation, Reach, Survivors};
 use crate::record::{NO_NODE, RecordKind};
 use crate::world::network::Network;

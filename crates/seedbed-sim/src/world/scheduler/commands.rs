@@ -1,55 +1,18 @@
 //! Commands that are given exactly once, at a moment within a span that the schedule decides.
 
-use super::Scheduler;
+use super::pending_commands::Commands;
+use super::state::Scheduler;
 use crate::Dice;
 use crate::queue::Task;
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::PendingCommand;
-use crate::world::World;
 use crate::world::network::TICK;
+use crate::world::state::World;
 use crate::world::timeline::Timeline;
-use rustc_hash::FxHashMap;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::Range;
 use std::time::Duration;
-
-#[derive(Default)]
-pub(crate) struct Commands {
-    /// For each node, those whose moment has not come, oldest first.
-    pending: Vec<Vec<PendingCommand>>,
-    /// Those whose moment came while their node was down or paused, in that order.
-    overdue: Vec<(NodeId, EventId)>,
-    /// The encoding of each that has not been given.
-    bytes: FxHashMap<EventId, Vec<u8>>,
-    /// When the last span ends.
-    pub end: VirtualTime,
-}
-
-impl Commands {
-    #[inline]
-    pub fn of(&self, node: NodeId) -> &[PendingCommand] {
-        self.pending.get(node.index()).map_or(&[], Vec::as_slice)
-    }
-
-    /// The command with this id, if its moment is `time`.
-    pub fn due_at(&self, time: VirtualTime, node: NodeId, id: EventId) -> Option<PendingCommand> {
-        self.of(node).iter().find(|command| (command.id, command.due) == (id, time)).copied()
-    }
-
-    /// Gives a command another moment in its span. The present will not do, because a replay queues the command from the
-    /// start, and could take it before events that this attempt has handled already.
-    pub(super) fn move_to(&mut self, at: VirtualTime, node: NodeId, id: EventId, timeline: &mut Timeline) {
-        let mut pending = self.pending.get_mut(node.index()).into_iter().flatten();
-        if let Some(command) = pending.find(|command| command.id == id)
-            && at > timeline.now()
-            && (command.earliest..=command.latest).contains(&at)
-        {
-            command.due = at;
-            timeline.schedule(at, id, Task::Command(node));
-        }
-    }
-}
 
 /// The seed's choice of how far into its span a command comes. The two ends are likely, and so is a short delay.
 fn draw_delay(id: EventId, longest: Duration) -> Duration {

@@ -3,28 +3,19 @@
 //! A declared step may go beyond the faults that are allowed, but a step that is only in a schedule may not. So the
 //! scenario declares its steps in a replay too, and the schedule says which of them are taken.
 
-use super::{Scheduler, StepSource};
+use super::admitted::StepSource;
+use super::listed::covers;
+use super::state::Scheduler;
 use crate::dice::{Branch, follow, mix};
 use crate::record::NO_NODE;
-use crate::world::nodes::NodeTable;
+use crate::world::nodes::table::NodeTable;
 use crate::world::timeline::Timeline;
-use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, Horizon, NodeId, VirtualTime, Workload};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How many of a subject's coming declarations are recognised before their lines.
 const FORESEEN: u64 = 64;
-
-#[derive(Default)]
-pub(super) struct Declarations {
-    count: u64,
-    /// How many steps have been declared with each [`subject`].
-    counts: FxHashMap<u64, u64>,
-    /// The declared steps that have taken effect, unless any workload will do.
-    pub taken: BTreeSet<EventId>,
-}
 
 impl Scheduler {
     pub fn declare(
@@ -128,33 +119,4 @@ fn subject(action: &Action) -> u64 {
         Action::Disk { node, .. } => (4, node, NO_NODE),
     };
     mix(mix(kind, node.0.into()), peer.0.into())
-}
-
-/// Whether `listed` is the declared action, or a milder form of it such as shrinking leaves.
-pub(super) fn covers(declared: &Action, listed: &Action) -> bool {
-    let includes =
-        |all: &[NodeId], some: &[NodeId]| all == some || some.iter().all(|node| all.contains(node));
-    match (declared, listed) {
-        (
-            Action::Restart { node, downtime, wiped, moved },
-            Action::Restart { node: its_node, downtime: its_downtime, wiped: it_wipes, moved: it_moves },
-        ) => {
-            let is_no_longer = its_downtime.unwrap_or(Duration::MAX) <= downtime.unwrap_or(Duration::MAX);
-            node == its_node && is_no_longer && it_wipes <= wiped && it_moves <= moved
-        }
-        (Action::Pause { node, duration }, Action::Pause { node: its_node, duration: its_duration }) => {
-            node == its_node && its_duration <= duration
-        }
-        (
-            Action::Partition { from, to, one_way, duration },
-            Action::Partition { from: its_from, to: its_to, one_way: its_way, duration: its_duration },
-        ) => {
-            includes(from, its_from) && includes(to, its_to) && one_way == its_way && its_duration <= duration
-        }
-        (
-            Action::Disk { node, fault, duration },
-            Action::Disk { node: its_node, fault: its_fault, duration: its_duration },
-        ) => (node, fault) == (its_node, its_fault) && its_duration <= duration,
-        _ => declared == listed,
-    }
 }

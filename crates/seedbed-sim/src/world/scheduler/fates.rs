@@ -1,37 +1,16 @@
 //! Applying the fates that a strategy gives a datagram, and releasing those that it holds back.
 
-use super::Scheduler;
-use crate::Loss;
+use super::state::{Held, Scheduler};
 use crate::queue::Task;
 use crate::strategy::Move;
 use crate::world::network::{Network, TICK};
 use crate::world::nodes::NodeTable;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
-use rustc_hash::FxHashMap;
+use seedbed_format::log::Loss;
 use seedbed_format::schedule::{Arrival, Decision, Fate, StreamFault};
 use seedbed_format::{EventId, VirtualTime};
 use std::time::Duration;
-
-/// A datagram that is held until some node has handled an event.
-struct Held {
-    slot: u32,
-    /// The index of the decision that held it. That decision is completed with the event that releases it.
-    decision: usize,
-    /// Whether the event was known in advance, as in a replay.
-    knows_event: bool,
-    /// It arrives by this time, if its link lets it.
-    latest: VirtualTime,
-}
-
-#[derive(Default)]
-pub(super) struct HeldDatagrams {
-    by_id: FxHashMap<EventId, Held>,
-    /// For each event that is known in advance, the datagrams that it releases.
-    by_event: FxHashMap<EventId, Vec<EventId>>,
-    /// How many datagrams were held for such an event, and have not been released by it.
-    pub unreleased: usize,
-}
 
 impl Scheduler {
     /// Takes the fates out of `moves` and sends the datagram on its way. Only the first allowed loss, damage

@@ -1,69 +1,11 @@
 //! The parts of a schedule that the scheduler looks up while it replays one. The strategy has the datagrams' fates.
 
-use super::declarations::covers;
-use super::{Scheduler, StepSource};
+use super::StepSource;
+use super::listed::{ListedWrite, Replay};
+use super::state::Scheduler;
 use crate::world::timeline::Timeline;
-use rustc_hash::{FxHashMap, FxHashSet};
-use seedbed_format::schedule::{Decision, KeptWrite, Stall, Step, Trigger};
-use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Strategy, VirtualTime};
-use std::time::Duration;
-
-#[derive(Default)]
-pub(super) struct Replay {
-    /// How many decisions the schedule has.
-    decisions: usize,
-    pub(super) horizon: Option<Horizon>,
-    pub(super) control: Option<Control>,
-    /// The timed steps that the scenario may yet declare.
-    pub(super) undeclared: FxHashMap<EventId, Step>,
-    /// The ids of all the timed steps.
-    by_time: FxHashMap<VirtualTime, Vec<EventId>>,
-    /// The steps that the scenario has declared too. Each is taken once, as the declared step.
-    pub(super) declared: FxHashSet<EventId>,
-    /// The writes that survive a crash.
-    pub(super) kept: FxHashMap<EventId, ListedWrite>,
-    /// Unless it is 0, each crash draws its writes with this, and `kept` is not used.
-    pub(super) crash_salt: u32,
-    /// The restarts that end only the process.
-    pub(super) killed: FxHashSet<EventId>,
-    /// For each release of a gate, named by its oldest datagram, the datagrams that arrive first.
-    pub(super) orders: FxHashMap<EventId, Vec<EventId>>,
-    /// The stalls that are planned for each event.
-    stalls: FxHashMap<EventId, Vec<Stall>>,
-    /// The option that each of the scenario's choices takes, unless that is its first.
-    pub(super) options: FxHashMap<EventId, u64>,
-    /// How far into its span each command comes, unless it comes at the start.
-    pub(super) moments: FxHashMap<EventId, Duration>,
-    /// The events that go first at their instant, each with its rank among them.
-    pub(super) firsts: FxHashMap<EventId, usize>,
-    /// Whether the schedule is of an exhaustive search.
-    is_of_search: bool,
-    /// If so, and the scenario has named a part to search, whether the run is in one.
-    is_in_part: Option<bool>,
-}
-
-pub(super) struct ListedWrite {
-    /// How many of its bytes survive.
-    pub length: u64,
-    /// How many writes survive the same crash.
-    pub among: usize,
-}
-
-impl Replay {
-    /// The schedule's step for one that the scenario has declared. An edit of the scenario can change either a
-    /// step's id or its time, so it is recognised by one or the other.
-    pub(super) fn take_listed(&mut self, declared: &Step) -> Option<Step> {
-        let is_alike = |id: &&EventId| {
-            self.undeclared.get(id).is_some_and(|listed| {
-                listed.when == declared.when && covers(&declared.action, &listed.action)
-            })
-        };
-        let Trigger::At(time) = declared.when else { return None };
-        let simultaneous = self.by_time.get(&time).into_iter().flatten();
-        let id = *std::iter::once(&declared.id).chain(simultaneous).find(is_alike).unwrap_or(&declared.id);
-        self.undeclared.remove(&id)
-    }
-}
+use seedbed_format::schedule::{Decision, KeptWrite, Stall, Trigger};
+use seedbed_format::{Attempt, EventId, NodeId, Schedule, Strategy, VirtualTime};
 
 impl Scheduler {
     /// Makes this attempt a replay of the schedule.

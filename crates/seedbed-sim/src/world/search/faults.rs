@@ -1,8 +1,9 @@
 //! The restarts, pauses and partitions that a search may place. Each is a pending event that need never happen.
 
-use super::{Described, PENDING_MAX, Recorder, Source};
-use crate::world::World;
+use super::Described;
+use super::recorder::{PENDING_MAX, Recorder, Source};
 use crate::world::network::TICK;
+use crate::world::state::World;
 use crate::{Dice, Faults};
 use seedbed_format::schedule::Action;
 use seedbed_format::search::{Pending, Timing};

@@ -4,13 +4,13 @@
 //! change places with others. Recording ends only at a *horizon*, an event that is ordered with all others, because
 //! which of the rest comes last depends on the order of independent ones.
 
-use super::deadlines::can_move;
-use super::{Recorder, Source, Tracked};
+use super::anchors::can_move;
+use super::recorder::{Aftermath, Descent, Recorder, Setting, Source, Tracked};
 use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::queue::{Due, Task};
-use crate::world::World;
+use crate::world::state::World;
+use seedbed_format::VirtualTime;
 use seedbed_format::search::Precedence;
-use seedbed_format::{NodeId, VirtualTime};
 use std::time::Duration;
 
 /// How many steps from the part an event may be, and still be followed. Heartbeats would have the whole run searched.
@@ -18,30 +18,6 @@ const STEPS_MAX: u32 = 10;
 /// Ticks are followed only in an attempt that has had no more varied events than this. They multiply the attempts of a
 /// large search, and make each several times as long. See `journal/bugs/TG1-search-stops-at-its-horizon.md`.
 const VARIED_MAX_FOR_TICKS: u32 = 4;
-
-/// A timer's node, token and length.
-pub(super) type Setting = (NodeId, u64, Duration);
-
-/// How a pending event came about.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Descent {
-    /// How many events have led to it since the latest part ended.
-    steps: u32,
-    setting: Option<Setting>,
-    /// Whether it is a timer that was set by its like, in a turn that sent and reported nothing.
-    is_tick: bool,
-}
-
-#[derive(Default)]
-pub(super) struct Aftermath {
-    /// An event that moves is followed if it is due within this time.
-    reach: Duration,
-    has_passed_a_horizon: bool,
-    /// How many events of the attempt could have come at other times of their own.
-    varied: u32,
-    /// That of the present transition's input.
-    present: Descent,
-}
 
 impl Aftermath {
     pub fn note_input(&mut self, Tracked { event, descent, .. }: &Tracked) {

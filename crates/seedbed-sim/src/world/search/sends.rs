@@ -1,15 +1,16 @@
 //! What a search may do to a datagram: choose its latency, and drop, delay or copy it.
 
-use super::{Anchor, Described, Recorder};
+use super::anchors::{Anchor, Described};
+use super::recorder::{Held, Recorder};
+use crate::faults::Faults;
+use crate::process::ClosedPort;
 use crate::record::RecordKind;
 use crate::strategy::{Move, copy_id};
-use crate::world::World;
 use crate::world::network::{Handover, TICK};
-use crate::{ClosedPort, Faults};
+use crate::world::state::World;
 use seedbed_format::schedule::{Arrival, Decision, Fate};
 use seedbed_format::search::{Choice, Pending, Timing};
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The faults that are decided when a datagram is sent, and so need no time to pass.
@@ -19,33 +20,6 @@ const AT_A_SEND: Faults = Faults::DROP
     .union(Faults::DAMAGE)
     .union(Faults::SPOOF)
     .union(Faults::MISDELIVER);
-
-#[derive(Default)]
-pub(super) struct Sends {
-    /// For each link that keeps order, the latest datagram that was sent on it.
-    latest: BTreeMap<(NodeId, NodeId), EventId>,
-    /// For each link and latency, the latest datagram to which a gate gave that latency.
-    latest_delayed: BTreeMap<((NodeId, NodeId), Duration), EventId>,
-    held: BTreeMap<EventId, Held>,
-}
-
-/// What a held datagram must wait for when it is released.
-struct Held {
-    send: Anchor,
-    /// When it has been on its way for long enough.
-    ready: VirtualTime,
-    behind: Option<EventId>,
-}
-
-impl Sends {
-    pub fn release_moves_with(&self, datagram: EventId, anchor: &Anchor) -> bool {
-        self.held.get(&datagram).is_none_or(|held| held.send.moves_with(anchor) && held.behind.is_none())
-    }
-
-    pub fn forget_holds(&mut self) {
-        self.held.clear();
-    }
-}
 
 impl World {
     /// Tells the recorder what the gates have done with a datagram and its copies, from this position of the log on.

@@ -6,7 +6,7 @@
 use crate::Datagram;
 use crate::bytes::Span;
 use crate::dice::{Branch, follow};
-use crate::world::World;
+use crate::world::state::World;
 use seedbed_format::{EventId, NodeId};
 
 impl World {

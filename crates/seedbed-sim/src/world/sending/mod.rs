@@ -3,9 +3,9 @@
 
 mod groups;
 
-use super::World;
 use super::network::unheard::Kind;
 use super::routes::TakenPort;
+use super::state::World;
 use crate::dice::Branch;
 use crate::turn::Send;
 use crate::{Datagram, Loss, address};

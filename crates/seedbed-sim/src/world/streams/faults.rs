@@ -4,7 +4,7 @@ use crate::Faults;
 use crate::record::RecordKind;
 use crate::strategy::Move;
 use crate::streams::{SegmentKind, Stack};
-use crate::world::World;
+use crate::world::state::World;
 use seedbed_format::schedule::Fate;
 use seedbed_format::streams::{StreamFault, StreamNews};
 use seedbed_format::{EventId, NodeId};

@@ -4,7 +4,7 @@ use super::Leaving;
 use crate::dice::{Branch, follow, mix};
 use crate::record::{LogRecord, RecordKind};
 use crate::streams::{Segment, SegmentKind, Stack};
-use crate::world::World;
+use crate::world::state::World;
 use crate::{Datagram, Faults, Loss};
 use seedbed_format::streams::TcpHeader;
 use seedbed_format::{EventId, Label, NodeId};

@@ -1,0 +1,70 @@
+//! The failures that a run has had.
+
+use std::time::Duration;
+
+use seedbed_format::protocol::Sighting;
+use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Former, Signature, Until, Vec1};
+
+/// How long a node stays down after a panic, as if a supervisor restarted it.
+pub(super) const DOWNTIME_AFTER_PANIC: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Failures {
+    pub until: Until,
+    /// The first failure with each signature, in order.
+    pub(super) distinct: Vec<Distinct>,
+    /// Whether one of them was a failure that the scenario's code cannot go on from.
+    pub has_ended_scenario: bool,
+    /// The extent that names that failure.
+    pub(super) ended_by: Option<Extent>,
+    /// Present if the world itself can go on after that failure. It says whether the attempt is to stop there.
+    pub(super) stops_with_scenario: Option<bool>,
+    /// Whether the attempt stopped at a failure only because it was asked to.
+    pub could_go_on: bool,
+    /// The hash of the log up to each distinct failure, unless the attempt stops at its first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// One for each distinct failure, if the attempt goes on to its end.
+    pub sightings: Vec<Sighting>,
+}
+
+pub(super) struct Distinct {
+    pub(super) failure: Failure,
+    pub(super) signature: Signature,
+    pub(super) former: Option<Former>,
+    pub(super) instances: u64,
+}
+
+impl Failures {
+    /// How often each distinct failure has happened.
+    pub fn instances(&self) -> Vec<u64> {
+        self.distinct.iter().map(|each| each.instances).collect()
+    }
+
+    /// What earlier releases called the last distinct failure.
+    pub fn former(&self) -> Option<Former> {
+        self.distinct.last()?.former.clone()
+    }
+
+    /// How far the attempt got, given what ended it. Nothing did if the scenario returned and every window closed.
+    pub fn extent(&self, end: Option<&Conclusion>) -> Extent {
+        match end {
+            _ if self.distinct.is_empty() => Extent::Unknown,
+            Some(Conclusion::Unfinished(why) | Conclusion::Rejected(why)) => Extent::CutShort(why.clone()),
+            _ if self.could_go_on => Extent::CutShort("it was asked to stop at a failure".into()),
+            _ if self.is_full() => {
+                Extent::CutShort(format!("it had {} distinct failures", Until::FAILURES_MAX))
+            }
+            _ => self.ended_by.clone().unwrap_or(Extent::Whole),
+        }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.distinct.len() >= Until::FAILURES_MAX
+    }
+
+    /// The attempt's conclusion if any check has failed. Whatever happens afterwards cannot change that.
+    pub fn conclusion(&self) -> Option<Conclusion> {
+        let failures = self.distinct.iter().map(|each| each.failure.clone()).collect();
+        Vec1::try_from_vec(failures).ok().map(Conclusion::Failed)
+    }
+}

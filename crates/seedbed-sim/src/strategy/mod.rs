@@ -21,7 +21,7 @@ pub(crate) mod view;
 
 #[doc(hidden)]
 pub use custom::{CUSTOM_STRATEGIES, Registration, custom_names};
-pub use interface::Move;
+pub use interface::{Move, Strategy};
 pub use seedbed_format::schedule::{Action, Arrival, DiskFault, Fate, Point, Stall, Step, Trigger};
 pub(crate) use view::copy_id;
 pub use view::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};

@@ -8,6 +8,9 @@ use serde_json::json;
 use std::path::Path;
 use std::time::Duration;
 
+/// With less, a healthy run can seem to make no progress.
+const WALL_LIMIT_MIN: Duration = Duration::from_secs(2);
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [build, first_seed, last_seed, seconds] = &arguments[..] else {
@@ -16,7 +19,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let build = Build::open(Path::new(build))?;
     let mut left = Duration::try_from_secs_f64(seconds.parse()?)?;
     for seed in Seeds::parse_one(first_seed)?..=Seeds::parse_one(last_seed)? {
-        let mut runner = Runner::start(&build, Options { wall_limit: Some(left), ..Options::default() })?;
+        let wall_limit = Some(left.max(WALL_LIMIT_MIN));
+        let mut runner = Runner::start(&build, Options { wall_limit, ..Options::default() })?;
         let run =
             Run { scenario: "network".into(), parameters: [].into(), strategy: Strategy::default(), seed };
         let ending = runner.attempt(&Attempt::new(run, Choices::Strategy), drop);

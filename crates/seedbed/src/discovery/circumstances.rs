@@ -86,7 +86,9 @@ fn other_request(history: &History, ended: &EndedRequest<'_>) -> Option<&'static
         |fetch: &Request| (timeout..=timeout + TIMER_ROUNDING).contains(&(history.now - fetch.started));
     if member.wire.old_keys.were_used(peer, earliest..=request.started + timeout) {
         Some("after a request had followed a handshake under the old keys")
-    } else if !inferred && member.wire.answered_fetches(request.peer).any(is_due) {
+    } else if !inferred
+        && member.wire.fetches(request.peer).any(|(fetch, is_answered)| is_answered && is_due(fetch))
+    {
         Some("at the timeout of an answered request for the peer's record")
     } else {
         None
@@ -412,18 +414,21 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_is_asked_for_right_behind_a_handshake_belongs_to_the_session() {
-        let overwritten = |after| {
+    fn a_record_that_is_asked_for_again_after_a_handshake_belongs_to_the_session() {
+        let overwritten = |first_kind| {
             let mut fixture = Fixture::with(Check::RecordMonotonic, TAPPED);
-            fixture.store(ADA, BOB, 2).handshake(ADA, BOB);
-            let fetch = fixture.wait(after).ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
-            let reply = Label::new(kind::Nodes).request(RequestId::of_wire_id(fetch.wire_id()).0);
-            fixture.send(ADA, BOB, Label { kind: kind::FindNodes, ..reply }, Vec::new());
-            shake_hands(&mut fixture, ADA, BOB);
-            receive(&mut fixture, reply).reply_on_wire(fetch, &[BOB]).store(ADA, BOB, 1).circumstance()
+            let label =
+                |kind, asked: Asked| Label::new(kind).request(RequestId::of_wire_id(asked.wire_id()).0);
+            let first = fixture.store(ADA, BOB, 2).ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
+            fixture.send(ADA, BOB, label(first_kind, first), Vec::new());
+            let second = fixture.wait(millis(700)).ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
+            receive(&mut fixture, label(kind::Nodes, second))
+                .reply_on_wire(second, &[BOB])
+                .store(ADA, BOB, 1)
+                .circumstance()
         };
-        assert_eq!(overwritten(millis(0)), "when a session with the owner began");
-        assert_eq!(overwritten(millis(1)), "when the owner's list of nodes arrived");
+        assert_eq!(overwritten(kind::Handshake), "when a session with the owner began");
+        assert_eq!(overwritten(kind::FindNodes), "when the owner's list of nodes arrived");
     }
 
     #[test]

@@ -16,8 +16,8 @@ pub(crate) struct Progress {
     pub sent: bool,
     /// When a tap first saw this very request leave.
     pub seen_leaving_at: Option<VirtualTime>,
-    /// It saw it leave right behind a handshake.
-    pub followed_handshake: bool,
+    /// It saw it leave in a handshake.
+    pub was_in_handshake: bool,
     /// Any datagram from the peer has arrived.
     pub heard: bool,
     /// A challenge from the peer has arrived.
@@ -74,9 +74,9 @@ impl History {
                 self.update(from, to, |progress| progress.sent = true);
                 if self[from].profile.reports.wire {
                     self[from].wire.old_keys.sent(to, label.kind, now);
-                    if self.sessions.handshake_sent_at(from, to) == Some(now) {
+                    if label.kind == kind::Handshake {
                         self.update_requests(from, to, |request| {
-                            request.progress.followed_handshake |= request.id.0 == label.request
+                            request.progress.was_in_handshake |= request.id.0 == label.request
                         });
                     }
                 }

@@ -113,12 +113,11 @@ impl History {
         })
     }
 
-    /// Whether `node` is handling the reply to a request for the peer's record that left right behind its handshake.
+    /// Whether `node` is handling the reply to a request for the peer's record, soon after another began their session.
     pub fn is_getting_sessions_record(&self, node: NodeId, peer: PeerTag) -> bool {
-        self.answering(node, peer).is_some_and(|reply| {
-            let mut fetches = self[node].wire.answered_fetches(peer);
-            fetches.any(|fetch| fetch.id.0 == reply.label.request && fetch.progress.followed_handshake)
-        })
+        let fetches = self[node].wire.fetches(peer).map(|(fetch, _)| fetch);
+        let mut later = fetches.skip_while(|fetch| !fetch.progress.was_in_handshake).skip(1);
+        self.answering(node, peer).is_some_and(|reply| later.any(|fetch| fetch.id.0 == reply.label.request))
     }
 
     /// When the session of `node` with `peer` at this address last worked, if the node must still have had it at `time`.

@@ -128,11 +128,11 @@ impl Wire {
         self.unanswered.iter().any(|&(asked, _)| asked == peer)
     }
 
-    /// The recent requests for this peer's own record whose replies have arrived.
-    pub fn answered_fetches(&self, peer: PeerTag) -> impl Iterator<Item = &Request> {
-        let answered = self.sent_to(peer).filter(|seen| seen.answered_at.is_some()).map(|seen| &seen.request);
-        answered.filter(
-            |request| matches!(&request.query, Question::FindNodes(distances) if distances[..] == [0]),
+    /// The recent requests for this peer's own record, oldest first, and whether the reply to each has arrived.
+    pub fn fetches(&self, peer: PeerTag) -> impl Iterator<Item = (&Request, bool)> {
+        let all = self.sent_to(peer).map(|seen| (&seen.request, seen.answered_at.is_some()));
+        all.filter(
+            |(request, _)| matches!(&request.query, Question::FindNodes(distances) if distances[..] == [0]),
         )
     }
 

@@ -1,6 +1,6 @@
 //! What the stock checks hand back: violations, counts, and the moments at which to look again.
 
-use super::checks::Check;
+use super::checks::names::Check;
 use super::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -121,6 +121,10 @@ impl Findings {
             });
         }
     }
+}
+
+pub(super) fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 #[cfg(test)]

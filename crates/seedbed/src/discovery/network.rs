@@ -3,12 +3,13 @@
 //! Every node is a background node and everything that happens to them is declared, so the shrinker may remove any of
 //! it. The scenario itself waits for nothing: only the stock checks can fail, and they hold for any subset.
 
-use super::kit::{DiscoveryNode, Kit, State};
+use super::kit::Kit;
 use super::node_type::{NodeType, Role};
 use super::parameters::Network;
 use super::placement::Placement;
 use super::rules::Rule;
 use super::shape::{Shape, Traits};
+use super::shared::{DiscoveryNode, State};
 use super::workload::{PROBING, Progress, WorkloadGenerator};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Bounds, Dice, Faults, Launch, Outcome, Place, Sim};

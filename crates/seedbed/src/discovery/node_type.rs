@@ -1,7 +1,8 @@
 //! The types of node that a stock network is made of.
 
 use super::identities::identity_of;
-use super::kit::{DiscoveryNode, Kit};
+use super::kit::Kit;
+use super::shared::DiscoveryNode;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Identity, Record};
 use seedbed_sim::NodeId;

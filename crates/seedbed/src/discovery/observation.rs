@@ -1,7 +1,7 @@
 //! What the stock checks are shown: the simulator's observations of discovery nodes, and nothing else.
 
-use super::history::{History, Lookup, OfNode, OfPair, Request};
-use super::rules::Rule;
+use super::history::disturbances::{OfNode, OfPair};
+use super::history::requests::{Lookup, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
@@ -34,17 +34,6 @@ pub(super) struct EndedRequest<'a> {
     pub peer: Option<NodeId>,
     /// Whether this end is inferred from the wire. `reply` is then what reached the node, not what it made of that.
     pub inferred: bool,
-}
-
-impl EndedRequest<'_> {
-    /// The node that was asked, if the request went to its address and nothing since its start excuses the rule.
-    #[inline]
-    pub fn undisturbed_peer(&self, rule: Rule, history: &History) -> Option<NodeId> {
-        let &EndedRequest { node, request, peer, .. } = self;
-        peer.filter(|&peer| {
-            history.reaches(node, peer, request.to) && !history.is_excused(rule, node, peer, request.started)
-        })
-    }
 }
 
 /// One observation. Checks see it before the [`History`] takes it in.

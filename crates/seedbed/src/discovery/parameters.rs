@@ -1,6 +1,6 @@
 //! The stock scenario's parameters: their defaults, and reading them from a run.
 
-use super::checks::CheckSet;
+use super::checks::names::CheckSet;
 use super::placement::FamilyMix;
 use super::shape::Shape;
 use super::sizes;

@@ -3,10 +3,11 @@
 //! A prompt names nodes, never their records, and becomes a command only when it fires. It therefore keeps its meaning
 //! when the shrinker removes the restarts and updates before it, or the nodes that it mentions.
 
-use super::kit::{DiscoveryNode, Shared, State};
 use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Ticket, WireEvent};
 use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, StandIns, View};
 use serde::{Deserialize, Serialize};
+
+use super::shared::{DiscoveryNode, Shared, State};
 
 /// The ticket of every prompted command. A script's tickets count up from 1.
 const PROMPTED: Ticket = Ticket(0);

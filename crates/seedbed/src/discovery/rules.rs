@@ -3,7 +3,7 @@
 //! A rule is counted apart from the other rules of its check, so one that never had anything to judge cannot hide
 //! behind one that did.
 
-use super::checks::Check;
+use super::checks::names::Check;
 use super::parameters::Network;
 use super::shape::{Shape, Traits};
 use seedbed_node::discovery::{Profile, RateLimits, Reports};

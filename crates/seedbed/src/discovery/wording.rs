@@ -1,7 +1,8 @@
 //! How discovery events and commands read in logs and failures: with nodes' names in place of their ids.
 
+use super::findings::hex;
 use super::history::History;
-use super::kit::{DiscoveryNode, Shared};
+use super::shared::{DiscoveryNode, Shared};
 use seedbed_node::discovery::{
     Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply, RequestId, WireEvent,
 };
@@ -136,10 +137,6 @@ fn query_text(query: &Query) -> String {
         Query::FindNodes(distances) => format!("FindNodes{distances:?}"),
         Query::Ping | Query::Talk => format!("{query:?}"),
     }
-}
-
-pub(super) fn hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// Words the log with the names of nodes in place of their ids.

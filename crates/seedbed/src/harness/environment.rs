@@ -12,8 +12,8 @@ use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Recipe, Seeds, suggest};
 use seedbed_runner::{Build, Options, Runner, recipe_of_this_test};
 
-use super::kept::Kept;
-use super::warn;
+use super::kept::{Kept, REGRESSIONS};
+use super::red::warn;
 
 // These three choose the seeds and the cores. They are unset so that a test is the same everywhere, and one seed skips
 // regressions and `sometimes`. Set them to repeat a failure or to search longer. The gain was not measured, and no
@@ -24,9 +24,6 @@ const JOBS: &str = "SEEDBED_JOBS";
 // Without shrinking, three mutants' tests took about 0 s in place of 8 to 22 s. It stays on because a failure otherwise
 // has no artifact, so turn it off only for mutation testing. See `journal/mutants.md`.
 const SHRINK: &str = "SEEDBED_SHRINK";
-// A test that cannot find its package is red, since it cannot know whether that has kept regressions. Set this to `none`
-// for an executable that has been moved away from a package without any. See `journal/bugs/TB7-regressions-skipped.md`.
-pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
 const VARIABLES: [&str; 5] = [SEED, SEEDS, JOBS, SHRINK, REGRESSIONS];
 
 /// The test runner already runs a test per core, so one test does not take them all.

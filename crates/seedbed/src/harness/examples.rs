@@ -6,7 +6,9 @@ use seedbed_format::Trace;
 use seedbed_report::Tally;
 use seedbed_runner::{Error, Options, Runner};
 
-use super::{Environment, Red, Test};
+use super::Environment;
+use super::red::Red;
+use super::test::Test;
 
 /// The traces of the runs that have a group's example, by number.
 #[derive(Default)]

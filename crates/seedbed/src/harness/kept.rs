@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::{KnownFailures, Trace};
-use seedbed_runner::{Error, Options, Package, Regressions, Runner};
+use seedbed_format::protocol::BuildOrigin;
+use seedbed_format::{KnownFailures, Recipe, Trace};
+use seedbed_runner::{Build, Error, Options, Package, Regressions, Runner, Target, recipe_of_this_test};
 
-use super::environment::REGRESSIONS;
-use super::regressions::build_with_own_features;
+use super::red::warn;
 use super::siblings::has_no_scenario;
-use super::warn;
 
 #[derive(Default)]
 pub(super) struct Kept {
@@ -155,4 +154,17 @@ pub(super) fn untried(file: &Path, why: &str) -> String {
         "error: the kept regression {} is not tried, because {why}. Otherwise keep a fresh failure, and delete it.",
         file.display()
     )
+}
+
+// A test that cannot find its package is red, since it cannot know whether that has kept regressions. Set this to `none`
+// for an executable that has been moved away from a package without any. See `journal/bugs/TB7-regressions-skipped.md`.
+pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
+
+/// The present code with the features of the failure's build, if those are others than this executable's and compile.
+pub(super) fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
+    // At a workspace's root, cargo chooses packages without a flag.
+    let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
+    let ours = choices(&recipe_of_this_test().unwrap_or_default());
+    let own = trace.recipe.as_ref().filter(|own| choices(own) != ours)?;
+    Target::from(origin.clone()).compile_as(own).ok()
 }

@@ -7,10 +7,11 @@
 mod environment;
 mod examples;
 mod kept;
+mod red;
 mod regressions;
 mod siblings;
+mod test;
 
-use std::io::{self, Write};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,9 +23,11 @@ use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner};
 use crate::discovery::Network;
 use environment::Environment;
 use examples::Examples;
+use red::{Red, warn};
 pub use seedbed_host::{is_literal, linkme, register};
 pub use seedbed_sim::panics::sites::{SOURCES, Sources};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
+pub use test::Test;
 
 /// The seeds of a test that names none.
 pub const SEEDS_DEFAULT: Range<u64> = 0..100;
@@ -54,24 +57,6 @@ pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> 
 pub fn usual_wall_limit(parameters: &[Parameter]) -> Option<Duration> {
     let is_declared = |stock: &Parameter| parameters.iter().any(|own| own.name == stock.name);
     Network::STOCK.parameters().iter().all(is_declared).then_some(Duration::from_secs(300))
-}
-
-/// A registered scenario, seen from `cargo test`.
-#[derive(Clone, Copy, Debug)]
-pub struct Test {
-    /// The scenario's name.
-    pub scenario: &'static str,
-    /// The directory of its package, when it was compiled.
-    pub compiled_in: Option<&'static str>,
-}
-
-/// Why a test is red, as it is shown.
-struct Red(String);
-
-impl<E: std::error::Error> From<E> for Red {
-    fn from(error: E) -> Self {
-        Self(format!("error: {error}"))
-    }
 }
 
 impl Test {
@@ -258,10 +243,4 @@ fn conclude(test: Test, body: impl FnOnce(&Environment) -> Result<(), Red>) {
         eprintln!("{}", without_ci_commands(&text));
         std::panic::resume_unwind(Box::new(text));
     }
-}
-
-/// Writes past libtest's capture, which hides everything that a passing test prints.
-fn warn(text: &str) {
-    // There is nowhere left to report a failure to write to stderr.
-    let _ = writeln!(io::stderr(), "{}", without_ci_commands(text));
 }

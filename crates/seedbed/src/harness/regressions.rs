@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
 use seedbed_report::shell_word;
-use seedbed_runner::{
-    Adapted, Build, Error, Options, Presence, Runner, Staleness, Target, recipe_of_this_test,
-};
+use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
 
 use super::environment::Environment;
+use super::kept::build_with_own_features;
 use super::kept::{self, Kept};
-use super::{Red, Test, warn};
+use super::red::{Red, warn};
+use super::test::Test;
 
 /// One kept regression, and the test that tries it.
 struct Regression<'a> {
@@ -186,13 +185,4 @@ impl Regression<'_> {
             shell_word(&file)
         ))
     }
-}
-
-/// The present code with the features of the failure's build, if those are others than this executable's and compile.
-pub(super) fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
-    // At a workspace's root, cargo chooses packages without a flag.
-    let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
-    let ours = choices(&recipe_of_this_test().unwrap_or_default());
-    let own = trace.recipe.as_ref().filter(|own| choices(own) != ours)?;
-    Target::from(origin.clone()).compile_as(own).ok()
 }

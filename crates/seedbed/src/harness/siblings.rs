@@ -2,7 +2,7 @@
 
 use seedbed_runner::Package;
 
-use super::warn;
+use super::red::warn;
 
 /// Whether the test target whose crate is called `target` is known to have no scenario.
 pub(super) fn has_no_scenario(package: &Package, target: &str) -> bool {

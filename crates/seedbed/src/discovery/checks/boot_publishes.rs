@@ -2,8 +2,10 @@
 //!
 //! The other checks excuse a node that is still starting, so without this one a node that never starts would pass.
 
+use super::checker::Checker;
 use super::duties::Duties;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
 

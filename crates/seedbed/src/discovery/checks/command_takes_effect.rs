@@ -3,8 +3,10 @@
 //! A request or a lookup must start, and `request-ends-once` then sees to its end. An update must publish a record.
 //! A record given to learn must be stored, unless the table has one as new or its bucket is full.
 
+use super::checker::Checker;
 use super::duties::Duties;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::history::Member;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;

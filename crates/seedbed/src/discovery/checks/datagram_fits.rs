@@ -1,6 +1,8 @@
 //! `datagram-fits`: no datagram exceeds 1,280 bytes.
 
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use seedbed_node::discovery::DATAGRAM_LIMIT;
 
 const CHECK: Check = Check::DatagramFits;

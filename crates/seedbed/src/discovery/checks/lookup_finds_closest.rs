@@ -4,7 +4,9 @@
 //! that it asked in vain is excused: its record may be stale, and other checks judge the request itself. So the check
 //! holds during faults too, which is when a node can drop part of a reply.
 
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances::CHANGED_TOTAL;
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Lookup, OddPart};

@@ -3,7 +3,9 @@
 //! `lookup-finds-closest` says what a lookup must return. This check is its converse, and holds during faults too.
 
 use super::answer_true::repeats;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::history::Lookup;
 use seedbed_format::NodeId;

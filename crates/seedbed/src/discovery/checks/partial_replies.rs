@@ -3,7 +3,8 @@
 //! The kit knows an answer's records in order, and the place of each part, but not where one part's records end. So it
 //! demands what follows from any split: a record for each part, and the first and last records if their parts arrived.
 
-use super::{Check, EndedRequest, Findings, History, Rule};
+use super::names::Check;
+use super::{EndedRequest, Findings, History, Rule};
 use crate::discovery::history::{Answer, Member, Request};
 use crate::discovery::observation::MemberDatagram;
 use seedbed_node::VirtualTime;

@@ -2,7 +2,9 @@
 //!
 //! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
 
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances::STALLED;
 use crate::discovery::excuses::Excuses;
 use rustc_hash::FxHashMap;

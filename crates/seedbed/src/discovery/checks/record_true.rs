@@ -3,9 +3,11 @@
 //! Data that has been published must survive a restart that keeps the disk.
 
 use super::address_votes::Ballots;
+use super::checker::Checker;
 use super::command_takes_effect::carries;
 use super::duties::Duties;
-use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::{Member, NodeMap, Question};
 use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;

@@ -7,9 +7,11 @@
 //!
 //! Each clause asks only what the node has the means to do, so none depends on the network being connected.
 
+use super::checker::Checker;
 use super::duties::Duties;
+use super::names::Check;
 use super::undisturbed_request_succeeds::must_succeed;
-use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::{Lookup, Member};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;

@@ -3,7 +3,9 @@
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
 //! must come from such an answer. A stray reply that says just what the true one has already brought cannot be told from it.
 
-use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
 use seedbed_node::discovery::RecordTags;
 

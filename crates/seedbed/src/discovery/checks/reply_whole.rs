@@ -4,7 +4,9 @@
 //! case is excused. Answers from different boots come under different keys, and must not be mixed. A reply with
 //! more parts than the node's profile says that it reads is excused too.
 
-use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::circumstances::STALLED;
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Answer, NodeMap, Request, Upcoming};

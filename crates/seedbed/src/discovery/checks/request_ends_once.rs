@@ -3,8 +3,10 @@
 //! A lookup is held to the same rule. Deadlines are checked as they pass, because a later restart would erase a hang.
 //! A node may also promise to send each request without delay.
 
+use super::checker::Checker;
 use super::duties::Duties;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::history::{Member, NodeMap, Role, Upcoming};
 use crate::discovery::observation::canonical;

@@ -3,7 +3,9 @@
 //! The first two rules are the converse of `valid-handshake-accepted`. Without the third, a node that forgets every
 //! session would pass, at twice the traffic.
 
-use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::names::Check;
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Event, kind};

@@ -2,7 +2,9 @@
 //!
 //! Work under way makes memory and timers come and go. So growth is judged by the least that a node holds in each period.
 
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::checker::{Checker, SAMPLE_INTERVAL};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::history::{NodeMap, Role, Stage, Upcoming, can_ask};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -178,7 +180,7 @@ impl Usage {
             *least =
                 Holding { bytes: least.bytes.min(holding.bytes), timers: least.timers.min(holding.timers) };
         }
-        if history.now + super::SAMPLE_INTERVAL >= began + PERIOD
+        if history.now + SAMPLE_INTERVAL >= began + PERIOD
             && let Some(least) = std::mem::take(&mut self.period).least
         {
             match &mut self.growth {

@@ -5,7 +5,8 @@
 //! to judge: a restart counts only if the link was busy at the time, and one lost datagram does not count between
 //! nodes that promise to survive it.
 
-use super::{Checker, EndedRequest, Findings, History, Observation, Rule};
+use super::checker::Checker;
+use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::excuses::Excuses;
 

@@ -3,8 +3,10 @@
 //! Commands fill a table too, so the other checks would pass a node that does none of this. The converse is here as
 //! well: a node may promise not to fetch a record that it already has.
 
+use super::checker::Checker;
 use super::duties::Duties;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances::UNSENT_ON_RENEWAL;
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Lookup, NodeMap, TableEntry};

@@ -5,8 +5,10 @@
 //! A plain node must accept at the instant of delivery. One that can block, or whose acceptance a tap sees only when it
 //! uses the keys, has its `command_deadline`. It is excused if the challenge expired while it was held up.
 
+use super::checker::Checker;
 use super::duties::Duties;
-use super::{Check, Checker, Findings, History, Observation, Rule};
+use super::names::Check;
+use super::{Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Challenge, Member, NodeMap, Role, Upcoming};
 use crate::discovery::observation::{MemberDatagram, canonical};

@@ -1,8 +1,10 @@
 //! What an excuse is made of, and how it is looked up in the table of disturbances.
 
 use super::Excuses;
-use crate::discovery::history::{History, OfNode, OfPair, PairRow};
-use crate::discovery::observation::Observation;
+use crate::discovery::history::disturbances::{OfNode, OfPair, PairRow};
+use crate::discovery::history::state::History;
+use crate::discovery::observation::{EndedRequest, Observation};
+use crate::discovery::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Profile;
@@ -157,6 +159,17 @@ impl History {
                     && (excuse.condition)(&self[seen.node()].profile)
             }
             Kinds::Peer(_) | Kinds::Pair(_) => false,
+        })
+    }
+}
+
+impl EndedRequest<'_> {
+    /// The node that was asked, if the request went to its address and nothing since its start excuses the rule.
+    #[inline]
+    pub fn undisturbed_peer(&self, rule: Rule, history: &History) -> Option<NodeId> {
+        let &EndedRequest { node, request, peer, .. } = self;
+        peer.filter(|&peer| {
+            history.reaches(node, peer, request.to) && !history.is_excused(rule, node, peer, request.started)
         })
     }
 }

@@ -7,8 +7,9 @@
 
 mod excuse;
 
-use super::history::OfNode::*;
-use super::history::OfPair::{self, *};
+use super::history::disturbances::OfNode::*;
+use super::history::disturbances::OfPair;
+use super::history::disturbances::OfPair::*;
 use super::rules::Rule;
 use excuse::Reach::*;
 use excuse::{Excuse, either, node, pair, peer};

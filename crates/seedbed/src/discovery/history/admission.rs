@@ -1,24 +1,15 @@
 //! Which records a node may keep out of its table and its lookups: those that it cannot use, and those that its defences
 //! refuse.
 
-use super::records::Version;
-use super::{History, Lookup, Member, TableEntry};
+use super::entry::Direction;
+use super::state::History;
+use super::versions::Version;
+use super::{Lookup, Member, TableEntry};
 use crate::discovery::excuses::Excuses;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{PeerTag, Record, SubnetLimit};
+use seedbed_node::discovery::{PeerTag, SubnetLimit};
 use std::net::IpAddr;
 use std::rc::Rc;
-
-/// See `DiscoveryConfig::table_filter`.
-pub(crate) type TableFilter = Rc<dyn Fn(&Record) -> bool>;
-
-/// Who began the session through which a peer entered a table.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Direction {
-    Incoming,
-    Outgoing,
-    Unknown,
-}
 
 fn same_subnet(limit: SubnetLimit, one: IpAddr, other: IpAddr) -> bool {
     let (common, prefix) = match (one, other) {

@@ -3,7 +3,7 @@
 //! Every record of every answer is looked up at both ends, long after the table has left the processor's cache. So the little
 //! that those checks read is kept apart from the entries, and that of one bucket lies together.
 
-use super::TableEntry;
+use super::entry::TableEntry;
 use super::upcoming::prefetch_list;
 use seedbed_node::discovery::PeerTag;
 use seedbed_sim::prefetch::prefetch;

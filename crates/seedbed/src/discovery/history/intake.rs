@@ -3,101 +3,16 @@
 //! The node's own buckets cannot be seen. These count every datagram that it may have counted, so they run dry no later
 //! than its own do. A datagram that they refuse is entered as [`OfPair::Limited`], unless the node shows that it read it.
 
-use super::disturbances::Latest;
+use super::limits::{Arrival, Doubt, Intake};
 use super::progress::is_reply;
-use super::{History, OfNode, OfPair};
+use super::state::History;
+use super::{OfNode, OfPair};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::observation::canonical;
-use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Defences, Quota, RateLimits, kind};
+use seedbed_node::discovery::{Defences, RateLimits, kind};
 use seedbed_node::{Kind, VirtualTime};
-use std::net::{IpAddr, SocketAddr};
-
-/// A bucket of tokens, kept as the time at which it will be full again.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Tokens(VirtualTime);
-
-impl Tokens {
-    /// Takes a token if there is one, and says whether there was.
-    pub fn take(&mut self, quota: Option<Quota>, now: VirtualTime) -> bool {
-        let Some(Quota { datagrams, every }) = quota else { return true };
-        let Some(each) = every.checked_div(datagrams) else { return false };
-        let full_at = self.0.max(now) + each;
-        let has_token = full_at <= now + every;
-        if has_token {
-            self.0 = full_at;
-        }
-        has_token
-    }
-
-    pub fn is_full(self, now: VirtualTime) -> bool {
-        self.0 <= now
-    }
-
-    /// Like [`take`](Self::take), but a refusal empties the bucket, since the fuller one that it stands for may have given a token.
-    fn take_or_empty(&mut self, quota: Option<Quota>, now: VirtualTime) -> bool {
-        let has_token = self.take(quota, now);
-        if let Some(quota) = quota.filter(|_| !has_token) {
-            self.0 = now + quota.every;
-        }
-        has_token
-    }
-}
-
-/// When a source may first have been banned, and until when on the node's unpaused clock.
-#[derive(Clone, Copy, Default)]
-struct Ban(Option<(VirtualTime, VirtualTime)>);
-
-impl Ban {
-    fn extend(&mut self, now: VirtualTime, until: VirtualTime) {
-        self.0.get_or_insert((now, until)).1 = until;
-    }
-
-    fn lasts(self, unpaused: VirtualTime) -> bool {
-        self.0.is_some_and(|(_, until)| unpaused <= until)
-    }
-}
-
-#[derive(Default)]
-struct Source {
-    tokens: Tokens,
-    ban: Ban,
-}
-
-#[derive(Default)]
-struct Address {
-    source: Source,
-    /// The nodes of ours that have sent from it, and how many datagrams may each have had another id.
-    senders: FxHashSet<NodeId>,
-    unknown_ids: usize,
-}
-
-/// What one boot of a node may have counted.
-#[derive(Default)]
-pub(crate) struct Intake {
-    total: Tokens,
-    by_ip: FxHashMap<IpAddr, Address>,
-    by_peer: FxHashMap<NodeId, Source>,
-}
-
-/// A datagram that reaches a member, from any node.
-#[derive(Clone, Copy)]
-pub(crate) struct Arrival {
-    pub from: NodeId,
-    pub to: NodeId,
-    pub source: SocketAddr,
-    pub kind: Kind,
-    pub is_forged: bool,
-}
-
-/// The latest datagram, if it may be dropped, and how things stood before it.
-pub(super) struct Doubt {
-    arrival: Arrival,
-    at: VirtualTime,
-    bans: [Ban; 2],
-    limited: Latest,
-}
+use std::net::IpAddr;
 
 impl History {
     /// Counts a datagram against its receiver's limits, before the checks see it.

@@ -1,7 +1,8 @@
 //! What each [`Upcoming`] datagram will make the checks read of the history.
 
+use super::state::History;
 use super::upcoming::{Role, Stage, Upcoming, prefetch_list};
-use super::{History, Member, Question};
+use super::{Member, Question};
 use seedbed_node::discovery::{Origin, PeerTag};
 use seedbed_sim::prefetch::prefetch;
 

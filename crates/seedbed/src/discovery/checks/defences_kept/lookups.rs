@@ -2,8 +2,9 @@
 //!
 //! A tap does not show what a node kept of a reply. But a made-up id can have come only from a reply, so asking for it shows.
 
-use super::CHECK;
-use crate::discovery::checks::{Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::checks::checker::Checker;
+use crate::discovery::checks::names::Check;
+use crate::discovery::checks::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::{Lookup, NodeMap, Question};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
@@ -131,5 +132,5 @@ fn must_filter_result(
 fn report(cause: &'static str, node: NodeId, peer: PeerTag, history: &History, findings: &mut Findings) {
     let message =
         format!("{} should have passed over the record of {}", history[node].name, history.name_of(peer));
-    findings.fail(CHECK, cause, [node].into_iter().chain(history.node_of(peer)), message);
+    findings.fail(Check::DefencesKept, cause, [node].into_iter().chain(history.node_of(peer)), message);
 }

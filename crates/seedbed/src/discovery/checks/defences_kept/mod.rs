@@ -9,9 +9,8 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use super::{Check, Checker, Findings, History, Observation};
-
-const CHECK: Check = Check::DefencesKept;
+use super::checker::Checker;
+use super::{Findings, History, Observation};
 
 #[derive(Default)]
 pub(super) struct DefencesKept {

@@ -3,9 +3,10 @@
 //! Only a datagram that is surely unsolicited counts, and it is served only if the node responds as it arrives. Any part
 //! of a stream that keeps a limit keeps it too, so what cannot be told never counts against the node.
 
-use super::CHECK;
 use super::lookups::misplaced;
-use crate::discovery::checks::{Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::checks::checker::Checker;
+use crate::discovery::checks::names::Check;
+use crate::discovery::checks::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{NodeMap, Tokens, can_ask};
 use crate::discovery::observation::{MemberDatagram, canonical};
@@ -245,7 +246,7 @@ impl Rates {
         };
         let message =
             format!("{} responded to {} at {source}, {flaw}", history[node].name, history[from].name);
-        findings.fail(CHECK, (cause, mishap.phrase()), [node, from], message);
+        findings.fail(Check::DefencesKept, (cause, mishap.phrase()), [node, from], message);
     }
 
     fn mishap(&mut self, Unsolicited { from, to, source, .. }: Unsolicited, history: &History) -> Mishap {

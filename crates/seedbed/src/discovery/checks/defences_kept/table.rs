@@ -1,8 +1,9 @@
 //! `defences-kept/filter`, `address`, `subnet` and `incoming`: a table holds nothing that its node's defences must keep out.
 
-use super::CHECK;
+use crate::discovery::checks::checker::Checker;
 use crate::discovery::checks::duties::Duties;
-use crate::discovery::checks::{Checker, Findings, History, Observation, Rule};
+use crate::discovery::checks::names::Check;
+use crate::discovery::checks::{Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Direction, Handling};
 use crate::discovery::observation::canonical;
@@ -23,7 +24,7 @@ pub(super) struct Table {
 
 impl Default for Table {
     fn default() -> Self {
-        Table { excesses: Duties::new(CHECK) }
+        Table { excesses: Duties::new(Check::DefencesKept) }
     }
 }
 
@@ -38,7 +39,7 @@ impl Checker for Table {
         {
             let nodes = [node].into_iter().chain(history.node_of(excess.peer));
             findings.fail(
-                CHECK,
+                Check::DefencesKept,
                 (cause, excess.circumstance),
                 nodes,
                 format!("{} {flaw}", history[node].name),
@@ -68,7 +69,12 @@ impl Table {
                     version.record.seq
                 );
                 let cause = ("a table holds a record that its filter rejects", circumstance());
-                findings.fail(CHECK, cause, [node].into_iter().chain(history.node_of(peer)), message);
+                findings.fail(
+                    Check::DefencesKept,
+                    cause,
+                    [node].into_iter().chain(history.node_of(peer)),
+                    message,
+                );
             }
         }
         if let Some(version) = version.filter(|_| Rule::AddressVerified.judges(&member.profile)) {
@@ -138,7 +144,12 @@ fn must_match_source(
         let (name, peer_name) = (&history[node].name, &history[from].name);
         let message =
             format!("{name} stored {peer_name} at {given}, though its handshake came from {source}");
-        findings.fail(CHECK, "a handshake stored a record of another address", [node, from], message);
+        findings.fail(
+            Check::DefencesKept,
+            "a handshake stored a record of another address",
+            [node, from],
+            message,
+        );
     }
 }
 

@@ -5,6 +5,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use libc::{EPOLLET, EPOLLIN, EPOLLONESHOT};
+use seedbed_format::VirtualTime;
 use syscalls::{Errno, Sysno};
 
 use crate::Kernel;
@@ -35,6 +36,7 @@ struct Event {
 #[derive(Clone, Copy)]
 pub(crate) struct Interest {
     epoll: ObjectId,
+    epoll_created: VirtualTime,
     pub object: ObjectId,
     descriptor: i32,
     /// A one-shot interest that has been reported has none.
@@ -83,12 +85,17 @@ impl Kernel {
             || self.interests.iter().any(|each| each.epoll == outer && self.watches(each.object, inner))
     }
 
-    fn epoll(&self, descriptor: u64) -> Result<ObjectId, Errno> {
+    /// The epoll instance that has this descriptor, and when it was created.
+    fn epoll(&self, descriptor: u64) -> Result<(ObjectId, VirtualTime), Errno> {
         let id = self.descriptors.id(descriptor)?;
         // Only an epoll instance has interests. They are in the processor's cache, and its description is not.
-        let is_epoll = self.interests.iter().any(|each| each.epoll == id)
-            || matches!(self.descriptors[id].object, Object::Epoll(_));
-        if is_epoll { Ok(id) } else { Err(Errno::EINVAL) }
+        if let Some(interest) = self.interests.iter().find(|each| each.epoll == id) {
+            return Ok((id, interest.epoll_created));
+        }
+        match self.descriptors[id].object {
+            Object::Epoll(created) => Ok((id, created)),
+            _ => Err(Errno::EINVAL),
+        }
     }
 }
 
@@ -104,7 +111,7 @@ fn create(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 fn control(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let ([epoll, _, target, event_at, ..], [_, operation, descriptor, ..]) =
         (call.arguments, call.integers());
-    let (object, epoll) = (kernel.descriptors.id(target)?, kernel.epoll(epoll)?);
+    let (object, (epoll, epoll_created)) = (kernel.descriptors.id(target)?, kernel.epoll(epoll)?);
     if matches!(kernel.descriptors[object].object, Object::File(_) | Object::Null | Object::Random) {
         return Err(Errno::EPERM.into());
     }
@@ -116,6 +123,7 @@ fn control(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (libc::EPOLL_CTL_ADD, None) => {
             kernel.interests.push(Interest {
                 epoll,
+                epoll_created,
                 object,
                 descriptor,
                 events: 0,
@@ -151,7 +159,7 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if call.number != Sysno::epoll_wait {
         kernel.mask_during_call(call.memory, call.arguments[4])?;
     }
-    let epoll = kernel.epoll(epoll)?;
+    let (epoll, created) = kernel.epoll(epoll)?;
     let room = usize::try_from(room as i32).ok().filter(|&room| room > 0).ok_or(Errno::EINVAL)?;
 
     kernel.busy.count_poll(timeout);
@@ -185,8 +193,8 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
             kernel.interests.push(interest);
         }
     }
-    if let (0, Object::Epoll(created)) = (count, &kernel.descriptors[epoll].object) {
-        kernel.threads.count_milliseconds_from(*created);
+    if count == 0 {
+        kernel.threads.count_milliseconds_from(created);
     }
     kernel.count_or_wait(count, timeout)
 }

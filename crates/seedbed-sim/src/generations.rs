@@ -9,60 +9,65 @@ use twox_hash::XxHash3_64;
 
 use crate::prefetch::prefetch;
 
-/// The least and the most that a full generation takes, without its index.
+/// The least and the most that a full generation takes, without the gaps in its index.
 const ROOM_MIN: usize = 256 << 10;
 const ROOM_MAX: usize = 4 << 20;
 /// The room doubles if more than one in this many of a generation's values came from the one before.
 const REVIVED_DIVISOR: usize = 32;
 
 #[derive(Clone, Copy)]
-struct Entry<V> {
+struct Entry {
     /// Where its key, and then its tail, lie in [`Generation::bytes`].
     start: u32,
     key: u32,
     tail: u32,
-    value: V,
+    /// The place of its value.
+    number: u32,
 }
 
-struct Generation<V> {
-    /// The number and the start of each entry. It is small enough to stay in the processor's cache, and lets an entry and its
-    /// key be fetched at once.
-    index: HashTable<(u32, u32)>,
-    entries: Vec<Entry<V>>,
-    bytes: Vec<u8>,
-}
-
-impl<V> Entry<V> {
+impl Entry {
     #[inline]
-    fn key_and_tail<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+    fn key_and_tail(self, bytes: &[u8]) -> (&[u8], &[u8]) {
         bytes[self.start as usize..][..(self.key + self.tail) as usize].split_at(self.key as usize)
     }
 }
 
+struct Generation<V> {
+    /// An entry says where everything else is, so that all of that can be fetched at once.
+    index: HashTable<Entry>,
+    values: Vec<V>,
+    bytes: Vec<u8>,
+}
+
 impl<V: Copy> Generation<V> {
-    const EMPTY: Self = Self { index: HashTable::new(), entries: Vec::new(), bytes: Vec::new() };
+    const EMPTY: Self = Self { index: HashTable::new(), values: Vec::new(), bytes: Vec::new() };
 
     #[inline]
-    fn find(&self, hash: u64, key: &[u8]) -> Option<Entry<V>> {
-        self.index.iter_hash(hash).find_map(|&(number, start)| {
-            prefetch(&self.entries[number as usize]);
-            let has_key = self.bytes[start as usize..].starts_with(key);
-            Some(self.entries[number as usize]).filter(|entry| has_key && entry.key as usize == key.len())
-        })
+    fn find(&self, hash: u64, key: &[u8]) -> Option<Entry> {
+        let has_key = |entry: &Entry| {
+            let (its_key, tail) = entry.key_and_tail(&self.bytes);
+            tail.last().into_iter().for_each(prefetch);
+            its_key == key
+        };
+        self.index.find(hash, has_key).copied()
     }
 
-    fn insert(&mut self, hash: u64, key: &[u8], value: V, tail: &[u8]) -> Entry<V> {
-        let Self { index, entries, bytes } = self;
-        let entry =
-            Entry { start: bytes.len() as u32, key: key.len() as u32, tail: tail.len() as u32, value };
+    #[inline]
+    fn read(&self, entry: Entry) -> (V, &[u8]) {
+        (self.values[entry.number as usize], entry.key_and_tail(&self.bytes).1)
+    }
+
+    fn insert(&mut self, hash: u64, key: &[u8], value: V, tail: &[u8]) -> Entry {
+        let Self { index, values, bytes } = self;
+        let (start, number) = (bytes.len() as u32, values.len() as u32);
+        let entry = Entry { start, key: key.len() as u32, tail: tail.len() as u32, number };
         bytes.extend_from_slice(key);
         bytes.extend_from_slice(tail);
-        let place = (entries.len() as u32, entry.start);
-        entries.push(entry);
-        let key_of = |&(number, _): &(u32, u32)| entries[number as usize].key_and_tail(bytes).0;
+        values.push(value);
+        let key_of = |entry: &Entry| entry.key_and_tail(bytes).0;
         index
             .entry(hash, |other| key_of(other) == key, |other| XxHash3_64::oneshot(key_of(other)))
-            .insert(place);
+            .insert(entry);
         entry
     }
 }
@@ -85,25 +90,25 @@ impl<V: Copy> Generations<V> {
     pub fn get(&mut self, key: &[u8]) -> Option<(V, &[u8])> {
         let hash = XxHash3_64::oneshot(key);
         let entry = self.newer.find(hash, key).or_else(|| {
-            let old = self.older.find(hash, key)?;
+            let (value, tail) = self.older.read(self.older.find(hash, key)?);
             self.revived += 1;
-            Some(self.newer.insert(hash, key, old.value, old.key_and_tail(&self.older.bytes).1))
+            Some(self.newer.insert(hash, key, value, tail))
         })?;
-        Some((entry.value, entry.key_and_tail(&self.newer.bytes).1))
+        Some(self.newer.read(entry))
     }
 
     /// Keeps a value and a tail under this key.
     pub fn insert(&mut self, key: &[u8], value: V, tail: &[u8]) {
-        let count = self.newer.entries.len();
+        let count = self.newer.values.len();
         // A few large values would be forgotten before any could show that it is in use.
         let room = if count < REVIVED_DIVISOR.pow(2) { ROOM_MAX } else { self.room };
-        if self.newer.bytes.len() + count * size_of::<Entry<V>>() > room {
+        if self.newer.bytes.len() + count * size_of::<(Entry, V)>() > room {
             if std::mem::take(&mut self.revived) * REVIVED_DIVISOR > count {
                 self.room = ROOM_MAX.min(2 * self.room);
             }
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.index.clear();
-            self.newer.entries.clear();
+            self.newer.values.clear();
             self.newer.bytes.clear();
         }
         self.newer.insert(XxHash3_64::oneshot(key), key, value, tail);

@@ -71,7 +71,8 @@ impl Interest {
 /// The numbers of the monitors that have each interest.
 #[derive(Default)]
 pub(crate) struct Subscribers {
-    to_everything: BTreeSet<usize>,
+    /// It is sorted, and is read for every event.
+    to_everything: Vec<usize>,
     to_some: FxHashMap<Interest, BTreeSet<usize>>,
     /// How many of the keys of `to_some` are about datagrams.
     datagram_interests: usize,
@@ -80,7 +81,9 @@ pub(crate) struct Subscribers {
 impl Subscribers {
     pub fn add(&mut self, monitor: usize, interest: Interest) {
         if interest.topic == Topic::Everything {
-            self.to_everything.insert(monitor);
+            if let Err(place) = self.to_everything.binary_search(&monitor) {
+                self.to_everything.insert(place, monitor);
+            }
         } else {
             let monitors = self.to_some.entry(interest).or_default();
             self.datagram_interests += usize::from(monitors.is_empty() && interest.includes_traffic());
@@ -90,7 +93,7 @@ impl Subscribers {
 
     pub fn remove(&mut self, monitor: usize, interest: Interest) {
         if interest.topic == Topic::Everything {
-            self.to_everything.remove(&monitor);
+            self.to_everything.retain(|&other| other != monitor);
         } else if let Some(monitors) = self.to_some.get_mut(&interest)
             && monitors.remove(&monitor)
             && monitors.is_empty()

@@ -11,16 +11,44 @@ const FUNCTIONS_MAX: usize = 32;
 #[derive(Default)]
 pub(crate) struct Memo {
     pub disabled: bool,
-    functions: Vec<(String, Generations<()>)>,
+    functions: Vec<Function>,
     /// The key that is being looked up or inserted.
     key: Vec<u8>,
+}
+
+struct Function {
+    name: String,
+    /// A single input is its own key.
+    of_one: Generations<()>,
+    of_several: Generations<()>,
+}
+
+impl Function {
+    /// The table for these inputs, and their key in it. Lengths keep different inputs from running together.
+    #[inline]
+    fn table_and_key<'a>(
+        &mut self,
+        inputs: &[&'a [u8]],
+        key: &'a mut Vec<u8>,
+    ) -> (&mut Generations<()>, &'a [u8]) {
+        if let [input] = inputs {
+            return (&mut self.of_one, input);
+        }
+        key.clear();
+        for input in inputs {
+            key.extend_from_slice(&(input.len() as u32).to_le_bytes());
+            key.extend_from_slice(input);
+        }
+        (&mut self.of_several, key)
+    }
 }
 
 impl Memo {
     #[inline]
     pub fn get(&mut self, function: &str, inputs: &[&[u8]]) -> Option<&[u8]> {
         let position = self.position(function)?;
-        Some(self.functions[position].1.get(key_of(inputs, &mut self.key))?.1)
+        let (results, key) = self.functions[position].table_and_key(inputs, &mut self.key);
+        Some(results.get(key)?.1)
     }
 
     pub fn insert(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
@@ -29,9 +57,10 @@ impl Memo {
             return;
         }
         if position == self.functions.len() {
-            self.functions.push((function.into(), Generations::EMPTY));
+            let [of_one, of_several] = [Generations::EMPTY; 2];
+            self.functions.push(Function { name: function.into(), of_one, of_several });
         }
-        let (results, key) = (&mut self.functions[position].1, key_of(inputs, &mut self.key));
+        let (results, key) = self.functions[position].table_and_key(inputs, &mut self.key);
         if results.get(key).is_none() {
             results.insert(key, (), result);
         }
@@ -39,19 +68,8 @@ impl Memo {
 
     #[inline]
     fn position(&self, name: &str) -> Option<usize> {
-        self.functions.iter().position(|(function, _)| function == name)
+        self.functions.iter().position(|function| function.name == name)
     }
-}
-
-/// Lengths keep different inputs from running together.
-#[inline]
-fn key_of<'a>(inputs: &[&[u8]], key: &'a mut Vec<u8>) -> &'a [u8] {
-    key.clear();
-    for input in inputs {
-        key.extend_from_slice(&(input.len() as u32).to_le_bytes());
-        key.extend_from_slice(input);
-    }
-    key
 }
 
 #[cfg(test)]
@@ -65,6 +83,8 @@ mod tests {
         memo.insert("other", &[], b"");
         assert_eq!(memo.get("join", &[b"ab", b"c"]), Some(&b"abc"[..]));
         assert_eq!(memo.get("other", &[b"ab", b"c"]), None);
+        assert_eq!(memo.get("other", &[b""]), None);
+        assert_eq!(memo.get("join", &[b"\x02\0\0\0ab\x01\0\0\0c"]), None);
         for inputs in [&[&b"a"[..], b"bc"][..], &[b"abc"], &[b"ab", b"c", b""], &[b"ab", b"d"]] {
             assert_eq!(memo.get("join", inputs), None);
         }

@@ -27,6 +27,12 @@ pub(super) struct Hold {
     pub count: u64,
 }
 
+impl Hold {
+    fn is_over(&self) -> bool {
+        self.count == 0 && !self.after_boot
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Holds {
     by_node: Vec<NodeHolds>,
@@ -35,8 +41,10 @@ pub(super) struct Holds {
 /// The holds that count one node's events.
 #[derive(Default)]
 struct NodeHolds {
-    /// The [`bit`] of each one's peer, so that most events need not read the list.
-    peers: u128,
+    /// The [`bit`] of each one's peer, so that most events need not read the lists.
+    bits: u128,
+    /// Each one's peer, so that an event reads only the holds that it counts for.
+    peers: Vec<NodeId>,
     /// Each with the time at which it expires. A hold may stay here after its datagram has arrived, which is harmless, since
     /// releasing such a datagram does nothing.
     list: Vec<(Hold, VirtualTime)>,
@@ -45,6 +53,9 @@ struct NodeHolds {
 fn bit(peer: NodeId) -> u128 {
     1 << (peer.0 % u128::BITS)
 }
+
+/// Stands in [`NodeHolds::peers`] for a hold that is over.
+const NOBODY: NodeId = NodeId(u32::MAX);
 
 impl Holds {
     /// Starts a hold, and returns the fate that goes with it. `Fate::Arrive` holds the datagram
@@ -56,30 +67,37 @@ impl Holds {
         }
         let count = self.by_node.len().max(hold.node.index() + 1);
         self.by_node.resize_with(count, NodeHolds::default);
-        let NodeHolds { peers, list } = &mut self.by_node[hold.node.index()];
+        let NodeHolds { bits, peers, list } = &mut self.by_node[hold.node.index()];
         if list.len() == list.capacity() {
-            list.retain(|&(_, end)| end >= view.now());
+            list.retain(|&(hold, end)| !hold.is_over() && end >= view.now());
             list.reserve(list.len() / 2);
+            peers.clear();
+            peers.extend(list.iter().map(|(hold, _)| hold.peer));
         }
-        *peers |= bit(hold.peer);
+        *bits |= bit(hold.peer);
+        peers.push(hold.peer);
         list.push((hold, view.now() + view.longest_fault()));
         Move::Fate(fate)
     }
 
     /// Releases the holds for which this was the last awaited event.
     pub fn after_event(&mut self, event: &HandledEvent, view: &dyn RunView, moves: &mut Vec<Move>) {
-        let Some(NodeHolds { peers, list }) = self.by_node.get_mut(event.node.index()) else { return };
+        let Some(NodeHolds { bits, peers, list }) = self.by_node.get_mut(event.node.index()) else { return };
         let (peer, kind) = match event.input {
             HandledInput::Datagram { from, label } => (Some(from), Some(label.kind)),
             HandledInput::Timer { peer: Some(peer) } => (Some(peer), None),
             HandledInput::Boot => (None, None),
             _ => return,
         };
-        if peer.is_some_and(|peer| *peers & bit(peer) == 0) {
+        if peer.is_some_and(|peer| *bits & bit(peer) == 0) {
             return;
         }
-        *peers = 0;
-        list.retain_mut(|(hold, end)| {
+        *bits = 0;
+        for (its_peer, (hold, end)) in peers.iter_mut().zip(list).filter(|(peer, _)| **peer != NOBODY) {
+            if peer.is_some_and(|peer| peer != *its_peer) {
+                *bits |= bit(*its_peer);
+                continue;
+            }
             let counts = peer == Some(hold.peer)
                 && match hold.awaited {
                     Awaited::Anything => true,
@@ -88,13 +106,14 @@ impl Holds {
                 };
             hold.count -= u64::from(counts && !hold.after_boot);
             hold.after_boot &= event.input != HandledInput::Boot;
-            let over = hold.count == 0 && !hold.after_boot;
-            if over {
+            if hold.is_over() {
                 moves.push(Move::Release(hold.datagram));
             }
-            let stays = !over && *end >= view.now();
-            *peers |= if stays { bit(hold.peer) } else { 0 };
-            stays
-        });
+            if hold.is_over() || *end < view.now() {
+                *its_peer = NOBODY;
+            } else {
+                *bits |= bit(hold.peer);
+            }
+        }
     }
 }

@@ -76,7 +76,9 @@ pub(super) struct FaultMix {
     faults: u64,
     /// A bit for each kind of packet that faults are aimed at.
     kinds: u64,
-    rates: Vec<(Disturbance, u64)>,
+    /// The first `disturbance_count` apply. Every datagram of the episode reads them.
+    rates: [(Disturbance, u16); RATES.len()],
+    disturbance_count: usize,
 }
 
 impl FaultMix {
@@ -104,7 +106,12 @@ impl FaultMix {
             restarts: 1 + dice.below(odds::RESTARTS_MAX),
             faults,
             kinds: if dice.chance(odds::SOME_KINDS, 1000) { dice.bits() } else { u64::MAX },
-            rates,
+            rates: std::array::from_fn(|index| {
+                rates
+                    .get(index)
+                    .map_or((Disturbance::Drop, 0), |&(disturbance, rate)| (disturbance, rate as u16))
+            }),
+            disturbance_count: rates.len(),
         }
     }
 
@@ -117,18 +124,18 @@ impl FaultMix {
             Disturbance::ExtremeLatency | Disturbance::CrossingRequest | Disturbance::PromptAtTimer
         );
         let barred = is_fault && (self.faults == 0 || self.kinds >> (kind % 64) & 1 == 0);
-        (!barred && dice.chance(rate, 1000)).then(|| {
+        (!barred && dice.chance(rate.into(), 1000)).then(|| {
             self.faults -= u64::from(is_fault);
             disturbance
         })
     }
 
     pub fn disturbance_count(&self) -> usize {
-        self.rates.len()
+        self.disturbance_count
     }
 
     pub fn has(&self, disturbance: Disturbance) -> bool {
-        self.rates.iter().any(|&(kept, _)| kept == disturbance)
+        self.rates[..self.disturbance_count].iter().any(|&(kept, _)| kept == disturbance)
     }
 }
 

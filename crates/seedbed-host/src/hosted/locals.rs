@@ -17,7 +17,7 @@ const FIRST_KEY: u32 = 1 << 16;
 /// As many as Linux has.
 const SLOTS: usize = 1024;
 /// A thread has room for the values of this many among its thread-locals, which every turn compares.
-const NEAR_SLOTS: usize = 32;
+const NEAR_SLOTS: usize = 8;
 /// A destructor may store another value. POSIX has the values destroyed this many times over.
 const ROUNDS: usize = 4;
 

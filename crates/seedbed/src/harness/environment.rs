@@ -48,8 +48,11 @@ pub(super) struct Environment {
 impl Environment {
     /// Reads it once, so that the executable is hashed once and each warning is given once.
     pub fn get(compiled_in: Option<&str>) -> Result<&'static Self, &'static String> {
-        static ENVIRONMENT: OnceLock<Result<Environment, String>> = OnceLock::new();
-        ENVIRONMENT.get_or_init(|| Self::read(compiled_in).map_err(|error| error.to_string())).as_ref()
+        // It is boxed because every turn of every node compares the executable's statics.
+        static ENVIRONMENT: OnceLock<Result<Box<Environment>, String>> = OnceLock::new();
+        ENVIRONMENT
+            .get_or_init(|| Self::read(compiled_in).map(Box::new).map_err(|error| error.to_string()))
+            .as_deref()
     }
 
     fn read(compiled_in: Option<&str>) -> Result<Self, Box<dyn std::error::Error>> {

@@ -20,8 +20,8 @@ const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
 
 /// The simulator, whose assertions say nothing of a user's code, and the library with which it hashes every payload.
 /// What a node links, `seedbed-node` and `seedbed-discv5`, keeps its own.
-const WITHOUT_ASSERTIONS: [&str; 5] =
-    ["seedbed", "seedbed-host", "seedbed-kernel", "seedbed-sim", "twox-hash"];
+const WITHOUT_ASSERTIONS: [&str; 6] =
+    ["seedbed", "seedbed-host", "seedbed-kernel", "seedbed-secp256k1", "seedbed-sim", "twox-hash"];
 
 /// Seedbed's crates that a command's build spends little or no time in, each with its `opt-level`. The runner and the
 /// reports are linked only for `cargo test`. See `journal/compile-cost.md`.
@@ -148,6 +148,8 @@ fn speed_comes_from_the_release_profile_and_nothing_else_does() {
             "strip=false",
             r#"package."*".opt-level=3"#,
             r#"package."curve".codegen-units=1"#,
+            r#"package."seedbed-secp256k1".debug-assertions=false"#,
+            r#"package."seedbed-secp256k1".overflow-checks=false"#,
             r#"package."twox-hash".debug-assertions=false"#,
             r#"package."twox-hash".overflow-checks=false"#,
             "--profile=seedbed-run",

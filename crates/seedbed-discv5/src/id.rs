@@ -10,11 +10,13 @@ pub struct Id(pub [u8; 32]);
 
 impl Id {
     /// The XOR of two ids, as its high and low halves. A smaller distance means a closer node.
+    #[inline]
     pub fn distance(&self, other: &Id) -> [u128; 2] {
         [self.half(0) ^ other.half(0), self.half(1) ^ other.half(1)]
     }
 
     /// The bit length of the XOR of two ids: what FINDNODE calls a distance. 0 for equal ids, else 1 to 256.
+    #[inline]
     pub fn log_distance(&self, other: &Id) -> u16 {
         match self.distance(other) {
             [0, low] => 128 - low.leading_zeros() as u16,
@@ -23,10 +25,12 @@ impl Id {
     }
 
     /// The short form by which events name this node.
+    #[inline]
     pub fn tag(&self) -> PeerTag {
         PeerId(self.0).tag()
     }
 
+    #[inline]
     fn half(&self, index: usize) -> u128 {
         u128::from_be_bytes(self.0.as_chunks().0[index])
     }

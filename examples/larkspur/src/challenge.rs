@@ -27,9 +27,16 @@ pub struct Challenge {
     pub known_record: Option<Record>,
 }
 
+/// What a search reads of a challenge, which is a fifth of it.
+struct Entry {
+    peer: Peer,
+    issued_at: VirtualTime,
+    challenge: Box<Challenge>,
+}
+
 pub struct Challenges {
     /// Oldest first.
-    queue: VecDeque<Challenge>,
+    queue: VecDeque<Entry>,
     defects: Defects,
 }
 
@@ -40,16 +47,16 @@ impl Challenges {
 
     /// The unexpired challenge to `peer`.
     pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&Challenge> {
-        let expired = self.queue.partition_point(|challenge| now - challenge.issued_at > CHALLENGE_LIFETIME);
+        let expired = self.queue.partition_point(|entry| now - entry.issued_at > CHALLENGE_LIFETIME);
         self.queue.drain(..expired);
-        self.queue.iter().find(|challenge| challenge.peer == *peer)
+        Some(&self.queue.iter().rfind(|entry| entry.peer == *peer)?.challenge)
     }
 
     /// Whether another challenge can go to `addr`. When the queue is full, new challenges are refused, because
     /// dropping an old one could spoil a handshake that is under way.
     pub fn has_room(&self, addr: SocketAddr) -> bool {
         let counts_all = self.defects.has(Defect::ChallengeLimitShared);
-        let to_address = self.queue.iter().filter(|challenge| challenge.peer.addr == addr || counts_all);
+        let to_address = self.queue.iter().filter(|entry| entry.peer.addr == addr || counts_all);
         self.queue.len() < CHALLENGES_MAX && to_address.count() < CHALLENGES_PER_ADDRESS_MAX
     }
 
@@ -62,12 +69,13 @@ impl Challenges {
         if self.defects.has(Defect::ChallengeKeyedById) {
             self.queue.retain(|other| other.peer.id != challenge.peer.id);
         }
-        self.queue.push_back(challenge);
+        let Challenge { peer, issued_at, .. } = challenge;
+        self.queue.push_back(Entry { peer, issued_at, challenge: Box::new(challenge) });
     }
 
     /// Withdraws the challenge to `peer`.
     pub fn remove(&mut self, peer: &Peer) {
-        let Some(position) = self.queue.iter().position(|challenge| challenge.peer == *peer) else { return };
+        let Some(position) = self.queue.iter().rposition(|entry| entry.peer == *peer) else { return };
         if self.defects.has(Defect::ChallengeOrderLost) {
             self.queue.swap_remove_back(position);
         } else {

@@ -48,6 +48,8 @@ pub enum Trial {
     Passes,
     /// It could not be tried, for this reason.
     Untried(String),
+    /// A build or one of its attempts died or hung, as the text explains.
+    Unfinished(String),
     /// The time was up before it had been tried to the end.
     OutOfTime,
     /// Enough fresh runs lack the failure too, as this clause says. Its JSON is that of [`Passes`](Self::Passes).
@@ -64,7 +66,7 @@ fn as_passes<S: serde::Serializer>(_: &str, to: S) -> Result<S::Ok, S::Error> {
 #[serde(rename_all = "lowercase")]
 enum Change {
     New,
-    /// Only one sweep has it, and there was no time to try it on the other.
+    /// Only one sweep has it, and its trial on the other did not finish.
     Undecided,
     Gone,
     Still,
@@ -200,7 +202,7 @@ impl ComparedGroup {
         let status = match (before, after) {
             _ if findings.hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
-            _ if trial == Some(Trial::OutOfTime) => Change::Undecided,
+            _ if matches!(trial, Some(Trial::OutOfTime | Trial::Unfinished(_))) => Change::Undecided,
             (None, _) if !old.lists(group) => Change::New,
             (_, None) if matches!(trial, Some(Trial::RuledOut(_))) => Change::Gone,
             _ => Change::Still,
@@ -235,6 +237,7 @@ impl ComparedGroup {
     fn is_in_doubt(&self) -> bool {
         let may_be_gone = self.runs == 0 && matches!(self.trial, Some(Trial::Untried(_)));
         may_be_gone
+            || self.status == Change::Undecided
             || self.has_grown
             || self.findings.possible_bug.is_some()
             || self.findings.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
@@ -284,6 +287,9 @@ impl fmt::Display for ComparedGroup {
             }
             Some(Trial::Untried(why)) => {
                 writeln!(f, "  its example was not tried on the {other} build: {}", printable(why))?;
+            }
+            Some(Trial::Unfinished(why)) => {
+                writeln!(f, "  its example's trial on the {other} build was cut short: {}", printable(why))?;
             }
             Some(Trial::OutOfTime) => {
                 writeln!(f, "  the time was up before its example had been tried on the {other} build")?

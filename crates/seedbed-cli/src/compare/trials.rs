@@ -9,9 +9,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use seedbed_format::protocol::ProtocolError;
 use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, Trial};
-use seedbed_runner::{Activity, Build, Error, Options, Presence, Runner};
+use seedbed_runner::{Activity, Build, Error, Options, Presence, Runner, Staleness};
 
 use crate::changed::is_out_of_time;
 
@@ -83,6 +84,7 @@ impl Trials {
                         let trial = match self.try_on(file, other, *search, options.clone()) {
                             Ok(trial) => trial,
                             Err(error) if is_out_of_time(&error) => Trial::OutOfTime,
+                            Err(error) if is_unfinished(&error) => Trial::Unfinished(format!("{error:#}")),
                             Err(error) => Trial::Untried(format!("{error:#}")),
                         };
                         _ = report.send(((file.clone(), *search), trial));
@@ -144,6 +146,18 @@ impl Trials {
             Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}")),
         })
     }
+}
+
+/// Whether a build or an attempt died or hung, so that it might yet have failed.
+fn is_unfinished(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(
+            Error::Unfinished(_)
+                | Error::Undecided(Staleness::Unfinished(_))
+                | Error::Protocol(_, ProtocolError::Closed | ProtocolError::NotABuild | ProtocolError::Io(_))
+        )
+    )
 }
 
 /// A failure with the parameters and the limits that another sweep would give its run.

@@ -52,6 +52,24 @@ fn a_group_that_one_night_missed_by_luck_is_still_there() {
 }
 
 #[test]
+fn a_build_that_is_killed_leaves_a_group_undecided() {
+    let project = Project::new();
+    night(&project, "busy", "--seeds 0..40").exits(100);
+    let [fate, build] = ["fate", "build"].map(|name| project.path(name).display().to_string());
+    fs::write(project.path("script"), format!("#!/bin/sh\n. '{fate}'\nexec '{build}'")).unwrap();
+    let lucky = "seedbed run polls --build ./mortal --seed 0 --set takes_late=false --out lucky";
+    project.sh(&format!("touch fate && install script mortal && {lucky}")).exits(0);
+    project.sh("seedbed compare lucky busy").exits(100);
+
+    // It dies as it starts, and then at its first request.
+    for death in ["kill -9 $$".into(), format!("head -c 1 | '{build}'; kill -9 $$")] {
+        fs::write(&fate, death).unwrap();
+        let said = project.sh("seedbed compare lucky busy --json").exits(106).says("cut short");
+        assert_eq!(statuses(&said), ["taken-in-time undecided"]);
+    }
+}
+
+#[test]
 fn a_group_whose_examples_fail_on_both_builds_hides_no_new_bug() {
     let project = Project::new();
     night(&project, "monday", "--seeds 0..20").exits(100);

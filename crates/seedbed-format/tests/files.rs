@@ -11,7 +11,7 @@ use proptest::test_runner::RngSeed;
 use rmpv::Value;
 use seedbed_format::encoding::compact;
 use seedbed_format::log::What;
-use seedbed_format::schedule::{Decision, Fate};
+use seedbed_format::schedule::{Decision, Fate, Impairment, NatKind, StreamFault};
 use seedbed_format::{
     DecodeError, Digest, Evidence, NodeId, Plan, RunOutcome, Shrunk, Strategy, Suite, Trace,
 };
@@ -42,6 +42,25 @@ const SAMPLES_3: [&[u8]; 4] = [
 const LONG_3: &[u8] = include_bytes!("samples/long-3.seedbed");
 /// A run of the stock discovery scenario that had two failures.
 const STOCK_3: &[u8] = include_bytes!("samples/stock-3.seedbed");
+
+/// A regression that 0.3.0 kept.
+const KEPT_3: &[u8] = include_bytes!("samples/kept-3.seedbed");
+
+/// The same runs as in the earlier versions.
+const SAMPLES_4: [&[u8]; 4] = [
+    include_bytes!("samples/pass-4.seedbed"),
+    include_bytes!("samples/fail-4.seedbed"),
+    include_bytes!("samples/diverged-4.seedbed"),
+    include_bytes!("samples/inconclusive-4.seedbed"),
+];
+const LONG_4: &[u8] = include_bytes!("samples/long-4.seedbed");
+const TCP_4: &[u8] = include_bytes!("samples/tcp-4.seedbed");
+const UNHEARD_4: &[u8] = include_bytes!("samples/unheard-4.seedbed");
+const EXECUTABLE_4: &[u8] = include_bytes!("samples/executable-4.seedbed");
+const COUNTED_4: &[u8] = include_bytes!("samples/counted-4.seedbed");
+const POLISHED_4: &[u8] = include_bytes!("samples/polished-4.seedbed");
+const KEPT_4: &[u8] = include_bytes!("samples/kept-4.seedbed");
+const CONFIRMED_4: &[u8] = include_bytes!("samples/confirmed-4.seedbed");
 
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
@@ -105,10 +124,56 @@ fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
 
 #[test]
 fn each_sample_of_version_3_is_written_back_whole_but_for_the_retired_fields() {
-    for file in SAMPLES_3.into_iter().chain([LONG_3, STOCK_3]) {
+    for file in SAMPLES_3.into_iter().chain([LONG_3, STOCK_3, KEPT_3]) {
         let mut expected = body(file);
         remove_retired_fields(&mut expected);
         assert_eq!(body(&Trace::decode(file).unwrap().encode()), expected);
+    }
+}
+
+#[test]
+fn each_sample_of_version_4_is_written_back_whole() {
+    for file in SAMPLES_4.into_iter().chain([
+        LONG_4,
+        TCP_4,
+        UNHEARD_4,
+        EXECUTABLE_4,
+        COUNTED_4,
+        POLISHED_4,
+        KEPT_4,
+        CONFIRMED_4,
+    ]) {
+        assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (4, body(file)));
+    }
+}
+
+#[test]
+fn what_version_4_added_still_means_what_it_meant() {
+    let artifact = |file| Trace::decode(file).unwrap().artifact().unwrap().clone();
+
+    let is_split = |what: &What| matches!(what, What::StreamFault(segment, StreamFault::Split(_)) if segment.tcp.is_some());
+    assert!(artifact(TCP_4).events().iter().any(|entry| is_split(&entry.what)));
+    assert!(artifact(UNHEARD_4).shrunk.unheard.iter().any(|unheard| unheard.to == "seed.example"));
+    assert_eq!([KEPT_3, TCP_4].map(|file| Trace::decode(file).unwrap().has_places), [false, true]);
+    assert!(artifact(KEPT_4).rate.unwrap().runs_due().is_some());
+    assert!(artifact(CONFIRMED_4).acceptance.is_some());
+
+    let counted = Trace::decode(COUNTED_4).unwrap();
+    assert_eq!(counted.verdict().0.failures[0].shrunk, None);
+    assert_eq!(counted.known, [artifact(POLISHED_4).group()].into());
+    assert!(!artifact(POLISHED_4).is_unpolished());
+}
+
+/// Schedules store them by position.
+#[test]
+fn the_decisions_that_version_4_added_keep_their_bytes() {
+    use seedbed_node::Misconduct::*;
+    let faults = [StreamFault::Split(9), StreamFault::Reset, StreamFault::SmallBuffers];
+    assert_eq!(compact::encode(&faults.map(Fate::Stream)), [5, 0, 9, 5, 1, 5, 2]);
+    assert_eq!(compact::encode(&NatKind::PortPreserving), [4]);
+    let habits = [Silence, EndlessChallenges, FalseAddress, WrongDistances, WrongTotals, OneSubnet, Flood];
+    for (habit, position) in habits.into_iter().zip(0..) {
+        assert_eq!(compact::encode(&Impairment::Misconduct(habit)), [4, position]);
     }
 }
 
@@ -117,6 +182,7 @@ fn the_samples_still_mean_what_they_meant() {
     assert_meaning(SAMPLES);
     assert_meaning(SAMPLES_2);
     assert_meaning(SAMPLES_3);
+    assert_meaning(SAMPLES_4);
 }
 
 fn assert_meaning(samples: [&[u8]; 4]) {
@@ -146,7 +212,7 @@ fn assert_meaning(samples: [&[u8]; 4]) {
 
 #[test]
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
-    for file in [LONG, LONG_2, LONG_3] {
+    for file in [LONG, LONG_2, LONG_3, LONG_4] {
         let trace = Trace::decode(file).unwrap();
         let artifact = trace.artifact().unwrap();
         assert_eq!(

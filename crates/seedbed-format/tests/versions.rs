@@ -1,7 +1,8 @@
 //! Records and messages that are older or newer than their reader.
 //!
-//! The `.frames` samples are all that a version 1 runner and its build said to each other while they confirmed a
-//! failure: a replay of the recorded schedule, and then one of the shrunk schedule with its log.
+//! The `-1.frames` samples are all that a version 1 runner and its build said to each other while they confirmed a
+//! failure: a replay of the recorded schedule, and then one of the shrunk schedule with its log. Those of version 2 are
+//! what 0.3.0's runner and build said while they found a panic and replayed it.
 
 mod every_kind;
 
@@ -42,6 +43,24 @@ struct WithNewField<T> {
     #[serde(flatten)]
     record: T,
     novelty: u32,
+}
+
+#[test]
+fn a_build_of_0_3_0_is_asked_in_the_bytes_that_it_expects_and_is_understood() {
+    const REQUESTS: &[u8] = include_bytes!("samples/requests-2.frames");
+    let (mut requests, mut answers) = (REQUESTS, &include_bytes!("samples/answers-2.frames")[..]);
+    let (hello, version) = protocol::receive_hello(&mut answers).unwrap();
+    assert!(!hello.has_places && hello.scenarios.iter().any(|listing| listing.name == "canary"));
+
+    let mut sent = Vec::new();
+    while !answers.is_empty() {
+        let [terms, attempt] = [(); 2].map(|()| protocol::receive_body(&mut requests).unwrap());
+        let (terms, attempt) = (tagged::decode(&terms).unwrap(), tagged::decode(&attempt).unwrap());
+        protocol::send_attempt(&mut sent, version, &terms, &attempt).unwrap();
+        let ending = protocol::receive_result(&mut answers, drop, drop).unwrap().ending.unwrap();
+        assert_eq!((&*ending.conclusion.failure().unwrap().check, ending.nodes), ("no-panic", 2));
+    }
+    assert_eq!(sent, REQUESTS);
 }
 
 #[test]

@@ -3,5 +3,6 @@
 mod capture;
 mod files;
 mod fixture;
+mod released;
 mod story;
 mod tally;

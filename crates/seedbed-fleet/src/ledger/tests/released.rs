@@ -20,7 +20,7 @@ use crate::ledger::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
-    for name in ["released-2", "released-1-then-2", "released-3"] {
+    for name in ["released-2", "released-1-then-2", "released-3", "released-4"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let (cluster, expected) = text.split_once('\n').unwrap();
@@ -44,7 +44,7 @@ async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_backup_restores_whole() {
-    for name in ["released-2", "released-3"] {
+    for name in ["released-2", "released-3", "released-4"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
@@ -61,19 +61,24 @@ async fn a_released_backup_restores_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_of_0_3_0_starts_with_its_configuration_and_data() {
-    let directory = TempDir::new().unwrap();
-    let files = unpack_released_cluster(directory.path());
-    WorkerConfig::load(&files.worker()).unwrap();
-    ClientConfig::load(&files.client()).unwrap();
-    config::issue(&files, config::Holder::Worker, &directory.path().join("issued.toml")).unwrap();
+async fn a_released_cluster_starts_with_its_configuration_and_data() {
+    for name in ["released-3", "released-4"] {
+        let directory = TempDir::new().unwrap();
+        let files = unpack_released_cluster(name, directory.path());
+        WorkerConfig::load(&files.worker()).unwrap();
+        ClientConfig::load(&files.client()).unwrap();
+        config::issue(&files, config::Holder::Worker, &directory.path().join("issued.toml")).unwrap();
 
-    let ledger =
-        lead(&CoordinatorConfig::load(&files.coordinator(1)).unwrap().0, &files.coordinator(1)).await;
+        let ledger =
+            lead(&CoordinatorConfig::load(&files.coordinator(1)).unwrap().0, &files.coordinator(1)).await;
 
-    let text = fs::read_to_string(sample("released-3.txt")).unwrap();
-    assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, text.split_once('\n').unwrap().1);
-    ledger.shut_down().await;
+        let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
+        assert_eq!(
+            ledger.read(Position::default(), describe).await.unwrap().0,
+            text.split_once('\n').unwrap().1
+        );
+        ledger.shut_down().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -81,7 +86,7 @@ async fn no_number_of_sweeps_expires_one_of_a_released_cluster_or_its_backup() {
     const SMALL_SWEEPS: u64 = 1100;
     let [upgraded, restored] = [(); 2].map(|()| TempDir::new().unwrap());
     let restored_files = restore(&sample("released-3.backup"), restored.path(), &lone(), &Default::default());
-    for files in [unpack_released_cluster(upgraded.path()), restored_files.unwrap().files] {
+    for files in [unpack_released_cluster("released-3", upgraded.path()), restored_files.unwrap().files] {
         let file = files.coordinator(1);
         let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
         let (old, _) = ledger.read(Position::default(), |view| view.sweeps()).await.unwrap();
@@ -103,12 +108,12 @@ async fn no_number_of_sweeps_expires_one_of_a_released_cluster_or_its_backup() {
     }
 }
 
-/// The directory of a cluster of 0.3.0. Its keys were made for this sample, and have guarded nothing else.
-fn unpack_released_cluster(directory: &Path) -> ClusterFiles {
+/// The directory of a released cluster. Its keys were made for this sample, and have guarded nothing else.
+fn unpack_released_cluster(name: &str, directory: &Path) -> ClusterFiles {
     let data = directory.join("coordinator-1");
     fs::create_dir(&data).unwrap();
-    tar(&sample("released-3.tar.gz"), &data, &["--extract"]);
-    tar(&sample("released-3-files.tar.gz"), directory, &["--extract"]);
+    tar(&sample(&format!("{name}.tar.gz")), &data, &["--extract"]);
+    tar(&sample(&format!("{name}-files.tar.gz")), directory, &["--extract"]);
     ClusterFiles(directory.into())
 }
 
@@ -141,7 +146,11 @@ fn describe(view: &LedgerView) -> Result<String, QueryError> {
     for Sweep { id, spec, state, totals, .. } in view.sweeps()? {
         let (plan, state) = (view.plan(id)?, format!("{state:?}").to_lowercase());
         let mismatches = view.mismatches(id, usize::MAX)?.len();
-        writeln!(text, "sweep {id} {state} planned={} mismatches={mismatches}", plan.len()).unwrap();
+        write!(text, "sweep {id} {state} planned={} mismatches={mismatches}", plan.len()).unwrap();
+        if totals.not_started > 0 {
+            write!(text, " not_started={}", totals.not_started).unwrap();
+        }
+        text.push('\n');
         let build = Pack::parse(view.file(spec.build_file)?).unwrap().unpack().unwrap();
         assert_eq!(Digest::of(&build), spec.build);
         assert_eq!(view.unfinished(id, 0..plan.len(), usize::MAX)?.len() as u64, totals.unfinished_attempts);
@@ -153,8 +162,10 @@ fn describe(view: &LedgerView) -> Result<String, QueryError> {
             write!(text, "{number} {} {} {} {log_hash} ", run.scenario, run.seed, verdict.outcome).unwrap();
             write!(text, "{} {} {}", Digest::of(&trace), verdict.nodes, verdict.datagrams).unwrap();
             for failure in &verdict.failures {
-                let (check, shrunk) = (&failure.check, failure.shrunk.unwrap());
-                write!(text, " {check}/{}/{}/{}", failure.group(), shrunk.nodes, shrunk.decisions).unwrap();
+                write!(text, " {}/{}", failure.check, failure.group()).unwrap();
+                if let Some(shrunk) = failure.shrunk {
+                    write!(text, "/{}/{}", shrunk.nodes, shrunk.decisions).unwrap();
+                }
             }
             text.push('\n');
         }

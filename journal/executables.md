@@ -28,6 +28,13 @@ a decoder in every runner. A build script has cargo's tracking of changes for no
 The prototype answered calls about the image in a layer of its own, which got `dup`, relative paths and `chdir` wrong. Now the files are ordinary
 inodes whose bytes stay in the build until they are changed.
 
+Cargo's tracking turned out to miss a file that arrives with an old time (JG1). Watching its directory misses `cp -p`. Running the script every time would compile and
+link at every command. Comparing inodes and `ctime` would fail a test whose target directory came from a cache. So the script lists its sources' digests beside the build,
+which costs about as much to check as the build's own digest. The command then compiles again. A running test cannot, so it fails once, and has cargo do so next time.
+
+Real times in an image would give each checkout another build (JG2). A time from each file's contents would order a source and its compiled form at random. So all files
+of an image have one time, from its name. Python's bytecode records its source's time, and is patched to agree. Marking it as unchecked would hide a source that a scenario replaces.
+
 ## Loops with no call
 
 | Rule | Result |

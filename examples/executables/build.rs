@@ -13,6 +13,11 @@ fn main() {
         compile("static-c", &["cc", "-O2", "-pthread", "-static", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
     ];
+    for (name, place) in [("with-directory", "/app/source/c/cases.c"), ("with-file", "/app/source")] {
+        images.push(
+            Image::new(name).file("/bin/program", compiled("static-c")).file(place, "programs/cases.c"),
+        );
+    }
     if find("go").is_some() {
         images.push(compile("go", &["go", "build"], "programs/echo.go"));
     }
@@ -22,8 +27,12 @@ fn main() {
     seedbed_image::pack(images);
 }
 
+fn compiled(name: &str) -> PathBuf {
+    PathBuf::from(env::var_os("OUT_DIR").unwrap()).join(name)
+}
+
 fn compile(name: &str, compiler: &[&str], source: &str) -> Image {
-    let program = PathBuf::from(env::var_os("OUT_DIR").unwrap()).join(name);
+    let program = compiled(name);
     let mut command = Command::new(compiler[0]);
     command.args(&compiler[1..]).arg("-o").arg(&program).arg(source).env("CGO_ENABLED", "0");
     assert!(command.status().is_ok_and(|status| status.success()), "cannot compile {source}");

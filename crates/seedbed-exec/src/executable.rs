@@ -5,15 +5,19 @@ use std::io::{self, PipeWriter};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
+use std::time::Duration;
 
 use seedbed_host::foreign::{self, Proxy};
-use seedbed_image::index::LIBRARIES;
+use seedbed_image::index::{self, LIBRARIES};
 use seedbed_kernel::{HOME, Stream, USER_NAME};
+use seedbed_sim::disk;
 use serde::{Deserialize, Serialize};
 
 use crate::images::Image;
 use crate::process::Process;
 use crate::{loader, threads};
+
+const NOT_LOADED: &str = "could not be loaded";
 
 /// A program in an image, with its arguments and environment.
 ///
@@ -109,12 +113,25 @@ impl Executable {
     ) -> ! {
         let proxy = Proxy::begin();
         let image = Image::find(&self.image).expect("`new` has found it");
-        let has_disk = proxy.with_kernel(|kernel, host| {
+        let installed = proxy.with_kernel(|kernel, host| {
             kernel.reset_signals();
-            kernel.install_image(host, image.name, &mut image.files(), &self.program)
+            let (name, modified) = (image.name, Duration::from_secs(index::time_of(image.name).into()));
+            kernel.install_image(
+                host,
+                disk::Image { name, modified, files: &mut image.files() },
+                &self.program,
+            )
         });
-        if !has_disk {
-            foreign::give_up("an executable needs Linux 5.11 or later, and leave to trap its system calls");
+        match installed {
+            None => foreign::give_up(
+                "an executable needs Linux 5.11 or later, and leave to trap its system calls",
+            ),
+            Some(Err(path)) => proxy.refuse(
+                NOT_LOADED,
+                &format!("{path} is a directory in only one of its image and its disk"),
+                None,
+            ),
+            Some(Ok(())) => {}
         }
         let (input, mut writer) = io::pipe().expect("a new process has descriptors to spare");
         // SAFETY: nothing owns the standard input.
@@ -137,7 +154,7 @@ impl Executable {
         let (arguments, environment) = self.words(address);
         match loader::load(&proxy, &process.space, &arguments, &environment) {
             Ok(registers) => threads::run_main(proxy, process, registers),
-            Err(problem) => proxy.refuse("could not be loaded", &problem, None),
+            Err(problem) => proxy.refuse(NOT_LOADED, &problem, None),
         }
     }
 

@@ -1,12 +1,13 @@
 //! Gathering the files of images.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::error::Error;
-use crate::index::{Index, PAGE, Writer};
-use crate::{libraries, traps};
+use crate::index::{self, Index, PAGE, Writer};
+use crate::sources::Sources;
+use crate::{bytecode, libraries, traps};
 
 /// This leaves room for the code in the largest build that a fleet takes.
 const SIZE_MAX: u64 = 768 << 20;
@@ -37,14 +38,14 @@ impl Image {
         self
     }
 
-    fn gather(&self) -> Result<Files, Error> {
+    fn gather(&self, sources: &mut Sources) -> Result<Files, Error> {
         let mut files = Files::new();
         for (place, source) in &self.sources {
             let is_odd = |name| ["", ".", ".."].contains(&name);
             if !place.starts_with('/') || place.contains('\0') || place.split('/').skip(1).any(is_odd) {
                 return Err(Error::BadPlace(place.clone()));
             }
-            walk(place, source, &mut files)?;
+            walk(place, source, &mut files, sources)?;
             // A directory may well hold a library for each of several processors, as npm's packages do.
             if source.is_file() {
                 libraries::check_processor(source)?;
@@ -61,7 +62,6 @@ impl Image {
                 needed => needed?,
             };
             for (place, library) in needed {
-                let library = fs::canonicalize(&library).map_err(Error::at(&library))?;
                 let first = &*files.entry(place.clone()).or_insert(library.clone());
                 let read = |path: &Path| fs::read(path).map_err(Error::at(path));
                 if !given.contains_key(&place) && *first != library && read(first)? != read(&library)? {
@@ -78,11 +78,11 @@ impl Image {
     }
 }
 
-fn walk(place: &str, source: &Path, files: &mut Files) -> Result<(), Error> {
+fn walk(place: &str, source: &Path, files: &mut Files, sources: &mut Sources) -> Result<(), Error> {
     let failed = Error::at(source);
     let kind = fs::metadata(source).map_err(&failed)?.file_type();
     if kind.is_file() {
-        return match files.insert(place.into(), fs::canonicalize(source).map_err(&failed)?) {
+        return match files.insert(place.into(), source.into()) {
             None => Ok(()),
             Some(_) => Err(Error::TwoFiles(place.into())),
         };
@@ -90,46 +90,84 @@ fn walk(place: &str, source: &Path, files: &mut Files) -> Result<(), Error> {
     if !kind.is_dir() {
         return Err(failed(io::Error::other("it is neither a file nor a directory")));
     }
+    sources.insert(source.into(), None);
     for entry in fs::read_dir(source).map_err(&failed)? {
         let name = entry.map_err(&failed)?.file_name();
         let text = name.to_str().ok_or_else(|| failed(io::Error::other(format!("{name:?} is not UTF-8"))))?;
         // Packages leave links to what is not installed.
         if source.join(&name).try_exists().map_err(Error::at(&source.join(&name)))? {
-            walk(&format!("{place}/{text}"), &source.join(&name), files)?;
+            walk(&format!("{place}/{text}"), &source.join(&name), files, sources)?;
         }
     }
     Ok(())
 }
 
+/// What decides the bytes that are stored for a file.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Origin {
+    file: PathBuf,
+    /// If it is compiled Python, its source and the time that the image gives that.
+    compiled_from: Option<(PathBuf, u32)>,
+}
+
+impl Origin {
+    fn of(image: &str, files: &Files, place: &str) -> Result<Self, Error> {
+        let source = bytecode::source_of(place).and_then(|place| files.get(&place));
+        Ok(Self {
+            file: fs::canonicalize(&files[place]).map_err(Error::at(&files[place]))?,
+            compiled_from: source.map(|source| (source.clone(), index::time_of(image))),
+        })
+    }
+
+    /// The bytes to store, and the digest of the file as it is.
+    fn read(&self) -> Result<(Vec<u8>, blake3::Hash), Error> {
+        let mut bytes = fs::read(&self.file).map_err(Error::at(&self.file))?;
+        let digest = blake3::hash(&bytes);
+        match &self.compiled_from {
+            Some((source, time)) => bytecode::set_time(&mut bytes, source, *time),
+            None => traps::set(&mut bytes),
+        }
+        Ok((bytes, digest))
+    }
+}
+
 /// Returns the packed images, and the files and directories that they depend on. Times and owners are left out, and a file
 /// that several images have is stored once.
-pub(crate) fn pack(images: impl IntoIterator<Item = Image>) -> Result<(Vec<u8>, BTreeSet<PathBuf>), Error> {
-    let (mut gathered, mut watched) = (BTreeMap::new(), BTreeSet::new());
+pub(crate) fn pack(images: impl IntoIterator<Item = Image>) -> Result<(Vec<u8>, Sources), Error> {
+    let (mut gathered, mut sources) = (BTreeMap::new(), Sources::new());
     for image in images {
-        if gathered.insert(image.name.clone(), image.gather()?).is_some() {
+        if gathered.insert(image.name.clone(), image.gather(&mut sources)?).is_some() {
             return Err(Error::TwoImages(image.name));
         }
-        watched.extend(image.sources.into_iter().map(|(_, source)| source));
     }
-    let (sources, mut size) = (BTreeSet::from_iter(gathered.values().flat_map(Files::values).cloned()), 0);
-    for source in &sources {
-        size += fs::metadata(source).map_err(Error::at(source))?.len().next_multiple_of(PAGE as u64);
-        if size > SIZE_MAX {
-            return Err(Error::TooLarge(source.clone(), SIZE_MAX));
-        }
-    }
-    let (mut writer, mut ranges, mut index) = (Writer::new(), BTreeMap::new(), Index::new());
-    for (name, files) in gathered {
-        let listed: &mut Vec<_> = index.entry(name).or_default();
+    check_size(&gathered)?;
+    let (mut writer, mut stored, mut index) = (Writer::new(), BTreeMap::new(), Index::new());
+    for (name, files) in &gathered {
+        let listed: &mut Vec<_> = index.entry(name.clone()).or_default();
         for (place, source) in files {
-            if !ranges.contains_key(&source) {
-                let mut bytes = fs::read(&source).map_err(Error::at(&source))?;
-                traps::set(&mut bytes);
-                ranges.insert(source.clone(), writer.add(&bytes));
-            }
-            listed.push((place, ranges[&source].clone()));
+            let (range, digest) = match stored.entry(Origin::of(name, files, place)?) {
+                btree_map::Entry::Occupied(known) => known.into_mut(),
+                btree_map::Entry::Vacant(new) => {
+                    let (bytes, digest) = new.key().read()?;
+                    new.insert((writer.add(&bytes), digest))
+                }
+            };
+            sources.insert(source.clone(), Some(*digest));
+            listed.push((place.clone(), range.clone()));
         }
     }
-    watched.extend(sources);
-    Ok((writer.finish(&index), watched))
+    Ok((writer.finish(&index), sources))
+}
+
+fn check_size(images: &BTreeMap<String, Files>) -> Result<(), Error> {
+    let origins =
+        images.iter().flat_map(|(name, files)| files.keys().map(|place| Origin::of(name, files, place)));
+    let mut size = 0;
+    for Origin { file, .. } in origins.collect::<Result<BTreeSet<_>, _>>()? {
+        size += fs::metadata(&file).map_err(Error::at(&file))?.len().next_multiple_of(PAGE as u64);
+        if size > SIZE_MAX {
+            return Err(Error::TooLarge(file, SIZE_MAX));
+        }
+    }
+    Ok(())
 }

@@ -15,6 +15,13 @@ pub const LIBRARIES: &str = "/lib";
 /// By the name of each image, the paths of its files and where their bytes are.
 pub type Index<Text> = BTreeMap<Text, Vec<(Text, Range<usize>)>>;
 
+/// When all the files of an image were modified, in seconds since 1970: some time from 2008 to 2025. Real times would differ
+/// between machines, and with one time for all images, a cache would take an upgraded file for the old one.
+pub fn time_of(image: &str) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(image.as_bytes()).as_bytes();
+    1_200_000_000 + (u32::from_le_bytes([a, b, c, d]) >> 3)
+}
+
 /// Where the index is, given the first bytes. Nothing follows it.
 pub fn place(header: &[[u8; 8]; 2]) -> Range<usize> {
     usize::from_le_bytes(header[0])..usize::from_le_bytes(header[1])

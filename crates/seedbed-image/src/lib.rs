@@ -9,15 +9,18 @@
 //! ```
 //!
 //! The images are linked into the package's tests. So the build's digest covers them, they are kept beside an artifact,
-//! and a worker needs nothing installed. Cargo packs them again whenever one of their files changes.
+//! and a worker needs nothing installed. They are packed again whenever one of their files changes. If that has an older time
+//! than the build, `cargo test` fails once and names it.
 
 #![forbid(unsafe_code)]
 
+mod bytecode;
 mod error;
 mod image;
 #[doc(hidden)]
 pub mod index;
 mod libraries;
+mod sources;
 #[cfg(test)]
 mod tests;
 #[doc(hidden)]
@@ -39,13 +42,8 @@ pub use image::Image;
 pub fn pack(images: impl IntoIterator<Item = Image>) {
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("`pack` is for a build script"));
     let (packed_path, assembly_path) = (out.join("seedbed-images"), out.join("seedbed-images.s"));
-    let made = [fs::canonicalize(&out).unwrap_or(out.clone()), out];
     let written = image::pack(images).and_then(|(packed, sources)| {
-        // What the script itself has made is always newer than its start, so cargo would run it every time.
-        sources
-            .iter()
-            .filter(|path| !made.iter().any(|out| path.starts_with(out)))
-            .for_each(|path| println!("cargo::rerun-if-changed={}", path.display()));
+        sources::watch(&sources, &out).map_err(Error::at(&out))?;
         fs::write(&packed_path, packed).map_err(Error::at(&packed_path))?;
         // The compiler that drives the linker assembles this. Unlike `include_bytes!`, it costs rustc nothing.
         let assembly = format!(

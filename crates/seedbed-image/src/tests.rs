@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use crate::{Image, image, index};
 
@@ -102,4 +103,23 @@ fn a_link_to_nothing_is_left_out_and_a_circle_of_links_is_an_error() {
 
     std::os::unix::fs::symlink(".", directory.path().join("circle")).unwrap();
     assert!(error([image]).contains("Too many levels of symbolic links"));
+}
+
+#[test]
+fn compiled_python_is_as_valid_as_it_was_whatever_the_time_of_its_source() {
+    let directory = tempfile::tempdir().unwrap();
+    let image = Image::new("mine").file("/app", directory.path());
+    let module =
+        |flags: u32, time: u32| [*b"\xa7\r\r\n", flags.to_le_bytes(), time.to_le_bytes(), [0; 4]].concat();
+    let in_image = index::time_of("mine");
+    fs::create_dir(directory.path().join("__pycache__")).unwrap();
+    // With the flag, a module records a hash in place of a time.
+    for (flags, recorded, real, expected) in
+        [(0, 7, 7, in_image), (0, 8, 8, in_image), (0, 7, 8, 0), (1, 7, 7, 7)]
+    {
+        let source = File::create(directory.path().join("own.py")).unwrap();
+        source.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(real)).unwrap();
+        fs::write(directory.path().join("__pycache__/own.cpython-311.pyc"), module(flags, recorded)).unwrap();
+        assert_eq!(packed(image.clone(), "/app/__pycache__/own.cpython-311.pyc"), module(flags, expected));
+    }
 }

@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <immintrin.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -13,6 +14,9 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
@@ -89,6 +93,60 @@ static void past_the_end(void) {
   printf("%d\n", bytes[2 * PAGE]);
 }
 
+// Changes a file at random while it is mapped twice, and sums up what the mappings show.
+static void changing_file(void) {
+  enum { SIZE = 6 * PAGE, STEP = PAGE / 4 };
+  int file = open("changing", O_RDWR | O_CREAT | O_TRUNC, 0600);
+  unsigned long sum = pipe(ends) + ftruncate(file, SIZE / 2);
+  char *maps[] = {mmap(0, SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0), mmap(0, SIZE, PROT_NONE, MAP_PRIVATE, file, PAGE)}, byte;
+  srand(atoi(argument));
+  for (int step = 1; step < 250; step++) {
+    int at = rand() % SIZE / STEP * STEP;
+    switch (rand() % 6) {
+    case 0: sum += ftruncate(file, at); break;
+    case 1: if (write(ends[1], maps[0] + at, 1) == 1 && read(ends[0], &byte, 1)) maps[0][at] = step; break;
+    case 2: mprotect(maps[1], SIZE, rand() % 2 ? PROT_READ : PROT_NONE); break;
+    default: sum += pwrite(file, &step, 1, at);
+    }
+    for (int probe = 0; probe < 8; probe++)
+      sum = sum * 31 + (write(ends[1], maps[probe % 2] + rand() % SIZE / STEP * STEP, 1) == 1 && read(ends[0], &byte, 1) ? byte : 999);
+  }
+  printf("%lx\n", sum);
+  // What takes a mapping's place has nothing to do with the file.
+  munmap(maps[1], SIZE), mmap(maps[0], SIZE, PROT_READ, ANONYMOUS | MAP_FIXED, -1, 0);
+  SHOW(ftruncate(file, 0));
+  printf("%d\n", *maps[0]);
+}
+
+static void growth(void) {
+  char *zeros = mmap(0, 3 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, open("/dev/zero", O_RDONLY), 0);
+  munmap(zeros + PAGE, PAGE);
+  SHOW(mremap(zeros, PAGE, 3 * PAGE, 0));
+  SHOW(mremap(zeros, PAGE, 2 * PAGE, 0));
+  printf("%d\n", ++zeros[PAGE]);
+  SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("/dev/zero", O_RDWR), 0));
+  SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("/dev/zero", O_RDONLY), 0));
+  SHOW(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, open("/dev/null", O_RDONLY), 0));
+}
+
+static int descend(int depth) {
+  volatile char frame[1024] = {1};
+  return depth ? descend(depth - 1) + frame[depth % 2] : 0;
+}
+
+static void deep_stack(void) {
+  struct rlimit limit;
+  getrlimit(RLIMIT_STACK, &limit);
+  limit.rlim_cur = atol(argument) << 20;
+  SHOW(setrlimit(RLIMIT_STACK, &limit));
+  printf("%d\n", descend(20000));
+}
+
+static void send_file(void) {
+  dprintf(open("sent", O_WRONLY | O_CREAT, 0600), "a line\n");
+  SHOW(sendfile(1, open("sent", O_RDONLY), 0, 100));
+}
+
 static void memory(void) {
   char *block = strcpy(malloc(1 << 20), "kept"), *heap = sbrk(3 * PAGE);
   for (int shift = 21; shift < 27; shift++) block = realloc(block, 1 << shift);
@@ -134,6 +192,25 @@ static void signals(void) {
     SHOW(read(ends[0], argument, 1));
     flag = 0, pthread_join(other, 0);
   }
+}
+
+static void blocked_signals(void) {
+  sigset_t all;
+  siginfo_t info;
+  sigfillset(&all), sigprocmask(SIG_BLOCK, &all, 0);
+  signal(SIGHUP, SIG_IGN), kill(getpid(), SIGHUP), kill(getpid(), SIGWINCH), kill(getpid(), SIGWINCH);
+  kill(getpid(), SIGRTMIN), kill(getpid(), SIGRTMIN), raise(SIGRTMAX);
+  while (syscall(SYS_rt_sigtimedwait, &all, &info, &(struct timespec){0}, 8) > 0)
+    printf("signal %d code %d from %d %d\n", info.si_signo, info.si_code, info.si_pid == getpid(), info.si_uid == getuid());
+  handle(SIGRTMIN, on_interruption, 0), handle(SIGUSR1, on_interruption, 0);
+  for (int round = counter = 0; round < 3; round++) raise(SIGRTMIN), raise(SIGUSR1), raise(SIGHUP), raise(SIGWINCH), raise(SIGURG);
+  handle(SIGURG, on_interruption, 0);
+  sigprocmask(SIG_UNBLOCK, &all, 0), sigprocmask(SIG_BLOCK, &all, 0);
+  printf("%ld\n", counter);
+  SHOW(sigtimedwait(&all, 0, &(struct timespec){0}));
+  raise(SIGHUP);
+  SHOW(ppoll(0, 0, &(struct timespec){0, 1000}, &(sigset_t){0}));
+  SHOW(sigtimedwait(&all, 0, &(struct timespec){0}));
 }
 
 static void *count(void *rounding) {
@@ -214,6 +291,10 @@ static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
 static void shared_map(void) { SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("own", O_RDWR | O_CREAT, 0600), 0)); }
 static void hog(void) { for (int count = 0; count < 500; count++) flag = (long)memset(malloc(1 << 20), 1, 1 << 20); }
+static void hog_in_file(void) { for (int count = 0, file = open("/bin/program", O_RDONLY); count < 1000; count++) memset(mmap(0, 1 << 19, PROT_WRITE, MAP_PRIVATE, file, 0), 1, 1 << 19); }
+static void hog_hidden(void) { for (int count = 0; count < 500; count++) mprotect(memset(mmap(0, 1 << 20, PROT_WRITE, ANONYMOUS, -1, 0), 1, 1 << 20), 1 << 20, PROT_NONE); }
+static void modified(void) { struct stat status; printf("%ld\n", stat(argument, &status) ?: status.st_mtime); }
+static void high_descriptors(void) { for (int descriptor = 500; descriptor < 600; descriptor++) if (fcntl(descriptor, F_GETFD) >= 0 || dup(descriptor) >= 0) printf("%d\n", descriptor); }
 static void toil(void) { for (int round = 0; round < 30000; round++, getppid()) for (counter = 0; counter < 2000000; counter++) {} }
 static void close_all(void) { for (int descriptor = 3; descriptor < 1024; descriptor++) close(descriptor); }
 static void append(void) { dprintf(open("/var/lib/notes", O_WRONLY | O_CREAT | O_APPEND, 0600), "%s", argument); }
@@ -306,7 +387,8 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
-  CASE(past_the_end),
+  CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
+  CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors),
 };
 
 int main(void) {

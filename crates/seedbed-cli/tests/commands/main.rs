@@ -9,6 +9,7 @@ mod features;
 mod fixture;
 mod follow;
 mod harness;
+mod images;
 mod init;
 mod kept;
 mod known;

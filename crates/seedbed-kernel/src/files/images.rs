@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use seedbed_sim::disk::{ImageFiles, Pages};
+use seedbed_sim::disk::{Image, Pages};
 use syscalls::Errno;
 
 use super::paths::{LastLink, Path};
@@ -15,16 +15,16 @@ fn contents(pages: &Pages) -> Cow<'static, [u8]> {
 }
 
 impl Kernel {
-    /// Puts the files of an image on the node's disk, unless they are there already. Returns false if it can use no disk.
+    /// Puts the files of an image on the node's disk, unless they are there already. Returns `None` if it can use no disk,
+    /// and as an error the path of what is in their way.
     pub fn install_image(
         &mut self,
         host: &mut dyn Host,
-        image: &'static str,
-        files: &mut ImageFiles<'_>,
+        image: Image<'_>,
         program: &str,
-    ) -> bool {
+    ) -> Option<Result<(), &'static str>> {
         self.files.runs_image = true;
-        self.disk(host, b"").map(|mut disk| disk.install_image(image, files, program)).is_ok()
+        Some(self.disk(host, b"").ok()?.install_image(image, program))
     }
 
     /// The contents of the regular file at this path.

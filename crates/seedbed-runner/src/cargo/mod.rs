@@ -3,6 +3,7 @@
 mod blocks;
 mod command;
 mod compile;
+mod image_sources;
 mod invocation;
 mod output;
 mod package;

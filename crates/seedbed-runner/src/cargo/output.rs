@@ -6,8 +6,10 @@ use std::process::Command;
 
 use seedbed_format::Provenance;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::command::output;
+use super::image_sources;
 use super::package::{CargoTarget, Package};
 use crate::build::Build;
 use crate::error::Error;
@@ -32,6 +34,7 @@ impl Directories {
 /// The part of cargo's `compiler-artifact` message that announces an executable.
 #[derive(Deserialize)]
 struct Compiled {
+    package_id: Option<String>,
     target: CargoTarget,
     profile: CargoProfile,
     features: Vec<String>,
@@ -44,6 +47,9 @@ struct Compiled {
 struct ScriptOutput {
     /// Each is a directory, perhaps after a kind such as `native=`.
     linked_paths: Vec<String>,
+    package_id: Option<String>,
+    #[serde(default)]
+    env: Vec<(String, PathBuf)>,
 }
 
 #[derive(Deserialize)]
@@ -55,20 +61,15 @@ impl Package {
     /// Runs a [`test_command`](Self::test_command), and returns the executables of this package that hold scenarios, each
     /// with its target's name.
     pub(super) fn compile_builds(&self, command: &mut Command) -> Result<Vec<(String, Build)>, Error> {
-        let output = output(command)?;
-        if !output.status.success() {
-            return Err(Error::Compile(self.name.clone()));
+        let mut report = self.compile(command)?;
+        if self.invalidate_changed_images(&report)? {
+            report = self.compile(command)?;
         }
-        let lines = || output.stdout.split(|byte| *byte == b'\n');
-        let linked = lines().flat_map(serde_json::from_slice::<ScriptOutput>).flat_map(|it| it.linked_paths);
+        let linked = messages::<ScriptOutput>(&report).flat_map(|it| it.linked_paths);
         let linked = linked.filter_map(|path| Some(PathBuf::from(&path[path.find('/')?..])));
         let linked = Vec::from_iter(linked.filter(|directory| self.directories.hold(directory)));
-        let is_ours =
-            |it: &Compiled| it.manifest_path.as_ref().is_none_or(|path| *path == self.manifest_path);
         let mut builds = Vec::new();
-        for compiled in
-            lines().flat_map(serde_json::from_slice).filter(|it: &Compiled| it.profile.test && is_ours(it))
-        {
+        for compiled in self.compiled_tests(&report) {
             let mut build = Build::open_compiled(&compiled.executable, linked.clone())?;
             build.provenance = Provenance { commit: self.commit(), features: Some(compiled.features) };
             if build.holds_scenarios()? {
@@ -77,4 +78,32 @@ impl Package {
         }
         Ok(builds)
     }
+
+    /// Returns cargo's messages.
+    fn compile(&self, command: &mut Command) -> Result<Vec<u8>, Error> {
+        let output = output(command)?;
+        if output.status.success() { Ok(output.stdout) } else { Err(Error::Compile(self.name.clone())) }
+    }
+
+    fn compiled_tests(&self, report: &[u8]) -> impl Iterator<Item = Compiled> {
+        messages::<Compiled>(report).filter(|it| {
+            it.profile.test && it.manifest_path.as_ref().is_none_or(|path| *path == self.manifest_path)
+        })
+    }
+
+    /// Says whether the tests hold an image that cargo should have packed again, as it then will.
+    fn invalidate_changed_images(&self, report: &[u8]) -> Result<bool, Error> {
+        let id = self.compiled_tests(report).find_map(|it| it.package_id);
+        let mut variables =
+            messages::<ScriptOutput>(report).filter(|it| it.package_id == id).flat_map(|it| it.env);
+        let Some((_, list)) = variables.find(|(name, _)| name == image_sources::LIST) else {
+            return Ok(false);
+        };
+        Ok(image_sources::invalidate_if_changed(&list, &self.manifest_path.with_file_name(""))?.is_some())
+    }
+}
+
+/// Cargo's messages of one kind.
+fn messages<T: DeserializeOwned>(report: &[u8]) -> impl Iterator<Item = T> {
+    report.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice)
 }

@@ -4,6 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use super::command::output;
+use super::image_sources;
 use super::invocation::Invocation;
 use super::output::Directories;
 use super::package::Package;
@@ -13,6 +14,7 @@ use crate::{Build, Error};
 impl Build {
     /// This process's executable, and the target directory that it belongs to.
     pub fn of_this_test() -> Result<(Self, PathBuf), Error> {
+        check_images_of_this_test()?;
         let executable = env::current_exe().map_err(|error| Error::Io("/proc/self/exe".into(), error))?;
         let told = directories_of_this_test().filter(|directories| directories.hold(&executable));
         let directories = told.unwrap_or_else(|| {
@@ -26,6 +28,20 @@ impl Build {
         let compiled = env::split_paths(&libraries).filter(|directory| directories.hold(directory));
         Ok((Self::open_compiled(&executable, compiled)?, directories.target_directory))
     }
+}
+
+fn check_images_of_this_test() -> Result<(), Error> {
+    if let [Some(list), Some(package)] = [image_sources::LIST, "CARGO_MANIFEST_DIR"].map(env::var_os)
+        // A test in one of nextest's archives is told of a list that it has left behind.
+        && Path::new(&list).exists()
+        && let Some(changed) = image_sources::invalidate_if_changed(list.as_ref(), package.as_ref())?
+    {
+        return Err(Error::Input(format!(
+            "{} has changed since it was packed, but its time is too old for cargo to notice; run the tests again, which packs it anew",
+            changed.display()
+        )));
+    }
+    Ok(())
 }
 
 fn directories_of_this_test() -> Option<Directories> {

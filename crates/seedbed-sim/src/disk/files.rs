@@ -1,7 +1,7 @@
 //! How a node changes its disk during a turn. Each change is applied at once, and reported to the world as an effect.
 
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use super::{Disk, ImageFiles, PAGE, Reach, SyncScope, pages};
+use super::{Disk, Image, PAGE, Reach, SyncScope, pages};
 use crate::turn::{Effect, Effects};
 use seedbed_format::VirtualTime;
 use std::time::Duration;
@@ -67,8 +67,11 @@ impl Files<'_> {
     }
 
     /// Gives the disk the files of the image from which the node runs `program`. That is no operation, and no crash undoes it.
-    pub fn install_image(&mut self, image: &'static str, files: &mut ImageFiles<'_>, program: &str) {
-        self.disk.install_image(image, files, program);
+    ///
+    /// # Errors
+    /// A path that both have, and that is a directory in only one of them.
+    pub fn install_image(&mut self, image: Image<'_>, program: &str) -> Result<(), &'static str> {
+        self.disk.install_image(image, program)
     }
 
     /// Makes an inode that has no name yet. `parent` is the directory that it is meant for.

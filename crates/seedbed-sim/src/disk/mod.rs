@@ -23,7 +23,7 @@ pub use log::SyncScope;
 pub(crate) use log::{DiskLog, FinishedSync, Operation, Reach};
 pub use lone::LoneDisk;
 pub use pages::{PAGE, Pages};
-pub use provision::ImageFiles;
+pub use provision::Image;
 pub(crate) use provision::assert_is_file_path;
 pub(crate) use survivors::Survivors;
 pub use tree::{Attribute, Content, Entry, Inode, InodeId, Tree};

@@ -15,8 +15,15 @@ const DIRECTORIES: [&str; 10] =
 /// The devices in `/dev`, with their minor numbers.
 const DEVICES: [(&str, u32); 4] = [("null", 3), ("zero", 5), ("random", 8), ("urandom", 9)];
 
-/// The paths and contents of an image's files.
-pub type ImageFiles<'a> = dyn Iterator<Item = (&'static str, &'static [u8])> + 'a;
+/// The files from which an executable runs.
+pub struct Image<'a> {
+    /// No other image has it.
+    pub name: &'static str,
+    /// The time of its files, since 1970.
+    pub modified: Duration,
+    /// Their absolute paths, with one `/` before each name, and their contents.
+    pub files: &'a mut dyn Iterator<Item = (&'static str, &'static [u8])>,
+}
 
 fn names(path: &str) -> impl DoubleEndedIterator<Item = &str> {
     path.split('/').filter(|name| !["", "."].contains(name))
@@ -73,6 +80,8 @@ impl Disk {
         let file = existing
             .filter(|&inode| self.visible[inode].pages().is_some())
             .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
+        // A node may tell by its time that a file has been replaced.
+        let modified = INSTALLED + Duration::from_secs(self.visible[file].installs.into());
         for tree in [&mut self.visible, &mut self.durable] {
             tree.inodes.entry(file).and_modify(|inode| inode.installs += 1);
         }
@@ -80,35 +89,71 @@ impl Disk {
         for (offset, part) in pages::split(0, bytes) {
             self.apply_durably(&Change::Data(file, offset, part.into()));
         }
+        self.apply_durably(&Change::Attribute(file, Attribute::Times { accessed: INSTALLED, modified }));
     }
 
     /// Puts the files of an image on the disk durably, unless it has had them already. They replace those of an earlier
     /// image, but none that the scenario or the node has written. `/proc/self/exe` then leads to `program`.
-    pub(super) fn install_image(&mut self, image: &'static str, files: &mut ImageFiles<'_>, program: &str) {
-        if self.image.replace(image) != Some(image) {
-            for path in std::mem::take(&mut self.image_paths) {
-                if let Some(entry) = self.entry_of_image(path) {
-                    self.apply_durably(&Change::Entries(vec![(entry, None)]));
-                }
-            }
-            for (path, bytes) in files {
+    pub(super) fn install_image(&mut self, image: Image<'_>, program: &str) -> Result<(), &'static str> {
+        if self.image != Some(image.name) {
+            self.remove_image();
+            for (path, bytes) in image.files {
                 self.image_paths.push(path);
-                let entry = self.install_parents(path);
-                if self.visible.find(entry.directory, &entry.name).is_none() {
-                    self.install(entry, Content::File(Pages::of_image(bytes)), 0o755);
-                }
+                self.install_packed(path, bytes, image.modified)?;
             }
+            self.image = Some(image.name);
         }
         let entry = self.install_parents("/proc/self/exe");
         self.install(entry, Content::Symlink(program.into()), 0o777);
+        Ok(())
     }
 
-    /// The entry at this path, if its file is still as an image has it.
-    fn entry_of_image(&self, path: &str) -> Option<Entry> {
-        let (mut names, step) =
-            (names(path), |directory, name: &str| self.visible.find(directory, name.as_bytes()));
-        let (name, directory) = (names.next_back()?, names.try_fold(InodeId::ROOT, step)?);
-        self.visible[step(directory, name)?].pages()?.packed().map(|_| Entry { directory, name: name.into() })
+    fn install_packed(
+        &mut self,
+        path: &'static str,
+        bytes: &'static [u8],
+        modified: Duration,
+    ) -> Result<(), &'static str> {
+        let (mut directory, mut end) = (InodeId::ROOT, 0);
+        for name in names(path) {
+            end += 1 + name.len();
+            let (is_last, entry) = (end == path.len(), || Entry { directory, name: name.into() });
+            directory = match self.visible.find(directory, name.as_bytes()) {
+                Some(inode) if self.visible[inode].entries().is_some() == is_last => return Err(&path[..end]),
+                Some(inode) => inode,
+                None if is_last => {
+                    self.install_as_of(entry(), Content::File(Pages::of_image(bytes)), 0o755, modified)
+                }
+                None => self.install(entry(), Content::Directory(BTreeMap::new()), 0o755),
+            };
+        }
+        Ok(())
+    }
+
+    /// Removes the files that are still as the image has them, and the directories that this leaves empty.
+    fn remove_image(&mut self) {
+        self.image = None;
+        for mut path in std::mem::take(&mut self.image_paths) {
+            while let Some((parent, name)) = path.rsplit_once('/').filter(|_| !DIRECTORIES.contains(&path)) {
+                if let Some((directory, inode)) = self.inode_at(parent).zip(self.inode_at(path)) {
+                    match &self.visible[inode].content {
+                        Content::File(pages) if pages.packed().is_some() => {}
+                        Content::Directory(entries) if entries.is_empty() => {}
+                        _ => break,
+                    }
+                    self.apply_durably(&Change::Entries(vec![(
+                        Entry { directory, name: name.into() },
+                        None,
+                    )]));
+                }
+                path = parent;
+            }
+        }
+    }
+
+    /// What the node sees at this path, which may not lead through a symbolic link.
+    fn inode_at(&self, path: &str) -> Option<InodeId> {
+        names(path).try_fold(InodeId::ROOT, |directory, name| self.visible.find(directory, name.as_bytes()))
     }
 
     /// Installs the directories above a file, and returns its place in the last.
@@ -132,7 +177,11 @@ impl Disk {
     }
 
     fn install(&mut self, entry: Entry, content: Content, mode: u32) -> InodeId {
-        let inode = self.add_inode(Inode::new(content, mode, entry.directory, INSTALLED));
+        self.install_as_of(entry, content, mode, INSTALLED)
+    }
+
+    fn install_as_of(&mut self, entry: Entry, content: Content, mode: u32, time: Duration) -> InodeId {
+        let inode = self.add_inode(Inode::new(content, mode, entry.directory, time));
         self.apply_durably(&Change::Entries(vec![(entry, Some(inode))]));
         inode
     }
@@ -145,8 +194,7 @@ impl Disk {
 
     /// The bytes that the node would read at this path, which may not lead through a symbolic link.
     pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
-        let step = |directory, name: &str| self.visible.find(directory, name.as_bytes());
-        Some(self.visible[names(path).try_fold(InodeId::ROOT, step)?].pages()?.read(0..u64::MAX))
+        Some(self.visible[self.inode_at(path)?].pages()?.read(0..u64::MAX))
     }
 
     /// The path of every regular file, apart from those that are still as an image has them.

@@ -7,7 +7,7 @@ use seedbed_exec::{Lines, printed};
 use crate::{program, tell};
 
 /// The line with which a node answers.
-fn ask(sim: &mut Sim<Lines>, node: NodeId, line: &str) -> Outcome<String> {
+pub fn ask(sim: &mut Sim<Lines>, node: NodeId, line: &str) -> Outcome<String> {
     let answer = sim.watch(event!(line if line != "ready").on(node));
     tell(sim, node, line)?;
     Ok(sim.wait(answer).within(secs(1))?.event)

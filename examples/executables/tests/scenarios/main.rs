@@ -7,6 +7,7 @@ mod on_linux;
 mod refusals;
 mod repeats;
 mod snapshots;
+mod upgrades;
 
 use seedbed::prelude::*;
 use seedbed_exec::{Executable, Lines, printed};

@@ -1,0 +1,37 @@
+//! Having the images packed again when what they were made from changes.
+//!
+//! Cargo notices only a file that is newer than the build, and a shipped program arrives with the time at which it was made.
+//! So the sources are also listed with their digests, for `seedbed-runner` to compare. The list is no part of the build.
+//! An entry is a digest in hex or the word `directory`, a space, a path and a zero byte.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+/// Each path as it was named, so that a link is followed anew. A directory has no digest.
+pub(crate) type Sources = BTreeMap<PathBuf, Option<blake3::Hash>>;
+
+/// Writes the list into the script's directory `out`, and tells cargo what to watch.
+pub(crate) fn watch(sources: &Sources, out: &Path) -> io::Result<()> {
+    let (made, mut entries) = (fs::canonicalize(out)?, Vec::new());
+    for (path, digest) in sources {
+        // What the script itself has made is always newer than its start, so cargo would run it every time.
+        if !path.starts_with(out) && !path.starts_with(&made) {
+            println!("cargo::rerun-if-changed={}", path.display());
+        }
+        if !fs::canonicalize(path)?.starts_with(&made) {
+            let state = digest.map_or("directory".into(), |digest| digest.to_string());
+            entries.extend([state.as_bytes(), b" ", path.as_os_str().as_bytes(), b"\0"].concat());
+        }
+    }
+    let path = out.join("seedbed-image-sources");
+    println!("cargo::rustc-env=_SEEDBED_IMAGE_SOURCES={}", path.display());
+    // Whoever finds a difference makes the list new.
+    println!("cargo::rerun-if-changed={}", path.display());
+    let mut list = File::create(path)?;
+    list.write_all(&entries)?;
+    list.set_modified(SystemTime::UNIX_EPOCH)
+}

@@ -5,4 +5,4 @@ Status: fixed
 Linux raises `SIGBUS` there. So a program that trusts a stored length, and maps a file that a crash has cut short, passed here and would die in
 production. No release had this.
 
-Those pages now raise `SIGBUS`, and give a system call `EFAULT`. They go on doing so if the file grows later, which POSIX leaves open.
+Those pages now raise `SIGBUS`, and give a system call `EFAULT`.

@@ -9,9 +9,10 @@ use std::ops::Range;
 
 use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use seedbed_host::foreign::REQUEST_MAX;
-use seedbed_kernel::{Errno, Memory, Sysno};
+use seedbed_kernel::{Errno, MappedFile, Memory, Sysno};
+use seedbed_sim::disk::InodeId;
 
 use crate::images::{self, Image};
 use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED, SCRATCH_SIZE};
@@ -62,7 +63,7 @@ enum Backing {
     Shared,
     /// A copy of one of the node's own files.
     Copy,
-    /// The pages that lay beyond a file's end when it was mapped.
+    /// The pages that lie beyond a file's end.
     PastTheEnd,
     /// A file of the image. Adding `distance` to an address gives that of its byte in the simulator.
     Image {
@@ -77,6 +78,10 @@ pub(crate) struct AddressSpace {
     pub transcript: Transcript,
     image: &'static str,
     regions: RefCell<RangeMap<u64, Region>>,
+    /// The files that the program has mapped. Adding the number to an address gives its offset in the file.
+    files: RefCell<RangeMap<u64, (InodeId, u64)>>,
+    /// The mapped pages that are or have been writable. No other takes memory of its own.
+    ever_writable: RefCell<RangeSet<u64>>,
     heap_end: Cell<u64>,
 }
 
@@ -114,6 +119,8 @@ impl AddressSpace {
             transcript: Transcript::begin(),
             image,
             regions: RefCell::default(),
+            files: RefCell::default(),
+            ever_writable: RefCell::default(),
             heap_end: HEAP_START.into(),
         }
     }
@@ -176,8 +183,22 @@ impl AddressSpace {
         if !range.is_empty() {
             let (length, access) = (range.end - range.start, real_access(region.allows()));
             self.order(Sysno::mmap, [range.start, length, access, flags, IMAGES_DESCRIPTOR, offset]);
-            self.regions.borrow_mut().insert(range, region);
+            self.forget(range.clone());
+            self.note(range, region);
         }
+    }
+
+    fn note(&self, range: Range<u64>, region: Region) {
+        if region.allows() & PROT_WRITE != 0 {
+            self.ever_writable.borrow_mut().insert(range.clone());
+        }
+        self.regions.borrow_mut().insert(range, region);
+    }
+
+    fn forget(&self, range: Range<u64>) {
+        self.files.borrow_mut().remove(range.clone());
+        self.ever_writable.borrow_mut().remove(range.clone());
+        self.regions.borrow_mut().remove(range);
     }
 
     /// Maps zeros at usable pages.
@@ -187,6 +208,16 @@ impl AddressSpace {
 
     pub fn map_stack(&self, range: Range<u64>) {
         self.map(range, Region { access: READ_AND_WRITE, backing: Backing::Stack });
+    }
+
+    /// Lets the first thread's stack reach this size, or the mapping below it. It never shrinks.
+    pub fn grow_stack(&self, size: u64) {
+        let parts = self.parts(&USABLE);
+        let mut stack = parts.iter().filter(|(_, region)| region.backing == Backing::Stack);
+        let Some(((bottom, region), (top, _))) = stack.clone().next().zip(stack.next_back()) else { return };
+        let ends_below = parts.iter().map(|(part, _)| part.end).filter(|&end| end <= bottom.start);
+        let wanted = top.end - size.min(REQUEST_MAX as u64) / PAGE * PAGE;
+        self.map(ends_below.fold(wanted, u64::max)..bottom.start, *region);
     }
 
     /// Maps a file at usable pages, from an offset that begins a page. Only an image's can be shared.
@@ -210,12 +241,32 @@ impl AddressSpace {
                 let backing = Backing::Image { distance, is_shared };
                 self.map(filled, Region { access, backing });
             }
-            Cow::Owned(_) => {
-                self.map(filled.clone(), Region { access: READ_AND_WRITE, backing: Backing::Copy });
-                self.store(filled.start, bytes);
-                self.protect(filled, access);
-            }
+            Cow::Owned(_) => self.map_copy(filled, access, bytes),
         }
+    }
+
+    fn map_copy(&self, range: Range<u64>, access: i32, bytes: &[u8]) {
+        self.map(range.clone(), Region { access: READ_AND_WRITE, backing: Backing::Copy });
+        self.store(range.start, bytes);
+        self.protect(range, access);
+    }
+
+    /// Where the program has mapped a file, and from which offsets.
+    pub fn mappings_of(&self, file: InodeId) -> Vec<(Range<u64>, u64)> {
+        let files = self.files.borrow();
+        let own = files.iter().filter(|(_, (mapped, _))| *mapped == file);
+        own.map(|(part, (_, distance))| (part.clone(), part.start.wrapping_add(*distance))).collect()
+    }
+
+    /// Has a page of a file's mapping show these bytes, or lie beyond the file's end.
+    pub fn replace_page_of_file(&self, at: u64, bytes: Option<&[u8]>) {
+        let mapping = self.files.borrow().get(&at).copied().zip(self.regions.borrow().get(&at).copied());
+        let (file, Region { access, .. }) = mapping.expect("a file is mapped there");
+        match bytes {
+            Some(bytes) => self.map_copy(at..at + PAGE, access, bytes),
+            None => self.map(at..at + PAGE, Region { access, backing: Backing::PastTheEnd }),
+        }
+        self.files.borrow_mut().insert(at..at + PAGE, file);
     }
 
     /// Changes the access to the mapped parts of a range.
@@ -223,14 +274,14 @@ impl AddressSpace {
         for (part, region) in self.parts(&range).into_iter().filter(|(_, region)| region.access != access) {
             let region = Region { access, ..region };
             self.transcript.make(&self.stub, protection(&part, region.allows()));
-            self.regions.borrow_mut().insert(part, region);
+            self.note(part, region);
         }
     }
 
     fn unmap(&self, range: Range<u64>) {
         for (part, _) in self.parts(&range).into_iter().filter(|(part, _)| !part.is_empty()) {
             self.order(Sysno::munmap, [part.start, part.end - part.start]);
-            self.regions.borrow_mut().remove(part);
+            self.forget(part);
         }
     }
 
@@ -238,7 +289,7 @@ impl AddressSpace {
     pub fn mmap(
         &self,
         [at, length, access, flags, _, offset]: [u64; 6],
-        file: impl FnOnce() -> Result<Cow<'static, [u8]>, Errno>,
+        file: impl FnOnce() -> Result<Option<MappedFile>, Errno>,
     ) -> Result<u64, Failed> {
         let (access, has) = (access as i32 & (READ_AND_WRITE | PROT_EXEC), |flag| flags as i32 & flag != 0);
         if length == 0 || !offset.is_multiple_of(PAGE) || !has(libc::MAP_SHARED | libc::MAP_PRIVATE) {
@@ -248,10 +299,10 @@ impl AddressSpace {
         if has(libc::MAP_HUGETLB) {
             return Err(Errno::ENOMEM.into());
         }
-        if has(MAP_ANONYMOUS) && access & PROT_WRITE != 0 && !has(libc::MAP_NORESERVE) {
+        let file = if has(MAP_ANONYMOUS) { None } else { file()? };
+        if file.is_none() && access & PROT_WRITE != 0 && !has(libc::MAP_NORESERVE) {
             check_request(length)?;
         }
-        let file = (!has(MAP_ANONYMOUS)).then(file).transpose()?;
         let range = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
             pages(at, length)?
         } else {
@@ -265,12 +316,15 @@ impl AddressSpace {
             }
             _ if has(libc::MAP_GROWSDOWN) => return Err(Failed::Refused("of memory that grows down")),
             _ if has(MAP_FIXED_NOREPLACE) && !self.is_free(&range) => return Err(Errno::EEXIST.into()),
-            Some(file)
+            Some((_, file))
                 if has(libc::MAP_SHARED) && (access & PROT_WRITE != 0 || matches!(file, Cow::Owned(_))) =>
             {
                 return Err(Failed::Refused("of one of an executable's own files with MAP_SHARED"));
             }
-            Some(file) => self.map_file(range.clone(), access, &file, offset, has(libc::MAP_SHARED)),
+            Some((inode, file)) => {
+                self.map_file(range.clone(), access, &file, offset, has(libc::MAP_SHARED));
+                self.files.borrow_mut().insert(range.clone(), (inode, offset.wrapping_sub(range.start)));
+            }
             None if has(libc::MAP_SHARED) => {
                 self.map(range.clone(), Region { access, backing: Backing::Shared })
             }
@@ -334,7 +388,7 @@ impl AddressSpace {
         Ok(0)
     }
 
-    /// A mapping that grows always moves.
+    /// A mapping that grows moves if it may.
     pub fn mremap(&self, [at, old_length, length, flags, ..]: [u64; 6]) -> Result<u64, Failed> {
         let (old, kept) = (pages(at, old_length)?, pages(at, length)?);
         if flags as i32 & !libc::MREMAP_MAYMOVE != 0 || old.is_empty() {
@@ -344,8 +398,11 @@ impl AddressSpace {
             return Err(Errno::EINVAL.into());
         }
         let first = self.regions.borrow().get(&at).copied();
-        let region =
-            first.filter(|first| self.is_all(&old, |region| region == first)).ok_or(Errno::EFAULT)?;
+        let is_of_file = self.files.borrow().get_key_value(&at).is_some_and(|(part, _)| old.end <= part.end);
+        let is_one_mapping = |first: &Region| {
+            self.is_all(&old, |region| region == first || is_of_file && region.access == first.access)
+        };
+        let region = first.filter(is_one_mapping).ok_or(Errno::EFAULT)?;
         if kept.end <= old.end {
             self.unmap(kept.end..old.end);
             return Ok(at);
@@ -354,11 +411,15 @@ impl AddressSpace {
             return Err(Failed::Refused("that grows a mapping which is shared, or of a file"));
         }
         check_request(kept.end - old.end)?;
-        let new = self.find_room(length).ok().filter(|_| flags != 0).ok_or(Errno::ENOMEM)?;
+        if flags as i32 == 0 {
+            self.map(Some(old.end..kept.end).filter(|rest| self.is_free(rest)).ok_or(Errno::ENOMEM)?, region);
+            return Ok(at);
+        }
+        let new = self.find_room(length)?;
         let moving = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
         self.order(Sysno::mremap, [at, old_length, length, moving, new.start]);
-        self.regions.borrow_mut().remove(old);
-        self.regions.borrow_mut().insert(new.clone(), region);
+        self.forget(old);
+        self.note(new.clone(), region);
         Ok(new.start)
     }
 
@@ -391,23 +452,28 @@ impl AddressSpace {
         Some(address.wrapping_add(distance))
     }
 
-    /// How much real memory the process takes, apart from the image, which all share.
-    pub fn resident_bytes(&self) -> usize {
-        const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
-        let is_own =
-            |region: &Region| region.access != PROT_NONE && !matches!(region.backing, Backing::Image { .. });
-        let mut resident = 0;
-        for (part, _) in self.parts(&USABLE).into_iter().filter(|(_, region)| is_own(region)) {
-            for start in part.clone().step_by(STEP as usize) {
-                let length = STEP.min(part.end - start);
-                self.stub.make(Call::new(Sysno::mincore, [start, length, SCRATCH]));
-                self.stub.flush();
-                resident += self.stub.with_mailbox(|mailbox| {
-                    mailbox.scratch[..(length / PAGE) as usize].iter().filter(|&page| page & 1 == 1).count()
-                });
-            }
+    /// How much real memory the process takes after this many page faults, apart from the image, which all share.
+    pub fn resident_bytes(&self, faults: u64) -> usize {
+        let (mut own, mut of_image) = (0, 0);
+        for (part, region) in self.ever_writable.borrow().iter().flat_map(|range| self.parts(range)) {
+            let count = if let Backing::Image { .. } = region.backing { &mut of_image } else { &mut own };
+            *count += self.resident_pages(part);
         }
-        resident * PAGE as usize
+        // Linux does not say which of a file's pages have been copied, but each copy takes a fault.
+        (own + of_image.min(faults as usize)) * PAGE as usize
+    }
+
+    fn resident_pages(&self, range: Range<u64>) -> usize {
+        const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
+        let count_from = |start| {
+            let length = STEP.min(range.end - start);
+            self.stub.make(Call::new(Sysno::mincore, [start, length, SCRATCH]));
+            self.stub.flush();
+            self.stub.with_mailbox(|mailbox| {
+                mailbox.scratch[..(length / PAGE) as usize].iter().filter(|&page| page & 1 == 1).count()
+            })
+        };
+        range.clone().step_by(STEP as usize).map(count_from).sum()
     }
 
     fn check_access(&self, at: u64, length: usize, any_of: i32) -> Result<(), Errno> {

@@ -141,14 +141,10 @@ impl Executable {
         let now = proxy.with_kernel(|kernel, _| kernel.monotonic());
         let process = Process::start(image, address.port(), now, Box::new(hear));
         process.on_listening.set(Some(Box::new(on_listening)));
-        process.input.set(Some(writer.as_raw_fd()));
         // Signals are for the program's threads.
         proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));
-        threads::spawn("input", process, move |process| {
-            feed(&mut writer);
-            process.input.set(None);
-        })
-        .expect("a new process has threads to spare");
+        threads::spawn("input", process, move |_| feed(&mut writer))
+            .expect("a new process has threads to spare");
         proxy.with_kernel(|kernel, _| kernel.block_signals(0));
 
         let (arguments, environment) = self.words(address);

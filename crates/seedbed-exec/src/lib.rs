@@ -28,6 +28,7 @@ mod instructions;
 mod lines;
 mod loader;
 mod mailbox;
+mod mapped_files;
 mod process;
 mod registers;
 mod signals;

@@ -113,8 +113,10 @@ fn map(space: &AddressSpace, bytes: &Cow<'static, [u8]>) -> Option<Loaded> {
         }
         let filled = start + segment.p_filesz;
         let zeros = filled.next_multiple_of(PAGE);
-        space.map_file(pages.start..zeros, READ_AND_WRITE, bytes, segment.p_offset - lead, false);
-        if segment.p_memsz > segment.p_filesz {
+        let has_zeros = segment.p_memsz > segment.p_filesz;
+        let first_access = if has_zeros { READ_AND_WRITE } else { access(&segment) };
+        space.map_file(pages.start..zeros, first_access, bytes, segment.p_offset - lead, false);
+        if has_zeros {
             space.store(filled, &vec![0; (zeros - filled) as usize]);
             space.map_zeros(zeros..pages.end, READ_AND_WRITE);
         }

@@ -22,8 +22,6 @@ type Hear = Box<dyn Fn(Stream, &str)>;
 pub(crate) struct Process {
     pub space: AddressSpace,
     pub image: Image,
-    /// The descriptor that feeds the standard input, which is not the program's to close.
-    pub input: Cell<Option<i32>>,
     /// The node's own port, and what is to be done when a UDP socket is first bound to it.
     pub port: u16,
     pub on_listening: Cell<Option<Box<dyn FnOnce()>>>,
@@ -48,7 +46,6 @@ impl Process {
         Box::leak(Box::new(Self {
             space: AddressSpace::new(stub, image.name),
             image,
-            input: Cell::default(),
             port,
             started_at,
             on_listening: Cell::default(),
@@ -123,17 +120,19 @@ impl Process {
         }
     }
 
-    /// Counts the process's memory against the attempt's limit.
-    pub fn count_memory(&self) {
+    /// Counts the process's memory against the attempt's limit, and returns it if it has been measured anew.
+    pub fn count_memory(&self) -> Option<usize> {
         const FAULTS: usize = offset_of!(libc::rusage, ru_minflt);
         let stub = &self.space.stub;
         stub.make(Call::new(Sysno::getrusage, [libc::RUSAGE_SELF as u64, SCRATCH]));
         stub.flush();
         let faults: u64 = stub.with_mailbox(|mailbox| pod_read_unaligned(&mailbox.scratch[FAULTS..][..8]));
         let before = self.faults_at_measurement.get();
-        if before == 0 || faults >= before + FAULTS_PER_MEASUREMENT {
+        (before == 0 || faults >= before + FAULTS_PER_MEASUREMENT).then(|| {
             self.faults_at_measurement.set(faults);
-            stub.child.count_memory(self.space.resident_bytes());
-        }
+            let bytes = self.space.resident_bytes(faults);
+            stub.child.count_memory(bytes);
+            bytes
+        })
     }
 }

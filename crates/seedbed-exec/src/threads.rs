@@ -3,10 +3,12 @@
 use std::time::Duration;
 use std::{io, thread};
 
+use bytemuck::{bytes_of, pod_read_unaligned};
 use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS};
 use seedbed_format::Exit;
 use seedbed_host::foreign::{Proxy, give_up, outside};
-use seedbed_kernel::{Delivery, Errno, Sysno, USER_ID};
+use seedbed_kernel::{Delivery, Errno, Sysno};
+use seedbed_sim::Bounds;
 
 use crate::address_space::{AddressSpace, Failed};
 use crate::process::Process;
@@ -14,7 +16,7 @@ use crate::registers::Registers;
 use crate::signals::{self, HandlerStack};
 use crate::spins::{self, Look};
 use crate::stub::Stop;
-use crate::{instructions, snapshots};
+use crate::{instructions, mapped_files, snapshots};
 
 const PROXYS_STACK_SIZE: usize = 1 << 20;
 const NOT_SIMULATED: &str = "made a system call that is not simulated";
@@ -102,10 +104,8 @@ impl Thread {
         let mut spun_for = 0;
         loop {
             while let Some(delivery) = self.proxy.with_kernel(|kernel, _| kernel.take_signal()) {
-                let sender =
-                    self.proxy.with_kernel(|kernel, _| kernel.process_id()) | u64::from(USER_ID) << 32;
-                let code = if delivery.is_for_thread { libc::SI_TKILL } else { libc::SI_USER };
-                if !self.deliver(&delivery, Stop::new(delivery.signal, code, sender)) {
+                let info = pod_read_unaligned(&bytes_of(&delivery.info())[..size_of::<Stop>()]);
+                if !self.deliver(&delivery, info) {
                     self.end_process(Exit::Signal(delivery.signal as u8));
                 }
             }
@@ -136,9 +136,12 @@ impl Thread {
     /// find, if it has done nothing else since.
     fn run(&mut self, spun_for: &mut u64) -> Option<Stop> {
         self.occupy();
-        let (clocks, free_reads) = self
-            .proxy
-            .with_kernel(|kernel, _| ([kernel.monotonic(), kernel.calendar()], kernel.calls_without_pause()));
+        let (clocks, free_reads) = self.proxy.with_kernel(|kernel, host| {
+            kernel.follow_mapped_files(host, |file, before, now| {
+                mapped_files::follow(&self.process.space, file, before, now)
+            });
+            ([kernel.monotonic(), kernel.calendar()], kernel.calls_without_pause())
+        });
         let AddressSpace { stub, transcript, .. } = &self.process.space;
         if clocks[0] > self.process.started_at + BOOT_MAX {
             transcript.abandon(stub);
@@ -174,7 +177,7 @@ impl Thread {
             }
             ticks += 1;
             steps = if ticks > 1 && ticks.is_power_of_two() { ticks * STEPS_PER_TICK } else { 0 };
-            outside(|| process.count_memory());
+            self.check_memory();
             let (cpu, limit) = stub.child.count_cpu();
             if cpu - *cpu_at_first.get_or_insert(cpu) > limit / 2 {
                 let node = self.proxy.with_kernel(|kernel, _| kernel.host_name());
@@ -183,6 +186,22 @@ impl Thread {
                      thread, it must yield or sleep",
                     limit / 2,
                     process.describe(registers.rip)
+                ));
+            }
+        }
+    }
+
+    /// What is resident depends on the machine, so it cannot fail `no-runaway`. A lower bound is meant for a heap alone, without a runtime.
+    fn check_memory(&self) {
+        let Some(bytes) = outside(|| self.process.count_memory()) else { return };
+        if bytes > Bounds::DEFAULT.memory {
+            let (node, bound) = self.proxy.with_kernel(|kernel, host| {
+                (kernel.host_name(), host.port().map_or(0, |port| port.conditions().memory_bound))
+            });
+            if bytes > bound {
+                give_up(&format!(
+                    "the process of {node} holds over {} MiB, and may be a runaway; `sim.set_bounds` allows more",
+                    bound.max(Bounds::DEFAULT.memory) >> 20
                 ));
             }
         }
@@ -202,6 +221,9 @@ impl Thread {
                 number as u64
             }),
         };
+        if matches!(number, Sysno::setrlimit | Sysno::prlimit64) {
+            self.process.space.grow_stack(self.proxy.with_kernel(|kernel, _| kernel.stack_limit()));
+        }
         if number == Sysno::bind
             && self.proxy.with_kernel(|kernel, _| kernel.has_udp_socket_on(self.process.port))
             && let Some(on_listening) = self.process.on_listening.take()
@@ -227,10 +249,12 @@ impl Thread {
 
     /// Answers the calls about the process itself, which the node's kernel leaves to its host.
     fn answer_itself(&mut self, number: Sysno, arguments: [u64; 6]) -> Option<Result<u64, Failed>> {
-        let (space, [first, second, _, flags, descriptor, _]) = (&self.process.space, arguments);
+        let (space, [first, second, access, flags, descriptor, _]) = (&self.process.space, arguments);
         Some(match number {
             Sysno::mmap => space.mmap(arguments, || {
-                self.proxy.with_kernel(|kernel, host| kernel.file_to_map(host, descriptor, flags as i32))
+                self.proxy.with_kernel(|kernel, host| {
+                    kernel.file_to_map(host, descriptor, access as i32, flags as i32)
+                })
             }),
             Sysno::munmap => space.munmap(arguments),
             Sysno::mprotect => space.mprotect(arguments),
@@ -251,19 +275,13 @@ impl Thread {
                 self.context.robust_list = first;
                 Ok(0)
             }
-            Sysno::close if self.is_adapters(first) => Err(Errno::EBADF.into()),
-            Sysno::dup2 | Sysno::dup3 if self.is_adapters(second) => {
+            Sysno::dup2 | Sysno::dup3 if self.proxy.with_kernel(|kernel, _| kernel.is_adapters(second)) => {
                 Err(Failed::Refused("onto a descriptor that is kept for the simulator"))
             }
             // Callers fall back on `clone` and `close`, or do without, as they must on an older Linux.
             Sysno::clone3 | Sysno::close_range | Sysno::pkey_alloc => Err(Errno::ENOSYS.into()),
             _ => return None,
         })
-    }
-
-    fn is_adapters(&self, descriptor: u64) -> bool {
-        self.process.input.get() == Some(descriptor as i32)
-            || self.proxy.with_kernel(|kernel, _| kernel.is_link(descriptor))
     }
 
     fn arch_prctl(&mut self, operation: u64, address: u64) -> Result<u64, Failed> {

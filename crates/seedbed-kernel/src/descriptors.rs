@@ -88,6 +88,8 @@ impl ObjectId {
 struct Descriptor {
     id: ObjectId,
     close_on_exec: bool,
+    /// Whether an executable's program has it: it has opened it, or would have inherited it.
+    is_programs: bool,
 }
 
 pub(crate) struct Descriptors {
@@ -100,6 +102,8 @@ pub(crate) struct Descriptors {
     pub kept: Option<(u64, ObjectId)>,
     /// How many may be open, which is `RLIMIT_NOFILE`. Linux limits their numbers, but those start higher here.
     pub limit: usize,
+    /// Whether the present call is that of an executable's program.
+    pub serves_program: bool,
 }
 
 impl Descriptors {
@@ -141,9 +145,16 @@ impl Descriptors {
         ];
         let table = streams.map(|(object, flags)| {
             let id = ObjectId(descriptions.insert(Description { object, flags, references: 1 }));
-            Some(Descriptor { id, close_on_exec: false })
+            Some(Descriptor { id, close_on_exec: false, is_programs: true })
         });
-        Self { table: table.into(), lowest: FIRST, descriptions, kept: None, limit: OPEN_MAX }
+        Self {
+            table: table.into(),
+            lowest: FIRST,
+            descriptions,
+            kept: None,
+            limit: OPEN_MAX,
+            serves_program: false,
+        }
     }
 
     /// Gives an object the lowest free descriptor. `flags` are as for `open`.
@@ -153,8 +164,19 @@ impl Descriptors {
             if matches!(object, Object::Link) { self.free_place(FIRST)? } else { self.allowed_place(0)? };
         let description = Description { object, flags: flags & !libc::O_CLOEXEC, references: 1 };
         let id = ObjectId(self.descriptions.insert(description));
-        self.table[place] = Some(Descriptor { id, close_on_exec: flags & libc::O_CLOEXEC != 0 });
+        self.fill(place, id, flags & libc::O_CLOEXEC != 0);
         Ok(self.number(place))
+    }
+
+    fn fill(&mut self, place: usize, id: ObjectId, close_on_exec: bool) {
+        self.table[place] =
+            Some(Descriptor { id, close_on_exec, is_programs: self.serves_program || !close_on_exec });
+    }
+
+    /// The place of a descriptor that the caller has open, and what is there.
+    fn find(&self, descriptor: u64) -> Result<(usize, Descriptor), Errno> {
+        let found = self.place(descriptor).and_then(|place| Some((place, (*self.table.get(place)?)?)));
+        found.filter(|(_, found)| !self.serves_program || found.is_programs).ok_or(Errno::EBADF)
     }
 
     fn free_place(&mut self, lowest: u64) -> Result<usize, Errno> {
@@ -176,8 +198,7 @@ impl Descriptors {
         if let Some((_, id)) = self.kept.filter(|&(kept, _)| kept == u64::from(descriptor as u32)) {
             return Ok(id);
         }
-        let found = self.place(descriptor).and_then(|place| *self.table.get(place)?);
-        found.map(|descriptor| descriptor.id).ok_or(Errno::EBADF)
+        Ok(self.find(descriptor)?.1.id)
     }
 
     /// Prefetches the table, and an object that will probably be used, if it is still open.
@@ -192,7 +213,7 @@ impl Descriptors {
     }
 
     fn entry(&mut self, descriptor: u64) -> Result<&mut Option<Descriptor>, Errno> {
-        self.place(descriptor).and_then(|place| self.table.get_mut(place)).ok_or(Errno::EBADF)
+        self.find(descriptor).map(|(place, _)| &mut self.table[place])
     }
 
     /// The descriptor's `FD_CLOEXEC` flag.
@@ -210,7 +231,7 @@ impl Descriptors {
     pub fn duplicate_onto(&mut self, descriptor: u64, new: u64, close_on_exec: bool) -> Option<u64> {
         let (id, place) = (self.id(descriptor).ok()?, self.free_place(new).ok()?);
         self[id].references += 1;
-        self.table[place] = Some(Descriptor { id, close_on_exec });
+        self.fill(place, id, close_on_exec);
         Some(self.number(place))
     }
 

@@ -58,7 +58,7 @@ fn read(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome
     Ok(length.min(room) as u64)
 }
 
-fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
+pub(crate) fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
     if kernel.descriptors.is_reserved(call.integers()[0]) {
         return Err(refuse(
             "made a system call that is not simulated",

@@ -33,7 +33,7 @@ mod threads;
 
 pub use calls::{Answer, Host, Refusal};
 pub use descriptors::Stream;
-pub use files::MemoryChange;
+pub use files::{MappedFile, MemoryChange};
 pub use kernel::Kernel;
 pub use memory::Memory;
 pub use process::{AUXILIARY_VECTOR, HOME, USER_ID, USER_NAME};

@@ -23,11 +23,6 @@ pub(crate) struct Link {
 }
 
 impl Kernel {
-    /// Whether a descriptor is that of a link.
-    pub fn is_link(&self, descriptor: u64) -> bool {
-        self.descriptors.id(descriptor).is_ok_and(|id| matches!(self.descriptors[id].object, Object::Link))
-    }
-
     /// Opens the link. All that are open share one queue of commands.
     ///
     /// # Errors

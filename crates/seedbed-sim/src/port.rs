@@ -107,6 +107,8 @@ pub struct Conditions {
     pub has_backlog: bool,
     /// Present in its first turn after a pause, with the time at which that ended.
     pub resumption: Option<(Resumption, VirtualTime)>,
+    /// The [bound](crate::Bounds::memory) on its memory.
+    pub memory_bound: usize,
 }
 
 /// What a pause does to an `epoll_wait` that has both timed out and got events meanwhile. Linux can do either.

@@ -123,7 +123,9 @@ static void growth(void) {
   munmap(zeros + PAGE, PAGE);
   SHOW(mremap(zeros, PAGE, 3 * PAGE, 0));
   SHOW(mremap(zeros, PAGE, 2 * PAGE, 0));
-  printf("%d\n", ++zeros[PAGE]);
+  zeros[0] = zeros[PAGE] + 1, zeros[PAGE] = 2;
+  zeros = mremap(zeros, 2 * PAGE, 9 * PAGE, MREMAP_MAYMOVE);
+  printf("%d %d\n", zeros[0], zeros[PAGE]);
   SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("/dev/zero", O_RDWR), 0));
   SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("/dev/zero", O_RDONLY), 0));
   SHOW(mmap(0, PAGE, PROT_READ, MAP_PRIVATE, open("/dev/null", O_RDONLY), 0));
@@ -142,9 +144,26 @@ static void deep_stack(void) {
   printf("%d\n", descend(20000));
 }
 
+static void *sum_up_pipe(void *unused) {
+  unsigned long sum = 0;
+  FILE *stream = fdopen(ends[0], "r");
+  for (int byte; (byte = getc(stream)) != EOF;) sum = sum * 31 + (byte == 'e');
+  return printf("%lx\n", sum), unused;
+}
+
 static void send_file(void) {
   dprintf(open("sent", O_WRONLY | O_CREAT, 0600), "a line\n");
-  SHOW(sendfile(1, open("sent", O_RDONLY), 0, 100));
+  int file = open("sent", O_RDONLY);
+  off_t offset = 2;
+  SHOW(sendfile(1, file, &offset, 100));
+  SHOW(sendfile(1, file, 0, 100));
+  SHOW(sendfile(file, file, &(off_t){0}, 1));
+  printf("%ld %ld\n", offset, sendfile(1, file, 0, 100));
+  // This is more than a pipe holds.
+  file = open("/proc/self/exe", O_RDONLY), flag = pipe(ends);
+  pthread_t reader = start(sum_up_pipe, 0);
+  while (sendfile(ends[1], file, 0, 1 << 30) > 0) {}
+  close(ends[1]), pthread_join(reader, 0);
 }
 
 static void memory(void) {

@@ -24,10 +24,10 @@ pub(crate) fn deliver_pending() {
 pub(super) fn deliver(first: Delivery) {
     for delivery in iter::once(first).chain(iter::from_fn(|| with_kernel(|kernel, _| kernel.take_signal()))) {
         let Some(handler) = delivery.handler else { end_process(Exit::Signal(delivery.signal as u8)) };
-        // SAFETY: the node installed this function as a handler. Zeros are valid for both structures.
+        // SAFETY: the node installed this function as a handler. Any bytes are valid for both structures.
         unsafe {
-            let (mut info, mut context): (libc::siginfo_t, libc::ucontext_t) = mem::zeroed();
-            info.si_signo = delivery.signal;
+            let mut info = mem::transmute::<[i32; 32], libc::siginfo_t>(delivery.info());
+            let mut context: libc::ucontext_t = mem::zeroed();
             mem::transmute::<u64, Handler>(handler)(delivery.signal, &mut info, &mut context);
         }
         with_kernel(|kernel, _| kernel.end_signal(delivery));

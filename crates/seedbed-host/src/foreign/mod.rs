@@ -72,7 +72,9 @@ impl Proxy {
         loop {
             let (answer, has_traffic, printed) = self.with_kernel(|kernel, host| {
                 let mut listener = Listener(host, Vec::new());
-                (kernel.call(number, arguments, memory, &mut listener), kernel.has_traffic(), listener.1)
+                let answer =
+                    kernel.as_program(|kernel| kernel.call(number, arguments, memory, &mut listener));
+                (answer, kernel.has_traffic(), listener.1)
             });
             if has_traffic {
                 entry::pass_on_traffic();

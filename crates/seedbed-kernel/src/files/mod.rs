@@ -11,6 +11,7 @@ mod mappings;
 mod names;
 mod open;
 mod paths;
+mod sendfile;
 mod status;
 mod syncs;
 
@@ -21,6 +22,7 @@ use seedbed_sim::disk::{Files as Disk, InodeId};
 use syscalls::{Errno, Sysno};
 
 pub(crate) use data::{read, write};
+pub use images::MappedFile;
 pub use mappings::MemoryChange;
 
 use crate::calls::{Call, Handler, Host, Outcome, refuse};
@@ -94,10 +96,10 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::fchown, status::set_owner),
     (Sysno::fchownat, status::set_owner),
     (Sysno::utimensat, status::set_times),
+    (Sysno::sendfile, sendfile::sendfile),
     // Callers of these fall back on the calls above, as they must on an older kernel or another file system.
     (Sysno::openat2, |_, _| Err(Errno::ENOSYS.into())),
     (Sysno::fchmodat2, |_, _| Err(Errno::ENOSYS.into())),
-    (Sysno::sendfile, |_, _| Err(Errno::EINVAL.into())),
     (Sysno::splice, |_, _| Err(Errno::EINVAL.into())),
     (Sysno::getxattr, unsupported),
     (Sysno::lgetxattr, unsupported),
@@ -132,6 +134,7 @@ pub(crate) struct Files {
     pub runs_image: bool,
     /// The files that such a process has mapped shared. It would see no change to them.
     shared: Vec<InodeId>,
+    private: images::PrivateMappings,
     locks: locks::Locks,
     mappings: mappings::Mappings,
     syncs: syncs::Syncs,
@@ -148,6 +151,7 @@ impl Default for Files {
             has_been_read: false,
             runs_image: false,
             shared: Vec::new(),
+            private: images::PrivateMappings::default(),
             locks: locks::Locks::default(),
             mappings: mappings::Mappings::default(),
             syncs: syncs::Syncs::default(),

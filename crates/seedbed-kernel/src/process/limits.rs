@@ -1,5 +1,5 @@
 //! Resource limits. A node can read and change them, as servers do when they start, but only that on descriptors is
-//! enforced.
+//! enforced. An executable can also raise that on its stack.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +48,13 @@ impl Limits {
         self.0.extend(new.map(|new| (resource, new)));
         call.memory.put_if_asked(old_at, &old)?;
         Ok(0)
+    }
+}
+
+impl Kernel {
+    /// How large the first thread's stack may grow.
+    pub fn stack_limit(&self) -> u64 {
+        self.limits.get(libc::RLIMIT_STACK).soft
     }
 }
 

@@ -3,7 +3,7 @@
 //! A signal stays pending until the thread that it is meant for next makes a call. The host then
 //! [takes](Kernel::take_signal) it and runs its handler on that thread.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
 use syscalls::{Errno, Sysno};
@@ -11,7 +11,7 @@ use syscalls::{Errno, Sysno};
 use super::{ThreadId, Wait};
 use crate::abi::Timespec;
 use crate::calls::{Answer, Call, Handler, Outcome, refuse};
-use crate::{Kernel, Memory};
+use crate::{Kernel, Memory, USER_ID};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::rt_sigaction, sigaction),
@@ -24,6 +24,9 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
 ];
 
 const SIGNALS: std::ops::RangeInclusive<i32> = 1..=64;
+const FIRST_REAL_TIME: i32 = 32;
+/// The scenario's signals come from the node's parent.
+const PARENT: u64 = 1;
 /// These cannot be handled or blocked.
 const UNCATCHABLE: u64 = bit(libc::SIGKILL) | bit(libc::SIGSTOP);
 /// These do nothing unless they have a handler. Any other signal then ends the process.
@@ -51,17 +54,36 @@ impl Action {
     }
 }
 
+/// A signal, and the thread that it was sent to, unless it was sent to the whole process.
+type Addressed = (i32, Option<ThreadId>);
+
+/// How a signal was sent, and by which process.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Sender {
+    code: i32,
+    process: u64,
+}
+
+impl Sender {
+    /// `siginfo_t`.
+    fn info(self, signal: i32) -> [i32; 32] {
+        let mut info = [0; _];
+        info[..6].copy_from_slice(&[signal, 0, self.code, 0, self.process as i32, USER_ID as i32]);
+        info
+    }
+}
+
 pub(crate) struct Signals {
     actions: BTreeMap<i32, Action>,
-    /// Each pending signal, and the thread that it was sent to, unless it was sent to the whole process.
-    pending: BTreeSet<(i32, Option<ThreadId>)>,
+    /// Each with how often it is pending. Only a real-time signal can be so more than once.
+    pending: BTreeMap<Addressed, (Sender, u64)>,
 }
 
 /// Rust's runtime ignores `SIGPIPE` before it calls `main`.
 impl Default for Signals {
     fn default() -> Self {
         let ignore = Action { handler: libc::SIG_IGN as u64, ..Action::default() };
-        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeSet::new() }
+        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeMap::new() }
     }
 }
 
@@ -76,6 +98,17 @@ impl Signals {
             handler => handler == libc::SIG_IGN,
         }
     }
+
+    /// The lowest pending signal that passes a test. Those that were sent to a thread come first.
+    fn first(&self, test: impl Fn(&Addressed) -> bool) -> Option<Addressed> {
+        self.pending.keys().copied().filter(test).min_by_key(|(_, sent_to)| sent_to.is_none())
+    }
+
+    fn take(&mut self, signal: Addressed) -> Sender {
+        let (sender, count) = self.pending.remove(&signal).expect("it is pending");
+        self.pending.extend((count > 1).then(|| (signal, (sender, count - 1))));
+        sender
+    }
 }
 
 /// A signal that the running thread must deal with now.
@@ -89,19 +122,36 @@ pub struct Delivery {
     pub flags: i32,
     /// The address to which it returns.
     pub restorer: u64,
-    /// Whether it was sent to this thread, rather than to the process.
-    pub is_for_thread: bool,
     /// The signals that the thread had blocked before.
     pub mask_before: u64,
+    sender: Sender,
+}
+
+impl Delivery {
+    /// The `siginfo_t` for its handler.
+    pub fn info(&self) -> [i32; 32] {
+        self.sender.info(self.signal)
+    }
 }
 
 impl Kernel {
-    /// Makes a signal pending, for one thread or for the process.
+    /// Raises a signal that a thread's own call has caused, or that the scenario sends to the process.
     pub(crate) fn raise(&mut self, signal: i32, thread: Option<ThreadId>) {
-        if self.signals.is_ignored(signal) {
+        let process = thread.map_or(PARENT, |_| self.process_id());
+        self.make_pending(signal, thread, Sender { code: libc::SI_USER, process });
+    }
+
+    /// An ignored signal is kept while it is blocked, since it may be waited for, or get a handler.
+    fn is_discarded(&self, (signal, sent_to): Addressed) -> bool {
+        self.signals.is_ignored(signal) && self.receiver(signal, sent_to).is_some()
+    }
+
+    fn make_pending(&mut self, signal: i32, thread: Option<ThreadId>, sender: Sender) {
+        if self.is_discarded((signal, thread)) {
             return;
         }
-        self.signals.pending.insert((signal, thread));
+        let (_, count) = self.signals.pending.entry((signal, thread)).or_insert((sender, 0));
+        *count = if signal < FIRST_REAL_TIME { 1 } else { *count + 1 };
         self.threads.wake_all(Wait::Signal);
         if let Some(receiver) = self.receiver(signal, thread) {
             self.threads.all[receiver.index()]
@@ -123,10 +173,12 @@ impl Kernel {
         open.map(|(index, _)| ThreadId(index as u32)).find(|&id| sent_to.is_none_or(|wanted| wanted == id))
     }
 
-    /// The lowest pending signal for the running thread.
-    fn next_signal(&self) -> Option<(i32, Option<ThreadId>)> {
-        let mut pending = self.signals.pending.iter().copied();
-        pending.find(|&(signal, sent_to)| self.receiver(signal, sent_to) == Some(self.threads.running))
+    /// The next pending signal for the running thread.
+    fn next_signal(&mut self) -> Option<Addressed> {
+        while let Some(unblocked) = self.signals.first(|&signal| self.is_discarded(signal)) {
+            self.signals.pending.remove(&unblocked);
+        }
+        self.signals.first(|&(signal, sent_to)| self.receiver(signal, sent_to) == Some(self.threads.running))
     }
 
     /// Takes a signal for the running thread, and blocks others for as long as its handler runs.
@@ -136,8 +188,8 @@ impl Kernel {
             return None;
         }
         let (signal, sent_to) = self.next_signal()?;
-        self.signals.pending.remove(&(signal, sent_to));
-        Some(self.begin_signal(signal, sent_to.is_some()))
+        let sender = self.signals.take((signal, sent_to));
+        Some(self.begin_signal(signal, sender))
     }
 
     #[inline]
@@ -150,10 +202,10 @@ impl Kernel {
         if self.threads.running().signal_mask & bit(signal) != 0 || self.signals.is_ignored(signal) {
             self.signals.actions.remove(&signal);
         }
-        self.begin_signal(signal, true)
+        self.begin_signal(signal, Sender { code: libc::SI_KERNEL, process: 0 })
     }
 
-    fn begin_signal(&mut self, signal: i32, is_for_thread: bool) -> Delivery {
+    fn begin_signal(&mut self, signal: i32, sender: Sender) -> Delivery {
         let (action, thread) = (self.signals.action(signal), self.threads.running());
         let mask_before = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
         thread.signal_mask |= action.mask | if action.has(libc::SA_NODEFER) { 0 } else { bit(signal) };
@@ -165,7 +217,7 @@ impl Kernel {
             handler: Some(action.handler).filter(|&at| at != libc::SIG_DFL as u64),
             flags: action.flags as i32,
             restorer: action.restorer,
-            is_for_thread,
+            sender,
             mask_before,
         }
     }
@@ -270,7 +322,7 @@ fn sigaction(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     call.memory.put_if_asked(old_at, &signals.action(signal))?;
     signals.actions.extend(new.map(|new| (signal, new)));
     if signals.is_ignored(signal) {
-        signals.pending.retain(|&(pending, _)| pending != signal);
+        signals.pending.retain(|&(pending, _), _| pending != signal);
     }
     Ok(0)
 }
@@ -297,11 +349,10 @@ fn sigtimedwait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [set_at, info_at, timeout_at, ..] = call.arguments;
     let set = call.memory.get::<u64>(set_at)?;
     let own = kernel.running_thread();
-    let is_awaited = |&(signal, sent_to): &(i32, Option<ThreadId>)| {
-        set & bit(signal) != 0 && sent_to.is_none_or(|thread| thread == own)
-    };
-    if let Some((signal, _)) = kernel.signals.pending.extract_if(.., is_awaited).next() {
-        store_info(call.memory, info_at, signal)?;
+    let is_awaited =
+        |&(signal, sent_to): &Addressed| set & bit(signal) != 0 && sent_to.is_none_or(|thread| thread == own);
+    if let Some((signal, sent_to)) = kernel.signals.first(is_awaited) {
+        call.memory.put_if_asked(info_at, &kernel.signals.take((signal, sent_to)).info(signal))?;
         return Ok(signal as u64);
     }
     let timeout = call.memory.get_if_given::<Timespec>(timeout_at)?.map(Timespec::duration).transpose()?;
@@ -309,13 +360,6 @@ fn sigtimedwait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         Some(deadline) if deadline <= kernel.now => Err(Errno::EAGAIN.into()),
         deadline => Err(kernel.threads.block(Wait::Signal, deadline)),
     }
-}
-
-/// Stores a `siginfo_t` that has only its first field, the signal's number.
-fn store_info(memory: &mut dyn Memory, at: u64, signal: i32) -> Result<(), Errno> {
-    let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<i32>()];
-    info[0] = signal;
-    memory.put_if_asked(at, &info)
 }
 
 /// Handlers always run on the thread's own stack, so another one is accepted and never reported.
@@ -347,7 +391,10 @@ fn send(kernel: &mut Kernel, signal: u64, thread: Option<ThreadId>) -> Outcome {
         0 => {}
         libc::SIGABRT => return Err(refuse("aborted the process", "")),
         libc::SIGSTOP | libc::SIGTSTP => return Err(refuse("stopped itself with a signal", "")),
-        _ => kernel.raise(valid_signal(signal)?, thread),
+        _ => {
+            let code = thread.map_or(libc::SI_USER, |_| libc::SI_TKILL);
+            kernel.make_pending(valid_signal(signal)?, thread, Sender { code, process: kernel.process_id() });
+        }
     }
     Ok(0)
 }

@@ -61,6 +61,11 @@ impl Files<'_> {
         self.disk.has_unwritten_bytes
     }
 
+    /// How many changes the node has made.
+    pub fn operations(&self) -> u64 {
+        self.disk.operations
+    }
+
     /// Whether changes that need more space fail.
     pub fn is_full(&self) -> bool {
         self.now < self.disk.full_until

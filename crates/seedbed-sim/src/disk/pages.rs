@@ -18,6 +18,8 @@ pub struct Pages {
     written: BTreeMap<u64, Rc<Vec<u8>>>,
     /// All the bytes of an image's file, until it is first changed. No page has been written meanwhile.
     packed: Option<&'static [u8]>,
+    /// How often it has been changed.
+    changes: u64,
 }
 
 impl Pages {
@@ -38,11 +40,26 @@ impl Pages {
         self.packed
     }
 
-    /// Makes an image's file an ordinary one.
-    fn unpack(&mut self) {
+    /// Whether it has been changed since `earlier` was cloned from it.
+    pub fn is_later_than(&self, earlier: &Self) -> bool {
+        self.changes != earlier.changes
+    }
+
+    /// Whether the page at this offset is surely as in `earlier`, which was cloned from it.
+    pub fn shares_page_with(&self, earlier: &Self, offset: u64) -> bool {
+        let identity = |it: &Self| {
+            (offset < it.length)
+                .then(|| (it.packed.is_some(), it.written.get(&(offset / PAGE)).map(Rc::as_ptr)))
+        };
+        identity(self) == identity(earlier)
+    }
+
+    /// Counts a change, before which an image's file becomes an ordinary one.
+    fn begin_change(&mut self) {
         if let Some(bytes) = self.packed() {
             *self = Self::holding(bytes);
         }
+        self.changes += 1;
     }
 
     /// The file's length.
@@ -88,7 +105,7 @@ impl Pages {
 
     /// Writes bytes that lie within one page.
     pub(super) fn write(&mut self, offset: u64, bytes: &[u8]) {
-        self.unpack();
+        self.begin_change();
         let page = Rc::make_mut(self.written.entry(offset / PAGE).or_default());
         let start = (offset % PAGE) as usize;
         page.resize(page.len().max(start + bytes.len()), 0);
@@ -97,12 +114,12 @@ impl Pages {
     }
 
     pub(super) fn grow_to(&mut self, length: u64) {
-        self.unpack();
+        self.begin_change();
         self.length = self.length.max(length);
     }
 
     pub(super) fn set_length(&mut self, length: u64) {
-        self.unpack();
+        self.begin_change();
         if length <= self.length {
             self.reserved.remove(length.div_ceil(PAGE)..u64::MAX);
             self.written.split_off(&length.div_ceil(PAGE));
@@ -115,13 +132,13 @@ impl Pages {
 
     /// Sets aside every page that has some of these bytes. The range must not be empty.
     pub(super) fn reserve(&mut self, bytes: Range<u64>) {
-        self.unpack();
+        self.begin_change();
         self.reserved.insert(bytes.start / PAGE..bytes.end.div_ceil(PAGE));
     }
 
     /// Gives up the space of these whole pages. One that is not all zeros keeps it, so no byte changes.
     pub(super) fn free(&mut self, bytes: Range<u64>) {
-        self.unpack();
+        self.begin_change();
         let pages = bytes.start / PAGE..bytes.end / PAGE;
         self.written.extract_if(pages.clone(), |_, page| page.iter().all(|&byte| byte == 0)).for_each(drop);
         self.reserved.remove(pages);

@@ -216,6 +216,7 @@ impl World {
             name_server: self.name_server_for(node),
             has_backlog: self.nodes.has_backlog(node),
             resumption: self.nodes.take_resumption(node),
+            memory_bound: self.usage.bounds.memory,
         };
         let turn = Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input };
         let is_accepted = self.turns.run(turn, &mut *self.host);

@@ -27,8 +27,16 @@ fn computations_add_up_to_the_limit_on_time() {
 #[test]
 fn the_limit_on_memory_counts_the_process() {
     let mut runner = runner_with(|options| options.memory_limit = 64 << 20);
-    let error = attempt(&mut runner, &lines("c", "hog")).unwrap_err().to_string();
-    assert!(error.contains("MiB of memory"), "{error}");
+    for case in ["hog", "hog_in_file", "hog_hidden"] {
+        let error = attempt(&mut runner, &lines("static-c", case)).map(drop).expect_err(case).to_string();
+        assert!(error.contains("MiB of memory"), "{error}");
+    }
+}
+
+#[test]
+fn a_process_beyond_the_bound_on_memory_does_not_pass() {
+    let error = attempt(&mut runner(), &lines("c", "hog,hog,hog")).map(drop).unwrap_err().to_string();
+    assert!(error.contains("holds over 1024 MiB, and may be a runaway"), "{error}");
 }
 
 /// A node's process among the descendants of `pid`.

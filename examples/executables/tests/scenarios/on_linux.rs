@@ -52,3 +52,33 @@ fn the_map_of_its_own_memory() {
 fn a_mapping_that_is_longer_than_its_file() {
     assert_same_as_on_linux(&["past_the_end".into()]);
 }
+
+#[test]
+fn random_changes_to_a_mapped_file() {
+    assert_same_as_on_linux(&Vec::from_iter((1..=4).map(|seed| format!("changing_file {seed}"))));
+}
+
+#[test]
+fn signals_that_come_while_they_are_blocked() {
+    assert_same_as_on_linux(&["blocked_signals".into()]);
+}
+
+#[test]
+fn a_mapping_of_zeros_that_grows_in_place() {
+    assert_same_as_on_linux(&["growth".into()]);
+}
+
+#[test]
+fn a_stack_whose_limit_is_raised() {
+    assert_same_as_on_linux(&["deep_stack 64".into()]);
+}
+
+#[test]
+fn a_file_that_is_sent_to_the_output() {
+    assert_same_as_on_linux(&["send_file".into()]);
+}
+
+#[test]
+fn the_adapters_descriptors_are_not_open() {
+    assert_same_as_on_linux(&["high_descriptors".into()]);
+}

@@ -13,6 +13,7 @@ fn each_escape_is_named() {
     let mut runner = runner();
     for (case, message) in [
         ("crash", "touched invalid memory (address 0x8, in `crash`"),
+        ("deep_stack 16", "touched invalid memory"),
         ("abort", "aborted the process"),
         ("quit 3", "exited the process (status 3)"),
         ("child", "started a thread or a process"),

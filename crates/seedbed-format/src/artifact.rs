@@ -59,6 +59,9 @@ pub struct Artifact {
     /// Whether shrinking stopped early to save time, so that polishing may make it smaller.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rough: bool,
+    /// Why the last of shrinking's attempts that could not finish did not. Each costs much of the budget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished_attempt: Option<String>,
 }
 
 /// A schedule, and the failure that it produces.
@@ -161,6 +164,7 @@ impl Artifact {
             acceptance: None,
             is_counted: false,
             is_rough: false,
+            unfinished_attempt: None,
         }
     }
 

@@ -5,8 +5,8 @@
 //! Among many partitions, those that do not separate the failure's nodes are routine too.
 
 use crate::wording::separates;
-use seedbed_format::NodeId;
 use seedbed_format::log::{Entry, What};
+use seedbed_format::{Failure, NodeId};
 use std::collections::HashMap;
 
 /// Up to this many emitted events, or partitions, are all worth showing.
@@ -32,6 +32,16 @@ pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[Node
         });
     }
     mark_routine_events(entries, links, &mut routine);
+    // A program's last line often says why it ends.
+    if let [
+        ..,
+        Entry { what: What::Event(_), routine: false, .. },
+        Entry { what: What::CheckFailed(check), .. },
+    ] = entries
+        && check == Failure::NO_ESCAPE
+    {
+        routine[entries.len() - 2] = false;
+    }
     routine
 }
 
@@ -72,4 +82,25 @@ fn kind(entry: &Entry) -> Option<&str> {
         }
         _ => None,
     }
+}
+
+#[test]
+fn a_nodes_last_words_are_not_routine() {
+    use seedbed_format::{EventId, VirtualTime};
+    let lines = (0..2 * FEW).map(|number| What::Event(format!("\"line {number}\"")));
+    let steps = [What::Synced].into_iter().chain(lines).chain([What::CheckFailed(Failure::NO_ESCAPE.into())]);
+    let entries = Vec::from_iter(steps.zip(0..).map(|(what, index)| Entry {
+        index,
+        time: VirtualTime::ZERO,
+        id: EventId(1),
+        cause: None,
+        node: Some(NodeId(0)),
+        boot: 1,
+        peer_boot: 0,
+        decided: false,
+        routine: false,
+        what,
+    }));
+    let routine = mark(&entries, &vec![Some(0); entries.len()], &[NodeId(0)]);
+    assert_eq!(routine[entries.len() - 3..], [true, false, false]);
 }

@@ -76,9 +76,10 @@ impl Runner {
             Effort { budget: self.options.shrink_budget, salt: 0, hasty_budget: Some(hasty_budget) },
             EndingCache::default(),
         );
+        let mut unfinished_attempt = None;
         let mut try_candidate = |candidate: &Attempt| {
             let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
-            self.unless_hopeless(ending)
+            self.noting_why_hopeless(ending, &mut unfinished_attempt)
         };
         let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, is_rough } =
             shrink(&attempt.run, failed, survey, effort, separation, &mut try_candidate)?;
@@ -106,13 +107,33 @@ impl Runner {
                     true => original.clone(),
                     false => Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() },
                 };
-                let artifact =
-                    Artifact { original, shrunk, is_out_of_budget, is_follower, is_rough, ..artifact };
+                let artifact = Artifact {
+                    original,
+                    shrunk,
+                    is_out_of_budget,
+                    is_follower,
+                    is_rough,
+                    unfinished_attempt,
+                    ..artifact
+                };
                 Ok(Confirmed::Failure(artifact.into()))
             }
             Evidence::Diverged(divergence) => Ok(Confirmed::Diverged(divergence)),
             _ => self.confirm_unshrunk(execution, replay),
         }
+    }
+
+    /// [`unless_hopeless`](Self::unless_hopeless), which keeps the reason for an artifact.
+    pub(crate) fn noting_why_hopeless(
+        &self,
+        ending: Result<Ending, Error>,
+        reason: &mut Option<String>,
+    ) -> Result<Option<Ending>, Error> {
+        const LENGTH_MAX: usize = 300;
+        Ok(self
+            .or_why_hopeless(ending)?
+            .map_err(|why| *reason = Some(why.chars().take(LENGTH_MAX).collect()))
+            .ok())
     }
 
     /// Lets the recorded schedule decide, when the shrunk one no longer fails as it did for the shrinker. The node is

@@ -101,6 +101,7 @@ impl Runner {
             effort = Effort { budget: effort.budget.saturating_mul(2), salt: effort.salt + 1, ..effort };
             let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, Some(deadline))?;
             best.is_rough = false;
+            best.unfinished_attempt = found.as_ref().and_then(|found| found.unfinished_attempt.clone());
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
                 Some(Artifact { shrunk, last_events, key_events, exposure, is_follower, .. }) => {
@@ -125,13 +126,14 @@ impl Runner {
         deadline: Option<Instant>,
     ) -> Result<(Option<Artifact>, bool), Error> {
         let failed = self.replay_with_survey(trace, start)?;
+        let mut unfinished_attempt = None;
         // An attempt that gives no ending is charged most of the budget, so the round ends soon after the deadline.
         let mut try_candidate = |candidate: &Attempt| {
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(None);
             }
             let ending = self.execute(On::First, candidate, &mut drop);
-            self.unless_hopeless(ending)
+            self.noting_why_hopeless(ending, &mut unfinished_attempt)
         };
         let separation = &mut thorough(effort.budget);
         let shrunk =
@@ -145,7 +147,7 @@ impl Runner {
                 (_, Evidence::Failed(artifacts)) => {
                     let (artifact, _) = artifacts.split_off_first();
                     let shrunk = Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() };
-                    Some(Artifact { shrunk, is_follower, ..artifact })
+                    Some(Artifact { shrunk, is_follower, unfinished_attempt, ..artifact })
                 }
                 _ => None,
             };

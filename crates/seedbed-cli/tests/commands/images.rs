@@ -24,7 +24,7 @@ fn a_file_that_is_replaced_with_an_older_one_is_packed_again() {
     let test = || {
         project.test_at(
             "env $(sed -n 's/^cargo::rustc-env=//p' $(grep -rlI ^cargo::rustc-env=_SEEDBED target))",
-            "images::nothing",
+            "images::trivial",
         )
     };
 
@@ -38,16 +38,16 @@ fn a_file_that_is_replaced_with_an_older_one_is_packed_again() {
         sh(&format!("grep -q {text} $(find target -name seedbed-images)"));
     }
     assert!(!build().stderr.contains("Compiling"));
-    test().exits(0).says("1 passed");
+    assert!(test().exits(0).stdout.contains("1 passed"));
 
     change("echo again > app/p");
     test().exits(101).says("app/p has changed since it was packed");
-    project.run("nothing --seed 0").exits(0);
+    project.run("trivial --seed 0").exits(0);
     build();
-    test().exits(0).says("1 passed");
+    assert!(test().exits(0).stdout.contains("1 passed"));
 }
 
 #[seedbed::test(seeds = 1)]
-fn nothing(_: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
-    Ok(())
+fn trivial(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    sim.check("it runs", true)
 }

@@ -89,7 +89,7 @@ fn core_number() -> u32 {
 }
 
 /// Ada asks Bob once, if `asks`, and must not count more than `answers_max` answers.
-fn ask(sim: &mut Sim<Asker>, flaw: Flaw, asks: bool, answers_max: u32) -> Outcome {
+pub fn ask(sim: &mut Sim<Asker>, flaw: Flaw, asks: bool, answers_max: u32) -> Outcome {
     let (ada, bob) = (sim.start("ada", flaw), sim.start("bob", flaw));
     sim.start_many(4, flaw);
     if asks {

@@ -7,6 +7,7 @@ use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{Trace, VirtualTime, Which};
 
 use crate::fixture::Project;
+use crate::planted::{self, Flaw};
 use crate::trials::adapt;
 
 /// When the first step comes in the original and in the shrunk schedule of each failure of `truce`.
@@ -111,4 +112,21 @@ fn shrinking_further_keeps_the_bug_of_a_schedule_that_has_lost_its_crowd() {
         project.sh(&format!("seedbed shrink {file} --for 2s")).exits(0);
         adapt(&project, file, "fixed=true").exits(0);
     }
+}
+
+/// Any attempt that does not fail runs out of memory.
+#[seedbed::scenario(faults = [duplicate, delay])]
+fn fails_or_dies(sim: &mut Sim<planted::Asker>) -> Outcome {
+    planted::ask(sim, Flaw::CountsDuplicates, true, 1)?;
+    std::hint::black_box(vec![1u8; 200 << 20]);
+    Ok(())
+}
+
+#[test]
+fn shrinking_says_if_its_attempts_died() {
+    let project = Project::new();
+    let said = project.run("fails_or_dies --strategy dense --seeds 0..300 --fail-fast --memory-limit 64");
+    let file = said.all("verdict").iter().find_map(|it| Some(it["artifact"].as_str()?.to_owned())).unwrap();
+    let story = project.sh(&format!("seedbed replay --build ./build --shrunk {file}"));
+    story.says("Shrinking stopped early").says("could not finish: needed more than 64 MiB of memory");
 }

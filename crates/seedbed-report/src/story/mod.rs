@@ -140,15 +140,21 @@ fn may_have_kept_too_much(shrunk: &Reproduction) -> bool {
 }
 
 /// Why the shrunk schedule may hold more than the failure needs, or tell of something else than a bug.
-pub(crate) fn shrinking_caveat(artifact: &Artifact) -> Option<&'static str> {
+pub(crate) fn shrinking_caveat(artifact: &Artifact) -> Option<String> {
     if artifact.is_follower {
-        Some("It was not shrunk free of the failures before it, so it may be only their damage.")
+        Some("It was not shrunk free of the failures before it, so it may be only their damage.".into())
     } else if artifact.is_out_of_budget {
-        Some("Shrinking ran out of budget, so the failure may need less than this.")
+        Some(match &artifact.unfinished_attempt {
+            Some(why) => format!(
+                "Shrinking stopped early, so the failure may need less than this.\n\
+                 One of its attempts could not finish: {why}"
+            ),
+            None => "Shrinking ran out of budget, so the failure may need less than this.".into(),
+        })
     } else {
-        may_have_kept_too_much(&artifact.shrunk).then_some(
+        may_have_kept_too_much(&artifact.shrunk).then(||
             "Shrinking keeps what a check may rely on. If the checks hold with any subset of the background nodes\n\
-             and declared steps, `sim.allow_any_workload()` lets it remove more.",
+             and declared steps, `sim.allow_any_workload()` lets it remove more.".into(),
         )
     }
 }

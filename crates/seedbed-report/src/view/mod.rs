@@ -35,7 +35,7 @@ struct Page<'a> {
     failure: Option<&'a Failure>,
     is_known: bool,
     /// Why the schedule may hold more than the failure needs.
-    caveat: Option<&'static str>,
+    caveat: Option<String>,
     /// The name of each timeline, and the words on its tab.
     tabs: Vec<(&'static str, &'static str)>,
     commands: Vec<(&'static str, String)>,

@@ -3,7 +3,10 @@
 use seedbed::prelude::*;
 use seedbed::{Exit, Impairment, Setup, Signal, exited};
 use seedbed_exec::{Lines, printed};
+use seedbed_format::log::{Entry, Filter, What};
+use seedbed_format::{Attempt, Choices, Run};
 
+use crate::fixture::{run, runner};
 use crate::{program, tell};
 
 /// The line with which a node answers.
@@ -92,6 +95,24 @@ fn it_cannot_allocate_more_than_a_rust_node(sim: &mut Sim<Lines>) -> Outcome {
 fn a_stall_finds_a_race_between_its_threads(sim: &mut Sim<Lines>) -> Outcome {
     let ada = sim.start("ada", program("c"));
     (0..30).try_for_each(|_| tell(sim, ada, "race"))
+}
+
+#[test]
+fn a_stall_is_placed_at_no_line_of_seedbed() {
+    let run = run("a_stall_finds_a_race_between_its_threads", &[]);
+    let (mut runner, mut places) = (runner(), Vec::new());
+    for seed in 0..10 {
+        let attempt = Attempt::new(Run { seed, ..run.clone() }, Choices::Strategy);
+        let note = |entry: Entry| {
+            if let What::Stall { location, .. } = entry.what {
+                places.push(location);
+            }
+        };
+        runner.attempt(&Attempt { log: Some(Filter::default()), ..attempt }, note).unwrap();
+    }
+    // The adapter can be stalled too, while a dependency decodes its configuration or a command.
+    assert!(places.contains(&None));
+    assert_eq!(places.iter().flatten().find(|at| at.file.contains("crates/seedbed")), None);
 }
 
 /// Returns every datagram as four parts, as the programs do.

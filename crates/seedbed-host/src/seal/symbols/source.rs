@@ -416,14 +416,25 @@ impl Source {
     }
 
     fn owner(&self) -> Owner {
-        const CRATES: [&str; 9] =
-            ["", "std", "core", "alloc", "tokio", "mio", "seedbed_host", "seedbed_kernel", "seedbed_sim"];
-        const FOLDERS: [&str; 8] = [
+        const CRATES: [&str; 10] = [
+            "",
+            "std",
+            "core",
+            "alloc",
+            "tokio",
+            "mio",
+            "seedbed_exec",
+            "seedbed_host",
+            "seedbed_kernel",
+            "seedbed_sim",
+        ];
+        const FOLDERS: [&str; 9] = [
             "/rustc/",
             "/rust/deps/",
             "/rustlib/",
             "/tokio-1.",
             "/mio-1.",
+            "/seedbed-exec",
             "/seedbed-host",
             "/seedbed-kernel",
             "/seedbed-sim",

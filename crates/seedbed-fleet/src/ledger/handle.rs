@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::backup_offer::BackupOffer;
 use super::command::{Command, CommandResult};
 use super::config::LedgerConfig;
+use super::disk_space::DiskSpace;
 use super::incarnation::Incarnation;
 use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
@@ -23,7 +24,7 @@ use super::serve;
 use super::snapshot::{self, Snapshot};
 use super::stalls::STALL;
 use super::status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
-use super::store::{self, DiskSpace, Store};
+use super::store::{self, Store};
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
 /// One coordinator's handle on the replicated ledger. Clones are cheap.

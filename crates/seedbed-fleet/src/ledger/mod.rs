@@ -28,6 +28,7 @@ mod backup;
 mod backup_offer;
 mod command;
 pub(crate) mod config;
+mod disk_space;
 pub(crate) mod handle;
 mod history;
 mod incarnation;

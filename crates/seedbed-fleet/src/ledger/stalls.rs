@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::store::DiskSpace;
+use super::disk_space::DiskSpace;
 
 /// A third of the silence after which a leader may be replaced.
 pub const STALL: Duration = Duration::from_millis(300);

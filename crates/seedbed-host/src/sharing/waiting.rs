@@ -6,8 +6,8 @@ use std::cell::Cell;
 
 use seedbed_kernel::Wait;
 
-use super::hooks;
-use crate::entry::with_kernel;
+use super::hook::hooks;
+use crate::entry::running::with_kernel;
 use crate::seal::memory::heap::{Heap, Lent};
 use crate::seal::outside::{back_inside, is_outside};
 use crate::seal::state::seal_state;

@@ -36,7 +36,7 @@ pub(super) struct EndedRequest<'a> {
     pub inferred: bool,
 }
 
-/// One observation. Checks see it before the [`History`] takes it in.
+/// One observation. Checks see it before the history takes it in.
 #[derive(Clone, Copy)]
 pub(super) enum Observation<'a> {
     Booted {

@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::DiskSpace;
 use super::layout::SPARE_ROOM;
 use crate::durable::{create_directory, sync_directory};
+use crate::ledger::disk_space::DiskSpace;
 
 /// Enough to open a small store again, and to write a few deletions.
 const BYTES_MIN: u64 = 2 << 20;

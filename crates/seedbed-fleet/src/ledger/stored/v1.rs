@@ -11,9 +11,9 @@ use seedbed_format::{Digest, Plan, RunOutcome};
 use serde::Deserialize;
 
 use super::storable::{Storable, TAGGED, record, unreadable};
-use crate::ledger;
+use crate::ledger::command;
 use crate::ledger::machine::schema::{self, tag};
-use crate::ledger::record::{AuditFinding, Position, SweepId, SweepState};
+use crate::ledger::record::{self, AuditFinding, Position, SweepId, SweepState};
 use crate::ledger::store_error::StoreError;
 
 /// Declares a struct as it was, and converts it to today's. Fields that were added since follow `with`.
@@ -38,11 +38,11 @@ frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 
 frozen!(schema::FileRow { bytes: u64, holders: u64 } with is_joined);
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
-frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
-frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit, cpu);
-frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 } with unfinished_cpu);
-frozen!(ledger::PackedVerdict { outcome: RunOutcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
-frozen!(ledger::Sweep {
+frozen!(record::Audit { run: u64, worker: String, finding: AuditFinding });
+frozen!(record::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit, cpu);
+frozen!(record::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 } with unfinished_cpu);
+frozen!(record::PackedVerdict { outcome: RunOutcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
+frozen!(record::Sweep {
     id: SweepId,
     number: u64,
     spec: SweepSpec,
@@ -50,7 +50,7 @@ frozen!(ledger::Sweep {
     totals: SweepTotals,
     ended_at: Option<Duration>,
 } with ending, passes_contradicted, admitted);
-frozen!(ledger::SweepSpec {
+frozen!(record::SweepSpec {
     name: String,
     build: Digest,
     build_file: Digest,
@@ -60,7 +60,7 @@ frozen!(ledger::SweepSpec {
     memory_limit: u64,
     submitted_at: u64,
 } with always_audited, known, provenance, submitter, tables, time_limit, storage_limit);
-frozen!(ledger::SweepTotals {
+frozen!(record::SweepTotals {
     planned: u64,
     pass: u64,
     fail: u64,
@@ -77,7 +77,7 @@ frozen!(ledger::SweepTotals {
 record!(Plan, Plan);
 
 /// The commands of one log entry.
-pub(super) fn commands(bytes: &[u8]) -> Result<Vec<ledger::Command>, Malformed> {
+pub(super) fn commands(bytes: &[u8]) -> Result<Vec<command::Command>, Malformed> {
     Ok(compact::decode::<Vec<Command>>(bytes)?.into_iter().map(Command::into).collect())
 }
 
@@ -91,16 +91,16 @@ pub fn row_length(kind: u8, value: &[u8]) -> Result<usize, StoreError> {
             compact::encode(&(cursor, unfinished, tries, audit_pending))
         }
         tag::UNFINISHED => {
-            let attempt = ledger::UnfinishedAttempt::decode(value)?;
+            let attempt = record::UnfinishedAttempt::decode(value)?;
             compact::encode(&(attempt.run, attempt.id, attempt.worker, attempt.reason, attempt.uses_try))
         }
         tag::AUDIT => {
-            let audit = ledger::Audit::decode(value)?;
+            let audit = record::Audit::decode(value)?;
             compact::encode(&(audit.run, audit.worker, audit.finding))
         }
         tag::VERDICT => {
-            let saved = ledger::SavedVerdict::decode(value)?;
-            let ledger::PackedVerdict { outcome, log_hash, checksum, encoded } = saved.verdict;
+            let saved = record::SavedVerdict::decode(value)?;
+            let record::PackedVerdict { outcome, log_hash, checksum, encoded } = saved.verdict;
             let verdict = (outcome, log_hash, checksum, encoded);
             compact::encode(&(saved.run, verdict, saved.worker, saved.unfinished_attempts))
         }
@@ -124,7 +124,7 @@ enum Command {
     Tidy { elapsed: Duration, keep_for: Duration, keep_sweeps: usize },
 }
 
-impl From<Command> for ledger::Command {
+impl From<Command> for command::Command {
     fn from(old: Command) -> Self {
         match old {
             Command::PutChunk { file, index, bytes } => Self::PutChunk { file, index, bytes },

@@ -9,8 +9,9 @@ use seedbed_format::{Digest, RunOutcome};
 
 use super::cluster::{Cluster, RUNS, identity, soon};
 use super::{BUILD, HUNG_DISKS, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
+use crate::ledger::disk_space::DiskSpace;
 use crate::ledger::snapshot::Snapshot;
-use crate::ledger::store::{DiskSpace, Store};
+use crate::ledger::store::Store;
 use crate::ledger::*;
 
 const BUILD_BYTES: u64 = 20 << 20;

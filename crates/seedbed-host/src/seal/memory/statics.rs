@@ -48,7 +48,7 @@ seal_state! {
 pub(crate) fn ranges(executable: &Executable, large: &LargeStatics) -> Vec<Range<usize>> {
     let mut ranges: Vec<_> = executable.writable().chain([executable.thread_locals()]).collect();
     // The list of scenarios is writable only so that the loader can relocate it.
-    let scenarios = crate::SCENARIOS.as_ptr_range();
+    let scenarios = crate::registry::SCENARIOS.as_ptr_range();
     let scenarios = scenarios.start.addr()..scenarios.end.addr();
     for hole in executable
         .frozen()

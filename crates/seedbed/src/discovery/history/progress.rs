@@ -2,49 +2,13 @@
 //!
 //! It mostly serves to say what led to a violation.
 
-use super::{History, Request};
+use super::requests::Request;
+use super::stages::{Accepted, Progress};
+use super::state::History;
 use crate::discovery::observation::{MemberDatagram, Observation};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event, PeerTag, WireEvent, kind};
 use seedbed_node::{Kind, VirtualTime};
-
-/// What has passed between a node and a peer while one of its requests to that peer was open. Datagrams are
-/// encrypted, so unless a field says otherwise, what was done for other requests to the same peer counts too.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Progress {
-    /// The node has sent something that can carry a request.
-    pub sent: bool,
-    /// When a tap first saw this very request leave.
-    pub seen_leaving_at: Option<VirtualTime>,
-    /// It saw it leave in a handshake.
-    pub was_in_handshake: bool,
-    /// Any datagram from the peer has arrived.
-    pub heard: bool,
-    /// A challenge from the peer has arrived.
-    pub challenged: bool,
-    /// One has arrived from a tapped peer whose last handshake crossed an opener, and which may have dropped those keys.
-    pub challenged_after_crossing: bool,
-    /// When the node last sent a handshake.
-    pub handshake_sent_at: Option<VirtualTime>,
-    /// The first handshake that it accepted from the peer.
-    pub first_accepted: Option<Accepted>,
-    /// When it last accepted one.
-    pub handshake_accepted_at: Option<VirtualTime>,
-    /// When a packet from outside their session first arrived. This is kept only for a node with a tap.
-    pub outside_packet_at: Option<VirtualTime>,
-    /// The peer has answered this very request.
-    answered: bool,
-    /// A part of a split reply has been repeated, by the network or by a second answer.
-    pub part_copied: bool,
-}
-
-/// A handshake that a node accepted.
-#[derive(Clone, Copy)]
-pub(crate) struct Accepted {
-    pub at: VirtualTime,
-    /// Whether this boot of the node had made keys for that peer before.
-    pub renews_session: bool,
-}
 
 /// Whether a datagram of this kind can carry a request.
 pub(crate) fn can_ask(kind: Kind) -> bool {

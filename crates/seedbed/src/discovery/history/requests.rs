@@ -1,6 +1,6 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
-use super::progress::Progress;
+use super::stages::Progress;
 use super::upcoming::{Stage, prefetch_list};
 use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;

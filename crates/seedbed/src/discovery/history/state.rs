@@ -14,9 +14,9 @@ use super::by_node::NodeMap;
 use super::challenges::{Challenges, HandledHandshake};
 use super::closest::Ids;
 use super::disturbances::Disturbances;
+use super::handshakes::Sessions;
 use super::limits::Doubt;
 use super::member::Member;
-use super::sessions::Sessions;
 use super::versions::Records;
 
 /// The datagram that a node is handling.

@@ -3,161 +3,24 @@
 //! The wire shows neither why a request was made nor whether the node was still waiting when its reply came. Both are
 //! inferred, and any doubt counts in the node's favour.
 
-use super::old_keys::OldKeys;
-use super::progress::Progress;
 use super::requests::Question;
+use super::seen_requests::{EndedLookup, Listed, OddPart, SeenRequest, Series, Wire};
+use super::stages::Progress;
 use super::{History, Lookup, Member, Request};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::observation::canonical;
-use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId, kind};
 use seedbed_node::{Kind, Label, VirtualTime};
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 /// How far from the target's distance a lookup's further requests to one peer are taken to go.
 const FOLLOW_UP_REACH: u16 = 2;
 
 /// A packet takes 87 bytes around its message, and the shortest record 119.
 const SHORTEST_PART_WITH_RECORD: usize = 87 + 119;
-
-/// What a tap has shown of one boot of a node.
-#[derive(Default)]
-#[repr(C)]
-pub(crate) struct Wire {
-    /// The requests first sent within the last request deadline: those to each peer with their ids, and all in one list. Both are oldest first.
-    requests: FxHashMap<PeerTag, Vec<(Digest, Box<SeenRequest>)>>,
-    in_order: VecDeque<Listed>,
-    /// Those of them that have no `answered_at`.
-    unanswered: Vec<(PeerTag, Digest)>,
-    /// The lookups that ended within the last request deadline.
-    ended_lookups: Vec<EndedLookup>,
-    /// The latest series of openers to each peer. A series ends when none is sent for the settling time,
-    /// not counting pauses.
-    openers: FxHashMap<PeerTag, Series>,
-    /// When the node last challenged each peer.
-    challenges: FxHashMap<PeerTag, VirtualTime>,
-    /// Who last sent an odd part, and when that arrived.
-    odd_part: Option<(PeerTag, OddPart, VirtualTime)>,
-    pub old_keys: OldKeys,
-    /// Whether a bootnode's handshake has renewed their session.
-    pub bootnode_renewed_session: bool,
-}
-
-/// What is odd about a part of a split reply.
-#[derive(Clone, Copy)]
-pub(crate) enum OddPart {
-    /// Its total is not that of the first part to arrive.
-    OtherTotal,
-    /// It has no records.
-    Empty,
-}
-
-/// What finds a request by other means than its peer. None of this changes.
-struct Listed {
-    peer: PeerTag,
-    wire_id: Digest,
-    origin: Origin,
-    started: VirtualTime,
-    /// Its deadline, on the node's unpaused clock.
-    due: VirtualTime,
-}
-
-/// Openers to one peer that follow each other closely.
-struct Series {
-    first: VirtualTime,
-    last: VirtualTime,
-    /// When it ends unless another is sent, on the node's unpaused clock.
-    ends_at: VirtualTime,
-}
-
-/// A lookup that may have left requests in the node's queues.
-struct EndedLookup {
-    target: PeerTag,
-    ended: VirtualTime,
-    /// The peers for which a request may have had to wait.
-    busy: Vec<PeerTag>,
-}
-
-struct SeenRequest {
-    request: Request,
-    /// When it was last sent.
-    sent_at: VirtualTime,
-    resent: bool,
-    /// The total in the first part that arrived of a split reply.
-    total: Option<u8>,
-    /// When its whole reply first arrived, unless the node showed that it could not read that.
-    answered_at: Option<VirtualTime>,
-}
-
-impl SeenRequest {
-    /// Whether a timer of this length, set when it was sent, has fired or may still do so.
-    fn may_time_out(&self, timeout: Duration) -> bool {
-        self.answered_at.is_none_or(|answered| answered >= self.request.started + timeout)
-    }
-}
-
-impl Wire {
-    #[inline(always)]
-    pub(super) fn prefetch(&self) {
-        seedbed_sim::prefetch::prefetch(&self.requests);
-    }
-
-    fn sent_to(&self, peer: PeerTag) -> impl Iterator<Item = &SeenRequest> {
-        self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default().map(|(_, seen)| &**seen)
-    }
-
-    fn sent_to_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut SeenRequest> {
-        self.requests
-            .get_mut(&peer)
-            .map(|list| list.iter_mut())
-            .unwrap_or_default()
-            .map(|(_, seen)| &mut **seen)
-    }
-
-    pub(super) fn requests_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut Request> {
-        self.sent_to_mut(peer).map(|seen| &mut seen.request)
-    }
-
-    /// Whether a recent request to this peer has had no reply.
-    pub(super) fn awaits(&self, peer: PeerTag) -> bool {
-        self.unanswered.iter().any(|&(asked, _)| asked == peer)
-    }
-
-    /// The recent requests for this peer's own record, oldest first, and whether the reply to each has arrived.
-    pub fn fetches(&self, peer: PeerTag) -> impl Iterator<Item = (&Request, bool)> {
-        let all = self.sent_to(peer).map(|seen| (&seen.request, seen.answered_at.is_some()));
-        all.filter(
-            |(request, _)| matches!(&request.query, Question::FindNodes(distances) if distances[..] == [0]),
-        )
-    }
-
-    pub(super) fn last_opener(&self, peer: PeerTag) -> Option<VirtualTime> {
-        Some(self.openers.get(&peer)?.last)
-    }
-
-    pub(super) fn last_challenge(&self, peer: PeerTag) -> Option<VirtualTime> {
-        self.challenges.get(&peer).copied()
-    }
-
-    /// Whether an opener or a request to this peer has been sent at this instant.
-    pub(super) fn has_sent_to(&self, peer: PeerTag, now: VirtualTime) -> bool {
-        self.openers.get(&peer).is_some_and(|series| series.last == now)
-            || self.sent_to(peer).any(|seen| seen.sent_at == now)
-    }
-
-    fn find(&self, peer: PeerTag, wire_id: Digest) -> Option<&SeenRequest> {
-        Some(&self.requests.get(&peer)?.iter().find(|(id, _)| *id == wire_id)?.1)
-    }
-
-    fn find_mut(&mut self, peer: PeerTag, wire_id: Digest) -> Option<&mut SeenRequest> {
-        Some(&mut self.requests.get_mut(&peer)?.iter_mut().find(|(id, _)| *id == wire_id)?.1)
-    }
-}
 
 /// Whether a request on the wire can be this commanded one. An adapter may repeat a distance to mark it.
 fn is_sent_as(asked: &Question, sent: &Query) -> bool {

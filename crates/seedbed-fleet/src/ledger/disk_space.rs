@@ -1,0 +1,50 @@
+//! How much of the disk is free, and how much must stay so.
+
+use std::path::Path;
+
+/// The size of a file system, and how much of it is free.
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
+/// at a quarter of that, which lets running sweeps end. Verdicts wait at a sixteenth, so that deletions, which are
+/// writes too, can still be made.
+const RESERVE_BYTES: u64 = 1 << 30;
+
+impl DiskSpace {
+    pub fn has_room_for_sweeps(&self) -> bool {
+        self.free_bytes >= self.reserve()
+    }
+
+    pub fn has_room_for_files(&self) -> bool {
+        self.free_bytes >= self.reserve() / 4
+    }
+
+    pub fn has_room_for_verdicts(&self) -> bool {
+        self.free_bytes >= self.reserve() / 16
+    }
+
+    fn reserve(&self) -> u64 {
+        RESERVE_BYTES.min(self.total_bytes / 20)
+    }
+
+    /// `None` if the disk cannot even be asked. The next write will then find out why. This blocks while a
+    /// network file system hangs, so it is not for async threads.
+    pub fn at(path: &Path) -> Option<DiskSpace> {
+        #[cfg(test)]
+        while super::tests::HUNG_DISKS.lock().unwrap().contains(path) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        #[cfg(test)]
+        if let Some(&free_bytes) = super::tests::LOW_DISKS.lock().unwrap().get(path) {
+            return Some(DiskSpace { total_bytes: u64::MAX, free_bytes });
+        }
+        let disk = rustix::fs::statvfs(path).ok()?;
+        Some(DiskSpace {
+            total_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes: disk.f_bavail * disk.f_frsize,
+        })
+    }
+}

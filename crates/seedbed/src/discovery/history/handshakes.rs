@@ -1,0 +1,102 @@
+//! The latest handshakes of each pair of nodes.
+
+use std::net::SocketAddr;
+
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::Origin;
+
+use super::by_pair::PairMap;
+use super::upcoming::Upcoming;
+use crate::discovery::observation::EndedRequest;
+
+/// When a node last sent a handshake to one peer, and last accepted one from it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Handshakes {
+    sent_at: Option<VirtualTime>,
+    accepted_at: Option<VirtualTime>,
+    /// Whether the handshake that it sent crossed an opener from the peer. The node may then have dropped those keys,
+    /// while the peer goes on using them.
+    crossed_opener: bool,
+    /// When the node last challenged the peer.
+    pub(super) challenged_at: Option<VirtualTime>,
+    /// The start and address of its last request to the peer, if that succeeded.
+    pub(super) worked: Option<(VirtualTime, SocketAddr)>,
+}
+
+/// The latest handshakes of each node with each peer, in any boot. Those of the node with the lower number come first.
+#[derive(Default)]
+pub(super) struct Sessions(PairMap<[Handshakes; 2]>);
+
+impl Sessions {
+    pub fn handshake_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
+        let handshakes = self.of_mut(node, peer);
+        (handshakes.sent_at, handshakes.crossed_opener) = (Some(now), false);
+    }
+
+    pub fn handshake_accepted(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
+        self.of_mut(node, peer).accepted_at = Some(now);
+    }
+
+    pub fn challenge_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
+        self.of_mut(node, peer).challenged_at = Some(now);
+    }
+
+    pub fn request_ended(
+        &mut self,
+        peer: NodeId,
+        &EndedRequest { node, request, reply, .. }: &EndedRequest<'_>,
+    ) {
+        let worked = &mut self.of_mut(node, peer).worked;
+        if !reply.is_complete() {
+            *worked = None;
+        } else if request.origin != Origin::Upkeep {
+            // A tap gives that origin to a reply that the node may not have read.
+            *worked = Some((request.started, request.to));
+        }
+    }
+
+    /// Notes that an opener has reached `node`, which `peer` sent at `sent_at`.
+    pub fn opener_arrived(&mut self, node: NodeId, peer: NodeId, sent_at: VirtualTime) {
+        let accepted_before = self.of(peer, node).accepted_at.filter(|&accepted| accepted <= sent_at);
+        if self.of(node, peer).sent_at > accepted_before {
+            self.of_mut(node, peer).crossed_opener = true;
+        }
+    }
+
+    /// Whether the last handshake that `node` sent to `peer` crossed an opener.
+    pub fn crossed_opener(&self, node: NodeId, peer: NodeId) -> bool {
+        self.of(node, peer).crossed_opener
+    }
+
+    pub fn handshake_sent_at(&self, node: NodeId, peer: NodeId) -> Option<VirtualTime> {
+        self.of(node, peer).sent_at
+    }
+
+    /// When `node` last made keys for `peer`, by sending a handshake or accepting one.
+    pub fn keys_made_at(&self, node: NodeId, peer: NodeId) -> Option<VirtualTime> {
+        let Handshakes { sent_at, accepted_at, .. } = self.of(node, peer);
+        sent_at.max(accepted_at)
+    }
+
+    /// Whether a message that `peer` sent at `time` is surely under keys that `node` holds: the latest handshake between
+    /// them had been accepted by then, and no opener has put the keys in doubt.
+    pub fn is_agreed(&self, node: NodeId, peer: NodeId, time: VirtualTime) -> bool {
+        let (own, peers) = (self.of(node, peer), self.of(peer, node));
+        let accepted_at = own.accepted_at.max(peers.accepted_at);
+        !own.crossed_opener && own.sent_at.max(peers.sent_at) <= accepted_at && accepted_at <= Some(time)
+    }
+
+    pub(super) fn of(&self, node: NodeId, peer: NodeId) -> Handshakes {
+        self.0.get(node, peer).map(|both| both[usize::from(node > peer)]).unwrap_or_default()
+    }
+
+    fn of_mut(&mut self, node: NodeId, peer: NodeId) -> &mut Handshakes {
+        &mut self.0.get_mut(node, peer)[usize::from(node > peer)]
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, Upcoming { from, to, stage, .. }: Upcoming) {
+        self.0.prefetch(from, to, stage);
+    }
+}

@@ -1,0 +1,145 @@
+//! The requests that a tap has seen one node send.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, Origin, PeerTag};
+
+use super::old_keys::OldKeys;
+use super::requests::{Question, Request};
+
+/// What a tap has shown of one boot of a node.
+#[derive(Default)]
+#[repr(C)]
+pub(crate) struct Wire {
+    /// The requests first sent within the last request deadline: those to each peer with their ids, and all in one list. Both are oldest first.
+    pub(super) requests: FxHashMap<PeerTag, Vec<(Digest, Box<SeenRequest>)>>,
+    pub(super) in_order: VecDeque<Listed>,
+    /// Those of them that have no `answered_at`.
+    pub(super) unanswered: Vec<(PeerTag, Digest)>,
+    /// The lookups that ended within the last request deadline.
+    pub(super) ended_lookups: Vec<EndedLookup>,
+    /// The latest series of openers to each peer. A series ends when none is sent for the settling time,
+    /// not counting pauses.
+    pub(super) openers: FxHashMap<PeerTag, Series>,
+    /// When the node last challenged each peer.
+    pub(super) challenges: FxHashMap<PeerTag, VirtualTime>,
+    /// Who last sent an odd part, and when that arrived.
+    pub(super) odd_part: Option<(PeerTag, OddPart, VirtualTime)>,
+    pub old_keys: OldKeys,
+    /// Whether a bootnode's handshake has renewed their session.
+    pub bootnode_renewed_session: bool,
+}
+
+/// What is odd about a part of a split reply.
+#[derive(Clone, Copy)]
+pub(crate) enum OddPart {
+    /// Its total is not that of the first part to arrive.
+    OtherTotal,
+    /// It has no records.
+    Empty,
+}
+
+/// What finds a request by other means than its peer. None of this changes.
+pub(super) struct Listed {
+    pub(super) peer: PeerTag,
+    pub(super) wire_id: Digest,
+    pub(super) origin: Origin,
+    pub(super) started: VirtualTime,
+    /// Its deadline, on the node's unpaused clock.
+    pub(super) due: VirtualTime,
+}
+
+/// Openers to one peer that follow each other closely.
+pub(super) struct Series {
+    pub(super) first: VirtualTime,
+    pub(super) last: VirtualTime,
+    /// When it ends unless another is sent, on the node's unpaused clock.
+    pub(super) ends_at: VirtualTime,
+}
+
+/// A lookup that may have left requests in the node's queues.
+pub(super) struct EndedLookup {
+    pub(super) target: PeerTag,
+    pub(super) ended: VirtualTime,
+    /// The peers for which a request may have had to wait.
+    pub(super) busy: Vec<PeerTag>,
+}
+
+pub(super) struct SeenRequest {
+    pub(super) request: Request,
+    /// When it was last sent.
+    pub(super) sent_at: VirtualTime,
+    pub(super) resent: bool,
+    /// The total in the first part that arrived of a split reply.
+    pub(super) total: Option<u8>,
+    /// When its whole reply first arrived, unless the node showed that it could not read that.
+    pub(super) answered_at: Option<VirtualTime>,
+}
+
+impl SeenRequest {
+    /// Whether a timer of this length, set when it was sent, has fired or may still do so.
+    pub(super) fn may_time_out(&self, timeout: Duration) -> bool {
+        self.answered_at.is_none_or(|answered| answered >= self.request.started + timeout)
+    }
+}
+
+impl Wire {
+    #[inline(always)]
+    pub(super) fn prefetch(&self) {
+        seedbed_sim::prefetch::prefetch(&self.requests);
+    }
+
+    pub(super) fn sent_to(&self, peer: PeerTag) -> impl Iterator<Item = &SeenRequest> {
+        self.requests.get(&peer).map(|list| list.iter()).unwrap_or_default().map(|(_, seen)| &**seen)
+    }
+
+    pub(super) fn sent_to_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut SeenRequest> {
+        self.requests
+            .get_mut(&peer)
+            .map(|list| list.iter_mut())
+            .unwrap_or_default()
+            .map(|(_, seen)| &mut **seen)
+    }
+
+    pub(super) fn requests_mut(&mut self, peer: PeerTag) -> impl Iterator<Item = &mut Request> {
+        self.sent_to_mut(peer).map(|seen| &mut seen.request)
+    }
+
+    /// Whether a recent request to this peer has had no reply.
+    pub(super) fn awaits(&self, peer: PeerTag) -> bool {
+        self.unanswered.iter().any(|&(asked, _)| asked == peer)
+    }
+
+    /// The recent requests for this peer's own record, oldest first, and whether the reply to each has arrived.
+    pub fn fetches(&self, peer: PeerTag) -> impl Iterator<Item = (&Request, bool)> {
+        let all = self.sent_to(peer).map(|seen| (&seen.request, seen.answered_at.is_some()));
+        all.filter(
+            |(request, _)| matches!(&request.query, Question::FindNodes(distances) if distances[..] == [0]),
+        )
+    }
+
+    pub(super) fn last_opener(&self, peer: PeerTag) -> Option<VirtualTime> {
+        Some(self.openers.get(&peer)?.last)
+    }
+
+    pub(super) fn last_challenge(&self, peer: PeerTag) -> Option<VirtualTime> {
+        self.challenges.get(&peer).copied()
+    }
+
+    /// Whether an opener or a request to this peer has been sent at this instant.
+    pub(super) fn has_sent_to(&self, peer: PeerTag, now: VirtualTime) -> bool {
+        self.openers.get(&peer).is_some_and(|series| series.last == now)
+            || self.sent_to(peer).any(|seen| seen.sent_at == now)
+    }
+
+    pub(super) fn find(&self, peer: PeerTag, wire_id: Digest) -> Option<&SeenRequest> {
+        Some(&self.requests.get(&peer)?.iter().find(|(id, _)| *id == wire_id)?.1)
+    }
+
+    pub(super) fn find_mut(&mut self, peer: PeerTag, wire_id: Digest) -> Option<&mut SeenRequest> {
+        Some(&mut self.requests.get_mut(&peer)?.iter_mut().find(|(id, _)| *id == wire_id)?.1)
+    }
+}

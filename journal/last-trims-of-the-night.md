@@ -66,6 +66,7 @@ Tuning also took 10.6 minutes in place of 5.5, much of it on one core. A project
 | --- | --- |
 | Splitting cold blocks into sections of their own, which the linker keeps apart | The build is refused, because its `cpuid` is no longer trapped |
 | [A lookup's candidates in one sorted list](../experiments/night-costs) | About 1% of the storm, and nothing elsewhere. The variants of the node would have to follow it |
+| [Prefetching 48 or 96 learnt lines of the next tokio node](../experiments/night-costs), at once or twelve at each system call | 1.00 to 1.01 for `echo_tokio` and the TCP echo, by a switch in one executable |
 
 ## What is left
 

@@ -8,7 +8,6 @@ import queue
 import signal
 import subprocess
 import threading
-from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,18 +18,14 @@ Line = dict[str, Any]
 
 def core_seconds(root: int) -> float:
     """The processor time of a process and all its descendants, living or reaped."""
-    children = defaultdict(list)
-    ticks: dict[int, int] = defaultdict(int)
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with suppress(FileNotFoundError, ProcessLookupError):
-            fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-            children[int(fields[1])].append(pid)
-            ticks[pid] = sum(map(int, fields[11:15]))
-
-    def total(pid: int) -> int:
-        return ticks[pid] + sum(map(total, children[pid]))
-
-    return total(root) / os.sysconf("SC_CLK_TCK")
+    own, children = 0.0, []
+    with suppress(FileNotFoundError, ProcessLookupError):
+        fields = Path(f"/proc/{root}/stat").read_bytes().rpartition(b")")[2].split()
+        own = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+        for thread in os.listdir(f"/proc/{root}/task"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                children += Path(f"/proc/{root}/task/{thread}/children").read_text().split()
+    return own + sum(core_seconds(int(child)) for child in children)
 
 
 class Night:
@@ -42,6 +37,7 @@ class Night:
         self.groups: dict[str, Line] = {}
         """The report's groups by id, once it is closed."""
         self._verdicts: queue.Queue[tuple[float, Line]] = queue.Queue()
+        self._report = out / "report.json"
         self._stderr = out.with_suffix(".stderr.txt")
         command: list[str | Path] = [seedbed, "run", scenario, "--build", build, "--known", known]
         command += ["--seeds", f"{first_seed}..{first_seed + 100_000}", "--jobs", "1", "--json", "--out", out]
@@ -57,8 +53,6 @@ class Night:
                 if line["type"] == "verdict":
                     line["core_seconds"] = core_seconds(self._process.pid)
                     self._verdicts.put((line["core_seconds"], line))
-                elif line["type"] == "group":
-                    self.groups[line["id"]] = line
                 print(json.dumps(line), file=file, flush=True)
 
     def verdicts(self, budget: float) -> Iterator[tuple[float, Line]]:
@@ -89,3 +83,5 @@ class Night:
         self._process.send_signal(signal.SIGTERM)
         self._reader.join()
         self._process.wait()
+        if self._report.exists():
+            self.groups = {group["id"]: group for group in json.loads(self._report.read_text())["groups"]}

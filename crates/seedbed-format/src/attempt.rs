@@ -20,7 +20,7 @@ pub struct Attempt {
     pub choices: Choices,
     /// Which entries of the event log to send back while it runs.
     pub log: Option<Filter>,
-    /// The nodes whose conversation the shrinker wants described in [`Ending::survey`].
+    /// The nodes whose conversation the shrinker wants described in [`Ending::survey`](crate::Ending::survey).
     pub survey: Option<Vec<NodeId>>,
     /// Gives up, unfinished, once virtual time passes this.
     pub give_up_at: VirtualTime,
@@ -34,14 +34,14 @@ pub struct Attempt {
     /// The failure at which it stops.
     #[serde(default, skip_serializing_if = "Until::is_first_failure")]
     pub until: Until,
-    /// Whether an exhaustive search wants [`Ending::path`].
+    /// Whether an exhaustive search wants [`Ending::path`](crate::Ending::path).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_path: bool,
     /// Unless it is 0, each crash draws the writes that it keeps with this, in place of those that the schedule lists.
     /// Earlier releases varied other things too, so their builds need [`CRASH_SALT_MIN`](Self::CRASH_SALT_MIN) added.
     #[serde(default, skip_serializing_if = "is_zero", rename = "random_salt")]
     pub crash_salt: u32,
-    /// Its [script](Ending::script) ends after this many calls, although the scenario goes on.
+    /// Its [script](crate::Ending::script) ends after this many calls, although the scenario goes on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calls_noted: Option<u64>,
 }

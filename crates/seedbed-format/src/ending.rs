@@ -61,10 +61,10 @@ pub struct Ending {
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,
-    /// Whether it stopped at a failure only because of [`Attempt::until`].
+    /// Whether it stopped at a failure only because of [`Attempt::until`](crate::Attempt::until).
     #[serde(default)]
     pub could_go_on: bool,
-    /// How far it got, if it failed. An attempt that stopped because of [`Attempt::until`] was cut short.
+    /// How far it got, if it failed. An attempt that stopped because of [`Attempt::until`](crate::Attempt::until) was cut short.
     #[serde(default, skip_serializing_if = "Extent::is_unknown")]
     pub extent: Extent,
     /// What earlier releases called its last distinct failure, if that was something else.
@@ -150,7 +150,7 @@ impl Conclusion {
         Self::Failed(Vec1::new(failure))
     }
 
-    /// The last distinct failure, if there was any. An attempt that reached [`Attempt::until`] stopped at this one.
+    /// The last distinct failure, if there was any. An attempt that reached [`Attempt::until`](crate::Attempt::until) stopped at this one.
     pub fn failure(&self) -> Option<&Failure> {
         match self {
             Self::Failed(failures) => Some(failures.last()),

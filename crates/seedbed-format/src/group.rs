@@ -122,7 +122,7 @@ impl GroupId {
     const BYTES: usize = 5;
     const DIGITS: usize = 2 * Self::BYTES;
 
-    /// The id by which a `sometimes` that never holds can be listed as known. Its [short name](Coverage::shorten_sometimes)
+    /// The id by which a `sometimes` that never holds can be listed as known. Its [short name](crate::Coverage::shorten_sometimes)
     /// has the same.
     pub fn of_sometimes(name: &str) -> Self {
         if let Some(id) = name.strip_prefix('#').and_then(|digits| digits.parse().ok()) {

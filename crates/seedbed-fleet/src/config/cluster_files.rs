@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::error::ConfigError;
 use crate::wire::CoordinatorId;
 
-/// Where a cluster's files are, in the directory given to [`init`].
+/// Where a cluster's files are, in the directory given to [`init`](super::init()).
 #[derive(Clone, Debug)]
 pub struct ClusterFiles(pub PathBuf);
 

@@ -1,10 +1,11 @@
 //! The alarms that monitors have set, and which of them keep the run going after the scenario returns.
 
-use crate::monitor::{Alarm, Purpose};
 use seedbed_format::VirtualTime;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+
+use crate::alarm_purpose::{Alarm, Purpose};
 
 #[derive(Default)]
 pub(crate) struct Alarms {

@@ -11,12 +11,14 @@
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod address;
+mod alarm_purpose;
 mod alarms;
 mod bytes;
 mod condition;
 mod dice;
 #[doc(hidden)]
 pub mod disk;
+mod effects;
 mod entries;
 mod faults;
 mod flights;
@@ -53,6 +55,7 @@ pub mod strategy;
 pub mod streams;
 mod survey;
 mod turn;
+mod turn_port;
 mod view;
 mod wording;
 mod world;
@@ -74,9 +77,10 @@ pub use condition::times::{Momentary, Times};
 pub use dice::Dice;
 #[doc(hidden)]
 pub use dice::SplitMix64;
+pub use effects::{Loop, Offer};
 pub use faults::{Faults, LinkQuality, Links};
 pub use group::Group;
-pub use host::{Activation, Host, HostedBoot, Loop, Offer, Unsealed};
+pub use host::{Activation, Host, HostedBoot, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};

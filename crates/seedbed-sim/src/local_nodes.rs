@@ -2,14 +2,16 @@
 
 use crate::dice::mix;
 use crate::disk::{Disk, DiskUpdate};
-use crate::host::{Activation, Host, HostedBoot, Offer};
+use crate::effects::{Effects, Offer};
+use crate::host::{Activation, Host, HostedBoot};
 use crate::memo::Memo;
-use crate::port::{Conditions, TurnPort};
+use crate::port::Conditions;
 use crate::prefetch::{Depth, prefetch};
 use crate::process::{Input, Program};
 use crate::setup::Setup;
 use crate::streams::SharedStack;
-use crate::turn::{Effects, LoopEnd, Nodes, Turn};
+use crate::turn::{LoopEnd, Nodes, Turn};
+use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
 use std::time::Duration;

@@ -5,17 +5,16 @@
 //! crash cuts off, and the nodes could run in another process.
 //! A machine's disk and its TCP are on the nodes' side, and the world reaches them only between turns.
 
-use crate::bytes::{Bytes, Span};
-use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
+use crate::disk::{Disk, DiskUpdate};
+use crate::effects::Effects;
 use crate::host::Host;
-use crate::points::PointCounts;
 use crate::port::Conditions;
 use crate::prefetch::Depth;
 use crate::process::{Input, Program};
 use crate::setup::Setup;
 use crate::streams::SharedStack;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{EventId, Exit, Failure, Label, NodeId, Signal, VirtualTime};
+use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -46,93 +45,6 @@ pub(crate) struct Boot {
     /// The length of its subnet's prefix.
     pub prefix: u8,
     pub ipv6: Option<crate::place::Ipv6Addresses>,
-}
-
-/// Something that a node did. Its spans lie in [`Effects::bytes`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Effect {
-    Send(Send),
-    /// Each boot numbers its own timers.
-    SetTimer {
-        number: u64,
-        deadline: VirtualTime,
-        token: u64,
-        peer: Option<SocketAddr>,
-    },
-    CancelTimer(u64),
-    /// An operation on the disk. Its name is what a story calls it.
-    Write {
-        name: Span,
-        reach: Reach,
-    },
-    Sync {
-        token: u64,
-        scope: SyncScope,
-    },
-    Emit(Span),
-    /// It is always the last.
-    Exit(Exit),
-    Publish {
-        name: Span,
-        value: Span,
-        /// An encoded [`ValueType`](seedbed_node::ValueType).
-        value_type: Span,
-    },
-    Stall(StallReport),
-    Stray(SocketAddr),
-    UnknownName(Span),
-    /// The oldest thing that a call has staged in the machine's TCP.
-    Staged,
-}
-
-/// A datagram that a node has sent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Send {
-    pub source: SocketAddr,
-    pub destination: SocketAddr,
-    pub label: Label,
-    pub payload: Span,
-    /// Whether the node wants to hear if the port is closed.
-    pub wants_errors: bool,
-}
-
-/// A planned stall that has taken effect.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct StallReport {
-    /// The event for whose turn it was planned.
-    pub event: EventId,
-    pub stall: Stall,
-    pub thread: u32,
-    pub name: Span,
-    pub backtrace: Span,
-}
-
-/// What came of a turn.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Effects {
-    /// In the order in which the node made them.
-    pub list: Vec<Effect>,
-    pub bytes: Bytes,
-    /// Whether the input was a datagram that nothing in the node receives.
-    pub refused: bool,
-    /// The busy loop in which the turn ended, if that may be endless.
-    pub busy_loop: Option<crate::host::Loop>,
-    pub points: PointCounts,
-    /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
-    pub unread_since: Option<VirtualTime>,
-    /// Why the node's code stopped after its last effect, if it did not return.
-    #[serde(with = "seedbed_format::encoding::tagged")]
-    pub failure: Option<Box<Failure>>,
-}
-
-impl Effects {
-    #[inline]
-    pub fn clear(&mut self) {
-        self.list.clear();
-        self.bytes.clear();
-        (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
-        (self.unread_since, self.busy_loop) = (None, None);
-    }
 }
 
 /// What becomes of a busy loop that nothing reaches from outside.
@@ -202,6 +114,7 @@ mod tests {
     use super::*;
     use crate::local_nodes::LocalNodes;
     use crate::{Faults, Outcome, Scenario, Sim, Stage, Unsealed, execute};
+    use seedbed_format::Label;
     use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Strategy};
     use seedbed_node::{Context, Node, TimerId, millis, secs};
 

@@ -8,14 +8,15 @@ use seedbed_format::{NodeId, VirtualTime};
 use super::either::Either;
 use super::flaw::Flaw;
 use super::{combined, either};
+use crate::alarm_purpose::Purpose;
 use crate::interest::Interest;
-use crate::monitor::{Purpose, Review, Seen};
+use crate::monitor::{Review, Seen};
 use crate::view::View;
 
 /// Something that can hold at a moment of a run whose nodes emit `E`.
 ///
 /// Make one with [`event!`](crate::event), [`sent!`](crate::sent), [`delivered!`](crate::delivered),
-/// [`published`], [`agreed`], [`state()`], a [`Gate`](crate::Gate) or a [`Watch`](crate::Watch), and join them
+/// [`published`](super::published), [`agreed`](super::agreed), [`state`](super::state()), a [`Gate`](crate::Gate) or a [`Watch`](crate::Watch), and join them
 /// with [`and`](Self::and) and [`or`](Self::or).
 pub trait Condition<E>: 'static {
     /// What a wait returns.

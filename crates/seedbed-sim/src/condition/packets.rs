@@ -11,7 +11,7 @@ use crate::view::View;
 use seedbed_format::log::Datagram;
 use seedbed_format::{NodeId, VirtualTime};
 
-/// A pattern for datagrams: a [`Kind`] constant, and optionally patterns for fields of the label
+/// A pattern for datagrams: a [`Kind`](seedbed_node::Kind) constant, and optionally patterns for fields of the label
 /// and an `if` guard, which can capture values.
 ///
 /// ```

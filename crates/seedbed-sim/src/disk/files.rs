@@ -1,8 +1,12 @@
 //! How a node changes its disk during a turn. Each change is applied at once, and reported to the world as an effect.
 
+use super::log::{Reach, SyncScope};
+use super::pages;
+use super::pages::PAGE;
+use super::provision::Image;
+use super::state::Disk;
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use super::{Disk, Image, PAGE, Reach, SyncScope, pages};
-use crate::turn::{Effect, Effects};
+use crate::effects::{Effect, Effects};
 use seedbed_format::VirtualTime;
 use std::time::Duration;
 use twox_hash::XxHash3_64;

@@ -1,10 +1,10 @@
 //! What the world knows of a disk: its unsynced operations, and the syncs that are under way.
 
-use super::DiskUpdate;
 use super::dependencies::add_dependencies;
 use super::obsolete::{self, RECENT};
 use super::pages::PAGE;
 use super::tree::{Attribute, InodeId};
+use super::update::DiskUpdate;
 use seedbed_format::{EventId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

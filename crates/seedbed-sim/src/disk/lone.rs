@@ -1,8 +1,8 @@
 //! A disk outside any run, for testing the code that turns system calls into its operations.
 
-use super::Disk;
 use super::files::Files;
-use crate::turn::{Effect, Effects};
+use super::state::Disk;
+use crate::effects::{Effect, Effects};
 use seedbed_format::VirtualTime;
 use std::time::Duration;
 

@@ -1,7 +1,9 @@
 //! What is on a disk without the node having put it there, and how the scenario looks at a disk.
 
+use super::pages;
+use super::pages::Pages;
+use super::state::Disk;
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use super::{Disk, Pages, pages};
 use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,8 +1,8 @@
 //! Which unsynced operations a loss of power keeps, and how a story tells of them.
 
-use super::DiskUpdate;
 use super::dependencies::{SECTOR, add_dependencies};
 use super::log::{Operation, Reach};
+use super::update::DiskUpdate;
 use crate::dice::Dice;
 use seedbed_format::schedule::KeptWrite;
 

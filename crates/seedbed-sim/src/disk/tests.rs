@@ -3,9 +3,10 @@
 use super::obsolete::RECENT;
 use super::*;
 use crate::Dice;
-use crate::turn::{Effect, Effects};
-use seedbed_format::EventId;
-use std::collections::BTreeSet;
+use crate::effects::{Effect, Effects};
+use seedbed_format::{EventId, VirtualTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const ROOT: InodeId = InodeId::ROOT;
 

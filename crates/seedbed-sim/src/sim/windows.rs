@@ -2,12 +2,13 @@
 
 use super::dispatch::read_log;
 use super::handle::{Outcome, Sim};
+use crate::alarm_purpose::Purpose;
 use crate::condition::combined::Unit;
 use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
 use crate::condition::state::State;
 use crate::interest::Interest;
-use crate::monitor::{Happening, Monitor, Purpose, Review, Seen};
+use crate::monitor::{Happening, Monitor, Review, Seen};
 use crate::process::Launch;
 use crate::record::RecordKind;
 use crate::view::View;

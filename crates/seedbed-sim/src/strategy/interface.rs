@@ -10,7 +10,7 @@ use super::view::{HandledEvent, Outgoing, RunView};
 /// A strategy only proposes [moves](Move). The simulator drops or shortens those that the scenario does not allow, and
 /// records the rest as the run's schedule. Replay and shrinking use that schedule, and never call the strategy.
 ///
-/// A strategy must depend only on what it is shown and on the [`Dice`] that it was made with. It never sees a
+/// A strategy must depend only on what it is shown and on the [`Dice`](crate::Dice) that it was made with. It never sees a
 /// payload or a node's events.
 ///
 /// # Order of calls
@@ -52,7 +52,7 @@ pub enum Move {
     /// Drops, delays, holds or copies the datagram that is being sent. Only [`Strategy::on_send`] may make this move.
     ///
     /// The datagram meets the first fate that is allowed, and has at most one copy. To hold it until a later
-    /// [`Release`](Self::Release), give it [`Arrival::Behind`] with no event.
+    /// [`Release`](Self::Release), give it [`Arrival::Behind`](super::Arrival::Behind) with no event.
     Fate(Fate),
     /// Lets a held datagram arrive just after the event that has been handled. It does nothing if the datagram is no
     /// longer held. Only [`Strategy::after_event`] may make this move.

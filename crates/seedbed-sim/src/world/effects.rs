@@ -5,10 +5,10 @@ use super::nodes::Timer;
 use super::state::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::Branch;
+use crate::effects::Effect;
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::HandledEvent;
-use crate::turn::Effect;
 
 impl World {
     /// Applies the turn's effects up to the next one that is logged, and says whether there was one.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::NodeId;
 
-use crate::host::{Host, Loop};
+use crate::effects::Loop;
+use crate::host::Host;
 use crate::turn::{LoopEnd, Nodes};
 
 #[derive(Default)]

@@ -10,10 +10,10 @@ use super::state::World;
 use super::turns::{EffectIds, Handled, InputKind};
 use crate::Faults;
 use crate::dice::Branch;
+use crate::effects::StallReport;
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::Move;
-use crate::turn::StallReport;
 use seedbed_format::{EventId, NodeId};
 
 impl World {

@@ -3,11 +3,12 @@
 use super::loop_counts::BusyLoops;
 use crate::bytes::{Bytes, Span};
 use crate::dice::{Branch, follow};
+use crate::effects::{Effect, Effects};
 use crate::host::Host;
 use crate::local_nodes::LocalNodes;
 use crate::points::PointCounts;
 use crate::process::Input;
-use crate::turn::{Effect, Effects, Nodes, Turn};
+use crate::turn::{Nodes, Turn};
 use seedbed_format::{EventId, Exit, Failure, NodeId, Signal, VirtualTime};
 
 /// An [`Input`](crate::Input) whose bytes stay where the world keeps them.

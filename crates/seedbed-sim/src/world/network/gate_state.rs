@@ -102,8 +102,8 @@ impl GateState {
 
 /// A rule that catches matching datagrams as they are sent, ahead of any strategy.
 ///
-/// Gates compose. The oldest matching [`hold`](Sim::hold) or [`drop`](Sim::drop) takes a datagram. Unless it is
-/// dropped, every matching [`delay`](Sim::delay) and [`duplicate`](Sim::duplicate) applies too, and the copies meet
+/// Gates compose. The oldest matching [`hold`](crate::Sim::hold) or [`drop`](crate::Sim::drop) takes a datagram. Unless it is
+/// dropped, every matching [`delay`](crate::Sim::delay) and [`duplicate`](crate::Sim::duplicate) applies too, and the copies meet
 /// the other gates in turn.
 ///
 /// A gate that has caught nothing when the run ends fails it: its race never formed.

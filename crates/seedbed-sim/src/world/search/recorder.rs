@@ -9,7 +9,7 @@ use seedbed_format::search::{Path, Pending, Transition};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
 use super::anchors::{Anchor, Boot, Described, Roots};
-use crate::monitor::Alarm;
+use crate::alarm_purpose::Alarm;
 use crate::queue::Due;
 
 pub(super) const PENDING_MAX: usize = 250;

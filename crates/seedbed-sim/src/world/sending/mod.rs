@@ -7,7 +7,7 @@ use super::network::unheard::Kind;
 use super::routes::TakenPort;
 use super::state::World;
 use crate::dice::Branch;
-use crate::turn::Send;
+use crate::effects::Send;
 use crate::{Datagram, Loss, address};
 use seedbed_format::{Conclusion, EventId, NodeId};
 use std::net::SocketAddr;

@@ -1,0 +1,22 @@
+//! Whose alarm one is, and what for.
+
+use seedbed_format::VirtualTime;
+
+/// Alarms sound in the order of these fields.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Alarm {
+    pub time: VirtualTime,
+    pub monitor: usize,
+    pub token: u64,
+}
+
+/// What an alarm is for, which decides whether it prolongs the run.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// It opens or closes a window, and always prolongs the run.
+    WindowEdge,
+    /// A user's monitor set it. It prolongs the run if the scenario had not returned by then.
+    MonitorDeadline,
+    /// It only makes a condition or a window check again, and never prolongs the run.
+    Wake,
+}

@@ -1,0 +1,122 @@
+//! What a node did in a turn.
+
+use std::net::SocketAddr;
+
+use seedbed_format::schedule::Stall;
+use seedbed_format::{EventId, Exit, Failure, Label, VirtualTime};
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{Bytes, Span};
+use crate::disk::log::{Reach, SyncScope};
+use crate::points::PointCounts;
+
+/// Something that a node did. Its spans lie in [`Effects::bytes`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Effect {
+    Send(Send),
+    /// Each boot numbers its own timers.
+    SetTimer {
+        number: u64,
+        deadline: VirtualTime,
+        token: u64,
+        peer: Option<SocketAddr>,
+    },
+    CancelTimer(u64),
+    /// An operation on the disk. Its name is what a story calls it.
+    Write {
+        name: Span,
+        reach: Reach,
+    },
+    Sync {
+        token: u64,
+        scope: SyncScope,
+    },
+    Emit(Span),
+    /// It is always the last.
+    Exit(Exit),
+    Publish {
+        name: Span,
+        value: Span,
+        /// An encoded [`ValueType`](seedbed_node::ValueType).
+        value_type: Span,
+    },
+    Stall(StallReport),
+    Stray(SocketAddr),
+    UnknownName(Span),
+    /// The oldest thing that a call has staged in the machine's TCP.
+    Staged,
+}
+
+/// A datagram that a node has sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Send {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub label: Label,
+    pub payload: Span,
+    /// Whether the node wants to hear if the port is closed.
+    pub wants_errors: bool,
+}
+
+/// A planned stall that has taken effect.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StallReport {
+    /// The event for whose turn it was planned.
+    pub event: EventId,
+    pub stall: Stall,
+    pub thread: u32,
+    pub name: Span,
+    pub backtrace: Span,
+}
+
+/// What came of a turn.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Effects {
+    /// In the order in which the node made them.
+    pub list: Vec<Effect>,
+    pub bytes: Bytes,
+    /// Whether the input was a datagram that nothing in the node receives.
+    pub refused: bool,
+    /// The busy loop in which the turn ended, if that may be endless.
+    pub busy_loop: Option<Loop>,
+    pub points: PointCounts,
+    /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
+    pub unread_since: Option<VirtualTime>,
+    /// Why the node's code stopped after its last effect, if it did not return.
+    #[serde(with = "seedbed_format::encoding::tagged")]
+    pub failure: Option<Box<Failure>>,
+}
+
+impl Effects {
+    #[inline]
+    pub fn clear(&mut self) {
+        self.list.clear();
+        self.bytes.clear();
+        (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
+        (self.unread_since, self.busy_loop) = (None, None);
+    }
+}
+
+/// How far a busy loop has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Loop {
+    /// It is no mere burst of work. The run may end in it, but only if it would end too, or listens for an input.
+    Long,
+    /// It may be endless, and the run goes on until that is known.
+    Spinning,
+}
+
+/// A boot that has left the run gets no command or datagram. So before its loop is called endless, its sockets and its link
+/// seem ready for a while, which shows whether such an input could have reached it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Offer {
+    /// The loop has not lasted that long.
+    #[default]
+    NotMade,
+    /// The node has not tried to read, or to use a connection that waits for its peer.
+    Made,
+    /// It has, but some thread that is in a loop has not.
+    TakenByAnother,
+    /// Every thread that is in a loop has.
+    Taken,
+}

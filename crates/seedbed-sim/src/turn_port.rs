@@ -1,0 +1,254 @@
+//! The simulated driver. It notes what a node does as [`Effects`], which the world applies after the turn.
+
+use std::fmt::{Display, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use seedbed_format::schedule::Stall;
+use seedbed_format::{EventId, Exit, Label, NodeId, VirtualTime};
+use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport, ValueType};
+
+use crate::dice::mix;
+use crate::disk::{Files, SyncScope};
+use crate::effects::{Effect, Effects, Send, StallReport};
+use crate::memo::Memo;
+use crate::points::PointCounts;
+use crate::port::{Conditions, Port};
+use crate::streams::{SharedStack, Stack};
+use crate::turn::Boot;
+
+/// The port of one turn.
+pub(crate) struct TurnPort<'a> {
+    pub now: VirtualTime,
+    pub conditions: Conditions,
+    pub boot: Boot,
+    /// The input's id. Random bytes are a hash of it and the boot's id, so one turn's draws never change another's.
+    pub event: EventId,
+    /// How many random words this turn has drawn.
+    pub drawn: u64,
+    /// How many timers this boot has set.
+    pub timers: &'a mut u64,
+    pub may_exit: bool,
+    pub stalls: Option<&'a [Stall]>,
+    pub effects: &'a mut Effects,
+    pub disk: &'a mut crate::disk::Disk,
+    pub memo: &'a mut Memo,
+    pub node: NodeId,
+    pub stack: &'a mut Option<SharedStack>,
+}
+
+impl Port for TurnPort<'_> {
+    fn send_from(
+        &mut self,
+        source: SocketAddr,
+        destination: SocketAddr,
+        payload: &[u8],
+        label: Label,
+        wants_errors: bool,
+    ) {
+        let payload = self.effects.bytes.store(payload);
+        self.effects.list.push(Effect::Send(Send { source, destination, label, payload, wants_errors }));
+    }
+
+    fn prefix(&self) -> u8 {
+        self.boot.prefix
+    }
+
+    fn ipv6(&self) -> Option<crate::place::Ipv6Addresses> {
+        self.boot.ipv6
+    }
+
+    fn report_stray(&mut self, to: SocketAddr) {
+        self.effects.list.push(Effect::Stray(to));
+    }
+
+    fn stack(&mut self) -> SharedStack {
+        self.stack.get_or_insert_with(|| Stack::shared(self.node)).clone()
+    }
+
+    fn report_staged(&mut self) {
+        self.effects.list.push(Effect::Staged);
+    }
+
+    fn report_unknown_name(&mut self, name: &str) {
+        self.effects.list.push(Effect::UnknownName(self.effects.bytes.store(name.as_bytes())));
+    }
+
+    fn conditions(&self) -> Conditions {
+        self.conditions
+    }
+
+    fn refuse_datagram(&mut self) {
+        self.effects.refused = true;
+    }
+
+    fn may_exit(&self) -> bool {
+        self.may_exit
+    }
+
+    fn exit(&mut self, exit: Exit) -> bool {
+        self.effects.list.extend(self.may_exit.then_some(Effect::Exit(exit)));
+        self.may_exit
+    }
+
+    fn has_had_effect(&self) -> bool {
+        let is_private = |effect: &_| {
+            matches!(
+                effect,
+                Effect::SetTimer { .. }
+                    | Effect::CancelTimer(_)
+                    | Effect::Stall(_)
+                    | Effect::Stray(_)
+                    | Effect::UnknownName(_)
+            )
+        };
+        !self.effects.list.iter().all(is_private)
+    }
+
+    fn files(&mut self, calendar: Duration) -> Files<'_> {
+        self.disk.files(self.effects, self.now, calendar)
+    }
+
+    fn planned_stalls(&mut self) -> Option<&[Stall]> {
+        self.stalls
+    }
+
+    fn report_stall(&mut self, stall: Stall, thread: u32, name: &str, backtrace: &[u8]) {
+        let [name, backtrace] = [name.as_bytes(), backtrace].map(|bytes| self.effects.bytes.store(bytes));
+        self.effects.list.push(Effect::Stall(StallReport {
+            event: self.event,
+            stall,
+            thread,
+            name,
+            backtrace,
+        }));
+    }
+
+    fn report_points(&mut self, points: PointCounts) {
+        self.effects.points = points;
+    }
+
+    fn report_late_read(&mut self, arrived_at: VirtualTime) {
+        let since = self.effects.unread_since.get_or_insert(arrived_at);
+        *since = arrived_at.min(*since);
+    }
+
+    fn write_durably(&mut self, name: &str, value: &[u8]) {
+        self.disk.write_durably(name, value);
+    }
+
+    fn report_loop(&mut self, busy_loop: crate::effects::Loop) {
+        self.effects.busy_loop = Some(busy_loop);
+    }
+}
+
+impl Transport for TurnPort<'_> {
+    fn address(&self) -> SocketAddr {
+        self.boot.address
+    }
+
+    fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
+        if self.conditions.send_error.is_none() {
+            self.send_from(self.boot.address, to, payload, label, false);
+        }
+    }
+
+    fn misconduct(&self) -> Option<seedbed_node::Misconduct> {
+        self.conditions.misconduct
+    }
+}
+
+impl Clock for TurnPort<'_> {
+    fn now(&self) -> VirtualTime {
+        self.now
+    }
+
+    fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId {
+        *self.timers += 1;
+        let number = *self.timers;
+        self.effects.list.push(Effect::SetTimer { number, deadline, token, peer });
+        TimerId(number)
+    }
+
+    fn cancel_timer(&mut self, timer: TimerId) {
+        self.effects.list.push(Effect::CancelTimer(timer.0));
+    }
+}
+
+impl Entropy for TurnPort<'_> {
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        for chunk in bytes.chunks_mut(8) {
+            let bits = mix(mix(self.boot.id.0, self.drawn), self.event.0);
+            chunk.copy_from_slice(&bits.to_le_bytes()[..chunk.len()]);
+            self.drawn += 1;
+        }
+    }
+}
+
+impl Disk for TurnPort<'_> {
+    fn read(&mut self, name: &str) -> Option<&[u8]> {
+        self.disk.value(name)
+    }
+
+    fn write(&mut self, name: &str, value: &[u8]) {
+        self.disk.write_value(name, value, self.effects);
+    }
+
+    fn sync(&mut self, token: u64) {
+        self.effects.list.push(Effect::Sync { token, scope: SyncScope::Disk });
+    }
+}
+
+impl Observer for TurnPort<'_> {
+    fn emit(&mut self, event: &[u8]) {
+        let Effects { list, bytes, .. } = self.effects;
+        list.push(Effect::Emit(bytes.store(event)));
+    }
+
+    fn publish(&mut self, name: &str, value: &[u8]) {
+        self.publish_typed(name, value, ValueType::UNKNOWN, &"");
+    }
+
+    fn publish_typed(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        value_type: ValueType<'static>,
+        text: &dyn Display,
+    ) {
+        self.publish_checked(name, value, value_type, text, &[]);
+    }
+
+    fn publish_checked(
+        &mut self,
+        name: &str,
+        value: &[u8],
+        value_type: ValueType<'static>,
+        text: &dyn Display,
+        unwritten: &[u8],
+    ) {
+        let Effects { list, bytes, .. } = self.effects;
+        let mut described = postcard::to_stdvec(&(value_type, unwritten)).expect("it is plain data");
+        // A value that cannot be shown in full keeps the part that could be.
+        let mut shown = String::new();
+        _ = write!(shown, "{text}");
+        described.extend(shown.bytes());
+        let value_type = bytes.store(&described);
+        list.push(Effect::Publish {
+            name: bytes.store(name.as_bytes()),
+            value: bytes.store(value),
+            value_type,
+        });
+    }
+}
+
+impl seedbed_node::Memo for TurnPort<'_> {
+    fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool {
+        let known = self.memo.get(function, inputs).filter(|known| known.len() == result.len());
+        known.map(|known| result.copy_from_slice(known)).is_some()
+    }
+
+    fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
+        self.memo.insert(function, inputs, result);
+    }
+}

@@ -7,7 +7,7 @@ use seedbed_sim::disk::Files;
 use seedbed_sim::streams::SharedStack;
 use syscalls::{Errno, Sysno};
 
-use crate::{Kernel, Memory};
+use crate::memory::Memory;
 
 /// Whether the call can wait on the descriptor in its first argument. It then keeps that descriptor's object open.
 pub(crate) fn takes_one_descriptor(number: Sysno) -> bool {
@@ -91,8 +91,6 @@ impl Call<'_> {
         self.arguments.map(|argument| argument as i32)
     }
 }
-
-pub(crate) type Handler = fn(&mut Kernel, &mut Call<'_>) -> Outcome;
 
 /// The result of a handler, or of a step in one.
 pub(crate) type Outcome<T = u64> = Result<T, Stop>;

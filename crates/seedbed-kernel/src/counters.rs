@@ -6,12 +6,13 @@ use libc::{EPOLLIN, EPOLLOUT};
 use seedbed_format::VirtualTime;
 use syscalls::{Errno, Sysno};
 
-use crate::Kernel;
 use crate::abi::{Buffer, Timespec};
-use crate::calls::{Call, Handler, Outcome};
-use crate::descriptors::{Object, ObjectId};
+use crate::calls::{Call, Outcome};
+use crate::descriptors::Object;
+use crate::kernel::{Handler, Kernel};
 use crate::memory::total_length;
-use crate::poll::when;
+use crate::state::counters::{COUNT_MAX, Counter, Timer};
+use crate::state::object_id::ObjectId;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::eventfd2, eventfd),
@@ -20,68 +21,8 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::timerfd_gettime, timerfd_gettime),
 ];
 
-const COUNT_MAX: u64 = u64::MAX - 1;
 /// The flags that both kinds can be opened with.
 const OPEN_FLAGS: i32 = libc::O_NONBLOCK | libc::O_CLOEXEC;
-
-/// An eventfd.
-pub(crate) struct Counter {
-    count: u64,
-    /// Whether a read takes one, rather than all.
-    is_semaphore: bool,
-}
-
-impl Counter {
-    pub fn readiness(&self) -> i32 {
-        when(self.count > 0, EPOLLIN) | when(self.count < COUNT_MAX, EPOLLOUT)
-    }
-}
-
-/// A timerfd.
-pub(crate) struct Timer {
-    clock: libc::clockid_t,
-    /// When it expires next, if it is armed.
-    due: Option<VirtualTime>,
-    /// The time between expiries, or zero if there is to be only one.
-    interval: Duration,
-}
-
-impl Timer {
-    pub fn has_expired(&self, now: VirtualTime) -> bool {
-        self.due.is_some_and(|due| due <= now)
-    }
-
-    /// How often it has expired by `now`, and when it will next.
-    fn expiries(&self, now: VirtualTime) -> (u64, Option<VirtualTime>) {
-        match (self.due.filter(|&due| due <= now), self.interval.as_nanos() as u64) {
-            (None, _) => (0, self.due),
-            (Some(_), 0) => (1, None),
-            (Some(due), interval) => {
-                let late = now.0 - due.0;
-                (1 + late / interval, Some(VirtualTime(now.0 - late % interval) + self.interval))
-            }
-        }
-    }
-
-    /// `struct itimerspec`.
-    fn setting(&self, now: VirtualTime) -> [Timespec; 2] {
-        [self.interval, self.expiries(now).1.map_or(Duration::ZERO, |due| due - now)].map(Timespec::from)
-    }
-}
-
-/// The timerfds that are armed and have not expired, and when each will.
-#[derive(Default)]
-pub(crate) struct Alarms(Vec<(VirtualTime, ObjectId)>);
-
-impl Alarms {
-    pub fn earliest(&self) -> Option<VirtualTime> {
-        self.0.iter().map(|&(due, _)| due).min()
-    }
-
-    pub fn cancel(&mut self, id: ObjectId) {
-        self.0.retain(|&(_, timer)| timer != id);
-    }
-}
 
 impl Kernel {
     /// Tells whoever waits for the timerfds that have expired by now.

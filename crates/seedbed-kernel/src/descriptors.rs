@@ -7,10 +7,12 @@ use seedbed_sim::prefetch::prefetch;
 use slab::Slab;
 use syscalls::Errno;
 
-use crate::channels::Channel;
-use crate::counters::{Counter, Timer};
-use crate::files::OpenFile;
-use crate::sockets::{InetSocket, NetlinkSocket};
+use crate::files::state::OpenFile;
+use crate::sockets::inet_socket::InetSocket;
+use crate::sockets::netlink_socket::NetlinkSocket;
+use crate::state::channels::Channel;
+use crate::state::counters::{Counter, Timer};
+use crate::state::object_id::ObjectId;
 
 /// The first descriptor after the standard streams. The process that hosts the node has no real one this high, so a
 /// call that escapes the model touches nothing. It is low enough for `select`.
@@ -65,22 +67,6 @@ impl Description {
 
     pub fn can_write(&self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
-    }
-}
-
-/// Names a [`Description`] until its last descriptor is closed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ObjectId(usize);
-
-impl ObjectId {
-    /// The object that has this [`index`](Self::index).
-    pub fn at(index: usize) -> Self {
-        Self(index)
-    }
-
-    /// A number that no other open object has.
-    pub fn index(self) -> usize {
-        self.0
     }
 }
 

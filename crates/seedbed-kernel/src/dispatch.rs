@@ -2,7 +2,8 @@
 
 use syscalls::Sysno;
 
-use crate::calls::{self, Answer, Call, Handler, Host, Stop};
+use crate::calls::{self, Answer, Call, Host, Stop};
+use crate::kernel::Handler;
 use crate::{Kernel, Memory, Role, process};
 
 /// The calls of every subject.

@@ -10,9 +10,12 @@ use syscalls::{Errno, Sysno};
 
 use crate::Kernel;
 use crate::abi::Timespec;
-use crate::calls::{Call, Handler, Outcome};
-use crate::descriptors::{Object, ObjectId};
+use crate::calls::{Call, Outcome};
+use crate::descriptors::Object;
+use crate::kernel::Handler;
 use crate::poll::{ALWAYS_REPORTED, milliseconds, with_synonyms};
+use crate::state::epoll::Interest;
+use crate::state::object_id::ObjectId;
 use crate::threads::Wait;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
@@ -30,19 +33,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
 struct Event {
     events: i32,
     data: u64,
-}
-
-/// One descriptor's entry in one epoll instance.
-#[derive(Clone, Copy)]
-pub(crate) struct Interest {
-    epoll: ObjectId,
-    epoll_created: VirtualTime,
-    pub object: ObjectId,
-    descriptor: i32,
-    /// A one-shot interest that has been reported has none.
-    events: i32,
-    data: u64,
-    is_marked: bool,
 }
 
 impl Kernel {

@@ -3,13 +3,18 @@
 use syscalls::{Errno, Sysno};
 
 use crate::abi::Buffer;
-use crate::calls::{Call, Handler, Outcome, refuse};
-use crate::channels::{self, Channel, PIPE_CAPACITY, UnixSocket};
-use crate::descriptors::{Object, ObjectId, Stream};
+use crate::calls::{Call, Outcome, refuse};
+use crate::channels;
+use crate::descriptors::{Object, Stream};
+use crate::kernel::{Handler, Kernel};
 use crate::memory::total_length;
 use crate::network::interfaces;
-use crate::sockets::{self, Envelope, InetSocket};
-use crate::{Kernel, counters, files, link};
+use crate::sockets;
+use crate::sockets::envelope::Envelope;
+use crate::sockets::inet_socket::InetSocket;
+use crate::state::channels::{Channel, PIPE_CAPACITY, UnixSocket};
+use crate::state::object_id::ObjectId;
+use crate::{counters, files, link};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::read, |kernel, call| read(kernel, call, &one_buffer(call))),

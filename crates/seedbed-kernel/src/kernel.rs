@@ -1,25 +1,28 @@
 //! The state of one boot's operating system, and how a turn begins in it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 
 use seedbed_format::VirtualTime;
 use seedbed_sim::Input;
 use seedbed_sim::prefetch::prefetch;
 use seedbed_sim::streams::SharedStack;
 
-use crate::busy::Busy;
-use crate::clocks::Clocks;
-use crate::counters::Alarms;
+use crate::calls::{Call, Outcome};
 use crate::descriptors::Descriptors;
-use crate::epoll::Interest;
-use crate::files::Files;
-use crate::link::Link;
-use crate::network::Network;
-use crate::process;
+use crate::files::state::Files;
+use crate::network::{Ip, Network};
+use crate::process::limit_table::Limits;
 use crate::setup::{Role, Setup};
-use crate::sockets::{Ports, Traffic};
+use crate::sockets::datagram::Traffic;
+use crate::sockets::port_table::Ports;
+use crate::state::busy::Busy;
+use crate::state::clocks::Clocks;
+use crate::state::counters::Alarms;
+use crate::state::epoll::Interest;
+use crate::state::link::Link;
 use crate::threads::signals::Signals;
-use crate::threads::{ThreadId, Threads};
+use crate::threads::table::{ThreadId, Threads, Wait};
 
 /// The operating system of one boot of one node. Dropping it is a crash.
 pub struct Kernel {
@@ -34,7 +37,7 @@ pub struct Kernel {
     pub(crate) alarms: Alarms,
     pub(crate) network: Network,
     pub(crate) ports: Ports,
-    pub(crate) forwarded: crate::sockets::Forwarded,
+    pub(crate) forwarded: Forwarded,
     /// The machine's TCP, from the first socket that could use it.
     pub(crate) stack: Option<SharedStack>,
     /// What the host has yet to take.
@@ -44,7 +47,7 @@ pub struct Kernel {
     pub(crate) has_main_opened_socket: bool,
     pub(crate) link: Link,
     pub(crate) files: Files,
-    pub(crate) limits: process::Limits,
+    pub(crate) limits: Limits,
     pub(crate) signals: Signals,
     pub(crate) threads: Threads,
 }
@@ -69,7 +72,7 @@ impl Kernel {
             has_main_opened_socket: false,
             link: Link::default(),
             files: Files::default(),
-            limits: process::Limits::default(),
+            limits: Limits::default(),
             signals: Signals::default(),
             threads: Threads::default(),
         }
@@ -111,7 +114,7 @@ impl Kernel {
 
     /// The inputs that will come whatever other nodes and the scenario do: the ends of its stalls and of its syncs.
     pub fn owed_inputs(&self) -> Vec<Input<'static>> {
-        let stalled = self.threads().filter(|thread| thread.wait == Some(crate::threads::Wait::Stall));
+        let stalled = self.threads().filter(|thread| thread.wait == Some(Wait::Stall));
         let syncs = self.unfinished_file_syncs().chain(self.unfinished_sync());
         stalled.map(|thread| Input::EndOfStall(thread.id.0)).chain(syncs.map(Input::Synced)).collect()
     }
@@ -129,3 +132,8 @@ impl Kernel {
         }
     }
 }
+
+pub(crate) type Handler = fn(&mut Kernel, &mut Call<'_>) -> Outcome;
+
+/// For each port and name server that a query has been forwarded between, the address that sent it.
+pub(crate) type Forwarded = BTreeMap<(u16, IpAddr), Ip>;

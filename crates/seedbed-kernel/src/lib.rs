@@ -29,13 +29,14 @@ mod poll;
 mod process;
 mod setup;
 mod sockets;
+mod state;
 mod threads;
 
 pub use calls::{Answer, Host, Refusal};
 pub use descriptors::Stream;
-pub use files::{MappedFile, MemoryChange};
+pub use files::MappedFile;
 pub use kernel::Kernel;
-pub use memory::Memory;
+pub use memory::{Memory, MemoryChange};
 pub use process::{AUXILIARY_VECTOR, HOME, USER_ID, USER_NAME};
 pub use setup::{Role, Setup};
 pub use sockets::Traffic;

@@ -3,24 +3,15 @@
 //! It is readable while a command waits. Each read takes one command, and `FIONREAD` gives the length of the next. It
 //! is always writable, and edge-triggered waiters are told so again whenever a sync of the disk finishes.
 
-use std::collections::VecDeque;
-
 use seedbed_sim::Port;
 use syscalls::Errno;
 
-use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
-use crate::descriptors::{Object, ObjectId};
-use crate::threads::Wait;
-
-#[derive(Default)]
-pub(crate) struct Link {
-    pub commands: VecDeque<Vec<u8>>,
-    /// The tokens of the latest sync to start, and of the latest to finish. They finish in order.
-    sync_started: u64,
-    sync_finished: u64,
-}
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
+use crate::state::object_id::ObjectId;
+use crate::threads::table::Wait;
 
 impl Kernel {
     /// Opens the link. All that are open share one queue of commands.

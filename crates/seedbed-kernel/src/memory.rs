@@ -6,7 +6,6 @@ use bytemuck::Pod;
 use seedbed_sim::disk::PAGE;
 use syscalls::Errno;
 
-use crate::MemoryChange;
 use crate::abi::Buffer;
 
 /// The most bytes in a path, with its final zero.
@@ -157,4 +156,33 @@ fn copy_by_page(
 /// How many bytes the buffers hold in all.
 pub(crate) fn total_length(buffers: &[Buffer]) -> usize {
     buffers.iter().fold(0, |total, buffer| total.saturating_add(buffer.length as usize))
+}
+
+/// A change to a node's address space, which only its host can make.
+#[derive(Clone, Copy, Debug)]
+pub enum MemoryChange {
+    /// Maps writable zeros for a mapping of a file, at this address if one is given, and returns the address.
+    Place {
+        /// Where the node wants it.
+        at: Option<u64>,
+        /// Its length, in whole pages.
+        length: u64,
+    },
+    /// Maps this many writable zeros that can be aliased, where the node does not see them, and returns the address.
+    Cache(u64),
+    /// Makes placed pages a second address for pages of a cache.
+    Alias {
+        /// The address in the cache.
+        from: u64,
+        /// The placed address.
+        to: u64,
+        /// How many bytes.
+        length: u64,
+    },
+    /// Does what `mprotect` does with this address, length and access.
+    Protect(u64, u64, i32),
+    /// Has the host note the next store into each of these writable pages, for [`Memory::take_stored_page`].
+    Watch(u64, u64),
+    /// Does what `munmap` does with this address and length.
+    Unmap(u64, u64),
 }

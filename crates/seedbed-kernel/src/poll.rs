@@ -7,8 +7,11 @@ use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLPRI, EPOLLRDNORM, EPOLLWR
 use syscalls::{Errno, Sysno};
 
 use crate::abi::{Timespec, Timeval};
-use crate::calls::{Call, Handler, Outcome, Stop};
-use crate::descriptors::{OPEN_MAX, Object, ObjectId};
+use crate::calls::{Call, Outcome, Stop};
+use crate::descriptors::{OPEN_MAX, Object};
+use crate::kernel::Handler;
+use crate::state::object_id::ObjectId;
+use crate::state::readiness::when;
 use crate::threads::Wait;
 use crate::{Kernel, channels};
 
@@ -17,11 +20,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] =
 
 /// The events that are reported whether or not they were asked for. `poll` and `epoll` number all events alike.
 pub(crate) const ALWAYS_REPORTED: i32 = EPOLLERR | EPOLLHUP;
-
-/// `events` if the condition holds, and otherwise none.
-pub(crate) fn when(condition: bool, events: i32) -> i32 {
-    if condition { events } else { 0 }
-}
 
 /// Adds the other names of being readable and writable.
 pub(crate) fn with_synonyms(events: i32) -> i32 {

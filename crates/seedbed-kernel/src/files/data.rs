@@ -6,9 +6,10 @@ use syscalls::{Errno, Sysno};
 use super::paths::{LastLink, WRITE, check_permission};
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
-use crate::descriptors::{Object, ObjectId};
-use crate::memory::total_length;
-use crate::{Kernel, Memory};
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
+use crate::memory::{Memory, total_length};
+use crate::state::object_id::ObjectId;
 
 /// The longest file that ext4 allows.
 const LENGTH_MAX: u64 = (1 << 44) - 4096;

@@ -6,8 +6,8 @@ use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, SEARCH, check_permission, is_directory};
 use super::status::kind;
-use crate::Kernel;
 use crate::calls::{Call, Outcome};
+use crate::kernel::Kernel;
 
 /// The fields of `struct linux_dirent64` before its name.
 const HEADER: usize = 19;

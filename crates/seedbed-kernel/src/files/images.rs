@@ -1,24 +1,17 @@
 //! The files of a node that runs an executable. Its host loads and maps them, since it has the address space.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use seedbed_sim::disk::{Content, Image, InodeId, Pages};
 use syscalls::Errno;
 
 use super::paths::{LastLink, Path};
-use crate::Kernel;
+use super::private_mappings::PrivateMappings;
 use crate::calls::Host;
+use crate::kernel::Kernel;
 
 /// A file that is being mapped, and its contents.
 pub type MappedFile = (InodeId, Cow<'static, [u8]>);
-
-/// The files that have been mapped privately, as they were after this many of the disk's operations.
-#[derive(Default)]
-pub(super) struct PrivateMappings {
-    seen: BTreeMap<InodeId, Pages>,
-    operations: u64,
-}
 
 /// They are borrowed from the image for as long as the file is unchanged.
 fn contents(pages: &Pages) -> Cow<'static, [u8]> {

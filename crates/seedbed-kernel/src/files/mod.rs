@@ -6,28 +6,31 @@
 mod data;
 mod directories;
 mod images;
+mod lock_table;
 mod locks;
 mod mappings;
 mod names;
 mod open;
 mod paths;
+mod private_mappings;
 mod sendfile;
+pub(crate) mod state;
 mod status;
+mod sync_table;
 mod syncs;
-
-use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use seedbed_sim::disk::{Files as Disk, InodeId};
 use syscalls::{Errno, Sysno};
 
 pub(crate) use data::{read, write};
 pub use images::MappedFile;
-pub use mappings::MemoryChange;
+pub(crate) use state::OpenFile;
 
-use crate::calls::{Call, Handler, Host, Outcome, refuse};
-use crate::descriptors::{Object, ObjectId};
-use crate::{Kernel, Role};
+use crate::calls::{Call, Host, Outcome, refuse};
+use crate::descriptors::Object;
+use crate::kernel::{Handler, Kernel};
+use crate::setup::Role;
+use crate::state::object_id::ObjectId;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::open, open::open),
@@ -114,83 +117,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
 
 fn unsupported(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
     Err(Errno::EOPNOTSUPP.into())
-}
-
-/// What one boot has to do with the file system.
-pub(crate) struct Files {
-    working_directory: InodeId,
-    /// The permission bits that new files do not get.
-    umask: u32,
-    /// How many open files use each inode. The working directory counts too. An inode without a name lives
-    /// as long as it is held.
-    holds: BTreeMap<InodeId, usize>,
-    /// The inodes whose last hold has gone since the disk was last used.
-    unheld: Vec<InodeId>,
-    /// The inodes that have been made for the machine's fixed files, by path.
-    system_files: BTreeMap<Vec<u8>, InodeId>,
-    /// Whether the latest call has learnt something from the node's own files.
-    has_been_read: bool,
-    /// Whether the process is an executable from an image.
-    pub runs_image: bool,
-    /// The files that such a process has mapped shared. It would see no change to them.
-    shared: Vec<InodeId>,
-    private: images::PrivateMappings,
-    locks: locks::Locks,
-    mappings: mappings::Mappings,
-    syncs: syncs::Syncs,
-}
-
-impl Default for Files {
-    fn default() -> Self {
-        Self {
-            working_directory: InodeId::ROOT,
-            umask: 0o022,
-            holds: BTreeMap::new(),
-            unheld: Vec::new(),
-            system_files: BTreeMap::new(),
-            has_been_read: false,
-            runs_image: false,
-            shared: Vec::new(),
-            private: images::PrivateMappings::default(),
-            locks: locks::Locks::default(),
-            mappings: mappings::Mappings::default(),
-            syncs: syncs::Syncs::default(),
-        }
-    }
-}
-
-impl Files {
-    fn hold(&mut self, inode: InodeId) {
-        *self.holds.entry(inode).or_default() += 1;
-    }
-
-    fn let_go(&mut self, inode: InodeId) {
-        match self.holds.get_mut(&inode) {
-            Some(count @ 2..) => *count -= 1,
-            _ => {
-                self.holds.remove(&inode);
-                self.unheld.push(inode);
-            }
-        }
-    }
-
-    /// Frees an inode that has just lost a name, unless it has another or is held.
-    fn release_if_unused(&self, disk: &mut Disk<'_>, inode: InodeId) {
-        if !self.holds.contains_key(&inode) {
-            disk.release(inode);
-        }
-    }
-}
-
-/// An open file or directory.
-pub(crate) struct OpenFile {
-    inode: InodeId,
-    /// For a directory, this counts the entries of its `listing`.
-    offset: u64,
-    /// A directory's names, as they were when it was read from its start.
-    listing: Vec<Vec<u8>>,
-    /// A sync that is under way shares it, since the file may be closed meanwhile.
-    reported: Rc<syncs::Reported>,
 }
 
 impl Kernel {

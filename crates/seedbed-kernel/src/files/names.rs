@@ -6,8 +6,8 @@ use seedbed_sim::disk::{Content, Files as Disk, InodeId, Tree};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, Path, Place, WRITE, check_permission, is_directory};
-use crate::Kernel;
 use crate::calls::{Call, Host, Outcome};
+use crate::kernel::Kernel;
 
 /// What `/proc/self/exe` points to.
 const EXECUTABLE: &[u8] = b"/usr/bin/seedbed-build";

@@ -4,11 +4,11 @@ use libc::{O_CREAT, O_DIRECTORY, O_EXCL, O_NOFOLLOW, O_PATH, O_RDONLY, O_TMPFILE
 use seedbed_sim::disk::{Attribute, Content, Files as Disk, InodeId, Pages};
 use syscalls::{Errno, Sysno};
 
-use super::OpenFile;
 use super::paths::{LastLink, Path, READ, WRITE, check_permission, is_directory};
-use crate::Kernel;
+use super::state::OpenFile;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::{Object, Stream};
+use crate::kernel::Kernel;
 
 /// Linux sets this on every file, although the C library defines it as zero.
 const O_LARGEFILE: i32 = 0o100_000;

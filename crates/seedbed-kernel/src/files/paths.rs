@@ -3,9 +3,9 @@
 use seedbed_sim::disk::{Content, Entry, Files as Disk, InodeId, Pages, Tree};
 use syscalls::Errno;
 
-use crate::Kernel;
 use crate::calls::{Call, Host, Outcome};
 use crate::descriptors::Object;
+use crate::kernel::Kernel;
 
 /// The most bytes in one name.
 pub(super) const NAME_MAX: usize = 255;

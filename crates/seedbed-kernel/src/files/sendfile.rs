@@ -5,7 +5,9 @@ use syscalls::Errno;
 
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
-use crate::{Kernel, Memory, io};
+use crate::io;
+use crate::kernel::Kernel;
+use crate::memory::Memory;
 
 struct FileAsMemory(Pages);
 

@@ -8,11 +8,11 @@ use syscalls::{Errno, Sysno};
 
 use super::open::PERMISSION_BITS;
 use super::paths::{LastLink, NAME_MAX, Path, check_permission, is_directory};
-use crate::Kernel;
-use crate::USER_ID;
 use crate::abi::Timespec;
 use crate::calls::{Call, Outcome};
 use crate::descriptors::Object;
+use crate::kernel::Kernel;
+use crate::process::identity::USER_ID;
 
 /// The major and minor numbers of the disk.
 const DEVICE: [u32; 2] = [8, 1];

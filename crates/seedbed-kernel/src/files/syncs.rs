@@ -3,62 +3,19 @@
 //! As on Linux since 4.13, a failure is reported once through each open file that the inode had then, whichever of them
 //! was being synced. `syncfs` reports the failures of all inodes in the same way.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
-
-use seedbed_sim::disk::{Content, Files as Disk, InodeId, SyncScope};
+use seedbed_sim::disk::{Content, Files as Disk, SyncScope};
 use syscalls::{Errno, Sysno};
 
+use super::sync_table::{Sync, Syncs};
 use crate::calls::{Call, Outcome, refuse};
-use crate::descriptors::ObjectId;
-use crate::threads::Wait;
-use crate::{Kernel, Memory, Role};
+use crate::kernel::Kernel;
+use crate::memory::Memory;
+use crate::setup::Role;
+use crate::state::object_id::ObjectId;
+use crate::threads::table::Wait;
 
 /// The tokens of these syncs start here, apart from those of the link's.
 const FIRST_TOKEN: u64 = 1 << 32;
-
-#[derive(Default)]
-pub(super) struct Syncs {
-    started: u64,
-    /// By token, until the thread that waits has had its answer.
-    awaited: BTreeMap<u64, Sync>,
-    /// How many syncs of regular files have failed.
-    failures: u64,
-    /// What that count was after each file's latest failure.
-    latest_failures: BTreeMap<InodeId, u64>,
-}
-
-/// Up to which count of failures an open file has no more to report.
-pub(super) struct Reported {
-    of_inode: Cell<u64>,
-    of_disk: Cell<u64>,
-}
-
-impl Syncs {
-    /// For a file that is opened now.
-    pub(super) fn reported_so_far(&self) -> Rc<Reported> {
-        Rc::new(Reported { of_inode: self.failures.into(), of_disk: self.failures.into() })
-    }
-
-    /// Whether an open file has yet to report a failure of this inode, or else of any. It then counts as reported.
-    fn take_failure(&self, inode: Option<InodeId>, reported: &Reported) -> bool {
-        let (latest, reported) = match inode {
-            Some(inode) => (self.latest_failures.get(&inode).copied().unwrap_or(0), &reported.of_inode),
-            None => (self.failures, &reported.of_disk),
-        };
-        reported.replace(self.failures) < latest
-    }
-}
-
-struct Sync {
-    /// What the call returns once the sync has ended.
-    result: Result<u64, Errno>,
-    /// How many of its parts are still under way.
-    parts: usize,
-    /// The open files through which it was asked for, each with its inode unless the whole disk is synced.
-    reporters: Vec<(Option<InodeId>, Rc<Reported>)>,
-}
 
 impl Kernel {
     /// Starts a sync of each scope, through the open file beside it, and suspends the thread. The call's handler must begin with

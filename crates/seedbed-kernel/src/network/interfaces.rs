@@ -5,8 +5,8 @@ use syscalls::Errno;
 
 use super::ip::Ip;
 use super::routes::{Device, Network};
-use crate::Memory;
 use crate::calls::Outcome;
+use crate::memory::Memory;
 
 pub(super) struct Interface {
     pub device: Device,

@@ -3,7 +3,7 @@
 use syscalls::Errno;
 
 use super::ip::{Ip, Subnet};
-use crate::Setup;
+use crate::setup::Setup;
 
 /// One of the machine's two interfaces.
 #[derive(Clone, Copy, PartialEq)]

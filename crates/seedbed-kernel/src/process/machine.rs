@@ -2,9 +2,9 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::padded;
-use crate::Kernel;
+use super::identity::padded;
 use crate::calls::{Call, Outcome};
+use crate::kernel::Kernel;
 
 pub(super) const RELEASE: &str = "6.1.0";
 /// The machine's memory, in bytes. Half of it is always free.

@@ -1,15 +1,18 @@
 //! The process and its machine. Whatever a node asks about them has a fixed answer, which is the same on every host.
 
+pub(crate) mod identity;
+pub(crate) mod limit_table;
 mod limits;
 mod machine;
 mod system_files;
 
 use syscalls::{Errno, Sysno};
 
-pub(crate) use limits::Limits;
+use crate::calls::{Call, Outcome, refuse};
+use crate::kernel::{Handler, Kernel};
+use identity::padded;
 
-use crate::Kernel;
-use crate::calls::{Call, Handler, Outcome, refuse};
+pub use identity::{HOME, USER_ID, USER_NAME};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::getpid, own_id),
@@ -57,13 +60,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::rseq, not_built_in),
     (Sysno::landlock_create_ruleset, not_built_in),
 ];
-
-/// The id of the user that every node runs as, and of its group.
-pub const USER_ID: u32 = 1000;
-/// That user's name.
-pub const USER_NAME: &str = "node";
-/// That user's home directory.
-pub const HOME: &str = "/home/node";
 
 const PARENT_ID: u64 = 1;
 /// Linux's process ids are below this.
@@ -173,13 +169,6 @@ fn prctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         }
     }
     Ok(0)
-}
-
-/// The text as a C string in a field of `N` bytes, cut short if need be.
-fn padded<const N: usize>(text: &str) -> [u8; N] {
-    let (mut field, length) = ([0; N], text.len().min(N - 1));
-    field[..length].copy_from_slice(&text.as_bytes()[..length]);
-    field
 }
 
 /// Handles a call that the table lacks.

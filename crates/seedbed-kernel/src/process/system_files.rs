@@ -1,7 +1,7 @@
 //! The files that every Linux machine has, and that libraries read to learn about it. Any other is absent.
 
+use super::identity::{HOME, USER_ID, USER_NAME};
 use super::machine::{MEMORY, RELEASE};
-use super::{HOME, USER_ID, USER_NAME};
 use crate::Kernel;
 
 impl Kernel {

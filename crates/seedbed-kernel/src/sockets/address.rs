@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use syscalls::Errno;
 
-use crate::Memory;
+use crate::memory::Memory;
 use crate::network::{Device, Ip};
 
 /// The size of `struct sockaddr_storage`.

@@ -9,7 +9,7 @@ use syscalls::Errno;
 use super::address::{Endpoint, Name};
 use super::datagram::{Datagram, Returned};
 use super::envelope::Message;
-use super::inet::InetSocket;
+use super::inet_socket::InetSocket;
 use super::options::HOPS;
 use crate::abi::{Timespec, Timeval};
 use crate::calls::{Outcome, refuse};

@@ -12,14 +12,14 @@ use super::address::{Endpoint, Name, Protocol};
 use super::datagram::{Datagram, Returned, Traffic, memory_for};
 use super::envelope::Envelope;
 use super::forwarder::FORWARDER;
-use super::inet::InetSocket;
+use super::inet_socket::InetSocket;
 use super::options::HOPS;
 use super::{control, multicast};
-use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
-use crate::descriptors::ObjectId;
+use crate::kernel::Kernel;
 use crate::network::{Device, Ip, Route};
+use crate::state::object_id::ObjectId;
 
 /// How much of a datagram fits in the ICMP message about it, for IPv4 and for IPv6.
 const RETURNED_MAX: (usize, usize) = (520, 1184);

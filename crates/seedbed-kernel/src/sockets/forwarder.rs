@@ -2,20 +2,16 @@
 //! there, unless a socket of the node takes them. So the file never changes, and a resolver that has read it at boot also
 //! finds a name server that starts later.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use seedbed_sim::{NameQuery, Port};
 
 use super::address::{Endpoint, Protocol};
 use super::datagram::Datagram;
-use crate::Kernel;
+use crate::kernel::Kernel;
 use crate::network::{Device, Ip};
 
 pub(super) const FORWARDER: Endpoint = Endpoint { ip: Ip::LOCALHOST_V4, port: 53 };
-
-/// For each port and name server that a query has been forwarded between, the address that sent it.
-pub(crate) type Forwarded = BTreeMap<(u16, IpAddr), Ip>;
 
 impl Kernel {
     /// Whether a socket of the node takes what is sent to the forwarder's address.

@@ -13,10 +13,11 @@ use super::address::{Name, Protocol};
 use super::envelope::{self, Envelope};
 use super::{Family, delivery, netlink, tcp, udp, unix};
 use crate::abi::Buffer;
-use crate::calls::{Call, Handler, Outcome, Stop, refuse};
+use crate::calls::{Call, Outcome, Stop, refuse};
+use crate::channels;
 use crate::constants::{Names, names};
+use crate::kernel::{Handler, Kernel};
 use crate::memory::total_length;
-use crate::{Kernel, channels};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::sendto, sendto),

@@ -5,16 +5,20 @@
 
 mod address;
 mod control;
-mod datagram;
+pub(crate) mod datagram;
 mod delivery;
-mod envelope;
+pub(crate) mod envelope;
 mod forwarder;
 mod inet;
+pub(crate) mod inet_socket;
+mod memberships;
 mod messages;
 mod multicast;
 mod netlink;
+pub(crate) mod netlink_socket;
 mod option_calls;
-mod options;
+pub(crate) mod options;
+pub(crate) mod port_table;
 mod ports;
 mod tcp;
 mod udp;
@@ -23,20 +27,19 @@ mod unix;
 use syscalls::{Errno, Sysno};
 
 pub use datagram::Traffic;
-pub(crate) use datagram::memory_for;
-pub(crate) use envelope::Envelope;
-pub(crate) use forwarder::Forwarded;
-pub(crate) use inet::InetSocket;
+pub(crate) use inet_socket::InetSocket;
 pub(crate) use messages::{CALLS as MESSAGE_CALLS, receive, send};
-pub(crate) use netlink::NetlinkSocket;
+pub(crate) use netlink_socket::NetlinkSocket;
 pub(crate) use option_calls::CALLS as OPTION_CALLS;
 pub(crate) use options::Options;
-pub(crate) use ports::Ports;
 
-use crate::calls::{Call, Handler, Outcome, refuse};
-use crate::channels::{self, Channel};
-use crate::descriptors::{Object, ObjectId};
-use crate::{Kernel, Role};
+use crate::calls::{Call, Outcome, refuse};
+use crate::channels;
+use crate::descriptors::Object;
+use crate::kernel::{Handler, Kernel};
+use crate::setup::Role;
+use crate::state::channels::Channel;
+use crate::state::object_id::ObjectId;
 use address::{Name, Protocol};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
@@ -104,7 +107,7 @@ fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         kernel.stack = Some(call.host.stack().ok_or_else(|| refuse("opened a real socket", ""))?);
     }
     kernel.has_main_opened_socket |=
-        matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::ThreadId::MAIN;
+        matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::threads::table::ThreadId::MAIN;
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
 }
 

@@ -1,32 +1,18 @@
 //! Multicast's options: the groups that a socket has joined, and how it sends to groups.
 
-use std::net::Ipv4Addr;
-
 use libc::*;
 use syscalls::Errno;
 
+use super::memberships::Multicast;
 use super::options::{Given, Options};
-use crate::Kernel;
 use crate::calls::Outcome;
-use crate::descriptors::{Object, ObjectId};
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
 use crate::network::{Device, Ip, Network};
+use crate::state::object_id::ObjectId;
 
 /// The default of `net.ipv4.igmp_max_memberships`.
 const MEMBERSHIPS_MAX_V4: usize = 20;
-
-pub(super) struct Multicast {
-    /// The groups that the socket has joined, each on one interface.
-    memberships: Vec<(Ip, Device)>,
-    /// The interface and the address that `IP_MULTICAST_IF` has chosen. The address may be the wildcard.
-    pub device: Option<Device>,
-    pub source: Ipv4Addr,
-}
-
-impl Default for Multicast {
-    fn default() -> Self {
-        Self { memberships: Vec::new(), device: None, source: Ipv4Addr::UNSPECIFIED }
-    }
-}
 
 impl Kernel {
     /// Whether an interface takes what is sent to a group. If so, that is offered to sockets that have not joined, too.

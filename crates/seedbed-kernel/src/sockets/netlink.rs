@@ -1,36 +1,17 @@
 //! Routing sockets, through which a node asks about its network interfaces. Those never change, so a socket receives
 //! only the answers to its own requests.
 
-use std::collections::VecDeque;
-
 use syscalls::Errno;
 
-use super::Options;
 use super::address::Name;
 use super::envelope::Envelope;
-use crate::Kernel;
+use super::netlink_socket::NetlinkSocket;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
-use crate::descriptors::{Object, ObjectId};
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
 use crate::network::requests::{self, Asker};
-
-pub(crate) struct NetlinkSocket {
-    pub(super) options: Options,
-    /// Its address, which is zero until it is bound.
-    port: u32,
-    groups: u32,
-    unread: VecDeque<Vec<u8>>,
-}
-
-impl NetlinkSocket {
-    pub(super) fn new(kind: i32) -> Self {
-        Self { options: Options::new(libc::AF_NETLINK, kind), port: 0, groups: 0, unread: VecDeque::new() }
-    }
-
-    pub fn is_readable(&self) -> bool {
-        !self.unread.is_empty()
-    }
-}
+use crate::state::object_id::ObjectId;
 
 fn socket(kernel: &mut Kernel, id: ObjectId) -> &mut NetlinkSocket {
     let Object::Netlink(socket) = &mut kernel.descriptors[id].object else {

@@ -8,10 +8,10 @@ use syscalls::{Errno, Sysno};
 use super::address::Protocol;
 use super::options::{Given, Options, Values, refuse_use, value_of};
 use super::{Family, multicast, netlink};
-use crate::Kernel;
 use crate::abi::Timeval;
-use crate::calls::{Call, Handler, Outcome};
-use crate::descriptors::ObjectId;
+use crate::calls::{Call, Outcome};
+use crate::kernel::{Handler, Kernel};
+use crate::state::object_id::ObjectId;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] =
     &[(Sysno::setsockopt, setsockopt), (Sysno::getsockopt, getsockopt)];

@@ -10,9 +10,9 @@ use bytemuck::{Pod, bytes_of};
 use libc::*;
 use syscalls::Errno;
 
-use crate::Memory;
 use crate::calls::{Outcome, Stop, refuse};
 use crate::constants::{Names, name_in, names};
+use crate::memory::Memory;
 
 /// The default of `net.core.rmem_default` and `wmem_default`.
 const BUFFER_DEFAULT: usize = 212_992;

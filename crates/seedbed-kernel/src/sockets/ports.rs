@@ -3,65 +3,20 @@
 use std::mem::replace;
 use std::ops::RangeInclusive;
 
-use seedbed_sim::SplitMix64;
-use seedbed_sim::prefetch::prefetch;
 use seedbed_sim::streams::{Ends, Settings, Stack};
 use syscalls::Errno;
 
 use super::address::{Name, Protocol};
-use super::inet::InetSocket;
-use crate::descriptors::ObjectId;
+use super::inet_socket::InetSocket;
+use crate::Kernel;
 use crate::network::{Device, Ip};
-use crate::{Kernel, Setup};
+use crate::state::object_id::ObjectId;
 
 /// The default of `net.ipv4.ip_local_port_range`.
 const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
 /// The ports below the default of `net.ipv4.ip_unprivileged_port_start`.
 const LOW: RangeInclusive<u16> = 1..=1023;
-
-/// The sockets that are bound.
-pub(crate) struct Ports {
-    /// In the order of their ports, and for one port in the order in which they were bound.
-    bound: Vec<(u16, ObjectId)>,
-    /// Picks ephemeral ports. It is apart from the node's entropy, so that drawing random bytes moves no port.
-    generator: SplitMix64,
-    /// The socket that took the latest datagram from the network. It may have been closed since.
-    pub latest_receiver: Option<ObjectId>,
-    may_be_low: bool,
-}
-
-impl Ports {
-    pub fn new(setup: &Setup) -> Self {
-        Self {
-            bound: Vec::new(),
-            generator: SplitMix64(setup.boot_key()),
-            latest_receiver: None,
-            may_be_low: false,
-        }
-    }
-
-    pub fn prefetch(&self) {
-        prefetch(self.bound.as_slice());
-    }
-
-    pub(super) fn insert(&mut self, port: u16, id: ObjectId) {
-        self.bound.insert(self.bound.partition_point(|entry| entry.0 <= port), (port, id));
-    }
-
-    /// Makes a socket whose address has changed the newest on its port, if it has one.
-    pub(super) fn renew(&mut self, id: ObjectId) {
-        if let Some(place) = self.bound.iter().position(|entry| entry.1 == id) {
-            let (port, _) = self.bound.remove(place);
-            self.insert(port, id);
-        }
-    }
-
-    /// Frees the socket's port, if it has one.
-    pub fn release(&mut self, id: ObjectId) {
-        self.bound.retain(|(_, holder)| *holder != id);
-    }
-}
 
 /// Whether one socket cannot have the port that another has.
 fn clash(one: &InetSocket, other: &InetSocket) -> bool {

@@ -12,13 +12,13 @@ use super::control::Settings;
 use super::datagram::{Datagram, Returned};
 use super::envelope::Envelope;
 use super::forwarder::FORWARDER;
-use super::inet::InetSocket;
-use crate::Kernel;
+use super::inet_socket::InetSocket;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome, Stop, refuse};
-use crate::descriptors::ObjectId;
+use crate::kernel::Kernel;
 use crate::memory::total_length;
 use crate::network::{Device, Ip, Network, Route};
+use crate::state::object_id::ObjectId;
 
 /// The headers of IP and UDP together, and the longest packet, for IPv4 and for IPv6.
 const SIZES_V4: (usize, usize) = (28, 65_535);

@@ -3,10 +3,11 @@
 use syscalls::Errno;
 
 use super::address::Name;
-use crate::Kernel;
 use crate::calls::{Host, Outcome, refuse};
-use crate::channels::{Channel, UnixSocket};
-use crate::descriptors::{Object, ObjectId};
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
+use crate::state::channels::{Channel, UnixSocket};
+use crate::state::object_id::ObjectId;
 
 /// The room for a path in a `sockaddr_un`.
 const PATH_MAX: usize = 108;

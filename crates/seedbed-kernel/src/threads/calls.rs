@@ -5,10 +5,12 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 use syscalls::{Errno, Sysno};
 
-use super::{Threads, Wait, futexes};
+use super::futexes;
+use super::table::{PROCESSORS_MAX, Threads, Wait};
 use crate::abi::Timespec;
-use crate::calls::{Call, Handler, Outcome, Stop};
-use crate::{Kernel, Role};
+use crate::calls::{Call, Outcome, Stop};
+use crate::kernel::{Handler, Kernel};
+use crate::setup::Role;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::futex, futexes::futex),
@@ -22,8 +24,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::membarrier, membarrier),
 ];
 
-/// The processors fit in a mask of one word.
-pub(super) const PROCESSORS_MAX: u32 = u64::BITS;
 /// A thread that keeps yielding sleeps once in this many yields. Locks and channels yield fewer times before they block.
 const YIELDS_PER_SLEEP: u32 = 16;
 /// Those sleeps start at a microsecond, and double this many times.

@@ -3,10 +3,10 @@
 use seedbed_format::VirtualTime;
 use syscalls::Errno;
 
-use super::Wait;
-use crate::Kernel;
+use super::table::Wait;
 use crate::abi::Timespec;
 use crate::calls::{Call, Outcome, refuse};
+use crate::kernel::Kernel;
 
 const ALL_BITS: u32 = u32::MAX;
 

@@ -7,8 +7,8 @@ use seedbed_format::VirtualTime;
 use seedbed_sim::Resumption;
 use syscalls::{Errno, Sysno};
 
+use super::table::{Thread, Wait};
 use super::timer::SLACK;
-use super::{Thread, Wait};
 use crate::Kernel;
 use crate::calls::{self, Call, Outcome};
 

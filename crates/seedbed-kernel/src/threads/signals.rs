@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use bytemuck::{Pod, Zeroable};
 use syscalls::{Errno, Sysno};
 
-use super::{ThreadId, Wait};
+use super::table::{ThreadId, Wait};
 use crate::abi::Timespec;
-use crate::calls::{Answer, Call, Handler, Outcome, refuse};
-use crate::{Kernel, Memory, USER_ID};
+use crate::calls::{Answer, Call, Outcome, refuse};
+use crate::kernel::{Handler, Kernel};
+use crate::memory::Memory;
+use crate::process::identity::USER_ID;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::rt_sigaction, sigaction),

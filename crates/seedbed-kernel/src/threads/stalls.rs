@@ -1,6 +1,6 @@
 //! Taking the processor from a thread that has not blocked.
 
-use super::{ThreadId, Threads, Wait};
+use super::table::{ThreadId, Threads, Wait};
 use crate::Kernel;
 
 impl Threads {

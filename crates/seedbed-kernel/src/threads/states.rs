@@ -2,9 +2,9 @@
 
 use seedbed_format::VirtualTime;
 
-use super::{Thread, ThreadId, Wait};
-use crate::Kernel;
+use super::table::{Thread, ThreadId, Wait};
 use crate::descriptors::Object;
+use crate::kernel::Kernel;
 
 /// One thread, between turns.
 #[derive(Clone, Copy, Debug)]

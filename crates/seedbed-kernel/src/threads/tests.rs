@@ -1,12 +1,15 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use seedbed_format::NodeId;
+use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::{micros, millis};
 use seedbed_sim::{Port, SplitMix64};
-use syscalls::Sysno;
+use syscalls::{Errno, Sysno};
 
 use super::*;
 use crate::abi::Timespec;
+use crate::calls::Host;
+use crate::kernel::Kernel;
 use crate::{Answer, Memory, Role, Setup};
 
 /// The addresses of a futex that holds zero, and of a timeout.

@@ -3,18 +3,14 @@
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
-use seedbed_node::TimerId;
 use seedbed_sim::Port;
 
-use super::{Thread, Threads, Wait};
+use super::table::{Thread, Threads, Wait};
 use crate::Kernel;
 
 /// How late a wait for descriptors may end. Runtimes count its timeout in whole milliseconds, so they name one deadline
 /// a little differently each time.
 pub(super) const SLACK: Duration = Duration::from_nanos(999_999);
-
-/// The timer that is set, and when it is due.
-pub(super) type Timer = Option<(TimerId, VirtualTime)>;
 
 impl Thread {
     /// The earliest and the latest time at which its wait may time out.

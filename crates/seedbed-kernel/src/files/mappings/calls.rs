@@ -6,9 +6,10 @@ use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, PROT_WRITE};
 use seedbed_sim::disk::{PAGE, SyncScope};
 use syscalls::Errno;
 
-use super::{Mapping, MemoryChange, Sharing};
-use crate::Kernel;
+use super::table::{Mapping, Sharing};
 use crate::calls::{Call, Outcome, refuse};
+use crate::kernel::Kernel;
+use crate::memory::MemoryChange;
 
 /// The whole pages that an address and a length name.
 fn pages(start: u64, length: u64) -> Result<Range<u64>, Errno> {

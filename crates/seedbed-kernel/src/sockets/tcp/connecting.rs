@@ -5,12 +5,12 @@ use seedbed_sim::streams::{Ends, Phase};
 use syscalls::Errno;
 
 use super::state::{EVERY_EVENT, has_ended, is_handshaking};
-use crate::Kernel;
 use crate::calls::{Call, Outcome, Stop, refuse};
-use crate::descriptors::ObjectId;
+use crate::kernel::Kernel;
 use crate::network::{Device, Route};
 use crate::sockets::address::{Endpoint, Name};
-use crate::sockets::inet::Career;
+use crate::sockets::inet_socket::Career;
+use crate::state::object_id::ObjectId;
 
 pub(crate) fn connect(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> Outcome<()> {
     let career = kernel.inet(id).career;

@@ -2,12 +2,13 @@
 
 use syscalls::Errno;
 
-use crate::Kernel;
 use crate::calls::{Call, Outcome, refuse};
-use crate::descriptors::{Object, ObjectId};
+use crate::descriptors::Object;
+use crate::kernel::Kernel;
 use crate::network::Device;
 use crate::sockets::address::{Endpoint, Name, Protocol};
-use crate::sockets::inet::{Career, InetSocket};
+use crate::sockets::inet_socket::{Career, InetSocket};
+use crate::state::object_id::ObjectId;
 
 /// The default of `net.core.somaxconn`.
 const BACKLOG_MAX: u32 = 4096;

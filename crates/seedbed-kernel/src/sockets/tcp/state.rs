@@ -7,12 +7,12 @@ use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, SOL_SOCKET, SOL_TC
 use seedbed_sim::streams::{Failure, Keepalive, Listening, Owner, Phase, Settings, Stack, Status, Wake};
 use syscalls::Errno;
 
-use crate::Kernel;
-use crate::descriptors::ObjectId;
-use crate::poll::when;
+use crate::kernel::Kernel;
 use crate::sockets::address::{Name, Protocol};
 use crate::sockets::datagram::Traffic;
-use crate::sockets::inet::InetSocket;
+use crate::sockets::inet_socket::InetSocket;
+use crate::state::object_id::ObjectId;
+use crate::state::readiness::when;
 
 pub(super) const EVERY_EVENT: i32 = EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP;
 

@@ -7,14 +7,14 @@ use seedbed_sim::streams::Phase;
 use syscalls::{Errno, Sysno};
 
 use super::state::is_handshaking;
-use crate::Kernel;
 use crate::abi::Buffer;
 use crate::calls::{Call, Outcome, Stop, refuse};
 use crate::channels::check_whole;
-use crate::descriptors::ObjectId;
+use crate::kernel::Kernel;
 use crate::memory::total_length;
 use crate::sockets::envelope::Envelope;
 use crate::sockets::options::refuse_use;
+use crate::state::object_id::ObjectId;
 
 /// What is left of the buffers after so many bytes.
 fn after(buffers: &[Buffer], mut skipped: usize) -> std::borrow::Cow<'_, [Buffer]> {

@@ -1,0 +1,19 @@
+//! The groups that a socket has joined.
+
+use std::net::Ipv4Addr;
+
+use crate::network::{Device, Ip};
+
+pub(super) struct Multicast {
+    /// The groups that the socket has joined, each on one interface.
+    pub(super) memberships: Vec<(Ip, Device)>,
+    /// The interface and the address that `IP_MULTICAST_IF` has chosen. The address may be the wildcard.
+    pub device: Option<Device>,
+    pub source: Ipv4Addr,
+}
+
+impl Default for Multicast {
+    fn default() -> Self {
+        Self { memberships: Vec::new(), device: None, source: Ipv4Addr::UNSPECIFIED }
+    }
+}

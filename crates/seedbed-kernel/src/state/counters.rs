@@ -1,0 +1,71 @@
+//! The counts of eventfd and timerfd.
+
+use std::time::Duration;
+
+use libc::{EPOLLIN, EPOLLOUT};
+use seedbed_format::VirtualTime;
+
+use super::object_id::ObjectId;
+use super::readiness::when;
+use crate::abi::Timespec;
+
+pub(crate) const COUNT_MAX: u64 = u64::MAX - 1;
+
+/// An eventfd.
+pub(crate) struct Counter {
+    pub(crate) count: u64,
+    /// Whether a read takes one, rather than all.
+    pub(crate) is_semaphore: bool,
+}
+
+impl Counter {
+    pub fn readiness(&self) -> i32 {
+        when(self.count > 0, EPOLLIN) | when(self.count < COUNT_MAX, EPOLLOUT)
+    }
+}
+
+/// A timerfd.
+pub(crate) struct Timer {
+    pub(crate) clock: libc::clockid_t,
+    /// When it expires next, if it is armed.
+    pub(crate) due: Option<VirtualTime>,
+    /// The time between expiries, or zero if there is to be only one.
+    pub(crate) interval: Duration,
+}
+
+impl Timer {
+    pub fn has_expired(&self, now: VirtualTime) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
+
+    /// How often it has expired by `now`, and when it will next.
+    pub(crate) fn expiries(&self, now: VirtualTime) -> (u64, Option<VirtualTime>) {
+        match (self.due.filter(|&due| due <= now), self.interval.as_nanos() as u64) {
+            (None, _) => (0, self.due),
+            (Some(_), 0) => (1, None),
+            (Some(due), interval) => {
+                let late = now.0 - due.0;
+                (1 + late / interval, Some(VirtualTime(now.0 - late % interval) + self.interval))
+            }
+        }
+    }
+
+    /// `struct itimerspec`.
+    pub(crate) fn setting(&self, now: VirtualTime) -> [Timespec; 2] {
+        [self.interval, self.expiries(now).1.map_or(Duration::ZERO, |due| due - now)].map(Timespec::from)
+    }
+}
+
+/// The timerfds that are armed and have not expired, and when each will.
+#[derive(Default)]
+pub(crate) struct Alarms(pub Vec<(VirtualTime, ObjectId)>);
+
+impl Alarms {
+    pub fn earliest(&self) -> Option<VirtualTime> {
+        self.0.iter().map(|&(due, _)| due).min()
+    }
+
+    pub fn cancel(&mut self, id: ObjectId) {
+        self.0.retain(|&(_, timer)| timer != id);
+    }
+}

@@ -1,0 +1,91 @@
+//! Starting, suspending and waking threads.
+
+use syscalls::Errno;
+
+use super::table::{PROCESSORS_MAX, THREADS_MAX, Thread, ThreadId, Wait};
+use crate::{Host, Kernel};
+
+impl Kernel {
+    /// Chooses the thread whose calls come next. `None` means that the turn is over.
+    pub fn next_thread(&mut self, host: &mut dyn Host) -> Option<ThreadId> {
+        // A process that resumes finds in its sockets everything that arrived meanwhile, so no thread runs until it is there.
+        if host.port().is_some_and(|port| port.conditions().has_backlog) {
+            return None;
+        }
+        let Self { threads, now, busy, .. } = self;
+        if busy.takes_time() {
+            for (index, thread) in &threads.all {
+                busy.note_thread(ThreadId(index as u32), thread.wait, thread.can_run(*now));
+            }
+        }
+        let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);
+        let other = threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding);
+        threads.running = other.or(yielding)?;
+        threads.running().wait = None;
+        busy.begin_slice(threads.running);
+        Some(threads.running)
+    }
+
+    /// Forgets what the running thread's call has kept between its repeats.
+    pub(crate) fn end_call(&mut self) {
+        let thread = self.threads.running();
+        (thread.call_deadline, thread.call_progress, thread.resumption) = (None, None, None);
+        thread.signal_mask = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
+        if let Some((_, Some(id))) = thread.call_descriptor.take() {
+            self.release(id);
+        }
+    }
+
+    /// The id that `gettid` gives a thread. As on Linux, the main thread's is that of the process.
+    pub fn thread_number(&self, thread: ThreadId) -> u64 {
+        self.process_id() + self.threads.all[thread.index()].serial
+    }
+
+    /// The thread that was chosen last.
+    pub fn running_thread(&self) -> ThreadId {
+        self.threads.running
+    }
+
+    /// Adds a thread that can run. As on Linux, it has its parent's name until it is given one.
+    ///
+    /// # Errors
+    /// `EAGAIN`, if the node has too many.
+    pub fn start_thread(&mut self) -> Result<ThreadId, Errno> {
+        let threads = &mut self.threads;
+        if threads.all.len() == THREADS_MAX {
+            return Err(Errno::EAGAIN);
+        }
+        let (name, signal_mask) = (threads.running().name.clone(), threads.running().signal_mask);
+        let thread = Thread { serial: threads.started, name, signal_mask, ..Thread::default() };
+        threads.started += 1;
+        Ok(ThreadId(threads.all.insert(thread) as u32))
+    }
+
+    /// Removes the running thread, and wakes those that wait for its end.
+    pub fn end_thread(&mut self) {
+        let threads = &mut self.threads;
+        threads.all.remove(threads.running.index());
+        self.busy.forget(threads.running);
+        threads.wake_all(Wait::End(threads.running));
+    }
+
+    /// Suspends the running thread until another has ended.
+    pub fn wait_for_end(&mut self, thread: ThreadId) {
+        self.threads.block(Wait::End(thread), None);
+    }
+
+    /// The name of a thread that has not ended.
+    pub fn thread_name(&mut self, thread: ThreadId) -> &mut String {
+        &mut self.threads.all[thread.index()].name
+    }
+
+    /// How many processors the node is told that it has.
+    pub fn processors(&self) -> u32 {
+        self.threads.processors
+    }
+
+    /// Changes that number, which starts as one.
+    pub fn set_processors(&mut self, count: u32) {
+        self.threads.processors = count.clamp(1, PROCESSORS_MAX);
+    }
+}

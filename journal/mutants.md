@@ -172,3 +172,23 @@ The last two fail on the same seeds, so they are one comparison, and one this sm
 The 21 in new code are in the filling of far buckets, the choice of bootnodes and the bound on resending, which no stock rule promises. The mutants that send no first datagram, or take a
 partial reply for none, are now caught. One survivor that deserves a rule drops the request that a handshake carries, which the retry hides. That rule would fail a protocol whose
 handshake carries none, so it needs a new promise in the profile, and was not added.
+
+## With small runs first
+
+At 3edb6862 the node has 654 mutants, and a default run costs about 0.04 core-seconds. Sixteen seeds no longer use the time, so each mutant now gets its 30 core-seconds,
+or 500 to 800 seeds. Only the first 300 that compile were scored. **205 were caught, or 68%, against 227 in 0.3.0.** Sixteen seeds caught 176.
+
+| Mutants | Caught | Survived |
+| --- | --: | --: |
+| The same change of the same line exists at 3d005244 | 130 | 48 |
+| In lines that are new or changed | 75 | 47 |
+
+The new survivors are mostly in rejoining, bans and limits for a subnet. Each of the 48 was tried at 3d005244, with that node and kit, which caught four and was inconclusive on one.
+Of the 12 shared mutants that now need more than 16 seeds, it missed three. The other 118 were not tried there.
+
+| Caught then, and not now | With `--set nodes=50 --set duration=60s` |
+| --- | --- |
+| A request never adopts a repeated challenge (three mutants) | The one that was tried fails at seed 1, as it did |
+| A lookup goes on asking past its deadline | It fails at seed 5, where it was seed 4 |
+
+So no check has gone blind to them, but the mix of sizes spends too little on large, long runs to meet them in 30 core-seconds.

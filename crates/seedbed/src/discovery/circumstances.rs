@@ -464,4 +464,15 @@ mod tests {
         fixture.stall(BOB, millis(20)).answer(request, [1, 2]).deliver(&first);
         assert_eq!(fixture.end(request, complete([1])).circumstance(), "when the first part arrived");
     }
+
+    #[test]
+    fn a_late_message_that_the_peer_challenges_counts_as_such_an_opener() {
+        let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+        let late = fixture.send(ADA, BOB, kind::Ping, Vec::new());
+        shake_hands(&mut fixture, BOB, ADA);
+        fixture.deliver(&late).send(BOB, ADA, kind::Challenge, Vec::new());
+        fixture.ask_on_wire(ADA, BOB, Query::Ping);
+        let phrase = receive(&mut fixture, kind::Challenge).wait(2 * REQUEST_DEADLINE).circumstance();
+        assert_eq!(phrase, "when challenged by a peer whose handshake had crossed an opener");
+    }
 }

@@ -49,6 +49,14 @@ impl History {
                     self.sessions.handshake_sent(from, to, now);
                 }
             }
+            // A message that a node cannot read is an opener to it.
+            Observation::Sent(MemberDatagram { from, to, label, .. })
+                if label.kind == kind::Challenge && self[from].profile.reports.wire =>
+            {
+                if let Some(message) = self.handled_by(from).filter(|message| message.from == to) {
+                    self.sessions.opener_arrived(from, to, message.sent_at);
+                }
+            }
             Observation::Delivered { datagram, again, .. } => self.progress_on_arrival(datagram, again),
             Observation::Emitted { node, event } => self.progress_on_event(node, event),
             _ => {}

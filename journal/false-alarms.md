@@ -32,3 +32,16 @@ All 42 defects were caught by `network` under `guided` at 20 nodes, with every c
 `request-id-reused` at seed 8 and `fetched-record-overwrites` at seed 37. The latter also failed at seed 1 among 10 nodes and among 50. It had
 seemed lost because its trials were capped at 10 core-seconds, which is less than the 13 that it cost in 0.1.0. `dense`, `pct` and `plain` did
 not catch it in 41, 40 and 58 runs of 50 nodes.
+
+## A hundred thousand runs
+
+These are runs of the correct reference node's `network`, with its defaults, on seeds that nothing had used.
+
+| Checks | Shape | Seeds | Alarms |
+| --- | --- | --- | --- |
+| 34f1204c | `bad_peers` | 20,000 from 71,000,000 | None |
+| 34f1204c | Any | 70,936 from 73,000,000 | One, [JD1](bugs/JD1-evicted-during-a-lookup.md) |
+| A draft of a36c0896 | Any | 100,000 from 76,000,000 | None, in 4,136 core-seconds |
+| 228260c8 | `bad_peers` | 20,000 from 81,000,000 | None |
+
+Faults that are off by default were far more fruitful: 2,045 runs gave [JD2](bugs/JD2-a-bad-peers-old-address.md), and 1,468 of the repaired `discv5` crate gave [JD3](bugs/JD3-false-alarms-under-preemption.md).

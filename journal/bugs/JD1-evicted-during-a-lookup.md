@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** One of 70,936 fresh default runs of the correct reference node failed `lookup-finds-closest`, at seed 73024466.
+**How it showed.** One of 70,936 fresh default runs of the correct reference node failed `lookup-finds-closest`, at seed 73024466. So did the night's seed 31003.
 
 **Cause.** The check took the closest peers of the table as the lookup began. The reference node's lookup of its own id follows distant peers first, and turns to the table later.
 A peer that had moved was evicted in between.

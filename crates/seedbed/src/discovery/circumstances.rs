@@ -70,6 +70,10 @@ pub(super) fn failure(history: &History, ended: &EndedRequest<'_>) -> &'static s
         Some(last) if history.is_outside_session(last.from, node, last.label.kind, last.sent_at) => {
             OUTSIDE_PACKET
         }
+        // Any datagram can wake a node whose timer is due.
+        Some(last) if Some(last.from) != ended.peer => {
+            other_request(history, ended).unwrap_or(input(history, node))
+        }
         Some(_) => input(history, node),
         None => timed_out(),
     }
@@ -474,5 +478,27 @@ mod tests {
         fixture.ask_on_wire(ADA, BOB, Query::Ping);
         let phrase = receive(&mut fixture, kind::Challenge).wait(2 * REQUEST_DEADLINE).circumstance();
         assert_eq!(phrase, "when challenged by a peer whose handshake had crossed an opener");
+    }
+
+    #[test]
+    fn so_does_one_that_its_senders_handshake_has_overtaken() {
+        let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+        fixture.ask_on_wire(ADA, BOB, Query::Ping);
+        let late = fixture.send(ADA, BOB, kind::Ping, Vec::new());
+        shake_hands(&mut fixture, ADA, BOB);
+        fixture.deliver(&late);
+        let phrase = receive(&mut fixture, kind::Challenge).wait(2 * REQUEST_DEADLINE).circumstance();
+        assert_eq!(phrase, "when challenged by a peer whose handshake had crossed an opener");
+    }
+
+    #[test]
+    fn a_third_nodes_datagram_may_be_what_wakes_a_node_at_that_timeout() {
+        let profile = Profile { reply_timeout: secs(1), ..TAPPED };
+        let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, profile);
+        let fetch = fixture.ask_on_wire(ADA, BOB, Query::FindNodes(vec![0]));
+        let request = fixture.reply_on_wire(fetch, &[BOB]).ask(ADA, BOB);
+        let other = fixture.wait(millis(1001)).send(CAL, ADA, kind::Ping, Vec::new());
+        let phrase = fixture.deliver(&other).end(request, Reply::Missing).circumstance();
+        assert_eq!(phrase, "at the timeout of an answered request for the peer's record");
     }
 }

@@ -64,6 +64,12 @@ impl Sessions {
         }
     }
 
+    /// Whether `node` has accepted a handshake that `peer` sent after this time.
+    pub fn was_overtaken(&self, node: NodeId, peer: NodeId, sent_at: VirtualTime) -> bool {
+        let handshake_at = self.of(peer, node).sent_at;
+        Some(sent_at) < handshake_at && handshake_at <= self.of(node, peer).accepted_at
+    }
+
     /// Whether the last handshake that `node` sent to `peer` crossed an opener.
     pub fn crossed_opener(&self, node: NodeId, peer: NodeId) -> bool {
         self.of(node, peer).crossed_opener

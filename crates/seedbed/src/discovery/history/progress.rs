@@ -55,6 +55,9 @@ impl History {
             {
                 if let Some(message) = self.handled_by(from).filter(|message| message.from == to) {
                     self.sessions.opener_arrived(from, to, message.sent_at);
+                    if self.sessions.was_overtaken(from, to, message.sent_at) {
+                        self.update(to, from, |progress| progress.challenged_after_crossing = true);
+                    }
                 }
             }
             Observation::Delivered { datagram, again, .. } => self.progress_on_arrival(datagram, again),

@@ -222,6 +222,11 @@ impl Member {
                 && !self.wire.sent_to(peer).any(came_between))
     }
 
+    /// Whether it has lately sent the peer more than one opener.
+    pub(super) fn has_opened_twice(&self, peer: PeerTag, now: VirtualTime) -> bool {
+        self.opening_since(peer, now).is_some_and(|first| Some(first) < self.wire.last_opener(peer))
+    }
+
     /// When the series of openers to a peer began, if it had not ended by `time`.
     fn opening_since(&self, peer: PeerTag, time: VirtualTime) -> Option<VirtualTime> {
         let series = self.wire.openers.get(&peer)?;

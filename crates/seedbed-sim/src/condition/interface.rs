@@ -16,7 +16,7 @@ use crate::view::View;
 /// Something that can hold at a moment of a run whose nodes emit `E`.
 ///
 /// Make one with [`event!`](crate::event), [`sent!`](crate::sent), [`delivered!`](crate::delivered),
-/// [`published`](super::published), [`agreed`](super::agreed), [`state`](super::state()), a [`Gate`](crate::Gate) or a [`Watch`](crate::Watch), and join them
+/// [`published`](crate::published), [`agreed`](crate::agreed), [`state`](crate::state()), a [`Gate`](crate::Gate) or a [`Watch`](crate::Watch), and join them
 /// with [`and`](Self::and) and [`or`](Self::or).
 pub trait Condition<E>: 'static {
     /// What a wait returns.

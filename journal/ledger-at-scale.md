@@ -7,7 +7,7 @@ million runs. And real verdicts, which have grown to 3.1 KB with a trace of 0.6 
 2 s at any size, and 25,000 a second with the slowest 1% under 100 ms.
 
 Every figure here is from 32 cores that other work kept at a load of 60 to 200, and is a single trial unless a range is given. So the work went by processor time.
-**No trial reached 25,000 a second.** The best was 12,400, or 19,200 of the canaries', with every thread waiting its turn for a core.
+**No trial reached 25,000 a second.** The best was 12,400, or 19,200 of the canaries', with every thread waiting its turn for a core. [An idle machine](fleet-goals-when-idle.md) came later.
 
 ```sh
 cargo build --release -p seedbed-cli

@@ -23,7 +23,7 @@ tunnels that use their cores. Each night was all of `suites/nightly.toml` at 8c6
 | Work, core-s | 3,373 | 131,637 | 132,024 |
 
 - **The first night missed its bound by 5%.** Dispatching took 1.06 times work ÷ cores, three pull requests included. But the night was red, and the client then polished for about 45 s, mostly two large failures that hardly shrank.
-  Those had been known for 40 and 150 s, so polishing should begin while the sweep runs.
+  Those had been known for 40 and 150 s, so polishing [now begins while the sweep runs](the-end-of-a-sweep.md).
 - **The correct node failed three runs:** [QL1](bugs/QL1-first-payload-taken-for-an-update.md), [QL2](bugs/QL2-another-lookup-taken-for-the-join.md) and [QL3](bugs/QL3-recall-once-a-night.md). Thousands of runs on one machine had shown none of them.
 - **Both nights gave the same 60,000 hashes,** and 6,033 audits matched. So did 416 runs that were repeated on AMD family 26.
 - **There was no unprovoked election.** The leader's loss left a gap of 1.3 s between verdicts. It had held at most 511 MiB.

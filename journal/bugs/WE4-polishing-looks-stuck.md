@@ -8,4 +8,4 @@ It was also costly. For seeds 0 to 149 of the `discv5` crate with its list, the 
 examples, of 22 and 46 nodes, each of which got a whole budget and then half as much again.
 
 A counted example now comes from its group's smallest run, and gets a third of a budget and a brief tidying. In 800 runs, the time outside the verdicts
-[fell from 122 s to 38](../counting-known-failures.md#a-second-look-attempt-by-attempt), repeats included. Polishing still comes after `--for`, since it can change the exit status, which must not depend on the clock.
+[fell from 122 s to 38](../counting-known-failures.md#a-second-look-attempt-by-attempt), repeats included. Polishing can still go on after `--for`, since it can change the exit status, which must not depend on the clock.

@@ -30,3 +30,8 @@ tunnels that use their cores. Each night was all of `suites/nightly.toml` at 8c6
 - **The pull requests,** each with a new build and another defect, showed a shrunk failure within 3 s, and had their red reports after 9.3, 16.5 and 21.9 s.
 - **Storms took 47 to 145 s,** with a median of 73.
 - **The estimate of the time left is poor.** It counts runs, and the small ones go first, so it said 20 s when 270 were left.
+
+## A third night
+
+Polishing now overlaps the sweep, and the three alarms are mended. One machine cannot show whether the whole night then meets its bound, and is green. So the first night is repeated
+at the same size, since 1,000 machines still cannot be had.

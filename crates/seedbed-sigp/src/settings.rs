@@ -95,6 +95,7 @@ impl Settings {
             lookup_recall: 50,
             // A lookup asks a few peers at a time, and as many as it returns once it stops getting closer.
             lookup_parallelism: Some(BUCKET_SIZE.max(self.query_parallelism)),
+            lookup_patience: Some(self.query_peer_timeout),
             lookup_returns_responders: true,
             // Otherwise the lookup may stop waiting before the request times out and hands its parts over.
             lookup_keeps_partial_replies: self.query_peer_timeout >= 2 * trying,

@@ -73,6 +73,8 @@ pub struct Profile {
     pub lookup_recall: u32,
     /// The most requests that one lookup has open, if there is a limit.
     pub lookup_parallelism: Option<usize>,
+    /// How long a lookup waits for one peer, if it may go on without it before `reply_timeout`. Only a tapped node needs this.
+    pub lookup_patience: Option<Duration>,
     /// Whether a lookup returns only nodes that have answered it.
     pub lookup_returns_responders: bool,
     /// Whether a lookup takes a peer to have answered if some records of its reply have arrived when the request times out.
@@ -126,6 +128,7 @@ impl Profile {
         own_lookup_size: None,
         lookup_recall: 25,
         lookup_parallelism: None,
+        lookup_patience: None,
         lookup_returns_responders: false,
         lookup_keeps_partial_replies: false,
         answer_size: 16,

@@ -251,4 +251,22 @@ mod tests {
         evicted(&[]).holds();
         evicted(&[BOB]).fails(LEFT_OUT);
     }
+
+    #[test]
+    fn a_lookup_may_stop_waiting_for_a_peer_before_its_request_does() {
+        let answered_after = |time| {
+            let profile = Profile { reports: Reports::TAPPED, lookup_patience: Some(millis(100)), ..PROFILE };
+            let mut fixture = Fixture::with(super::CHECK, profile);
+            let lookup = fixture.store(ADA, BOB, 1).look_up(ADA, CAL);
+            let far = tag(BOB).log_distance(tag(CAL)).unwrap();
+            let asked = fixture.ask_on_wire(ADA, BOB, Query::FindNodes(vec![far]));
+            fixture
+                .wait(time)
+                .reply_on_wire(asked, &[])
+                .emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+            fixture
+        };
+        answered_after(millis(100)).holds();
+        answered_after(millis(99)).fails(LEFT_OUT);
+    }
 }

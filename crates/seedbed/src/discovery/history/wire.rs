@@ -373,7 +373,9 @@ impl History {
                 && !self.is_foreign(peer)
                 && self.is_excused(Excuses::LIMITED, node, self.node_of(peer), started)
         };
-        now < waiting_since + timeout
+        let patience =
+            member.profile.lookup_patience.filter(|_| matches!(seen.request.origin, Origin::Lookup(_)));
+        now < waiting_since + timeout.min(patience.unwrap_or(timeout))
             && !seen.resent
             && !over_parts_limit
             && !has_challenged

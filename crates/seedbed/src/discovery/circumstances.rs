@@ -9,7 +9,7 @@
 //! node, so that a known bug leaves the neighbouring phrases free for new ones.
 
 use super::excuses::Excuses;
-use super::history::{History, Lookup, OddPart, Request};
+use super::history::{History, Lookup, OddPart, OddSend, Request};
 use super::observation::EndedRequest;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, kind};
@@ -86,10 +86,17 @@ fn other_request(history: &History, ended: &EndedRequest<'_>) -> Option<&'static
     let timeout = member.profile.reply_timeout;
     // The peer's challenge to what it could not read stands in the way of later requests until it expires.
     let earliest = request.started - (timeout + history[peer].profile.challenge_lifetime);
+    let has_sent = |what| {
+        member.wire.odd_sends.include(what, peer, earliest..=request.started + member.profile.settling)
+    };
     let is_due =
         |fetch: &Request| (timeout..=timeout + TIMER_ROUNDING).contains(&(history.now - fetch.started));
-    if member.wire.old_keys.were_used(peer, earliest..=request.started + timeout) {
+    if member.wire.odd_sends.include(OddSend::OldKeys, peer, earliest..=request.started + timeout) {
         Some("after a request had followed a handshake under the old keys")
+    } else if has_sent(OddSend::LateHandshake) {
+        Some("after a handshake had outlived its challenge")
+    } else if has_sent(OddSend::RepeatedHandshake) {
+        Some("after a handshake had been sent again")
     } else if !inferred
         && member.wire.fetches(request.peer).any(|(fetch, is_answered)| is_answered && is_due(fetch))
     {
@@ -500,5 +507,28 @@ mod tests {
         let other = fixture.wait(millis(1001)).send(CAL, ADA, kind::Ping, Vec::new());
         let phrase = fixture.deliver(&other).end(request, Reply::Missing).circumstance();
         assert_eq!(phrase, "at the timeout of an answered request for the peer's record");
+    }
+
+    #[test]
+    fn a_request_whose_handshake_is_sent_again_has_a_group_of_its_own() {
+        let lost = |sends| {
+            let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+            let asked = fixture.ask_on_wire(ADA, BOB, Query::Ping);
+            let handshake = Label::new(kind::Handshake).request(RequestId::of_wire_id(asked.wire_id()).0);
+            (0..sends).for_each(|_| _ = fixture.wait(millis(100)).send(ADA, BOB, handshake, Vec::new()));
+            fixture.wait(2 * REQUEST_DEADLINE).circumstance()
+        };
+        assert_ne!(lost(1), lost(2));
+    }
+
+    #[test]
+    fn so_has_one_whose_handshake_comes_too_late() {
+        let lost = |after| {
+            let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+            fixture.ask_on_wire(ADA, BOB, Query::Ping);
+            let handshake = fixture.handshake(ADA, BOB);
+            fixture.wait(after).deliver(&handshake).wait(2 * REQUEST_DEADLINE).circumstance()
+        };
+        assert_ne!(lost(CHALLENGE_LIFETIME), lost(CHALLENGE_LIFETIME - millis(1)));
     }
 }

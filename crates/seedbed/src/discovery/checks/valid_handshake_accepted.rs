@@ -442,4 +442,13 @@ mod tests {
         );
         fixture.wait(millis(5)).duplicate(&handshake).wait(secs(1)).holds();
     }
+
+    #[test]
+    fn a_handshake_that_is_sent_again_does_not_answer_the_challenge_that_woke_its_sender() {
+        let mut fixture = Fixture::with(super::CHECK, TAPPED);
+        fixture.send(ADA, BOB, kind::Handshake, vec![1; 200]);
+        let challenge = fixture.wait(secs(1)).send(BOB, ADA, kind::Challenge, vec![]);
+        let again = fixture.deliver(&challenge).send(ADA, BOB, kind::Handshake, vec![1; 200]);
+        fixture.deliver(&again).wait(secs(2)).undecided();
+    }
 }

@@ -37,7 +37,7 @@ impl History {
             Observation::Sent(MemberDatagram { from, to, label, .. }) if can_ask(label.kind) => {
                 self.update(from, to, |progress| progress.sent = true);
                 if self[from].profile.reports.wire {
-                    self[from].wire.old_keys.sent(to, label.kind, now);
+                    self[from].wire.odd_sends.sent(to, label.kind, now);
                     if label.kind == kind::Handshake {
                         self.update_requests(from, to, |request| {
                             request.progress.was_in_handshake |= request.id.0 == label.request
@@ -113,7 +113,7 @@ impl History {
                 });
             }
             Event::Encrypted { key, .. } if self[node].profile.reports.wire => {
-                self[node].wire.old_keys.key = Some(key);
+                self[node].wire.odd_sends.key = Some(key);
             }
             Event::Wire(WireEvent::RequestSent { peer, wire_id, .. }) => {
                 self.update_one(node, peer, wire_id, |progress| {

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Origin, PeerTag};
 
-use super::old_keys::OldKeys;
+use super::odd_sends::OddSends;
 use super::requests::{Question, Request};
 
 /// What a tap has shown of one boot of a node.
@@ -28,7 +28,7 @@ pub(crate) struct Wire {
     pub(super) challenges: FxHashMap<PeerTag, VirtualTime>,
     /// Who last sent an odd part, and when that arrived.
     pub(super) odd_part: Option<(PeerTag, OddPart, VirtualTime)>,
-    pub old_keys: OldKeys,
+    pub odd_sends: OddSends,
     /// Whether a bootnode's handshake has renewed their session.
     pub bootnode_renewed_session: bool,
 }

@@ -41,7 +41,7 @@ attempt at a fix, would then have hidden the bug from `--adapt`. So the check an
 
 - Within a build, the whole signature counts. A listed panic hides no like one later in its run, and shrinking stays at its site.
 - The id has the site, and leaves out the function, column and number.
-- Across builds, either the same site or the same cause is enough. `compare` cannot tell an edited line from a like one, so it gives 106.
+- Across builds, the same site is the same failure. With only the same cause, seedbed cannot tell an edited line from a like one, and says so.
 - The signature without its site is exactly 0.3.0's, so that id still covers the failure, and the report names its successor.
 
 The price is that the numbering of panics and waits stays, as does `Former` for the ids of 0.2.0. An id is a hash, so an old list cannot be rewritten without computing the old id.

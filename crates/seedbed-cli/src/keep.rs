@@ -60,12 +60,13 @@ impl Args {
                 break;
             }
         }
+        let regressions = Regressions::of(package.directory(), &origin.target);
         if !self.confirm {
             trace.artifact().into_iter().for_each(|artifact| tell_rate(artifact.rate.as_ref()));
-        } else if let Some(refusal) = self.accept(&build, &mut trace)? {
+        } else if let Some(refusal) = self.accept(&build, &mut trace, &regressions)? {
             return Ok(refusal.into());
         }
-        let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
+        let kept = regressions.keep(&trace)?;
         say(&format!(
             "Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.",
             kept.display()
@@ -77,9 +78,15 @@ impl Args {
     }
 
     /// Records that `build` has the fix. If it fails or hangs, gives the status to exit with.
-    fn accept(&self, build: &Build, trace: &mut Trace) -> Result<Option<Status>, Error> {
+    fn accept(
+        &self,
+        build: &Build,
+        trace: &mut Trace,
+        regressions: &Regressions,
+    ) -> Result<Option<Status>, Error> {
         let options = self.effort.options(&self.limits);
         let mut runner = start_for_trial(build, &options)?;
+        runner.set_known(regressions.known()?.ids_for(&trace.run.scenario));
         runner.accept(trace)?;
         match options.watch(None, say, || runner.look_for(trace, &BTreeMap::new(), |_| Ok(()))) {
             Ok(Presence::Found) => {
@@ -93,6 +100,10 @@ impl Args {
                 }
             }
             Err(Error::Undecided(Staleness::OutsideSearch(_))) => say("Confirmed on your word."),
+            Err(Error::Undecided(why @ Staleness::Alike(_))) => {
+                say(&format!("STALE {why}. {}", why.advice()));
+                return Ok(Some(Status::Inconclusive));
+            }
             Err(error) => return Err(error),
         }
         Ok(None)

@@ -223,6 +223,10 @@ impl Args {
                 say(&format!("STALE the schedule no longer suits its test: {why}."));
                 ("stale".into(), Status::Inconclusive, ending)
             }
+            Adapted::Stale(ending, why @ Staleness::Alike(_)) => {
+                say(&format!("STALE the schedule does not show a fix: {why}. {}", why.advice()));
+                ("stale".into(), Status::Inconclusive, ending)
+            }
             Adapted::Stale(ending, why) if !self.without.is_empty() => {
                 say(&format!("STALE nothing failed, but the rest of the schedule has changed too: {why}."));
                 ("stale".into(), Status::Inconclusive, ending)

@@ -50,6 +50,8 @@ pub enum Trial {
     Untried(String),
     /// A build or one of its attempts died or hung, as the text explains.
     Unfinished(String),
+    /// That build has this failure of another group, which may or may not be the same bug.
+    Alike(String),
     /// The time was up before it had been tried to the end.
     OutOfTime,
     /// Enough fresh runs lack the failure too, as this clause says. Its JSON is that of [`Passes`](Self::Passes).
@@ -66,7 +68,7 @@ fn as_passes<S: serde::Serializer>(_: &str, to: S) -> Result<S::Ok, S::Error> {
 #[serde(rename_all = "lowercase")]
 enum Change {
     New,
-    /// Only one sweep has it, and its trial on the other did not finish.
+    /// Only one sweep has it, and its trial on the other did not finish, or found only a like failure.
     Undecided,
     Gone,
     Still,
@@ -202,7 +204,9 @@ impl ComparedGroup {
         let status = match (before, after) {
             _ if findings.hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
-            _ if matches!(trial, Some(Trial::OutOfTime | Trial::Unfinished(_))) => Change::Undecided,
+            _ if matches!(trial, Some(Trial::OutOfTime | Trial::Unfinished(_) | Trial::Alike(_))) => {
+                Change::Undecided
+            }
             (None, _) if !old.lists(group) => Change::New,
             (_, None) if matches!(trial, Some(Trial::RuledOut(_))) => Change::Gone,
             _ => Change::Still,
@@ -290,6 +294,13 @@ impl fmt::Display for ComparedGroup {
             }
             Some(Trial::Unfinished(why)) => {
                 writeln!(f, "  its example's trial on the {other} build was cut short: {}", printable(why))?;
+            }
+            Some(Trial::Alike(alike)) => {
+                writeln!(
+                    f,
+                    "  seedbed cannot tell whether it is this failure of the {other} build: {}",
+                    printable(alike)
+                )?;
             }
             Some(Trial::OutOfTime) => {
                 writeln!(f, "  the time was up before its example had been tried on the {other} build")?

@@ -85,7 +85,12 @@ impl Trials {
                             Ok(trial) => trial,
                             Err(error) if is_out_of_time(&error) => Trial::OutOfTime,
                             Err(error) if is_unfinished(&error) => Trial::Unfinished(format!("{error:#}")),
-                            Err(error) => Trial::Untried(format!("{error:#}")),
+                            Err(error) => match error.downcast_ref() {
+                                Some(Error::Undecided(Staleness::Alike(other))) => {
+                                    Trial::Alike(other.clone())
+                                }
+                                _ => Trial::Untried(format!("{error:#}")),
+                            },
                         };
                         _ = report.send(((file.clone(), *search), trial));
                     }

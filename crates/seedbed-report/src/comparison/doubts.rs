@@ -31,7 +31,6 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
     gaps.extend(
         unmet.map(|(scenario, name)| format!("had no run of {scenario} that met sometimes \"{name}\"")),
     );
-    // An example counts as failing on the old build even at another site, since an edit may have renamed its own.
     let is_twin = |own: &GroupRecord, other: &GroupRecord| {
         other.signature.site().is_some() && other.signature.without_site() == own.signature.without_site()
     };

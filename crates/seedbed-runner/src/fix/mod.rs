@@ -13,6 +13,7 @@
 mod adapt;
 mod excuse;
 mod exposure;
+mod lookalikes;
 mod nearby;
 mod pool;
 mod rediscovery;

@@ -19,6 +19,8 @@ use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Schedule, Until, Workload};
 
+use super::ruled_out::RuledOut;
+use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::confirm::replay_of;
 use crate::runner::On;
@@ -39,25 +41,31 @@ pub(super) fn cost(ending: &Ending) -> u64 {
 }
 
 impl Runner {
-    /// A replay that has the wanted failure, if the search finds one.
-    pub(super) fn search_near(&mut self, wanted: &Wanted<'_>) -> Result<Option<Attempt>, Error> {
+    /// Looks for the wanted failure near its schedule, which rules nothing out.
+    pub(super) fn search_near(&mut self, wanted: &mut Wanted<'_>) -> Result<Finding, Error> {
         // The others give up soon after the time of the failure, which may now come much later.
         let (whole, mut rng) = (wanted.whole(), Rng::with_seed(wanted.run.seed));
         let ending = self.try_near(&whole)?;
         let has_salts = ending.rules >= SALTED_RULES;
-        let mut found = self.replay_if_own(wanted, &whole, ending, &mut 0)?;
-        if found.is_none() {
-            self.options.activity.set("trying the schedule with its faults moved");
-            found =
-                self.first_failing(wanted, (0..).map(|step| wanted.moved(step, &mut rng)), MOVING_EVENTS)?;
+        if let Some(found) = self.replay_if_own(wanted, &whole, ending, &mut 0)? {
+            return Ok(Finding::Found(found.into()));
         }
+        self.options.activity.set("trying the schedule with its faults moved");
+        let mut found =
+            self.first_failing(wanted, (0..).map(|step| wanted.moved(step, &mut rng)), MOVING_EVENTS)?;
         if found.is_none() {
             found = self.search_retimed(wanted)?;
         }
         if found.is_none() && has_salts && wanted.keeps_writes() {
             found = self.first_failing(wanted, (1..).map(|salt| wanted.other_crashes(salt)), CRASH_EVENTS)?;
         }
-        Ok(found)
+        if let Some(found) = found {
+            match self.without_need(wanted, &found)? {
+                Some(alike) => wanted.lookalikes.insert(alike),
+                None => return Ok(Finding::Found(found.into())),
+            };
+        }
+        Ok(Finding::Absent(RuledOut::default()))
     }
 
     /// Executes attempts until one has the wanted failure or they have used `budget` events. Returns its replay.

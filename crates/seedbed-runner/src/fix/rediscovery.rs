@@ -18,10 +18,8 @@ use super::ruled_out::RuledOut;
 use super::searched::Sought;
 use super::trial::Finding;
 use super::wanted::Wanted;
-use crate::confirm::Confirmed;
 use crate::later_failures::extent_of;
 use crate::runner::decided;
-use crate::shrink::Separation;
 use crate::{Error, Runner};
 
 /// An edit may make a failure rarer. So a changed build's runs go on past those that are due: for this many events, and
@@ -169,19 +167,6 @@ impl Runner {
         Ok(ended.flatten().or_else(|| doubt().map(Finding::Unknown)).unwrap_or(Finding::Absent(ruled_out)))
     }
 
-    /// Whether a changed build's failure needs no kind of fault once it is shrunk, although the wanted one does. A copy
-    /// whose original is lost is only a delay, for example.
-    fn sheds_need(&mut self, wanted: &Wanted<'_>, replay: &Attempt) -> Result<bool, Error> {
-        let has_need = wanted.needs().is_some() && wanted.stored.needed_fault().is_some();
-        if !has_need || wanted.is_unedited || wanted.run.strategy == Strategy::Exhaustive {
-            return Ok(false);
-        }
-        let shrunk = (self.try_near(replay))
-            .and_then(|ending| self.confirm(replay, &ending, Some(&mut Separation::default())));
-        Ok(matches!(self.unless_hopeless(shrunk)?, Some(Confirmed::Failure(it))
-            if it.shrunk.schedule.whole().is_some() && it.shrunk.is_grouped_by_need() && it.shrunk.needed_fault().is_none()))
-    }
-
     /// Executes the fresh run with this number. That of an exhaustive test is a whole search.
     fn fresh(&mut self, wanted: &Wanted<'_>, number: u32) -> Result<Fresh, Error> {
         let (attempt, mut fresh, cpu) = (wanted.fresh(number), Fresh::default(), self.usage.cpu);
@@ -209,7 +194,7 @@ impl Runner {
         };
         let in_run = |why: &str| Some(format!("in seed {}, {why}", attempt.run.seed));
         match sought {
-            Ok(Sought::Found(replay)) if self.sheds_need(wanted, &replay)? => {
+            Ok(Sought::Found(replay)) if self.without_need(wanted, &replay)?.is_some() => {
                 fresh.has_other_failure = true;
                 fresh
                     .hiders

@@ -19,6 +19,9 @@ pub enum Staleness {
     /// This failure may come in the place of the stored one.
     #[error("another failure may hide its own: {0}")]
     Hidden(String),
+    /// This failure of another group is either the stored one after an edit, or another bug.
+    #[error("seedbed cannot tell whether this is its failure after an edit, or another bug: {0}")]
+    Alike(String),
     /// An attempt hung, died or stopped early, for this reason.
     #[error("an attempt did not finish: {0}")]
     Unfinished(String),
@@ -46,7 +49,7 @@ fn unmeasured(rate: Option<&Rate>) -> String {
 impl Staleness {
     /// Whether an attempt failed or hung, which no pass of another build makes up for.
     pub fn shows_bug(&self) -> bool {
-        matches!(self, Self::Hidden(_) | Self::Unfinished(_))
+        matches!(self, Self::Hidden(_) | Self::Alike(_) | Self::Unfinished(_))
     }
 
     /// What would let a trial tell.
@@ -65,6 +68,7 @@ impl Staleness {
                 "Try the fix with the scenario as it was, or see that the edited one still fails without the fix."
             }
             Self::Hidden(_) => "Mend that failure first.",
+            Self::Alike(_) => "Mend that failure, or list it as known and use `seedbed keep --confirm`.",
             Self::Unfinished(_) => "Mend that, or raise the limit that it met.",
         }
     }

@@ -52,11 +52,8 @@ impl Runner {
     /// A fresh run might find another bug of the same group. So `false` is no evidence of a fix.
     pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
-        let wanted = Wanted::of(&run, trace, &self.build)?;
-        let finding = self.search_near(&wanted).and_then(|found| match found {
-            Some(found) => Ok(Finding::Found(found.into())),
-            None => self.unless_obstructed(&wanted, Finding::Absent(RuledOut::default())),
-        });
+        let mut wanted = Wanted::of(&run, trace, &self.build)?;
+        let finding = self.past_other_sites(&mut wanted, Self::search_near);
         match self.settle(&wanted, finding)? {
             Finding::Unknown(why) => Err(Error::Undecided(why)),
             finding => Ok(matches!(finding, Finding::Found(_))),
@@ -84,24 +81,22 @@ impl Runner {
         run: &Run,
         measure: impl FnOnce(&mut Trace) -> Result<(), Error>,
     ) -> Result<Finding, Error> {
-        let wanted = Wanted::of(run, trace, &self.build)?;
-        let near = self.search_near(&wanted).transpose();
-        // Only a measurement says whether the old build had a like failure at that other site too.
-        let is_doubtful = matches!(&near, Some(Ok(Attempt { until: Until::Failure(found), .. }))
-            if wanted.artifact.rate.is_none() && wanted.has_other_site(found));
-        if let Some(near) = near.filter(|_| !is_doubtful) {
-            return self.settle(&wanted, near.map(|found| Finding::Found(found.into())));
+        let mut wanted = Wanted::of(run, trace, &self.build)?;
+        let near = self.past_other_sites(&mut wanted, Self::search_near);
+        if !matches!(near, Ok(Finding::Absent(_))) {
+            return self.settle(&wanted, near);
         }
+        let mut lookalikes = wanted.lookalikes;
         measure(trace)?;
         if trace.build == self.build.digest() && trace.artifact().is_some_and(|it| it.rate.is_none()) {
             self.measure(trace, Self::EFFORT_DEFAULT)?;
         }
         self.adopt_limits(trace);
-        let wanted = Wanted::of(run, trace, &self.build)?;
-        if is_doubtful && let Some(near) = self.search_near(&wanted).transpose() {
-            return self.settle(&wanted, near.map(|found| Finding::Found(found.into())));
-        }
-        let finding = self.rediscover(&wanted).and_then(|finding| self.unless_obstructed(&wanted, finding));
+        let mut wanted = Wanted::of(run, trace, &self.build)?;
+        // Only a measurement says whether the old build had a like failure at that other site too.
+        lookalikes.retain(|it| !wanted.is_another_bug(it));
+        wanted.lookalikes = lookalikes;
+        let finding = self.past_other_sites(&mut wanted, |runner, wanted| runner.rediscover(wanted));
         self.settle(&wanted, finding)
     }
 
@@ -130,9 +125,10 @@ impl Runner {
         Ok(self.doubt_about_exposure(wanted, fresh)?.map_or(finding, Finding::Unknown))
     }
 
-    /// Takes a hang for no answer, and so a failure that its exhaustive test would not have.
+    /// Takes an obstacle, a lookalike or a hang for no answer, and so a failure that its exhaustive test would not have.
     fn settle(&mut self, wanted: &Wanted<'_>, finding: Result<Finding, Error>) -> Result<Finding, Error> {
-        match finding {
+        let finding = finding.and_then(|finding| self.unless_obstructed(wanted, finding));
+        match finding.map(|finding| self.unless_alike(wanted, finding)) {
             Ok(Finding::Found(replay)) => {
                 let ending = self.try_near(&replay)?;
                 let doubt = self.doubt_about_part(&replay.run, wanted.stored, &ending)?;

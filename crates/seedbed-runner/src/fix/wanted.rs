@@ -35,6 +35,8 @@ pub(super) struct Wanted<'a> {
     pub has_same_sites: bool,
     /// The ids that its run listed, or that its build's fresh runs had. One at another site is another bug, however alike.
     listed: BTreeSet<GroupId>,
+    /// The [lookalikes](super::lookalikes) that have been found so far.
+    pub lookalikes: BTreeSet<Signature>,
 }
 
 impl<'a> Wanted<'a> {
@@ -52,6 +54,7 @@ impl<'a> Wanted<'a> {
             is_unedited: false,
             has_same_sites: false,
             listed: BTreeSet::new(),
+            lookalikes: BTreeSet::new(),
         }
     }
 
@@ -79,10 +82,15 @@ impl<'a> Wanted<'a> {
             .map(|it| it.0)
     }
 
-    /// Whether a failure is at a site that is not the wanted one's under any name.
+    /// Whether a failure is at another site, which a search goes past.
     pub fn is_elsewhere(&self, failure: &Failure) -> bool {
         let other = failure.signature();
-        self.has_other_site(&other) && (self.has_same_sites || self.listed.contains(&other.group()))
+        self.is_another_bug(&other) || self.has_other_site(&other) && self.lookalikes.contains(&other)
+    }
+
+    /// Whether a signature has a site that is not the wanted one's under any name.
+    pub fn is_another_bug(&self, other: &Signature) -> bool {
+        self.has_other_site(other) && (self.has_same_sites || self.listed.contains(&other.group()))
     }
 
     /// Whether a signature names a site, and the wanted one names another.

@@ -97,12 +97,21 @@ impl Regression<'_> {
         match again.artifact() {
             // Its schedule is not shrunk, so the kept one says better which fault it needs.
             Some(failed) if is_own(&again) && (is_kept_excused || self.excuses(failed)) => {
-                if !is_kept_excused && self.is_found_beside_known(&mut runner) {
+                if !is_kept_excused && self.is_found_beside_known(&mut runner)? {
                     return is_back();
                 }
                 let mut others = runner.failures_under(self.trace)?;
                 others.retain(|other| !is_own(other));
                 return Ok(self.first_new(build, &others));
+            }
+            Some(failed)
+                if is_own(&again)
+                    && (failed.shrunk.failure.signature().site())
+                        .zip(self.artifact.shrunk.failure.signature().site())
+                        .is_some_and(|(site, own)| site != own) =>
+            {
+                let what = " fails at another site, and seedbed cannot tell whether that is its own bug";
+                return Ok(Some(self.red(build, &again, what)));
             }
             // In other words it may be a known bug that does not need that fault.
             Some(failed)
@@ -128,10 +137,13 @@ impl Regression<'_> {
     }
 
     /// Whether the kept failure is found once the listed ones at other sites are not taken for it.
-    fn is_found_beside_known(&self, runner: &mut Runner) -> bool {
+    fn is_found_beside_known(&self, runner: &mut Runner) -> Result<bool, Error> {
         let mut trace = self.trace.clone();
         trace.known.extend(self.environment.kept.known.ids_for(self.test.scenario));
-        matches!(runner.look_for(&mut trace, &BTreeMap::new(), |_| Ok(())), Ok(Presence::Found))
+        match runner.look_for(&mut trace, &BTreeMap::new(), |_| Ok(())) {
+            Err(alike @ Error::Undecided(Staleness::Alike(_))) => Err(alike),
+            presence => Ok(matches!(presence, Ok(Presence::Found))),
+        }
     }
 
     /// The first of some other failures that is neither expected nor known.

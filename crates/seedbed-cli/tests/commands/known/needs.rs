@@ -183,6 +183,42 @@ fn a_known_failure_that_needs_no_fault_is_known_under_a_schedule_that_has_one() 
     adapt(&project, groups[0]["artifact"].as_str().unwrap(), "bugs=noise").exits(0);
 }
 
+#[test]
+fn a_failure_that_needs_no_declared_restart_may_not_be_the_stored_one() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "counts --set declares=true --set bugs=reborn"));
+    is_in_doubt(&project, &kept, "counts", ["reborn", "early"]);
+}
+
+/// Checks that the `other` bug is taken neither for the kept one nor for its fix, until a user lists it and confirms.
+fn is_in_doubt(project: &Project, kept: &str, scenario: &str, [own, other]: [&str; 2]) {
+    let with = |kept: &str, bugs: &str| {
+        set_in(kept, "bugs", bugs);
+        let test = project.test_at("", &format!("known::needs::kept_regressions_of_{scenario}"));
+        (project.sh(&format!("seedbed replay {kept} --bisect --build ./build")), test)
+    };
+    let has_it = |kept: &str| {
+        let (bisected, tested) = with(kept, &format!("{own},{other}"));
+        bisected.exits(1);
+        tested.exits(RED).says("is back");
+    };
+    has_it(kept);
+    let (bisected, tested) = with(kept, other);
+    bisected.exits(125).says("cannot tell");
+    tested.exits(RED).says("cannot tell");
+    let confirm = || project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json"));
+    confirm().exits(106).says("cannot tell");
+    let listed = project.run(&format!("{scenario} --seeds 400 --fail-fast --set bugs={other}")).exits(100);
+    let list = project.path("seedbed-regressions/commands/known.toml");
+    fs::write(list, listing(&listed, &format!("scenario = '{scenario}'"))).unwrap();
+    let confirmed = confirm().exits(0).last("kept");
+    let kept = confirmed["path"].as_str().unwrap();
+    let (bisected, tested) = with(kept, other);
+    bisected.exits(0);
+    tested.exits(0);
+    has_it(kept);
+}
+
 /// Panics in the same words at either of two sites.
 struct Twins;
 
@@ -219,4 +255,15 @@ fn a_like_panic_that_the_old_build_had_too_is_not_the_stored_one() {
     assert_ne!(bisect(&file, "edited", "second").status, 1);
     let file = failure(&project, "has_twins --set bugs=first --out one");
     assert_ne!(bisect(&file, "build", "second").status, 1);
+}
+
+#[test]
+fn a_like_panic_that_the_old_build_never_showed_may_not_be_the_stored_one() {
+    let project = Project::new();
+    project.sh("cp -L build old && echo >> old").exits(0);
+    let night = project.sh("seedbed run has_twins --build ./old --seed 0 --set bugs=first --out out --json");
+    let kept = keep(&project, night.exits(100).last("group")["artifact"].as_str().unwrap());
+    is_in_doubt(&project, &kept, "has_twins", ["first", "second"]);
+    project.run("has_twins --seed 0 --set bugs=second --out new").exits(100);
+    project.sh("seedbed compare out new").exits(106).says("0 new, 0 gone").says("2 undecided");
 }

@@ -71,6 +71,8 @@ pub(crate) struct Busy {
     pub(crate) start: Work,
     /// The same for every thread, once calls take time.
     starts: BTreeMap<ThreadId, Start>,
+    /// Whether any thread has run in this turn.
+    has_run: bool,
     /// The threads that are in a pause, and so are not idle.
     pub(crate) paused: Vec<ThreadId>,
     /// The length of all pauses since the boot, which is what the processor's clocks show.
@@ -97,6 +99,10 @@ struct Start {
     work: Work,
     /// If not, `work` is settled when the thread wakes.
     is_awake: bool,
+    /// Whether its latest wait was one that no other thread can end.
+    has_slept: bool,
+    /// Whether another thread has ever ended a wait of its. That is not known until it has waited.
+    serves_others: Option<bool>,
 }
 
 /// A thread, and the counts with which its node and its own loop go on.
@@ -115,7 +121,7 @@ impl Busy {
                 self.starts.clear();
             }
         }
-        self.start = self.work;
+        (self.start, self.has_run) = (self.work, false);
     }
 
     /// Counts a call if it takes no time, and says whether it does not.
@@ -145,8 +151,15 @@ impl Busy {
         let is_held_up =
             matches!(wait, Some(Wait::Stall | Wait::EndOfAnyStall)) || self.paused.contains(&thread);
         if can_run && !start.is_awake && !is_held_up {
-            let has_timed_out = wait.is_some();
-            start.work = if has_timed_out { self.work } else { start.work.max(self.start) };
+            if wait.is_none() && self.has_run {
+                start.work = start.work.max(self.start);
+                start.serves_others = start.serves_others.and(Some(true));
+            } else if start.has_slept || start.serves_others != Some(true) {
+                start.work = self.work;
+            }
+        } else if !can_run && !is_held_up {
+            start.has_slept = matches!(wait, Some(Wait::Sleep | Wait::Sync));
+            start.serves_others.get_or_insert(false);
         }
         start.is_awake = can_run || is_held_up;
     }
@@ -165,7 +178,7 @@ impl Busy {
     #[inline]
     pub fn begin_slice(&mut self, thread: ThreadId) {
         self.is_looping = !(self.paused.is_empty() && self.stalled.is_empty()) && self.resume_loop(thread);
-        self.start = self.start_of(thread);
+        (self.start, self.has_run) = (self.start_of(thread), true);
     }
 
     #[cold]
@@ -174,7 +187,8 @@ impl Busy {
         if let Some(StalledLoop { of_node, own, .. }) = stalled {
             self.polls_at_pause += of_node.since(self.work).polls;
             self.work = self.work.max(of_node);
-            self.starts.insert(thread, Start { work: self.work.since(own), is_awake: true });
+            let start = self.starts.entry(thread).or_default();
+            (start.work, start.is_awake) = (self.work.since(own), true);
         }
         self.paused.extract_if(.., |paused| *paused == thread).count() > 0 || stalled.is_some()
     }
@@ -182,7 +196,8 @@ impl Busy {
     /// Notes that the running thread stops for a stall, which does not end any loop that it is in.
     pub fn stall(&mut self, thread: ThreadId) {
         let (of_node, own) = (self.work, self.work.since(self.start));
-        self.stalled.extend(self.is_looping.then_some(StalledLoop { thread, of_node, own }));
+        let is_looping = self.is_looping || own.calls > FREE_CALLS;
+        self.stalled.extend(is_looping.then_some(StalledLoop { thread, of_node, own }));
     }
 
     /// Notes that a thread looks for a command or a datagram.

@@ -504,6 +504,30 @@ impl BlockingNode for Team {
                     thread::sleep(millis(3));
                 }
             }
+            "times-out" => {
+                for _ in 0..2 {
+                    let socket = std::net::UdpSocket::bind("0.0.0.0:0").unwrap();
+                    socket.set_read_timeout(Some(millis(2))).unwrap();
+                    repeat(move || {
+                        work(50);
+                        socket.send_to(b"x", "192.0.2.1:9").unwrap();
+                        socket.recv(&mut []).unwrap_err();
+                    });
+                    thread::sleep(millis(25));
+                }
+            }
+            "retries" | "retries-and-ticks" => repeat(move || {
+                tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+                    if job != "retries" {
+                        tokio::spawn(async {
+                            loop {
+                                tokio::time::sleep(millis(100)).await;
+                            }
+                        });
+                    }
+                    while tokio::task::spawn_blocking(|| ()).await.is_ok() {}
+                });
+            }),
             "is-fed" => {
                 for jobs in [one, other] {
                     repeat(move || work(jobs.recv().unwrap()));
@@ -552,13 +576,33 @@ fn a_thread_that_listens_excuses_only_its_own_loop() {
 
 #[test]
 fn threads_that_are_busy_in_turn_are_in_no_endless_loop() {
-    for job in ["sleeps", "locks", "is-fed"] {
+    for job in ["sleeps", "locks", "is-fed", "times-out"] {
         assert_eq!(outcome_of_team(job, "11000"), "Passed", "{job}");
     }
 }
 
 #[test]
 fn threads_that_only_wake_each_other_are_in_an_endless_loop() {
-    let outcome = outcome_of_team("rallies", "11000");
-    assert!(outcome.contains("kept its runtime busy without ever waiting"), "{outcome}");
+    for job in ["rallies", "retries", "retries-and-ticks"] {
+        let outcome = outcome_of_team(job, "11000");
+        assert!(outcome.contains("kept its runtime busy without ever waiting"), "{job}: {outcome}");
+    }
+}
+
+#[seedbed::scenario(faults = [preempt])]
+fn rallies_with_stalls(sim: &mut Sim<Blocking<Team>>) -> Outcome {
+    sim.start("ada", "rallies".into());
+    sim.run_for(secs(30))
+}
+
+#[test]
+fn a_stall_does_not_end_a_loop_of_two_threads() {
+    for seed in 0..3 {
+        let run = seedbed_format::Run { seed, ..run("rallies_with_stalls", &[]) };
+        let ending = runner().attempt(&Attempt::new(run, Choices::Strategy), drop);
+        // Stalls can take so much of the run that it ends first, with the main thread listening.
+        let outcome = format!("{:?}", ending.map(|it| it.conclusion));
+        let verdicts = ["kept its runtime busy", "was stopped in a busy loop"];
+        assert!(verdicts.iter().any(|it| outcome.contains(it)), "seed {seed}: {outcome}");
+    }
 }

@@ -2,8 +2,9 @@
 //!
 //! A line is named by the first of these that tells it from all others:
 //!
-//! 1. its statement, without a wait's deadline or the names that its patterns bind, and its function's name;
-//! 2. the heads of the blocks around it, such as an `impl` or an arm of a `match`;
+//! 1. its statement, without a wait's deadline or the names that its patterns bind, and the names of its function and of the
+//!    arms around it, such as `Message::Ping`;
+//! 2. the whole heads of the blocks around it, such as an `impl` or an `if`;
 //! 3. its number among those that are still alike, and all the code from the first of them to the last.
 //!
 //! So a number counts only while nothing has moved among the numbered lines. Statements and blocks are read from the
@@ -50,13 +51,17 @@ pub(super) fn table(title: &str, text: &str) -> Vec<u8> {
     table.into_flattened()
 }
 
-/// For each line, digests of its statement with its function, and of the heads around it.
+/// For each line, digests of its statement with its function and arms, and of the heads around it.
 fn names(title: &str, lines: &[Line<'_>]) -> impl Iterator<Item = (u64, u64)> {
     /// The latest line at some indentation, with digests of its statement so far and of the heads around it.
     struct Level {
         place: usize,
         statement: u64,
         heads: u64,
+        /// The place of its statement's first line.
+        start: usize,
+        /// The names of the arms that a line below it is in.
+        arms: u64,
     }
     let (mut functions, mut levels) = (Vec::<(u8, &str)>::new(), Vec::<Level>::new());
     lines.iter().enumerate().map(move |(place, line)| {
@@ -74,15 +79,19 @@ fn names(title: &str, lines: &[Line<'_>]) -> impl Iterator<Item = (u64, u64)> {
         let inner =
             |it: &Level| if line.code.starts_with("} else") { place..place } else { it.place + 1..place };
         let before = begun.map_or(0, |it| stretch(it.statement, &lines[inner(it)]));
+        let start = begun.map_or(place, |it| it.start);
         levels.pop_if(|it| lines[it.place].indentation == line.indentation);
         let heads = levels.last().map_or(0, |it| mix(it.heads, it.statement));
-        levels.push(Level { place, statement: mix(before, line.text), heads });
+        let around = levels.last().map_or(0, |it| it.arms);
+        let arms =
+            if line.code.contains("=>") { digest(around, &[arm_name(lines[start].code)]) } else { around };
+        levels.push(Level { place, statement: mix(before, line.text), heads, start, arms });
 
         // A macro's site is its first line, and its arguments follow.
         let later = if line.code.ends_with(['(', '[']) { &lines[place + 1..] } else { &[] };
         let arguments = later.iter().take_while(|it| it.indentation > line.indentation).count();
         let arguments = if line.code.contains(DEADLINE) { &[] } else { &later[..arguments] };
-        (digest(stretch(before, arguments), &[title, function, without_deadline(line.code)]), heads)
+        (digest(stretch(before ^ around, arguments), &[title, function, without_deadline(line.code)]), heads)
     })
 }
 
@@ -115,6 +124,11 @@ fn function_named_in(code: &str) -> Option<&str> {
     let (before, after) = code.split_once("fn ")?;
     let is_qualifier = |word: &str| word.starts_with("pub") || ["const", "async", "unsafe"].contains(&word);
     after.split(['(', '<']).next().filter(|_| before.split_whitespace().all(is_qualifier))
+}
+
+/// The start of an arm's pattern, without the fields and the guard, which edits often change.
+fn arm_name(code: &str) -> &str {
+    code.split(['(', '{', ' ']).next().unwrap_or(code)
 }
 
 fn stretch(key: u64, lines: &[Line<'_>]) -> u64 {
@@ -254,6 +268,19 @@ mod tests {
                     assert_eq!(*owners.entry(digest).or_insert(name), name, "{order}: {statement}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_statement_in_an_arm_has_a_digest_of_its_own_whatever_the_other_arms_have() {
+        for arm in [
+            "  $(it) => {\n    here();\n  }\n",
+            "  $ {\n    it,\n  } => {\n    if it {\n      here();\n    }\n  }\n",
+        ] {
+            let alone = ["Ping", "Pong"].map(|name| in_order(arm, &[name], "")[0]);
+            assert_ne!(alone[0], alone[1], "{arm}");
+            assert_eq!(in_order(arm, &["Ping", "Pong"], ""), alone, "{arm}");
+            assert_eq!(in_order(&arm.replace("it", "renamed"), &["Ping", "Pong"], ""), alone, "{arm}");
         }
     }
 

@@ -37,8 +37,8 @@ struct Fresh {
     reaches_check: bool,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
-    /// The ids of its failures that have the wanted one's cause at another site.
-    twins: BTreeSet<GroupId>,
+    /// The ids of its failures at other sites.
+    elsewhere: BTreeSet<GroupId>,
     /// Why it was not judged to its end.
     unfinished: Option<String>,
     events: u64,
@@ -47,16 +47,21 @@ struct Fresh {
 
 impl Fresh {
     /// Notes an attempt that does not have the wanted signature.
-    fn note_others(&mut self, ending: &Ending, wanted_check: &str) {
+    fn note_others(&mut self, ending: &Ending, wanted: &Wanted<'_>) {
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
         self.has_other_failure = true;
         // A panic is a crash too, and may take the race's events with it. And a failure of the wanted check may be the
         // wanted one, in words that an edit has changed.
-        let suspects =
-            failures.iter().filter(|it| [Failure::NO_PANIC, wanted_check].contains(&it.check.as_str()));
+        let suspects = failures
+            .iter()
+            .filter(|it| [Failure::NO_PANIC, &wanted.stored.failure.check].contains(&it.check.as_str()));
         let last = (extent_of(ending) != Extent::Whole).then(|| failures.last());
-        // An edit may change the circumstances of a failure that both builds have.
-        let name = |failure: &Failure| Signature { circumstances: Vec::new(), ..failure.signature() };
+        // An edit may change the circumstances of a failure that both builds have, or else the place in its cause.
+        let was_seen = |id| wanted.artifact.rate.as_ref().is_some_and(|rate| rate.hiders.contains_key(&id));
+        let name = |failure: &Failure| match failure.signature() {
+            whole if was_seen(whole.group()) && !wanted.is_unedited => whole,
+            whole => Signature { circumstances: Vec::new(), ..whole },
+        };
         self.hiders.extend(suspects.chain(last).map(name));
     }
 }
@@ -102,12 +107,12 @@ impl Runner {
             |runner, number| runner.fresh(wanted, number),
             |fresh| {
                 rate.runs += 1;
-                if fresh.found.is_some() {
-                    rate.failures += 1;
-                } else {
-                    fresh.hiders.iter().for_each(|it| *rate.hiders.entry(it.group()).or_default() += 1);
+                rate.failures += u32::from(fresh.found.is_some());
+                let mut others = fresh.elsewhere;
+                others.extend(fresh.hiders.iter().filter(|_| fresh.found.is_none()).map(Signature::group));
+                for other in others {
+                    *rate.hiders.entry(other).or_default() += u32::from(fresh.found.is_none());
                 }
-                fresh.twins.iter().for_each(|&twin| *rate.hiders.entry(twin).or_default() += 1);
                 time += fresh.time;
                 activity.set(format!(
                     "measuring: the failure's build has failed {} of {} runs",
@@ -175,11 +180,11 @@ impl Runner {
             fresh.time += ATTEMPT_TIME;
             fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
             let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
-            let twins =
-                failures.filter(|it| it.cause == wanted.stored.failure.cause && wanted.is_elsewhere(it));
-            fresh.twins.extend(twins.map(|it| it.signature().group()));
+            fresh
+                .elsewhere
+                .extend(failures.filter(|it| wanted.is_elsewhere(it)).map(|it| it.signature().group()));
             if wanted.failure_in(ending).is_none() {
-                fresh.note_others(ending, &wanted.stored.failure.check);
+                fresh.note_others(ending, wanted);
                 return Ok(None);
             }
             let found = runner.same_group(wanted, attempt, ending.clone(), &mut fresh.events)?;

@@ -267,3 +267,16 @@ fn a_like_panic_that_the_old_build_never_showed_may_not_be_the_stored_one() {
     project.run("has_twins --seed 0 --set bugs=second --out new").exits(100);
     project.sh("seedbed compare out new").exits(106).says("0 new, 0 gone").says("2 undecided");
 }
+
+#[test]
+fn a_panic_that_the_old_build_had_at_its_site_hides_nothing_if_a_fix_changes_its_cause() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "has_twins --set bugs=first,second"));
+    let other = project.run("has_twins --seed 0 --set bugs=second").exits(100).last("group");
+    // A fix of one `unwrap` renumbers the next, which then has only this id in common with the old build's.
+    let mut trace = set_in(&kept, "bugs", "second");
+    let rate = trace.artifact_mut().unwrap().rate.as_mut().unwrap();
+    rate.hiders.retain(|id, _| other["id"] == id.to_string().as_str());
+    fs::write(&kept, trace.encode()).unwrap();
+    project.sh(&format!("seedbed replay {kept} --bisect --build ./build")).exits(0);
+}

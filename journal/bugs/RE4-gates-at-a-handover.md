@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** It keeps the delay that it has been given. A held one meets the gates that delay or copy, and copies meet every gate.
 
-No gate copies a copy, so two gates that duplicate give three datagrams, each with its own id. While some member's gate could catch it, no strategy drops, copies or forges it, and its link's loss waits for the handover. A search in which that happened is not complete.
+No gate copies a copy, so two gates that duplicate give three datagrams, each with its own id. While some member's gate could catch it, its link's loss and [a strategy's faults](JI5-gate-spares-another-member.md) wait for the handover. A search in which that happened is not complete.
 
 **Test.** `a_copy_that_leaves_before_its_mapping_is_not_copied_again`, `a_strategy_neither_drops_nor_copies_what_a_members_gate_will_hold`, `datagrams_that_leave_before_their_mapping_keep_the_longest_delay_of_any_gate` and `a_datagram_that_is_held_before_its_mapping_is_copied_into_the_gate`.

@@ -1,6 +1,7 @@
 //! Every datagram on its way, in one table of reusable slots.
 
 use seedbed_format::log::Datagram;
+use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::{Index, IndexMut};
 
@@ -38,11 +39,21 @@ pub(crate) struct Flight {
     pub is_recalled: bool,
     /// Whether it is a duplicate or a forgery, which no gate copies again.
     pub is_copy: bool,
-    /// How many copies gates have made of it.
+    /// How many numbers of copies are taken.
     pub gate_copies: u32,
     /// Whether its receiver is open, and a gate would catch it if some member of the home took its port.
     pub awaits_gate: bool,
+    pub handovers: Option<Box<Handovers>>,
     has_ended: bool,
+}
+
+/// What a datagram for a shared NAT keeps for the moments at which a member takes its port.
+#[derive(Default)]
+pub(crate) struct Handovers {
+    /// What the strategy does to it unless a gate then catches it.
+    pub harms: Vec<Fate>,
+    /// The gates that it has been shown to.
+    pub gates: Vec<usize>,
 }
 
 impl Flight {
@@ -108,6 +119,7 @@ impl Flights {
             is_copy: false,
             gate_copies: 0,
             awaits_gate: false,
+            handovers: None,
             has_ended: false,
         };
         self.started += 1;

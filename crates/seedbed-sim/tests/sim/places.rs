@@ -383,6 +383,38 @@ fn a_strategy_neither_drops_nor_copies_what_a_members_gate_will_hold() {
 }
 
 #[test]
+fn another_members_gate_saves_no_datagram_from_the_strategy() {
+    let script: Script = |sim| {
+        let [peer, ada, bob] = peer_and_home(sim);
+        sim.drop(packet!(Answer).to(ada));
+        sim.command(bob, Command::Send(sim.view().address(ada), 1));
+        sim.allow(Faults::DROP | Faults::DUPLICATE);
+        punch(sim, peer, bob)
+    };
+    let arrivals = (0..300).map(|seed| {
+        let log = play_attempt(&attempt(seed, Strategy::Dense, Choices::Strategy), script).1;
+        log.iter().filter(|entry| matches!(entry.what, What::Deliver(it) if it.length == 1)).count()
+    });
+    assert_eq!(BTreeSet::from_iter(arrivals), [0, 1, 2].into());
+}
+
+#[test]
+fn a_gate_does_not_copy_again_when_a_port_returns_to_its_member() {
+    let copied = punched(|sim| {
+        let [peer, ada, bob] = peer_and_home(sim);
+        sim.duplicate(packet!(Answer).to(bob));
+        sim.command(peer, Command::Send(at("38.141.223.251:9000"), 1));
+        for member in [bob, ada] {
+            sim.command(member, Command::Send(sim.view().address(peer), 9));
+            sim.rebind(member);
+        }
+        sim.command(bob, Command::Send(sim.view().address(peer), 9));
+        sim.run_for(secs(1))
+    });
+    assert_eq!(copied.0, [1, 1]);
+}
+
+#[test]
 fn another_members_gate_saves_no_datagram_from_a_lossy_link() {
     let lost = punched(|sim| {
         let [peer, ada, bob] = peer_and_home(sim);

@@ -100,3 +100,36 @@ fn one_that_a_gate_catches_on_its_way_is_a_gap() {
     assert_eq!(found, set(&[""]));
     assert!(summary.to_string().contains("before its mapping was made"), "{summary}");
 }
+
+/// A datagram for bob leaves before his mapping. No loss is tried while a gate for ada could come to catch it.
+#[seedbed::scenario(faults = [drop], params(is_gated = false, is_part = false))]
+fn beside_a_gate(sim: &mut Sim<Counter>) -> Outcome {
+    let peer = sim.start("peer", ());
+    sim.set_place(Place::Home(0));
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, ()));
+    if sim.param("is_gated")? {
+        sim.drop(seedbed::Packets::any().to(ada));
+        sim.command(bob, (sim.view().address(ada), 0));
+    }
+    let send = |sim: &mut Sim<Counter>| {
+        sim.command(peer, (PUBLIC.into(), 1));
+        sim.run_for(millis(1))
+    };
+    if sim.param("is_part")? { sim.search_within(send) } else { send(sim) }?;
+    sim.command(bob, (sim.view().address(peer), 0));
+    sim.wait(event!(_).on(bob)).named("bob hears").within(secs(1)).map(drop)
+}
+
+#[test]
+fn a_loss_that_waits_for_another_members_gate_is_a_gap() {
+    for is_part in ["false", "true"] {
+        let search = |is_gated| {
+            let run = run("beside_a_gate", &[("is_gated", is_gated), ("is_part", is_part)]);
+            outcomes(&mut runner(), Search::new(run))
+        };
+        assert!(search("false").0.contains("bob hears"));
+        let (found, summary) = search("true");
+        assert_eq!(found, set(&[""]));
+        assert!(summary.to_string().contains("before its mapping was made"), "{is_part}: {summary}");
+    }
+}

@@ -1,17 +1,19 @@
 //! Datagrams for a NAT that several nodes share. Whom such a datagram is for can be settled while it travels.
 //!
 //! One for a port that has no mapping names no receiver, and travels on the link to its last user or the first member.
-//! If a member's gate could catch it, nothing else loses or copies it meanwhile. When a member takes a port, the
+//! If a member's gate could catch it, its losses wait, and a strategy's copy is provisional. When a member takes a port, the
 //! datagrams on their way there move to that member's link, and meet the gates for it.
 
 use super::state::Network;
 use crate::address;
 use crate::condition::pattern::Packets;
+use crate::dice::{Branch, follow};
 use crate::world::impairments::Impairments;
 use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
 use seedbed_format::NodeId;
 use seedbed_format::log::{Datagram, Loss};
+use seedbed_format::schedule::Fate;
 use std::collections::BTreeMap;
 
 /// The datagrams of one link that have moved to another.
@@ -95,18 +97,37 @@ impl Network {
         routes: &Routes,
         timeline: &mut Timeline,
     ) -> bool {
+        if self.flights[slot].is_recalled {
+            return false;
+        }
         let before = self.gates_for(slot);
         self.flights[slot].receiver = Some(member);
         self.flights[slot].name_receiver(member);
         let mut gates = self.gates_for(slot);
-        gates.retain(|gate| !before.contains(gate));
+        let handovers = self.flights[slot].handovers.get_or_insert_default();
+        handovers.gates.extend(before);
+        gates.retain(|gate| !handovers.gates.contains(gate));
+        handovers.gates.extend(&gates);
+        let harms = std::mem::take(&mut handovers.harms);
         let has_awaited_gate = std::mem::take(&mut self.flights[slot].awaits_gate);
-        if gates.is_empty() {
-            if has_awaited_gate && self.is_lost_on_link(slot) {
-                let slot = self.recall(slot);
-                self.lose(slot, Loss::Dropped, false, timeline);
+        let is_lost = has_awaited_gate && gates.is_empty() && self.is_lost_on_link(slot);
+        if gates.is_empty() && !is_lost {
+            for harm in harms {
+                let slot = if matches!(harm, Fate::Forge(..)) { slot } else { self.recall(slot) };
+                self.harm(slot, harm, routes, timeline);
             }
             return has_awaited_gate;
+        }
+        // The strategy would not have been asked about it, so its copy goes.
+        let copy_id = follow(self.flights[slot].id, Branch::Copy, 0);
+        let copy =
+            self.flights.under_way().find(|&copy| has_awaited_gate && self.flights[copy].id == copy_id);
+        for lost in copy.into_iter().chain(is_lost.then_some(slot)) {
+            let lost = self.recall(lost);
+            self.lose(lost, Loss::Dropped, false, timeline);
+        }
+        if is_lost {
+            return true;
         }
         self.treat_again(slot, gates, routes, timeline);
         true
@@ -122,6 +143,7 @@ impl Network {
         self.flights[new].errors_to = errors_to;
         self.flights[new].is_copy = self.flights[slot].is_copy;
         self.flights[new].gate_copies = self.flights[slot].gate_copies;
+        self.flights[new].handovers = self.flights[slot].handovers.take();
         self.flights[new].ready = self.flights[slot].ready;
         if datagram.tcp.is_some() {
             let carried = self.segments.unload(slot);

@@ -23,17 +23,7 @@ impl Network {
     /// The faults that the scenario keeps away from this datagram.
     #[inline]
     pub fn spared(&self, slot: u32) -> Faults {
-        let flight = &self.flights[slot];
-        let spared = self.spared_for(&flight.datagram, flight.receiver);
-        if flight.awaits_gate {
-            return spared
-                | Faults::DROP
-                | Faults::DUPLICATE
-                | Faults::DAMAGE
-                | Faults::SPOOF
-                | Faults::MISDELIVER;
-        }
-        spared
+        self.spared_for(&self.flights[slot].datagram, self.flights[slot].receiver)
     }
 
     #[inline]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use seedbed_format::log::{Datagram, Loss};
+use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
 use super::cuts::Cuts;
@@ -138,6 +139,25 @@ impl Network {
         timeline.record_datagram(&self.flights[slot], None, self.flights[slot].datagram.from, decided, kind);
     }
 
+    /// Loses, damages or forges a datagram for the strategy. If a gate could yet catch it, that waits for its handover.
+    pub(crate) fn harm(&mut self, slot: u32, fate: Fate, routes: &Routes, timeline: &mut Timeline) {
+        match fate {
+            _ if self.flights[slot].awaits_gate => {
+                self.flights[slot].handovers.get_or_insert_default().harms.push(fate);
+                if !matches!(fate, Fate::Forge(..)) {
+                    self.transmit(slot, timeline);
+                }
+            }
+            Fate::Damage(damage) => self.damage(slot, damage, true, routes, timeline),
+            Fate::Forge(forgery, latency) => {
+                let copy = self.forge(slot, 1, forgery, true, routes, timeline);
+                let least = self.latencies(copy).start; // It may travel on another link.
+                self.arrive_at(timeline.now() + latency.max(least), copy, timeline);
+            }
+            _ => self.lose(slot, Loss::Dropped, true, timeline),
+        }
+    }
+
     /// Makes the copy with this number, from 0, and returns its slot. It is not yet on its way.
     pub(crate) fn duplicate(
         &mut self,
@@ -150,6 +170,7 @@ impl Network {
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
         let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, original.receiver, &payload);
         self.flights[copy].is_copy = true;
+        self.flights[slot].gate_copies += u32::from(decided);
         // Later datagrams can overtake a strategy's copy. If it stood in for its original, they would have been reordered.
         if decided && self.keeps_order(slot) {
             self.flights[slot].copy = Some((copy, self.flights[copy].id));

@@ -7,7 +7,6 @@ use crate::world::network::{Network, TICK};
 use crate::world::nodes::NodeTable;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
-use seedbed_format::log::Loss;
 use seedbed_format::schedule::{Arrival, Decision, Fate, StreamFault};
 use seedbed_format::{EventId, VirtualTime};
 use std::time::Duration;
@@ -73,16 +72,12 @@ impl Scheduler {
         let to = flight.receiver.expect("a strategy is asked only about datagrams that have a receiver");
         let (now, least) = (timeline.now(), latencies.start);
         let (Fate::Arrive(wanted) | Fate::Duplicate(wanted)) = fate else {
-            match fate {
-                Fate::Damage(damage) => network.damage(slot, damage, true, routes, timeline),
+            let harm = match fate {
                 Fate::Forge(forgery, _) if !routes.can_forge(forgery) => return false,
-                Fate::Forge(forgery, latency) => {
-                    let copy = network.forge(slot, 1, forgery, true, routes, timeline);
-                    let least = network.latencies(copy).start; // It may travel on another link.
-                    network.arrive_at(now + latency.min(longest).max(least), copy, timeline);
-                }
-                _ => network.lose(slot, Loss::Dropped, true, timeline),
-            }
+                Fate::Forge(forgery, latency) => Fate::Forge(forgery, latency.min(longest)),
+                _ => fate,
+            };
+            network.harm(slot, harm, routes, timeline);
             self.applied.push(Decision::Datagram { id, from, to, fate });
             return true;
         };

@@ -21,6 +21,9 @@ const AT_A_SEND: Faults = Faults::DROP
     .union(Faults::SPOOF)
     .union(Faults::MISDELIVER);
 
+const BEFORE_MAPPING: &str = "it cannot vary a datagram that left for a shared NAT before its mapping was made, \
+                              and met a gate or other traffic";
+
 impl World {
     /// Tells the recorder what the gates have done with a datagram and its copies, from this position of the log on.
     pub(in crate::world) fn record_gates(&mut self, position: usize) {
@@ -54,9 +57,7 @@ impl World {
         let is_mixed =
             |it: &Handover| !it.is_alone && it.slots.iter().any(|&slot| self.network.keeps_order(slot));
         if recorder.is_searching && (is_any_caught || handovers.iter().any(is_mixed)) {
-            let clause = "it cannot vary a datagram that left for a shared NAT before its mapping was made, \
-                          and met a gate or other traffic";
-            recorder.path.gaps.insert(clause.into());
+            recorder.path.gaps.insert(BEFORE_MAPPING.into());
         }
     }
 
@@ -113,7 +114,12 @@ impl Recorder {
     fn note_send(&mut self, slot: u32, to: NodeId, fates: &[Fate], world: &mut World) {
         let (id, from) = (world.network.flight(slot).id, world.network.flight(slot).datagram.from);
         let keeps_order = world.network.keeps_order(slot);
-        let allowed = world.scheduler.allowance.faults.difference(world.network.spared(slot));
+        let mut allowed = world.scheduler.allowance.faults.difference(world.network.spared(slot));
+        let provisional = allowed.intersection(AT_A_SEND.difference(Faults::DELAY));
+        if world.network.flight(slot).awaits_gate && !provisional.is_empty() {
+            allowed = allowed.difference(provisional);
+            self.path.gaps.extend(self.is_searching.then(|| BEFORE_MAPPING.into()));
+        }
         let is_dropped = allowed.contains(Faults::DROP) && fates.contains(&Fate::Drop);
         let behind = if keeps_order && !is_dropped { self.sends.latest.insert((from, to), id) } else { None };
         let least = world.network.latencies(slot).start;

@@ -15,6 +15,6 @@ The node may be declared later, and a gate may drop the datagram. An address of 
 | Deliver to the old address too | The answer comes from another address, which a node that compares them ignores: the same wrong pass |
 | Repeat the run on loopback | Seeds of one table would differ in their place, and a verdict would not be of the run that was planned |
 
-A node that only binds, dials or compares with such an address, and sends no datagram to one, is not noticed.
+Binding or connecting a socket to such an address counts too, since that socket would hear no other node. A node that only compares with one is not noticed.
 
-**Test.** `a_send_to_a_nodes_loopback_address_is_rejected_unless_a_place_is_named`, in `seedbed-sim` for plain nodes and in `canaries` for sockets.
+**Test.** `a_send_to_a_nodes_loopback_address_is_rejected_unless_a_place_is_named`, for plain nodes, and `a_use_of_a_nodes_loopback_address_is_rejected_unless_a_place_is_named` for sockets.

@@ -5,7 +5,8 @@
 //! and then, so inputs still arrive and other threads still run. The pauses start short, for a spin of microseconds.
 //!
 //! The pauses follow from the whole node's work, but each thread's loop is judged by itself. It began when the thread
-//! last waited for a time or an input. A thread that another wakes has looped no longer than that one has.
+//! last waited for a time or an input. A thread that another wakes has looped no longer than that one has. From then on
+//! its own timeouts and inputs count no more, since a runtime's timers and sockets go on beside a task that never ends.
 
 use std::time::Duration;
 

@@ -42,6 +42,7 @@ pub(crate) enum Effect {
     },
     Stall(StallReport),
     Stray(SocketAddr),
+    Misplaced(SocketAddr),
     UnknownName(Span),
     /// The oldest thing that a call has staged in the machine's TCP.
     Staged,

@@ -33,6 +33,9 @@ pub trait Port: Driver {
     /// Reports traffic that was meant for another machine, and cannot leave this one.
     fn report_stray(&mut self, to: SocketAddr);
 
+    /// Reports that a socket was bound or connected to an address that a node has only at [`Loopback`](crate::Place::Loopback).
+    fn report_misplaced(&mut self, address: SocketAddr);
+
     /// The TCP of the node's machine, for the model of Linux.
     #[doc(hidden)]
     fn stack(&mut self) -> SharedStack;

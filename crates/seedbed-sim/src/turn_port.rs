@@ -62,6 +62,10 @@ impl Port for TurnPort<'_> {
         self.effects.list.push(Effect::Stray(to));
     }
 
+    fn report_misplaced(&mut self, address: SocketAddr) {
+        self.effects.list.push(Effect::Misplaced(address));
+    }
+
     fn stack(&mut self) -> SharedStack {
         self.stack.get_or_insert_with(|| Stack::shared(self.node)).clone()
     }
@@ -99,6 +103,7 @@ impl Port for TurnPort<'_> {
                     | Effect::CancelTimer(_)
                     | Effect::Stall(_)
                     | Effect::Stray(_)
+                    | Effect::Misplaced(_)
                     | Effect::UnknownName(_)
             )
         };

@@ -193,6 +193,7 @@ pub(crate) fn pass_on_traffic() {
             Traffic::Staged => with_port(|_, port| port.report_staged()),
             Traffic::Received { source, ref payload } => classifier::received(source, payload),
             Traffic::Stray(to) => with_port(|_, port| port.report_stray(to)),
+            Traffic::Misplaced(address) => with_port(|_, port| port.report_misplaced(address)),
         }
     }
 }

@@ -57,6 +57,7 @@ impl Port for Boundary<'_> {
     forward! {
         fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
         fn report_stray(&mut self, to: SocketAddr);
+        fn report_misplaced(&mut self, address: SocketAddr);
         fn report_unknown_name(&mut self, name: &str);
         fn stack(&mut self) -> SharedStack;
         fn report_staged(&mut self);

@@ -34,6 +34,8 @@ pub enum Traffic {
     },
     /// It was meant for another machine at this address, and cannot leave this one. The host must report that.
     Stray(SocketAddr),
+    /// A socket was bound or connected to this address of its own machine, which is a node's at `Place::Loopback`.
+    Misplaced(SocketAddr),
 }
 
 /// A datagram inside the kernel.

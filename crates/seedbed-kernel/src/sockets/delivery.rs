@@ -49,6 +49,17 @@ impl Kernel {
         self.traffic.push_back(Traffic::Stray(to.unmapped()));
     }
 
+    /// Whether an address leads only to this machine, although it would be some node's at [`Place::Loopback`].
+    fn is_misplaced(&self, ip: Ip) -> bool {
+        self.network.is_loopback(ip) && Place::likely_owner(ip.unmapped()).is_some()
+    }
+
+    pub(super) fn report_if_misplaced(&mut self, address: Endpoint) {
+        if self.is_misplaced(address.ip) {
+            self.traffic.push_back(Traffic::Misplaced(address.unmapped()));
+        }
+    }
+
     /// Finds a socket's route, and reports traffic that has none because the machine lacks that version of IP.
     pub(super) fn route_or_report(
         &mut self,
@@ -66,10 +77,7 @@ impl Kernel {
     fn transmit_locally(&mut self, datagram: Datagram) {
         let (receiver, to) = (self.socket_for(datagram.from, datagram.to, false), datagram.to);
         // It was meant for a node at `Place::Loopback`, unless a socket here has asked for that very address.
-        if self.network.is_loopback(to.ip)
-            && Place::likely_owner(to.ip.unmapped()).is_some()
-            && receiver.is_none_or(|id| self.inet(id).local.ip != to.ip)
-        {
+        if self.is_misplaced(to.ip) && receiver.is_none_or(|id| self.inet(id).local.ip != to.ip) {
             self.report_stray(to);
         }
         match receiver {

@@ -125,6 +125,7 @@ impl Kernel {
                 socket.other_source = None;
             }
         }
+        self.report_if_misplaced(asked);
         outcome
     }
 

@@ -97,6 +97,7 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
     socket.path_mtu = Some(network.mtu(&route) as i32);
     socket.take_source(source);
+    kernel.report_if_misplaced(peer);
     Ok(())
 }
 

@@ -82,6 +82,7 @@ impl World {
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
             Effect::Stray(to) => self.note_stray(node, to),
+            Effect::Misplaced(address) => self.check_stray(address),
             Effect::UnknownName(name) => {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
             }

@@ -57,7 +57,7 @@ pub(crate) struct Routes {
     chosen_by_ipv4: BTreeMap<Ipv4Addr, Ipv6Addr>,
     /// The addresses that the scenario has been told such nodes will have.
     promised: RefCell<BTreeMap<NodeId, SocketAddrV4>>,
-    /// For such nodes, the address at [`Place::Loopback`] that has been sent to in vain.
+    /// For such nodes, the address at [`Place::Loopback`] that has been used in vain.
     sought_on_loopback: BTreeMap<NodeId, SocketAddr>,
     /// Whom each address was made for, if it does not tell that itself.
     given: BTreeMap<Ipv4Addr, NodeId>,
@@ -169,7 +169,7 @@ impl Routes {
         }
     }
 
-    /// Why a run cannot go on after a send to this address, which no node has, if it cannot.
+    /// Why a run cannot go on after a use of this address, which no node has, if it cannot.
     ///
     /// A scenario that names no place may count on [`Place::Loopback`], which was once the only one. Its nodes would
     /// never meet, and so pass every check that forbids something.
@@ -315,7 +315,7 @@ impl Routes {
 
 fn not_on_loopback(node: NodeId, sought: SocketAddr) -> String {
     format!(
-        "a datagram was sent to {sought}, which leads to node {} only at {}, and that is no longer the default. \
+        "a node has used the address {sought}, which leads to node {} only at {}, and that is no longer the default. \
          Use `sim.view().address(node)`, or else `sim.set_place(Place::Loopback)` or `--set default_place=loopback`. \
          If it was meant for no other node, name any other place",
         node.0,

@@ -39,6 +39,8 @@ fn obey(word: &str, kept: &mut Vec<Box<dyn Send>>) -> io::Result<()> {
         }
         "bind-loopback" => kept.push(Box::new(UdpSocket::bind(("127.1.0.1", PORT))?)),
         "send-to-loopback" => _ = v4(0)?.send_to(b"x", ("127.1.0.1", PORT))?,
+        "connect-to-loopback" => v4(0)?.connect(("127.1.0.1", PORT))?,
+        "dial-loopback" => _ = std::net::TcpStream::connect(("127.1.0.1", PORT))?,
         "connect-v6" => v6(0)?.connect((GROUP_V6, PORT))?,
         "multicast-v6-to-others" => {
             let socket = v6(0)?;
@@ -147,8 +149,14 @@ fn play(script: &str) -> JudgedRun {
 }
 
 #[test]
-fn a_send_to_a_nodes_loopback_address_is_rejected_unless_a_place_is_named() {
-    for script in ["ada:send-to-loopback", "ada:bind+send-to-loopback"] {
+fn a_use_of_a_nodes_loopback_address_is_rejected_unless_a_place_is_named() {
+    for script in [
+        "ada:send-to-loopback",
+        "ada:bind+send-to-loopback",
+        "bob:bind-loopback",
+        "ada:connect-to-loopback",
+        "ada:dial-loopback",
+    ] {
         let error = runner().run(&run("talk", &[("script", script)])).err().unwrap().to_string();
         assert!(error.contains("127.1.0.1:7000") && error.contains("default_place=loopback"), "{error}");
     }

@@ -70,6 +70,7 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     socket.check_device(to.ip, name.scope_for(to.ip))?;
     socket.take_scope(name, to.ip, socket.device, Errno::ENETUNREACH)?;
     let device = socket.device;
+    kernel.report_if_misplaced(to);
     let route @ Route { source, destination, .. } = kernel.route_or_report(bound, to, device)?;
     let (peer, is_internal) = (Endpoint { ip: destination, ..to }, kernel.network.is_local(destination));
     if device.is_some_and(|own| own == Device::Loopback || own != route.device) {

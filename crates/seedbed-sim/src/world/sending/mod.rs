@@ -90,9 +90,9 @@ impl World {
         self.check_stray(to);
     }
 
-    /// Rejects the run if a datagram for an address that no node has was meant for one all the same.
+    /// Rejects the run if an address that no node has was meant to be one's all the same.
     #[cold]
-    fn check_stray(&mut self, to: SocketAddr) {
+    pub(super) fn check_stray(&mut self, to: SocketAddr) {
         if let Some(why) = self.routes.objection_to_stray(to) {
             self.conclusion.get_or_insert(Conclusion::Rejected(why));
         }

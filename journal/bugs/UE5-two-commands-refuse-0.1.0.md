@@ -1,6 +1,6 @@
 # UE5. `log --with-output` and `compare` refuse what 0.1.0 wrote
 
-Status: open
+Status: limit
 
 **Found by** a tester, following a lead of the tester of the operator's tools.
 
@@ -8,6 +8,4 @@ Status: open
 
 **Cause.** A build of 0.1.0 has no code that prints its nodes' output. Its `--out` folder has no `report.json`, and no file at all for the runs that passed.
 
-**Fix.** None. The first would have to change a stored executable. `compare` could guess a night from its artifacts, but not how many runs it had or whether it ended, so it could never say that a group is new. The manual now names the two exceptions.
-
-**Test.** Expected to fail: `tests/open-bugs/verdicts/compare-0.1.0.sh`.
+**Fix.** None. The first would have to change a stored executable. `compare` could guess a night from its artifacts, but not how many runs it had or whether it ended, so it could never say that a group is new, and a pass would rest on no evidence. The manual now names the two exceptions.

@@ -239,7 +239,9 @@ impl Node for Twins {
 #[seedbed::scenario(params(bugs = ""))]
 fn has_twins(sim: &mut Sim<Twins>) -> Outcome {
     let bugs: String = sim.param("bugs")?;
-    sim.start("ada", [bugs.contains("first") && sim.seed().is_multiple_of(2), bugs.contains("second")]);
+    let is_even = sim.seed().is_multiple_of(2);
+    let second = bugs.contains("second") || bugs.contains("odd") && !is_even;
+    sim.start("ada", [bugs.contains("first") && is_even, second]);
     sim.run_for(secs(1))
 }
 
@@ -271,10 +273,10 @@ fn a_like_panic_that_the_old_build_never_showed_may_not_be_the_stored_one() {
 #[test]
 fn a_panic_that_the_old_build_had_at_its_site_hides_nothing_if_a_fix_changes_its_cause() {
     let project = Project::new();
-    let kept = keep(&project, &failure(&project, "has_twins --set bugs=first,second"));
-    let other = project.run("has_twins --seed 0 --set bugs=second").exits(100).last("group");
+    let kept = keep(&project, &failure(&project, "has_twins --set bugs=first,odd"));
+    let other = project.run("has_twins --seed 1 --set bugs=odd").exits(100).last("group");
     // A fix of one `unwrap` renumbers the next, which then has only this id in common with the old build's.
-    let mut trace = set_in(&kept, "bugs", "second");
+    let mut trace = set_in(&kept, "bugs", "odd");
     let rate = trace.artifact_mut().unwrap().rate.as_mut().unwrap();
     rate.hiders.retain(|id, _| other["id"] == id.to_string().as_str());
     fs::write(&kept, trace.encode()).unwrap();

@@ -35,3 +35,10 @@ tunnels that use their cores. Each night was all of `suites/nightly.toml` at 8c6
 
 Polishing now overlaps the sweep, and the three alarms are mended. One machine cannot show whether the whole night then meets its bound, and is green. So the first night is repeated
 at the same size, since 1,000 machines still cannot be had.
+
+It ran once, at e7acc3fb, tuned, from empty caches.
+
+- **It met its bound.** The report came after 310.6 s, 0.1 s after the last verdict. Its 143,597 core-seconds of work allow 342.9 s.
+- **It was not green.** The correct node failed `lookup-finds-closest` in 8 of 60,000 runs, all in one group and among 148 to 475 nodes. The first two nights had passed those seeds.
+- Three pull requests had their red reports after 8.3, 9.6 and 19.8 s.
+- There was no election, no gap between verdicts of over 0.91 s, and no mismatch in 3,017 audits. Storms took 43 to 121 s, with a median of 74.

@@ -9,6 +9,6 @@ frequent.
 
 **Cause.** No such fleet was available.
 
-**Fix.** None. Two nights ran [on 500 machines](../two-nights-on-real-machines.md), which were all that could be had.
+**Fix.** None. Three nights ran [on 500 machines](../two-nights-on-real-machines.md), which were all that could be had.
 
 **Test.** None is possible without the machines.

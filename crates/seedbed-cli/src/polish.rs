@@ -1,9 +1,9 @@
 //! The second stage of shrinking: each group's smallest example is polished.
 //!
 //! The result is a file of its own beside the run's, so no verdict, file or checksum changes. Polishing may begin while
-//! verdicts still arrive, but only the final examples' results are used, so the report does not depend on their order.
+//! verdicts still arrive, but only the final examples' results are used, unless an earlier one did not replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -58,18 +58,28 @@ pub struct Polisher {
     polish: fn(&Task, Cancel) -> Polished,
     running: BTreeMap<Task, Job>,
     done: BTreeMap<Task, Polished>,
+    /// The runs that did not replay, and that the report has been told of.
+    reported: BTreeSet<u64>,
     reviewed_at: Instant,
 }
 
 impl Polisher {
     pub fn new(cores: NonZeroUsize) -> Self {
-        Self { cores, polish, running: BTreeMap::new(), done: BTreeMap::new(), reviewed_at: Instant::now() }
+        Self {
+            cores,
+            polish,
+            running: BTreeMap::new(),
+            done: BTreeMap::new(),
+            reported: BTreeSet::new(),
+            reviewed_at: Instant::now(),
+        }
     }
 
     /// Works ahead on the examples so far. Call it as verdicts arrive.
-    pub fn anticipate(&mut self, reporter: &Reporter) {
+    pub fn anticipate(&mut self, reporter: &mut Reporter) {
         if self.reviewed_at.elapsed() >= REVIEW_INTERVAL {
             self.work_ahead(&Vec::from_iter(reporter.tally().examples().iter().filter_map(Task::of)));
+            self.report_divergences(reporter);
             self.reviewed_at = Instant::now();
         }
     }
@@ -88,9 +98,18 @@ impl Polisher {
                 false => reporter.left_unpolished(&example, &format!("{error:#}")),
             }
         }
-        // A run that did not replay is not excused by a smaller example.
-        for (Task { number, file, .. }, error) in self.divergences() {
-            reporter.mismatch(*number, &format!("replayed for polishing\n{error}\n{}", file.display()));
+        self.report_divergences(reporter);
+    }
+
+    /// A run that did not replay is not excused by a smaller example, or by Ctrl-C.
+    fn report_divergences(&mut self, reporter: &mut Reporter) {
+        for (Task { number, file, .. }, result) in &self.done {
+            if let Err(error) = result
+                && is_divergence(error)
+                && self.reported.insert(*number)
+            {
+                reporter.mismatch(*number, &format!("replayed for polishing\n{error}\n{}", file.display()));
+            }
         }
     }
 
@@ -141,11 +160,6 @@ impl Polisher {
             self.done.insert(task, result.expect("polishing does not panic"));
         }
         None
-    }
-
-    fn divergences(&self) -> impl Iterator<Item = (&Task, &anyhow::Error)> {
-        let errors = self.done.iter().filter_map(|(task, result)| Some((task, result.as_ref().err()?)));
-        errors.filter(|(_, error)| is_divergence(error))
     }
 }
 

@@ -49,7 +49,9 @@ pub(crate) fn of(path: &Path) -> Result<Vec<(String, PathBuf)>, Error> {
     }
     let loader = own_loader.as_deref().unwrap_or(USUAL_LOADER);
     let missing = |name: &str| Error::MissingLibrary(path.into(), name.into());
-    let listing = Command::new(loader).arg("--list").arg(path).env_remove("LD_PRELOAD").output();
+    // The loader would search for a name that has no slash.
+    let exact = Path::new(".").join(path);
+    let listing = Command::new(loader).arg("--list").arg(exact).env_remove("LD_PRELOAD").output();
     let listing = listing.map_err(|_| missing(loader))?;
     if !listing.status.success() {
         let complaint = String::from_utf8_lossy(&listing.stderr);

@@ -123,3 +123,13 @@ fn compiled_python_is_as_valid_as_it_was_whatever_the_time_of_its_source() {
         assert_eq!(packed(image.clone(), "/app/__pycache__/own.cpython-311.pyc"), module(flags, expected));
     }
 }
+
+#[test]
+fn a_program_in_the_packages_own_directory_brings_its_libraries() {
+    let package = tempfile::tempdir().unwrap();
+    std::fs::copy("/bin/sh", package.path().join("program")).unwrap();
+    std::env::set_current_dir(&package).unwrap();
+    let needed = crate::libraries::of("program".as_ref());
+    std::env::set_current_dir(env!("CARGO_MANIFEST_DIR")).unwrap();
+    assert_eq!(needed.unwrap(), crate::libraries::of("/bin/sh".as_ref()).unwrap());
+}

@@ -1,5 +1,6 @@
 use anyhow::bail;
 use seedbed_format::Digest;
+use seedbed_report::{Output, Status, Tally};
 
 use super::*;
 
@@ -37,13 +38,25 @@ async fn an_early_setback_is_tried_again() {
     assert_eq!(error_at_the_end(&mut polisher, task(0)).await.as_deref(), Some("late"));
 }
 
+fn diverge(_: &Task, _: Cancel) -> Polished {
+    bail!(Error::LogMismatch { expected: Digest::of(b"run"), found: Digest::of(b"replay") })
+}
+
+#[test]
+fn an_example_that_did_not_replay_is_reported_before_the_sweep_ends() {
+    let mut reporter = Reporter::start(Tally::new(2), Output::default());
+    let reviewed_at = Instant::now() - REVIEW_INTERVAL;
+    Polisher { reviewed_at, ..after_working_ahead(diverge) }.anticipate(&mut reporter);
+    assert_eq!(reporter.tally().status(), Status::Diverged);
+}
+
 #[tokio::test]
 async fn an_example_that_did_not_replay_is_remembered_when_a_smaller_one_comes() {
-    let mut polisher = after_working_ahead(|_, _| {
-        bail!(Error::LogMismatch { expected: Digest::of(b"run"), found: Digest::of(b"replay") })
-    });
+    let mut polisher = after_working_ahead(diverge);
     error_at_the_end(&mut polisher, task(1)).await;
-    assert_eq!(Vec::from_iter(polisher.divergences().map(|(task, _)| task.number)), [0]);
+    let mut reporter = Reporter::start(Tally::new(2), Output::default());
+    polisher.report_divergences(&mut reporter);
+    assert_eq!(reporter.tally().status(), Status::Diverged);
 }
 
 #[test]

@@ -544,8 +544,8 @@ fn code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it() {
     project.sh(&format!("cd / && seedbed replay $OLDPWD/{file} --bisect --set code=")).exits(125);
 
     project.run("steps --seed 0 --set code=takes-late-note,hangs --wall-limit 500ms --out new").exits(106);
-    let said = project.sh("seedbed compare old new --wall-limit 2s --json").exits(106).says("was not tried");
-    assert_eq!(said.last("group")["status"], "still");
+    let said = project.sh("seedbed compare old new --wall-limit 2s --json").exits(106).says("was cut short");
+    assert_eq!(said.last("group")["status"], "undecided");
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Judge {
                 }
             }
             WireEvent::ReplyArrived { peer, wire_id, ref records } => {
-                if let Some(request) = self.history.reply_arrived(node, peer, wire_id)
+                if let Some(request) = self.history.reply_arrived(node, peer, wire_id, records.len())
                     && self.unanswered_on_wire.close(
                         node,
                         |&open| open == (peer, wire_id),

@@ -321,8 +321,16 @@ impl History {
     ///
     /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
     /// to act on the reply.
-    pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
-        let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?);
+    pub fn reply_arrived(
+        &mut self,
+        node: NodeId,
+        peer: PeerTag,
+        wire_id: Digest,
+        records: usize,
+    ) -> Option<Request> {
+        // A node may stop reading once it has a full answer, to which the peer may have added its own record.
+        let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?)
+            && records.saturating_sub(1) <= self[node].profile.answer_size;
         self[node].wire.unanswered.retain(|&asked| asked != (peer, wire_id));
         let (now, seen) = (self.now, self[node].wire.find_mut(peer, wire_id)?);
         seen.answered_at.get_or_insert(now);

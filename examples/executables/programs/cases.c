@@ -304,6 +304,8 @@ static void date(void) { printf("%ld\n", time(0)); }
 static void variable(void) { puts(getenv(argument) ?: "unset"); }
 static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }
 static void graceful(void) { handle(SIGTERM, on_terminate, 0); }
+static void count_resumptions(void) { handle(SIGCONT, on_interruption, SA_RESTART); }
+static void show_counter(void) { printf("%ld\n", counter); }
 static void quit(void) { exit(atoi(argument)); }
 static void crash(void) { *(volatile int *)8 = 0; }
 static void child(void) { SHOW(fork()); }
@@ -406,6 +408,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
+  CASE(count_resumptions), CASE(show_counter),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
   CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors),
 };

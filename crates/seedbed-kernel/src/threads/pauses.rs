@@ -32,6 +32,7 @@ impl Kernel {
             thread.resumption = Some((resumption, time));
             thread.wakes_at = Some(time);
         }
+        self.raise(libc::SIGCONT, None);
     }
 
     /// The outcome of a call that is being repeated, if a pause has cut it short.

@@ -56,6 +56,17 @@ fn a_signal_waits_for_the_end_of_a_pause(sim: &mut Sim<Lines>) -> Outcome {
     Ok(())
 }
 
+#[seedbed::test(seeds = 2)]
+fn a_resumption_raises_sigcont(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, "count_resumptions")?;
+    sim.pause(ada);
+    sim.run_for(secs(1))?;
+    sim.resume(ada);
+    assert_eq!([ask(sim, ada, "show_counter")?, ask(sim, ada, "show_counter")?], ["1", "1"]);
+    Ok(())
+}
+
 #[seedbed::test(seeds = 1)]
 fn it_sees_its_path_its_skew_and_its_setup(sim: &mut Sim<Lines>) -> Outcome {
     let setup = Setup::new().env("RUST_LOG", "own").file("/etc/node", "given");

@@ -365,13 +365,22 @@ impl AddressSpace {
     }
 
     pub fn madvise(&self, [at, length, advice, ..]: [u64; 6]) -> Result<u64, Failed> {
-        let range = self.mapped_pages(at, length)?;
+        let range = pages(at, length)?;
+        let has = |test: fn(Backing) -> bool| self.parts(&range).iter().any(|(_, it)| test(it.backing));
+        // Linux follows the advice around a hole, and then fails.
+        let answer = self.mapped_pages(at, length).map(|_| 0).map_err(Failed::from);
         match advice as i32 {
+            libc::MADV_FREE if has(|it| !matches!(it, Backing::Zeros | Backing::Stack)) => {
+                return Err(Errno::EINVAL.into());
+            }
+            libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE if has(|it| it == Backing::PastTheEnd) => {
+                return Err(Errno::EFAULT.into());
+            }
             // Freeing lazily would show how short of memory the real machine is.
             libc::MADV_DONTNEED | libc::MADV_FREE => {}
             libc::MADV_REMOVE => return Err(Failed::Refused("with MADV_REMOVE")),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=libc::MADV_POPULATE_WRITE => {
-                return Ok(0);
+                return answer;
             }
             _ => return Err(Errno::EINVAL.into()),
         }
@@ -385,7 +394,7 @@ impl AddressSpace {
                     .order(Sysno::madvise, [part.start, part.end - part.start, libc::MADV_DONTNEED as u64]),
             }
         }
-        Ok(0)
+        answer
     }
 
     /// A mapping that grows moves if it may.

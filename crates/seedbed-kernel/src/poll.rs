@@ -94,6 +94,7 @@ fn poll(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if call.number == Sysno::ppoll {
         kernel.mask_during_call(call.memory, call.arguments[3])?;
     }
+    let timeout = kernel.interruptible(timeout);
     if count as u32 as usize > OPEN_MAX {
         return Err(Errno::EINVAL.into());
     }
@@ -137,7 +138,8 @@ fn select(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         results.push((at, found));
     }
     let count = results.iter().flat_map(|(_, found)| found).map(|word| word.count_ones() as usize).sum();
-    let count = kernel.count_or_wait(count, timeout)?;
+    let patience = kernel.interruptible(timeout);
+    let count = kernel.count_or_wait(count, patience)?;
     for (at, found) in results {
         call.memory.write(at, bytemuck::cast_slice(&found))?;
     }

@@ -401,6 +401,28 @@ static void slow_boot(void) {
 
 static void booted_by(void) { puts(kept[4]); }
 
+static void advice(void) {
+  char *own = strcpy(mmap(0, 2 * PAGE, PROT_WRITE, ANONYMOUS, -1, 0), "kept"), *file = map_own_file(2 * PAGE);
+  SHOW(munmap(own + PAGE, PAGE) || madvise(own, 2 * PAGE, MADV_DONTNEED));
+  printf("[%s]\n", own);
+  SHOW(madvise(file, PAGE, MADV_FREE));
+  SHOW(madvise(file, 2 * PAGE, MADV_POPULATE_READ));
+}
+
+static void advice_when_locked(void) {
+  char *own = mmap(0, PAGE, PROT_WRITE, ANONYMOUS, -1, 0);
+  SHOW(mlock(own, PAGE) || madvise(own, PAGE, MADV_DONTNEED));
+}
+
+static void poll_for_signals(void) {
+  sigset_t none, all;
+  sigemptyset(&none), sigfillset(&all), sigprocmask(SIG_SETMASK, &all, 0);
+  handle(SIGUSR2, on_interruption, 0);
+  SHOW(raise(SIGUSR2) || syscall(SYS_ppoll, 0, 0, &(struct timespec){0}, &none, 8));
+  SHOW(raise(SIGUSR2) || pselect(0, 0, 0, 0, &(struct timespec){0}, &none));
+  show_counter();
+}
+
 #define CASE(name) {#name, name}
 static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
@@ -408,7 +430,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
-  CASE(count_resumptions), CASE(show_counter),
+  CASE(count_resumptions), CASE(show_counter), CASE(advice), CASE(advice_when_locked), CASE(poll_for_signals),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
   CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors),
 };

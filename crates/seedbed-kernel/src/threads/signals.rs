@@ -4,6 +4,7 @@
 //! [takes](Kernel::take_signal) it and runs its handler on that thread.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use syscalls::{Errno, Sysno};
@@ -248,6 +249,12 @@ impl Kernel {
                 .get_or_insert(std::mem::replace(&mut thread.signal_mask, mask & !UNCATCHABLE));
         }
         Ok(())
+    }
+
+    /// The timeout for a `poll` or `select`. A signal that its mask lets through interrupts it even if it would not wait.
+    pub(crate) fn interruptible(&mut self, timeout: Option<Duration>) -> Option<Duration> {
+        let has_signal = self.threads.running().mask_before_call.is_some() && self.next_signal().is_some();
+        timeout.map(|timeout| timeout.max(Duration::from_nanos(has_signal.into())))
     }
 
     /// The answer to a call that has just blocked. If a signal is pending for its thread, it does not wait after all.

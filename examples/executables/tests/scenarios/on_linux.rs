@@ -82,3 +82,19 @@ fn a_file_that_is_sent_to_the_output() {
 fn the_adapters_descriptors_are_not_open() {
     assert_same_as_on_linux(&["high_descriptors".into()]);
 }
+
+#[test]
+fn advice_that_cannot_be_followed() {
+    assert_same_as_on_linux(&["advice".into()]);
+}
+
+#[test]
+#[ignore = "JL3"]
+fn advice_about_locked_pages() {
+    assert_same_as_on_linux(&["advice_when_locked".into()]);
+}
+
+#[test]
+fn a_poll_that_does_not_wait_lets_a_signal_through() {
+    assert_same_as_on_linux(&["poll_for_signals".into()]);
+}

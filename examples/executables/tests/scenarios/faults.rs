@@ -4,7 +4,7 @@ use seedbed::prelude::*;
 use seedbed::{Exit, Impairment, Setup, Signal, exited};
 use seedbed_exec::{Lines, printed};
 use seedbed_format::log::{Entry, Filter, What};
-use seedbed_format::{Attempt, Choices, Run};
+use seedbed_format::{Attempt, Choices, Location, Run};
 
 use crate::fixture::{run, runner};
 use crate::{program, tell};
@@ -108,8 +108,7 @@ fn a_stall_finds_a_race_between_its_threads(sim: &mut Sim<Lines>) -> Outcome {
     (0..30).try_for_each(|_| tell(sim, ada, "race"))
 }
 
-#[test]
-fn a_stall_is_placed_at_no_line_of_seedbed() {
+fn places_of_stalls() -> Vec<Option<Location>> {
     let run = run("a_stall_finds_a_race_between_its_threads", &[]);
     let (mut runner, mut places) = (runner(), Vec::new());
     for seed in 0..10 {
@@ -121,7 +120,19 @@ fn a_stall_is_placed_at_no_line_of_seedbed() {
         };
         runner.attempt(&Attempt { log: Some(Filter::default()), ..attempt }, note).unwrap();
     }
-    // The adapter can be stalled too, while a dependency decodes its configuration or a command.
+    assert!(!places.is_empty());
+    places
+}
+
+#[test]
+#[ignore = "JL4"]
+fn a_stall_is_placed_at_no_line() {
+    assert_eq!(places_of_stalls().into_iter().flatten().next(), None, "a stall has a line");
+}
+
+#[test]
+fn a_stall_is_placed_at_no_line_of_seedbed() {
+    let places = places_of_stalls();
     assert!(places.contains(&None));
     assert_eq!(places.iter().flatten().find(|at| at.file.contains("crates/seedbed")), None);
 }

@@ -295,6 +295,8 @@ impl History {
             origin == Origin::Lookup(lookup)
                 // A reply that is not ours may end its request without ever being whole.
                 && !self.is_foreign(peer)
+                // So may one that is longer than the node reads.
+                && self.node_of(peer).is_none_or(|peer| self[peer].profile.answer_size <= profile.answer_size)
                 && wire.unanswered.contains(&(peer, wire_id))
                 && wire.find(peer, wire_id).is_some_and(|seen| self.is_awaited(node, seen))
         };

@@ -43,5 +43,6 @@ These are runs of the correct reference node's `network`, with its defaults, on 
 | 34f1204c | Any | 70,936 from 73,000,000 | One, [JD1](bugs/JD1-evicted-during-a-lookup.md) |
 | A draft of a36c0896 | Any | 100,000 from 76,000,000 | None, in 4,136 core-seconds |
 | 228260c8 | `bad_peers` | 20,000 from 81,000,000 | None |
+| a3ef7db5 | Any | 100,000 from 85,000,000 | None |
 
 Faults that are off by default were far more fruitful: 2,045 runs gave [JD2](bugs/JD2-a-bad-peers-old-address.md), and 1,468 of the repaired `discv5` crate gave [JD3](bugs/JD3-false-alarms-under-preemption.md).

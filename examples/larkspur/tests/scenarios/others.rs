@@ -2,7 +2,7 @@
 
 use crate::stock;
 use larkspur::{Config, Defect, Larkspur};
-use seedbed::discovery::{Event, Kit, Network, NodeType, Reply};
+use seedbed::discovery::{Command, Event, Kit, Network, NodeType, Reply};
 use seedbed::prelude::*;
 use seedbed::{Families, Impairment, Misconduct};
 use seedbed_discv5::{BadPeer, BadPeerConfig};
@@ -65,4 +65,24 @@ fn nodes_can_share_subnets_of_ipv6(sim: &mut Sim<Larkspur>) -> Outcome {
     };
     assert!(std::collections::BTreeSet::from_iter(view.nodes().map(subnet)).len() < 28);
     Ok(())
+}
+
+#[seedbed::test(seeds = 8)]
+fn a_lookup_keeps_its_closest_peers_when_closer_dead_ones_are_learnt(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let ada = sim.start("ada", Config::new);
+    let peers = Vec::from_iter((0..80).map(|number| {
+        sim.start(&format!("n{number}"), |identity, _| Config::new(identity, Vec::new()).quiet())
+    }));
+    sim.run_for(secs(1))?;
+    let own = sim.record(ada).id.tag();
+    let mut closest = Vec::from_iter(peers.iter().map(|&peer| sim.record(peer)));
+    closest.sort_by_key(|record| record.id.tag().distance(own));
+    peers.iter().for_each(|&peer| sim.crash(peer));
+    sim.command(ada, Command::Learn(closest.split_off(16)));
+
+    sim.wait(event!(Event::LookupStarted { .. }).on(ada)).within(secs(120))?;
+    sim.command(ada, Command::Learn(closest));
+
+    sim.wait(event!(Event::LookupEnded { .. }).on(ada)).within(secs(30)).map(drop)
 }

@@ -39,6 +39,7 @@ at the same size, since 1,000 machines still cannot be had.
 It ran once, at e7acc3fb, tuned, from empty caches.
 
 - **It met its bound.** The report came after 310.6 s, 0.1 s after the last verdict. Its 143,597 core-seconds of work allow 342.9 s.
-- **It was not green.** The correct node failed `lookup-finds-closest` in 8 of 60,000 runs, all in one group and among 148 to 475 nodes. The first two nights had passed those seeds.
+- **It was not green.** The reference node failed `lookup-finds-closest` in 8 of 60,000 runs, all in one group and among 148 to 475 nodes. The first two nights had passed those seeds. It was a bug of the node, [JD7](bugs/JD7-seeds-pushed-out.md).
+  With its fix those eight pass, but the whole night has not run again.
 - Three pull requests had their red reports after 8.3, 9.6 and 19.8 s.
 - There was no election, no gap between verdicts of over 0.91 s, and no mismatch in 3,017 audits. Storms took 43 to 121 s, with a median of 74.

@@ -11,9 +11,10 @@ A model that had read the crate's source (0.12.0) and its adapter, but no check 
 replies, restarts and upkeep. Each is a slip of one line that a refactoring could bring, and needs a race, a loss, a restart, a changed record or some scale
 to show. That they are defects, and that three further edits are harmless, is model-labelled. They were written before any was measured, and none was replaced.
 
-A seeded draw took three of each kind for `benches/planted/regressions`. The other twelve are held back, so that nothing is tuned on them.
+A seeded draw took three of each kind for `benches/planted/regressions`. The other twelve were held back, so that nothing was tuned on them, and their files were lost.
+In their place a model wrote the twelve of `benches/planted/held-back`, blind, from the crate's source. They were first run for [release 0.4.0's figures](#release-040).
 
-Each of the 24 changes the event log of one of the first four default runs, so the stock workload reaches them all. That does not show that a check can see them.
+Each of the first 24 changes the event log of one of the first four default runs, so the stock workload reaches them all. That does not show that a check can see them.
 
 ## The method
 
@@ -45,7 +46,7 @@ Two nights gave each edit 90 core-seconds, on 32 cores at a load of 20 to 140. T
 | Set | Caught within 60 s | Within 90 s | In either night | Median, s |
 | --- | --: | --: | --: | --: |
 | The twelve in the repository | 7, 3 | 7, 5 | 9 | 52, over 90 |
-| The twelve held back | 2, 3 | 2, 3 | 4 | Over 90 in both |
+| The twelve held back, and since lost | 2, 3 | 2, 3 | 4 | Over 90 in both |
 | **All 24** | **9, 6** | **9, 8** | **13** | **Over 90 in both** |
 | Three harmless edits | 0, 0 | 0, 0 | 0 | |
 
@@ -67,6 +68,39 @@ On the unchanged crate, 23% and 17% of the time went to new runs, in three runs 
 | `peer-pinged-once` | 35.8 | | `upkeep-runs` |
 
 An empty cell is a miss. One night's figure for twelve regressions is mostly luck, so compare several.
+
+## Release 0.4.0
+
+Three nights of e78ab64b gave each edit 60 core-seconds, all at once on 32 cores. Their seeds were 3365688767, 1348143912 and 43087741. The host was slow in the first.
+[The release's figures](figures-of-0.4.0.md#catching-regressions) put them beside 0.3.0's and the goals.
+
+| Set | Caught | Median, s |
+| --- | --: | --: |
+| The twelve open ones | 12, 12, 12 | 12.2, 4.3, 6.4 |
+| The twelve of `held-back` | 8, 8, 8 | 18.7, 13.3, 27.3 |
+| **All 24** | **20, 20, 20** | **13.3, 11.0, 9.6** |
+| Three harmless edits | 0, 0, 0 | |
+
+On the unchanged crate, 71, 78 and 74% of the time went to 240, 358 and 343 new runs, with no unlisted group.
+
+| Held-back regression | First night | Second | Third |
+| --- | --: | --: | --: |
+| `previous-keys-forgotten` | 5.7 | 6.0 | 15.8 |
+| `second-request-not-queued` | 6.7 | 11.8 | 2.6 |
+| `timeout-strands-queue` | 5.1 | 13.6 | 5.0 |
+| `dead-session-kept` | 51.6 | | |
+| `handshake-request-sent-twice` | | | |
+| `changed-returner-not-promoted` | | | |
+| `finished-reply-clears-others` | 16.6 | 8.5 | 28.5 |
+| `partial-reply-misses-lookup` | | 13.0 | 26.8 |
+| `request-closed-one-part-early` | 20.8 | 10.2 | 27.7 |
+| `older-relayed-record-adopted` | 9.4 | 2.9 | 1.3 |
+| `pong-compared-with-own-record` | 13.3 | 23.5 | 10.3 |
+| `eviction-candidate-not-pinged` | | | |
+
+The open twelve were in view while the checks and the mix of sizes were chosen, and their median is a third of the others'. So the held-back figure is the one to expect for a new bug.
+
+Each miss had 165 to 350 runs, and no new group of any size. Three regressions were never caught. We have not looked at whether the workload reaches them, or whether a check could see them.
 
 ## Twelve in the defences
 

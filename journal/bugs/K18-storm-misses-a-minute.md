@@ -6,9 +6,9 @@ Status: open
 
 **How it showed.** The reference node's storm of 5 million datagrams took 82 processor seconds on an idle machine, in release 0.2.0.
 
-**Cause.** Library cryptography, assertions and a heap for each boot. [The cost of a storm](../cost-of-a-storm.md) has the profile, which is
-flat.
+**Cause.** The node with its cryptography takes about half of the time, and the kit a fifth. [The last trims](../last-trims-of-the-night.md) have the profile.
 
-**Fix.** None was tried. Only work on speed would mend it, and this release has none.
+**Fix.** In part, by [work on the kit, the curves and the engine](../cost-of-the-night.md). With all 32 cores busy, a tuned storm takes 69 s (69–72), where release 0.3.0's took 149.
+After the last trims, a plain `seedbed run` beside other benchmarks takes 63.5 s (59.3–73.2). Each is [the median of three, with its range](../figures-of-0.4.0.md).
 
 **Test.** `tests/open-bugs/storm/takes-a-minute`.

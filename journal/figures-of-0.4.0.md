@@ -57,6 +57,9 @@ An earlier benchmark swept a hundredth of the 40,000 runs of 50 to 500 nodes in 
 The host was busier in two of 3d005244's rounds. Against its quiet round the gain is 1.7 to 2.0 times, where the goal was 2.5.
 These figures lack [the last trims](last-trims-of-the-night.md) and [the earlier start of the storm's audit](the-end-of-a-sweep.md).
 
+8204571b has both. It ran three times on fresh seeds, but not in turn with 3d005244. The small runs took 662 core-seconds (642–761), the large ones 738 (701–879) and the storm 70 (65–78), so the trims are lost in the noise.
+The report came after 78 s (75–89), at 0.86 to 0.89 of its bound. All 1,200 runs passed.
+
 ## Catching regressions
 
 Each [planted regression](planted-regressions.md#release-040) had 60 core-seconds in each of three nights. 3d005244's nights are from an earlier benchmark on an idle machine. It was not run on the held-back twelve.

@@ -61,7 +61,7 @@ async fn a_released_backup_restores_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_released_cluster_starts_with_its_configuration_and_data() {
+async fn coordinators_start_with_the_configuration_and_data_of_a_release() {
     for name in ["released-3", "released-4"] {
         let directory = TempDir::new().unwrap();
         let files = unpack_released_cluster(name, directory.path());

@@ -21,7 +21,7 @@ use crate::trace::Trace;
 use crate::v1;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";
@@ -106,7 +106,7 @@ impl Trace {
         match version {
             _ if body.len() != length => Err(DecodeError::Damaged),
             1 => Ok(v1::trace(body)?),
-            // Versions 3 and 4 only added fields, but a reader that skipped them would draw wrong conclusions.
+            // Versions 3 to 5 only added fields, but a reader that skipped them would draw wrong conclusions.
             2..=VERSION => Ok(tagged::decode(body)?),
             _ => Err(DecodeError::Version(version)),
         }

@@ -61,6 +61,7 @@ const COUNTED_4: &[u8] = include_bytes!("samples/counted-4.seedbed");
 const POLISHED_4: &[u8] = include_bytes!("samples/polished-4.seedbed");
 const KEPT_4: &[u8] = include_bytes!("samples/kept-4.seedbed");
 const CONFIRMED_4: &[u8] = include_bytes!("samples/confirmed-4.seedbed");
+const UNFINISHED_4: &[u8] = include_bytes!("samples/unfinished-4.seedbed");
 
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
@@ -118,7 +119,7 @@ fn body(file: &[u8]) -> Value {
 #[test]
 fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
     for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 4));
+        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 5));
     }
 }
 
@@ -142,6 +143,7 @@ fn each_sample_of_version_4_is_written_back_whole() {
         POLISHED_4,
         KEPT_4,
         CONFIRMED_4,
+        UNFINISHED_4,
     ]) {
         assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (4, body(file)));
     }
@@ -157,6 +159,7 @@ fn what_version_4_added_still_means_what_it_meant() {
     assert_eq!([KEPT_3, TCP_4].map(|file| Trace::decode(file).unwrap().has_places), [false, true]);
     assert!(artifact(KEPT_4).rate.unwrap().runs_due().is_some());
     assert!(artifact(CONFIRMED_4).acceptance.is_some());
+    assert!(artifact(UNFINISHED_4).unfinished_attempt.unwrap().contains("64 MiB"));
 
     let counted = Trace::decode(COUNTED_4).unwrap();
     assert_eq!(counted.verdict().0.failures[0].shrunk, None);
@@ -253,7 +256,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 5)), Err(DecodeError::Version(5)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 6)), Err(DecodeError::Version(6)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

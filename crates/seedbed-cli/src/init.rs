@@ -4,6 +4,8 @@
 //! the very source that this command was installed from. Both are added here, because cargo takes two
 //! spellings of one git source for different crates, and a node of one is no `Node` to the other.
 
+mod undo;
+
 use std::ffi::OsString;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -11,12 +13,13 @@ use std::process::{Command, ExitCode};
 use std::{env, fs};
 
 use anyhow::Context;
-use seedbed_format::write_whole;
+use seedbed_format::{Replacement, write_whole};
 use seedbed_report::say;
 use seedbed_runner::{Package, Target};
 use toml_edit::{ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 
 use crate::exit::BadInput;
+use undo::all_or_nothing;
 
 const MAIN: &str = "tests/scenarios/main.rs";
 
@@ -90,25 +93,22 @@ impl Args {
         ];
         let manifests = [package.manifest_path.clone(), package.workspace_root.join("Cargo.toml")];
         let texts = [fs::read_to_string(&manifests[0])?, fs::read_to_string(&manifests[1])?];
-        let lock = package.workspace_root.join("Cargo.lock");
-        let locked = fs::read(&lock).ok();
         let (manifest, others) = (texts[0].parse()?, if self.discv5 { &DISCV5_CRATES[..] } else { &[] });
-        if let Err(error) = add_dependencies(&package, &manifest, ours, others) {
-            fs::write(&manifests[0], &texts[0])?;
-            locked.map(|before| fs::write(lock, before)).transpose()?;
-            return Err(error);
-        }
-        declare_target(&manifests[0])?;
-        optimise_tests(&manifests[1])?;
-        for (path, before) in manifests.iter().zip(texts) {
-            if before.contains("\r\n") {
-                fs::write(path, fs::read_to_string(path)?.replace("\r\n", "\n").replace('\n', "\r\n"))?;
+        let created = files.iter().map(|(name, _)| *name).chain(["build.rs"]);
+        let mut touched = Vec::from_iter(created.map(|name| package.directory().join(name)));
+        touched.extend(manifests.iter().cloned().chain([package.workspace_root.join("Cargo.lock")]));
+        all_or_nothing(&touched, || {
+            add_dependencies(&package, &manifest, ours, others)?;
+            declare_target(&manifests[0])?;
+            optimise_tests(&manifests[1])?;
+            for (path, before) in manifests.iter().zip(texts) {
+                if before.contains("\r\n") {
+                    rewrite(path, &fs::read_to_string(path)?.replace("\r\n", "\n").replace('\n', "\r\n"))?;
+                }
             }
-        }
-        for (name, template) in files {
-            create(&package, name, template)?;
-        }
-        link_without_pie(&package)?;
+            files.iter().try_for_each(|(name, template)| create(&package, name, template))?;
+            link_without_pie(&package)
+        })?;
         say(next);
         Ok(ExitCode::SUCCESS)
     }
@@ -145,9 +145,14 @@ fn declare_target(path: &Path) -> anyhow::Result<()> {
         Item::ArrayOfTables(targets) => targets.push(target),
         inline => inline.as_array_mut().context("`test` is not a list")?.push(target.into_inline_table()),
     }
-    fs::write(path, manifest.to_string())?;
+    rewrite(path, &manifest.to_string())?;
     say(&format!("Added the test target `{TARGET}`, since `autotests` is off"));
     Ok(())
+}
+
+fn rewrite(path: &Path, text: &str) -> anyhow::Result<()> {
+    let replaced = Replacement::of(path, text.as_bytes()).and_then(Replacement::put_in_place);
+    replaced.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn create(package: &Package, name: &str, template: &str) -> anyhow::Result<()> {
@@ -176,7 +181,7 @@ fn optimise_tests(path: &Path) -> anyhow::Result<()> {
         let mut manifest: DocumentMut = fs::read_to_string(path)?.parse()?;
         let changes = set_test_profile(&mut manifest);
         if !changes.is_empty() {
-            fs::write(path, manifest.to_string())?;
+            rewrite(path, &manifest.to_string())?;
         }
         changes.into_iter().for_each(say);
         anyhow::Ok(())

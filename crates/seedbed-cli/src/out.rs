@@ -141,7 +141,11 @@ impl OutFolder {
                 if is_stale(&file) { fs::remove_file(file)? } else { kept += &format!("{name}\n") }
             }
         }
-        if kept.is_empty() { fs::remove_file(list) } else { fs::write(list, kept) }
+        if kept.is_empty() {
+            fs::remove_file(list)
+        } else {
+            write_whole(&list, 0o666, |file| file.write_all(kept.as_bytes()))
+        }
     }
 }
 

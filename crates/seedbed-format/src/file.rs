@@ -19,6 +19,7 @@ use crate::digest::Digest;
 use crate::encoding::{Malformed, tagged};
 use crate::trace::Trace;
 use crate::v1;
+use crate::whole_file::write_whole;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
 const VERSION: u32 = 5;
@@ -131,46 +132,4 @@ impl Trace {
         }
         Ok(path)
     }
-}
-
-/// This process's stdout or stderr, if `path` is a link to the same file.
-#[cfg(unix)]
-fn standard_stream_behind(path: &Path) -> Option<File> {
-    use std::os::fd::AsFd;
-    use std::os::unix::fs::MetadataExt;
-
-    let identity = |file: std::fs::Metadata| (file.dev(), file.ino());
-    let target = identity(path.is_symlink().then(|| path.metadata().ok())??);
-    let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
-    streams
-        .into_iter()
-        .flatten()
-        .map(File::from)
-        .find(|stream| stream.metadata().is_ok_and(|it| identity(it) == target))
-}
-
-/// Creates or replaces the file at `path`, and any missing directory above it, so that no reader and
-/// no crash sees a part of it. On Unix the file gets `mode`, less the umask.
-///
-/// A symbolic link is followed. A pipe or a device is written to, and never replaced.
-pub fn write_whole(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-    if path.exists() && !path.is_file() || path.is_symlink() && !path.exists() {
-        return fill(&mut File::create(path)?);
-    }
-    // `/dev/stdout` may lead to a file that others write to as well.
-    #[cfg(unix)]
-    if let Some(mut stream) = standard_stream_behind(path) {
-        return fill(&mut stream);
-    }
-    let path = &if path.is_symlink() { path.canonicalize()? } else { path.into() };
-    let directory = path.parent().unwrap_or(Path::new("."));
-    std::fs::create_dir_all(directory)?;
-    let mut builder = tempfile::Builder::new();
-    #[cfg(unix)]
-    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(mode));
-    let mut partial = builder.prefix(".partial-").tempfile_in(directory)?;
-    fill(partial.as_file_mut())?;
-    partial.as_file().sync_all()?;
-    // Closed before it gets its name, since a build that is open for writing cannot be executed.
-    Ok(partial.into_temp_path().persist(path)?)
 }

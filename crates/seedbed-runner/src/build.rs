@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
@@ -36,6 +36,8 @@ pub struct Build {
     modified: SystemTime,
     libraries: Arc<Libraries>,
     pub(crate) provenance: Provenance,
+    /// The copy that was last found whole, with its time of modification. Hashing it takes longer than a short run.
+    whole_copy: Arc<Mutex<Option<(PathBuf, SystemTime)>>>,
 }
 
 impl Build {
@@ -51,7 +53,14 @@ impl Build {
             libraries.hash_into(hasher.update_reader(file)?);
             let digest = hasher.finalize().into();
             let (path, modified) = (std::path::absolute(path)?, metadata.modified()?);
-            Ok(Self { path, digest, modified, libraries, provenance: Provenance::default() })
+            Ok(Self {
+                path,
+                digest,
+                modified,
+                libraries,
+                provenance: Provenance::default(),
+                whole_copy: Arc::default(),
+            })
         };
         open().map_err(|error| Error::Unusable(path.into(), error))
     }
@@ -116,17 +125,29 @@ impl Build {
         &self.provenance
     }
 
-    /// Keeps a copy for the files in `directory`, unless there is one.
+    /// Keeps a copy for the files in `directory`, unless there is one that is whole.
     pub fn keep_in(&self, directory: &Path) -> Result<(), Error> {
         let kept = Self::kept_path(directory, self.digest);
-        if is_executable(&kept) {
+        let present = || Some((kept.clone(), kept.metadata().ok()?.modified().ok()?));
+        let mut whole_copy = self.whole_copy.lock().expect("keeping a build does not panic");
+        if is_executable(&kept) && *whole_copy == present() {
             return Ok(());
         }
-        let mut source = File::open(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
+        if !Self::is_kept_in(directory, self.digest) {
+            self.copy_to(&kept)?;
+        }
+        *whole_copy = present();
+        Ok(())
+    }
+
+    fn copy_to(&self, kept: &Path) -> Result<(), Error> {
+        let code = fs::read(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
         self.check_unchanged()?;
-        self.libraries.put_beside(&kept).map_err(|error| Error::Io(kept.clone(), error))?;
-        write_whole(&kept, 0o777, |copy| io::copy(&mut source, copy).map(drop))
-            .map_err(|error| Error::Io(kept, error))
+        let written = self
+            .libraries
+            .put_beside(kept)
+            .and_then(|()| write_whole(kept, 0o777, |copy| copy.write_all(&code)));
+        written.map_err(|error| Error::Io(kept.into(), error))
     }
 
     /// Saves `trace` in `directory`, with this build beside it, and returns the file's path.

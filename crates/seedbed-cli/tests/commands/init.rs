@@ -91,3 +91,19 @@ fn the_lock_is_put_back_too_if_only_the_last_dependency_cannot_be_added() {
     project.sh("CARGO_NET_OFFLINE=true seedbed init -p seedbed-cli").exits(2).says("put back");
     project.sh("cmp before Cargo.lock").exits(0);
 }
+
+/// A limit on the size of files stands for a disk that fills up, at once or after some steps.
+#[test]
+fn a_project_is_unchanged_wherever_the_disk_fills_up() {
+    for blocks in [0, 1, 2, 8] {
+        let project = Project::new();
+        project.sh("cargo generate-lockfile --offline && chmod 640 Cargo.toml").exits(0);
+        let files =
+            "find . -type f ! -name build ! -path './target/*' -printf '%m ' -exec cksum {} ';' | sort";
+        let before = project.sh(files).stdout;
+        let said =
+            project.sh(&format!("trap '' XFSZ; ulimit -f {blocks}; CARGO_NET_OFFLINE=true seedbed init"));
+        assert_ne!(said.status, 0);
+        assert_eq!(project.sh(files).stdout, before, "{said:?}");
+    }
+}

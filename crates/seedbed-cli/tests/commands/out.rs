@@ -259,3 +259,14 @@ fn output_to_a_link_to_stdout_is_added_to_the_file_behind_it() {
     let log = fs::read_to_string(project.path("job.log")).unwrap();
     assert!(log.starts_with("before\n") && log.contains("<html") && log.ends_with("after\n"));
 }
+
+#[test]
+fn a_damaged_copy_of_the_build_is_replaced() {
+    for out in ["out", "target/seedbed"] {
+        let (project, option) = (Project::new(), if out == "out" { "--out out" } else { "" });
+        project.catch(option);
+        project.sh(&format!("truncate -s 1000000 {out}/builds/*")).exits(0);
+        let (_, artifact) = project.catch(option);
+        project.sh(&format!("seedbed replay {artifact}")).exits(100);
+    }
+}

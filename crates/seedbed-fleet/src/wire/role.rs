@@ -96,16 +96,16 @@ impl Service {
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/5",
-            Service::Work => b"seedbed-work/5",
+            Service::Peer => b"seedbed-peer/6",
+            Service::Work => b"seedbed-work/6",
             Service::Builds => b"seedbed-builds/2",
-            Service::Sweeps => b"seedbed-sweeps/5",
+            Service::Sweeps => b"seedbed-sweeps/6",
             // The client labels a backup with its own data format, so this is that format's number.
-            Service::Backup => b"seedbed-backup/4",
+            Service::Backup => b"seedbed-backup/5",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
-            Service::Forward => b"seedbed-forward/5",
-            Service::Forwarded => b"seedbed-forwarded/5",
+            Service::Forward => b"seedbed-forward/6",
+            Service::Forwarded => b"seedbed-forwarded/6",
         }
     }
 }

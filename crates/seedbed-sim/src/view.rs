@@ -43,6 +43,12 @@ impl<'a> View<'a> {
         &self.0.network.links
     }
 
+    /// The range of the base latency from one node to another: that link's own, or else that of [`links`](Self::links).
+    #[inline]
+    pub fn latency(self, from: NodeId, to: NodeId) -> &'a std::ops::Range<std::time::Duration> {
+        self.0.network.latencies_between((from, to))
+    }
+
     /// How many nodes have been declared, counting those that the schedule leaves out.
     pub fn declared(self) -> usize {
         let nodes = &self.0.nodes;

@@ -3,7 +3,8 @@
 use larkspur::{Config, Larkspur};
 use seedbed::backend::{Scenario, Unsealed, execute};
 use seedbed::discovery::{
-    Command, DiscoveryConfig, Event, GivenUp, Identity, Network, NodeType, Profile, Record, Reports,
+    Command, DiscoveryConfig, DiscoveryNode, Event, GivenUp, Identity, Network, NodeType, Profile, Record,
+    Reports,
 };
 use seedbed::{Context, Faults, Node, secs};
 use seedbed_format::Strategy;
@@ -86,8 +87,11 @@ fn demands<const CLAIM: u8>(seed: u64) -> BTreeMap<String, bool> {
 }
 
 fn sometimes(scenario: &Scenario, seed: u64) -> BTreeMap<String, bool> {
-    let run =
-        Run { scenario: "network".into(), parameters: Default::default(), strategy: Strategy::Plain, seed };
+    sometimes_under(Strategy::Plain, scenario, seed)
+}
+
+fn sometimes_under(strategy: Strategy, scenario: &Scenario, seed: u64) -> BTreeMap<String, bool> {
+    let run = Run { scenario: "network".into(), parameters: Default::default(), strategy, seed };
     let ending = execute(scenario, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(|_| {})));
     assert_eq!(ending.conclusion, Conclusion::Passed);
     ending.coverage.sometimes
@@ -98,8 +102,8 @@ fn even_a_short_run_exercises_every_rule_that_an_honest_profile_claims() {
     let demands = demands::<HONEST>(0);
     assert_eq!(
         demands.len(),
-        18 + 6,
-        "all but the two rules that need pings, six of them for each type: {demands:#?}"
+        18 + 6 + 1,
+        "all but the two rules that need pings, six of them for each type, and that the second type runs: {demands:#?}"
     );
     assert!(demands.values().all(|&exercised| exercised), "{demands:#?}");
 }
@@ -144,7 +148,58 @@ fn a_type_of_node_that_is_never_judged_does_not_hide_behind_another() {
             })
         },
     };
-    assert_eq!(sometimes(&scenario, 0).into_values().collect::<Vec<_>>(), [true, false]);
+    assert_eq!(sometimes(&scenario, 0).into_values().collect::<Vec<_>>(), [true, false, true]);
+}
+
+/// What stays unmet in a short run of this network, which has only `nonce-unique`.
+macro_rules! unmet_in {
+    ($nodes:expr, $faults:expr, $types:expr) => {{
+        let scenario = Scenario {
+            name: "network",
+            parameters: Vec::new,
+            faults: Faults::empty(),
+            body: |stage| {
+                stage.play::<Larkspur>(|sim| {
+                    let (checks, shape) = ("nonce-unique".parse().unwrap(), "fixed".parse().unwrap());
+                    Network { nodes: $nodes, faults: $faults, checks, shape, ..Network::STOCK }
+                        .run(sim, &$types)
+                })
+            },
+        };
+        let runs = Vec::from_iter((0..4).flat_map(|seed| sometimes_under(Strategy::Guided, &scenario, seed)));
+        let is_met = |name: &String| runs.contains(&(name.clone(), true));
+        Vec::from_iter(BTreeMap::from_iter(runs.clone()).into_keys().filter(|name| !is_met(name)))
+    }};
+}
+
+#[test]
+fn a_type_of_node_that_never_runs_stays_unmet() {
+    fn three() -> [NodeType<Larkspur>; 3] {
+        [(); 3].map(|()| NodeType::of::<Larkspur>(Config::new))
+    }
+    assert_eq!(
+        unmet_in!(2, Faults::empty(), three()),
+        ["a node of type 3 runs (give the network enough `nodes`)"]
+    );
+    assert!(unmet_in!(3, Faults::empty(), three()).is_empty());
+}
+
+#[test]
+fn so_does_a_release_that_never_runs_or_is_never_judged() {
+    fn to<New: DiscoveryNode<Config = Config>>() -> [NodeType<Larkspur>; 1] {
+        [NodeType::upgrading::<Larkspur, New>(Config::new, Config::new)]
+    }
+    assert_eq!(
+        unmet_in!(4, Network::STOCK.faults, to::<Larkspur>()),
+        ["an upgraded node of type 1 runs (add `upgrade` to `faults`)"]
+    );
+    assert!(unmet_in!(4, Faults::UPGRADE, to::<Larkspur>()).is_empty());
+    assert_eq!(
+        unmet_in!(4, Faults::UPGRADE, to::<Idle>()),
+        [
+            "`nonce-unique` has occasion to judge that a nonce is not used twice, in an upgraded node of type 1"
+        ]
+    );
 }
 
 /// It has the reference node's profile, and emits nothing.

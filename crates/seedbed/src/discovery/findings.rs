@@ -1,6 +1,7 @@
 //! What the stock checks hand back: violations, counts, and the moments at which to look again.
 
 use super::checks::names::Check;
+use super::release::Release;
 use super::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -51,40 +52,34 @@ pub(super) struct Findings {
     pub violations: Vec<Violation>,
     /// The position in the event log of the start of what the present check is judging: a request, a lookup or a duty.
     pub subject: Option<u64>,
-    /// The type of the node that the present observation is about.
-    pub node_type: usize,
+    /// What the node runs that the present observation is about.
+    pub release: Release,
     /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
     pub alarms_set: Vec<CheckAlarm>,
     pub alarms_cancelled: Vec<CheckAlarm>,
     serial: u32,
-    counts: RuleCounts,
-}
-
-/// How many occasions each rule has judged, and a bit for each type of node that it has judged.
-struct RuleCounts([(u64, u64); Rule::ALL.len()]);
-
-impl Default for RuleCounts {
-    fn default() -> Self {
-        RuleCounts([(0, 0); _])
-    }
+    /// How many occasions each rule has judged, in each release.
+    counts: Vec<[u64; Rule::ALL.len()]>,
 }
 
 impl Findings {
     /// Notes that a rule had something to judge.
     pub fn exercise(&mut self, rule: Rule) {
-        let (times, types) = &mut self.counts.0[rule as usize];
-        *times += 1;
-        *types |= 1 << (self.node_type % 64);
+        let index = self.release.index();
+        if self.counts.len() <= index {
+            self.counts.resize(index + 1, [0; _]);
+        }
+        self.counts[index][rule as usize] += 1;
     }
 
-    /// Whether a rule has had something to judge in a node of this type.
-    pub fn has_judged(&self, rule: Rule, node_type: usize) -> bool {
-        self.counts.0[rule as usize].1 & 1 << (node_type % 64) != 0
+    /// Whether a rule has had something to judge in a node of this release.
+    pub fn has_judged(&self, rule: Rule, release: Release) -> bool {
+        self.counts.get(release.index()).is_some_and(|counts| counts[rule as usize] > 0)
     }
 
     /// How often a rule has had something to judge.
     pub fn exercised(&self, rule: Rule) -> u64 {
-        self.counts.0[rule as usize].0
+        self.counts.iter().map(|counts| counts[rule as usize]).sum()
     }
 
     /// Whether the simulator has anything to be told.

@@ -313,7 +313,7 @@ impl Fixture {
 
     /// Gives a node a type of its own.
     pub fn set_apart(&mut self, node: NodeId) -> &mut Fixture {
-        self.judge.history[node].node_type = 1;
+        self.judge.history[node].release.node_type = 1;
         self
     }
 

@@ -68,7 +68,7 @@ impl Judge {
     #[inline(always)]
     fn see_any(&mut self, seen: Observation<'_>) {
         if let Some(member) = self.history.member(seen.node()).filter(|member| member.is_ours) {
-            self.findings.node_type = member.node_type;
+            self.findings.release = member.release;
             self.checks.see(self.enabled, seen, &self.history, &mut self.findings);
         }
         self.races.see(seen, &self.history);
@@ -179,7 +179,7 @@ impl Judge {
 
     /// Lets one check look at a node again, as it asked to.
     pub fn ring_alarm(&mut self, check: Check, node: NodeId) {
-        self.findings.node_type = self.history[node].node_type;
+        self.findings.release = self.history[node].release;
         self.checks.see(
             CheckSet::only(check),
             Observation::AlarmRang { node },

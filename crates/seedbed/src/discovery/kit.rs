@@ -43,6 +43,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let state = State {
             judge: Judge::new(checks),
             demanded: Vec::new(),
+            expected: Vec::new(),
             blind_spots: Vec::new(),
             traits: None,
             alone: FxHashSet::default(),
@@ -157,7 +158,11 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
             let ip = if self.place() == Place::Loopback { [127, 254, high, low] } else { [12, high, low, 1] };
             L::Config::first_record(&identity, SocketAddr::from((ip, 9000)))
         };
-        numbers.map(stranger).collect()
+        let strangers = Vec::from_iter(numbers.map(stranger));
+        strangers
+            .iter()
+            .for_each(|record| self.shared.borrow_mut().judge.history.records.note_length(record));
+        strangers
     }
 
     /// Has `node` send one request to `peer`.

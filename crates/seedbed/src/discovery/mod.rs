@@ -25,6 +25,7 @@ mod pending;
 mod placement;
 mod prompts;
 mod races;
+mod release;
 mod rules;
 mod shape;
 mod shared;

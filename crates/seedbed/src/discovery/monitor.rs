@@ -1,6 +1,6 @@
 //! The monitor that turns the simulator's events into observations for the stock checks, and reports what they find.
 //!
-//! This is where "disturbed" is defined for a datagram: lost, duplicated, still held, or slower than the base
+//! This is where "disturbed" is defined for a datagram: lost, duplicated, still held, or slower than its link's base
 //! latency can be. A latency within that range is no excuse, even when a hold or a schedule dictates it.
 
 use super::checks::{Check, SAMPLE_INTERVAL};
@@ -10,9 +10,10 @@ use super::history::OfPair;
 use super::judge::Judge;
 use super::lookahead::prefetch_arrivals;
 use super::observation::{MemberDatagram, Observation, canonical};
+use super::release::Release;
 use super::rules::Rule;
 use super::shared::{Shared, State};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::Failure;
 use seedbed_node::discovery::{Event, kind};
 use seedbed_node::{VirtualTime, micros};
@@ -39,6 +40,7 @@ pub(super) struct KitMonitor {
     next_sample: VirtualTime,
     /// For each node, how many pauses and stalls are in force.
     halts: FxHashMap<NodeId, u32>,
+    booted: FxHashSet<Release>,
 }
 
 impl KitMonitor {
@@ -48,6 +50,7 @@ impl KitMonitor {
             marks: FxHashMap::default(),
             hazards: Hazards::default(),
             halts: FxHashMap::default(),
+            booted: FxHashSet::default(),
             next_sample: VirtualTime::ZERO,
         }
     }
@@ -57,7 +60,9 @@ impl Monitor<Event> for KitMonitor {
     fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
         let judge = &mut self.shared.borrow_mut().judge;
         let (node, now) = (seen.node, seen.time);
-        let is_slow = |latency| latency > review.view.links().latency.end + QUEUEING;
+        let is_slow = |&seedbed_sim::Datagram { from, to, .. }: &seedbed_sim::Datagram, latency| {
+            to.is_some_and(|to| latency > review.view.latency(from, to).end.saturating_add(QUEUEING))
+        };
         judge.history.now = now;
         judge.history.position = review.view.event_position();
         if let Some(since) = review.view.unread_since(node)
@@ -97,7 +102,7 @@ impl Monitor<Event> for KitMonitor {
                 let mark = if self.marks.is_empty() { None } else { self.marks.remove(&seen.id) };
                 land(judge, datagram, mark);
                 let again = mark == Some(Mark::Copy);
-                if again || is_slow(now - datagram.sent) {
+                if again || is_slow(datagram, now - datagram.sent) {
                     disturb(judge, datagram, if again { OfPair::Copied } else { OfPair::Slow });
                 }
                 judge.history.handling = None;
@@ -115,7 +120,7 @@ impl Monitor<Event> for KitMonitor {
                     judge.see(Observation::Held { from, to });
                 }
             }
-            Happening::Delayed(datagram, latency) if is_slow(latency) => {
+            Happening::Delayed(datagram, latency) if is_slow(datagram, latency) => {
                 disturb(judge, datagram, OfPair::Slow);
                 if let Some(to) = datagram.to {
                     let due = datagram.sent + latency;
@@ -155,6 +160,7 @@ impl Monitor<Event> for KitMonitor {
                 if !review.view.is_ours(node) {
                     judge.history.disown(node);
                 }
+                self.booted.insert(judge.history[node].release);
                 judge.history[node].second_addr = second_address(node, review.view);
                 judge.see(Observation::Booted { node, addr: canonical(addr) });
             }
@@ -199,15 +205,22 @@ impl Monitor<Event> for KitMonitor {
     }
 
     fn report(&self, coverage: &mut Coverage) {
-        let State { judge, demanded, blind_spots, traits, .. } = &mut *self.shared.borrow_mut();
-        for &(rule, node_type) in &*demanded {
+        let State { judge, demanded, expected, blind_spots, traits, .. } = &mut *self.shared.borrow_mut();
+        for &release in &*expected {
+            let remedy = if release.is_upgrade {
+                "add `upgrade` to `faults`"
+            } else {
+                "give the network enough `nodes`"
+            };
+            coverage.sometimes.insert(format!("{release} runs ({remedy})"), self.booted.contains(&release));
+        }
+        for &(rule, release) in &*demanded {
             let name = format!("`{}` has occasion to judge that {}", rule.check().name(), rule.text());
-            match node_type {
+            match release {
                 None => coverage.sometimes.insert(name, judge.findings.exercised(rule) > 0),
-                Some(place) => {
-                    let name = format!("{name}, in a node of type {}", place + 1);
-                    coverage.sometimes.insert(name, judge.findings.has_judged(rule, place))
-                }
+                Some(release) => coverage
+                    .sometimes
+                    .insert(format!("{name}, in {release}"), judge.findings.has_judged(rule, release)),
             };
         }
         for (rule, remedy) in &*blind_spots {

@@ -3,10 +3,12 @@
 //! Every node is a background node and everything that happens to them is declared, so the shrinker may remove any of
 //! it. The scenario itself waits for nothing: only the stock checks can fail, and they hold for any subset.
 
+use super::history::Member;
 use super::kit::Kit;
 use super::node_type::{NodeType, Role};
 use super::parameters::Network;
 use super::placement::Placement;
+use super::release::Release;
 use super::rules::Rule;
 use super::shape::{Shape, Traits};
 use super::shared::{DiscoveryNode, State};
@@ -79,7 +81,7 @@ impl Network {
         let last_fault = begin + self.duration / 100 * (100 - self.calm);
         let mut kit = Kit::with_checks(sim, self.checks);
         let (bad, turns): (Vec<_>, Vec<_>) =
-            types.iter().enumerate().partition(|(_, node_type)| node_type.role == Role::BadPeer);
+            (0..).zip(types).partition(|(_, node_type)| node_type.role == Role::BadPeer);
         let has_bad_peers = traits.contains(Traits::BAD_PEERS);
         kit.allow(if has_bad_peers { self.faults | Faults::MISBEHAVE } else { self.faults });
         kit.allow_any_workload();
@@ -89,9 +91,10 @@ impl Network {
         let (dice, mut bootnodes, mut nodes) = (kit.dice("joins"), Vec::new(), Vec::new());
         let mut everyone = Vec::new();
         let (placement, mut bad) = (Placement::new(self, &kit), bad.iter().cycle());
-        for (index, turn) in (0..self.nodes).zip(turns.iter().cycle()) {
+        let mut turns = turns.iter().cycle();
+        for index in 0..self.nodes {
             let bad = if has_bad_peers && self.is_bad_peer(index) { bad.next() } else { None };
-            let &(place, node_type) = bad.unwrap_or(turn);
+            let &(place, node_type) = bad.or_else(|| turns.next()).expect("some type is ours");
             placement.prepare(&mut kit, index);
             let is_bootnode = index < self.bootnodes;
             let wait = if is_bootnode {
@@ -101,7 +104,7 @@ impl Network {
             };
             everyone.push((kit.next_node(), begin + wait));
             if let Some(node) = node_type.declare(&mut kit, &bootnodes, begin + wait) {
-                kit.shared.borrow_mut().judge.history[node].node_type = place;
+                kit.shared.borrow_mut().judge.history[node].release.node_type = place;
                 bootnodes.extend(is_bootnode.then(|| kit.record(node)));
                 nodes.push((node, begin + wait));
             }
@@ -154,6 +157,7 @@ impl Network {
         while kit.shared.borrow().judge.awaits_command() {
             kit.run_for(millis(100))?;
         }
+        kit.shared.borrow_mut().expected = self.expected_releases(traits, types);
         self.demand_claimed_rules(&mut kit.shared.borrow_mut(), traits, types);
         Ok(())
     }
@@ -172,6 +176,21 @@ impl Network {
         waits.max().filter(|_| is_needed && seed.is_multiple_of(8))
     }
 
+    /// What some run must boot, besides the first type, which every run does.
+    fn expected_releases<L: DiscoveryNode>(&self, traits: Traits, types: &[NodeType<L>]) -> Vec<Release> {
+        let wants_bad_peers = traits.contains(Traits::BAD_PEERS) && self.shape != Shape::Any;
+        let listed = (0..).zip(types).filter(|(_, it)| it.role != Role::BadPeer || wants_bad_peers);
+        let first = types.iter().position(|it| it.role != Role::BadPeer);
+        let mut expected = Vec::new();
+        for (node_type, it) in listed {
+            expected.extend(
+                (Some(node_type as usize) != first).then_some(Release { node_type, is_upgrade: false }),
+            );
+            expected.extend(it.has_upgrade.then_some(Release { node_type, is_upgrade: true }));
+        }
+        expected
+    }
+
     /// Keeps a test or sweep from being green unless some run exercised each rule that a node's profile claims, and
     /// every node's events show the rules that it must be held to.
     fn demand_claimed_rules<L: DiscoveryNode>(
@@ -180,8 +199,13 @@ impl Network {
         traits: Traits,
         types: &[NodeType<L>],
     ) {
-        let members =
-            || state.judge.history.members().filter(|member| types[member.node_type].role == Role::Ours);
+        let members = || {
+            state
+                .judge
+                .history
+                .members()
+                .filter(|member| types[member.release.node_type as usize].role == Role::Ours)
+        };
         let types = types.iter().filter(|node_type| node_type.role == Role::Ours).count();
         let is_answered = members().any(|member| member.profile.reports.answers);
         for rule in Rule::ALL.into_iter().filter(|rule| self.checks.contains(rule.check())) {
@@ -191,9 +215,13 @@ impl Network {
             }
             let is_for_each = types > 1 && rule.is_demanded_of_each_type();
             let claimants = members().filter(|member| rule.is_claimed(&member.profile, self, traits));
-            let places: BTreeSet<_> =
-                claimants.map(|member| is_for_each.then_some(member.node_type)).collect();
-            state.demanded.extend(places.into_iter().map(|place| (rule, place)));
+            let mut releases = BTreeSet::new();
+            for &Member { release, .. } in claimants {
+                // An upgraded node has had only a part of the run, so less is demanded of it alone.
+                let is_apart = if release.is_upgrade { rule.is_always_demanded() } else { is_for_each };
+                releases.insert(is_apart.then_some(release));
+            }
+            state.demanded.extend(releases.into_iter().map(|release| (rule, release)));
         }
     }
 

@@ -13,6 +13,7 @@ type StartNode<L> = dyn Fn(&mut Kit<'_, L>, &[Record], VirtualTime) -> Option<No
 pub struct NodeType<L: DiscoveryNode> {
     start: Box<StartNode<L>>,
     pub(super) role: Role,
+    pub(super) has_upgrade: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,10 +29,13 @@ impl<L: DiscoveryNode> NodeType<L> {
         NodeType {
             start: Box::new(move |kit, bootnodes, start| kit.background::<M>(&configure, bootnodes, start)),
             role: Role::Ours,
+            has_upgrade: false,
         }
     }
 
     /// Nodes that begin as `Old`, and that the fault `upgrade` restarts as `New`, with their disks.
+    ///
+    /// A test or sweep is not green unless `New` has run, so add that fault to the network's `faults`.
     pub fn upgrading<Old: DiscoveryNode, New: DiscoveryNode>(
         old: impl Fn(Identity, Vec<Record>) -> Old::Config + 'static,
         new: impl Fn(Identity, Vec<Record>) -> New::Config + 'static,
@@ -41,7 +45,7 @@ impl<L: DiscoveryNode> NodeType<L> {
             kit.offer_upgrade_as::<New>(node, new(identity_of(kit, node), bootnodes.into()));
             Some(node)
         };
-        NodeType { start: Box::new(start), role: Role::Ours }
+        NodeType { start: Box::new(start), role: Role::Ours, has_upgrade: true }
     }
 
     /// The same nodes, [marked as not ours](seedbed_sim::Sim::mark_not_ours). They take their turn and get commands as

@@ -234,6 +234,11 @@ impl Rule {
         (is_needed && !self.is_shown_by(profile)).then_some(remedy)
     }
 
+    /// Whether every node must be held to the rule, unless it gives it up by name.
+    pub fn is_always_demanded(self) -> bool {
+        matches!(self, Rule::NonceUnique | Rule::HandshakeAccepted | Rule::ReplyWhole)
+    }
+
     /// Whether each type of node in a network must exercise the rule, so that one type's optional events cannot stand in
     /// for another's. A short run gives only some nodes an occasion for the other rules.
     pub fn is_demanded_of_each_type(self) -> bool {

@@ -9,6 +9,7 @@ use seedbed_sim::{Launch, NodeId};
 
 use super::identities::Roster;
 use super::judge::Judge;
+use super::release::Release;
 use super::rules::Rule;
 use super::shape::Traits;
 
@@ -20,8 +21,10 @@ impl<L: Launch<Command = Command, Event = Event, Config: DiscoveryConfig>> Disco
 /// What the script, the checks and the prompts all need.
 pub(super) struct State {
     pub judge: Judge,
-    /// The rules that some run of the test or sweep must exercise, each in a node of one type or of any.
-    pub demanded: Vec<(Rule, Option<usize>)>,
+    /// The rules that some run of the test or sweep must exercise, each in a node of one release or of any.
+    pub demanded: Vec<(Rule, Option<Release>)>,
+    /// The releases that some run must boot.
+    pub expected: Vec<Release>,
     /// The rules that no run could hold some node to, each with what to do about it.
     pub blind_spots: Vec<(Rule, &'static str)>,
     /// The shape of a run of the stock scenario, and the nodes that it leaves alone.
@@ -42,6 +45,7 @@ impl State {
     pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
         let record = self.roster.first_record(node)?;
         self.judge.history.declared_tags.insert(record.id.tag(), node);
+        self.judge.history.records.note_length(&record);
         Some(record)
     }
 }

@@ -6,7 +6,8 @@ use seedbed::discovery::{
     Command, DiscoveryConfig, Event, Kit, Network, NodeType, Query, Record, identity_of, kind,
 };
 use seedbed::prelude::*;
-use seedbed::{Action, Impairment, Nat, NatKind, SendError};
+use seedbed::{Action, Impairment, LinkQuality, Nat, NatKind, SendError};
+use seedbed_discv5::{BadPeer, BadPeerConfig};
 
 #[seedbed::test(seeds = 2, fails = "reply-whole")]
 fn a_mixed_network_runs_its_second_type_of_node_too(sim: &mut Sim<Larkspur>) -> Outcome {
@@ -207,4 +208,35 @@ fn mixed_families(sim: &mut Sim<Larkspur>) -> Outcome {
         sim.set_address(NodeId(node), (std::net::Ipv6Addr::new(0x2a00, node as u16, 0, 0, 0, 0, 0, 1), 9000));
     }
     crate::stock(sim)
+}
+
+/// Two nodes call each other at once, over a link of their own that is slower than the others.
+fn distant_pair(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = crate::quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, node));
+    sim.set_link(&[ada], &[bob], LinkQuality { latency: millis(100)..millis(110), ..LinkQuality::default() });
+    sim.run_for(secs(5))?;
+    sim.ping(ada, bob);
+    sim.ping(bob, ada);
+    sim.run_for(secs(5))
+}
+
+crate::race!(
+    distant_pair,
+    [],
+    a_distant_pair_is_answered,
+    a_links_own_latency_excuses_nothing,
+    "crossed-handshake-keys" => "undisturbed-request-succeeds"
+);
+
+#[seedbed::test(seeds = 4, fails = "answer-true")]
+fn a_bad_peer_takes_no_types_turn(sim: &mut Sim<Larkspur>) -> Outcome {
+    let correct = || NodeType::of::<Larkspur>(Config::new);
+    let broken = NodeType::of::<Larkspur>(|identity, bootnodes| {
+        Config::new(identity, bootnodes).with_defects(Defect::PongWrongSeq)
+    });
+    let bad = NodeType::of::<BadPeer>(BadPeerConfig::new).bad_peers();
+    let shape = "bad_peers,gentle".parse().unwrap();
+    Network { nodes: 5, shape, ..Network::STOCK }.run(sim, &[correct(), correct(), broken, bad])
 }

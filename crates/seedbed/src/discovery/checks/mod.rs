@@ -9,6 +9,7 @@ mod all;
 mod answer_true;
 mod boot_publishes;
 mod checker;
+mod coming_answers;
 mod command_takes_effect;
 mod datagram_fits;
 mod defences_kept;

@@ -1,57 +1,42 @@
 //! `delivery-handled/partial`: a node that promises it keeps the parts that arrive of a reply.
 //!
-//! The kit knows an answer's records in order, and the place of each part, but not where one part's records end. So it
-//! demands what follows from any split: a record for each part, and the first and last records if their parts arrived.
+//! The kit knows an answer's records in order, their lengths, and the length of each part. It demands each record for which
+//! no other part has room. That is every record of a part, if a part adds fewer bytes than a record has, as in discv5.
 
+use super::coming_answers::{Coming, Part};
 use super::names::Check;
 use super::{EndedRequest, Findings, History, Rule};
-use crate::discovery::history::{Answer, Member, Request};
-use crate::discovery::observation::MemberDatagram;
-use seedbed_node::VirtualTime;
+use crate::discovery::history::Answer;
 use seedbed_node::discovery::{RecordTag, RecordTags, Reply};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A part of at least this many bytes holds a record. An empty one has about 100, and a record's key and signature 97.
 const FILLED_BYTES_MIN: usize = 190;
 
-/// A part of a split reply that has reached the node that asked.
-pub(super) struct Part {
-    arrived_at: VirtualTime,
-    is_filled: bool,
-    is_first: bool,
-    is_last: bool,
-}
-
-impl Part {
-    pub fn new(MemberDatagram { label, payload, .. }: MemberDatagram<'_>, arrived_at: VirtualTime) -> Part {
-        let (is_first, is_last) = (label.part == 1, label.part == label.parts);
-        Part { arrived_at, is_filled: payload.len() >= FILLED_BYTES_MIN, is_first, is_last }
-    }
-}
-
-/// Fails if the request, which is not complete, ended without what these parts brought in time.
+/// Fails if the request, which is not complete, ended without what the parts of these answers brought in time.
 pub(super) fn must_keep_parts(
     ended: &EndedRequest<'_>,
-    mut parts: Vec<Part>,
+    followed: &[Coming],
     history: &History,
     findings: &mut Findings,
 ) {
     let &EndedRequest { node, request, reply, peer, .. } = ended;
     let member = &history[node];
+    let arrivals = followed.iter().flat_map(|coming| &coming.parts).filter_map(|part| part.arrived_at);
     // A timer may overtake a part that is read at the same instant, or during a stall.
-    parts.retain(|part| !member.has_just_read(part.arrived_at, history.now));
-    let Some(arrived_at) = parts.iter().map(|part| part.arrived_at).min() else { return };
+    let Some(arrived_at) = arrivals.filter(|&at| !member.has_just_read(at, history.now)).min() else {
+        return;
+    };
     if !Rule::PartialReplyKept.judges(&member.profile)
         || history.is_excused(Rule::PartialReplyKept, node, None, arrived_at)
     {
         return;
     }
     findings.exercise(Rule::PartialReplyKept);
-    let lag = if member.may_lag { member.profile.command_deadline } else { Duration::ZERO };
-    parts.retain(|part| part.is_filled && part.arrived_at + lag <= history.now);
     let (cause, ending) = match reply {
         Reply::Missing => ("a partial reply counted as none", "nothing".into()),
-        Reply::Partial(kept) if lacks_records(member, request, &parts, kept) => {
+        Reply::Partial(kept) if lacks_records(ended, followed, kept, history) => {
             ("a partial reply lacks records that arrived", format!("only {} records", kept.len()))
         }
         _ => return,
@@ -65,24 +50,70 @@ pub(super) fn must_keep_parts(
     findings.fail(Check::DeliveryHandled, cause, [node].into_iter().chain(peer), message);
 }
 
-/// Whether `kept` cannot be all that these parts held, each of which held something. A node may leave out its own record.
-fn lacks_records(member: &Member, request: &Request, parts: &[Part], kept: &RecordTags) -> bool {
+/// Whether `kept` is less than has come of each answer. A node may leave out its own record.
+fn lacks_records(
+    ended: &EndedRequest<'_>,
+    followed: &[Coming],
+    kept: &RecordTags,
+    history: &History,
+) -> bool {
+    let (member, answers) = (&history[ended.node], &ended.request.answers);
+    let lag = if member.may_lag { member.profile.command_deadline } else { Duration::ZERO };
+    let is_due = |part: &Part| {
+        part.arrived_at.is_some_and(|at| !member.has_just_read(at, history.now) && at + lag <= history.now)
+    };
+    let has_brought = |part: &&Part| is_due(part) && part.bytes >= FILLED_BYTES_MIN;
     let is_own = |record: RecordTag| Some(record.peer()) == member.tag();
+    let is_lost = |record: RecordTag| !is_own(record) && !kept.contains(record);
     let names_own = |answer: &Answer| answer.records.iter().any(is_own);
-    match &request.answers[..] {
-        [answer] if !request.over_parts_limit => {
-            let is_lost = |record: Option<RecordTag>| {
-                record.is_some_and(|record| !is_own(record) && !kept.contains(record))
-            };
-            kept.len() + usize::from(names_own(answer)) < parts.len().min(answer.records.len())
-                || (parts.iter().any(|part| part.is_first) && is_lost(answer.records.iter().next()))
-                || (parts.iter().any(|part| part.is_last) && is_lost(answer.records.iter().last()))
-        }
-        // A part of another answer may have made the node start again.
-        answers => {
-            kept.is_empty()
-                && !parts.is_empty()
-                && answers.iter().all(|answer| !answer.records.is_empty() && !names_own(answer))
-        }
+    let lacks_some_of = |coming: &Coming| {
+        let answer @ Answer { records, .. } = &answers[coming.answer];
+        let filled = || coming.parts.iter().filter(has_brought);
+        let mut due =
+            coming.parts.iter().zip(sure_places(coming, records, history)).filter(|(part, _)| is_due(part));
+        kept.len() + usize::from(names_own(answer)) < filled().count().min(records.len())
+            || (filled().any(|part| part.label.part == 1) && records.iter().next().is_some_and(is_lost))
+            || (filled().any(|part| part.label.part == part.label.parts)
+                && records.iter().last().is_some_and(is_lost))
+            || due.any(|(_, places)| records.iter().take(places.end).skip(places.start).any(is_lost))
+    };
+    let is_emptied = kept.is_empty()
+        && followed.iter().flat_map(|coming| &coming.parts).any(|part| has_brought(&part))
+        && answers.iter().all(|answer| !answer.records.is_empty() && !names_own(answer));
+    // The node may have kept any one answer, and nothing is known of one that was not followed.
+    let mut begun =
+        followed.iter().filter(|coming| coming.parts.iter().any(|part| part.arrived_at.is_some()));
+    is_emptied
+        || (followed.len() == answers.len() && !ended.request.over_parts_limit && begun.all(lacks_some_of))
+}
+
+/// For each part, the places in the answer of the records that it must hold.
+fn sure_places(coming: &Coming, records: &RecordTags, history: &History) -> Vec<Range<usize>> {
+    let lengths = Vec::from_iter(records.iter().map(|record| history.records.least_length(record)));
+    let ahead = most_held(coming.parts.iter(), lengths.iter());
+    if !coming.is_all_sent() || ahead.last() != Some(&records.len()) {
+        return Vec::new();
     }
+    let behind = most_held(coming.parts.iter().rev(), lengths.iter().rev());
+    ahead
+        .iter()
+        .zip(behind.iter().rev().skip(1))
+        .map(|(&ahead, behind)| ahead..records.len() - behind)
+        .collect()
+}
+
+/// How many of the records have room in none of the parts, in the first, in the first two, and so on.
+fn most_held<'a>(
+    parts: impl Iterator<Item = &'a Part>,
+    lengths: impl Iterator<Item = &'a usize>,
+) -> Vec<usize> {
+    let (mut lengths, mut held, mut counts) = (lengths.peekable(), 0, vec![0]);
+    for part in parts {
+        let mut room = part.bytes;
+        while let Some(length) = lengths.next_if(|&&length| length <= room) {
+            (room, held) = (room - length, held + 1);
+        }
+        counts.push(held);
+    }
+    counts
 }

@@ -1,8 +1,8 @@
 //! `reply-whole`: a reply reported complete holds every record of one answer.
 //!
 //! Parts have no index, so a node cannot tell apart two different answers that one boot gave to one request, and that
-//! case is excused. Answers from different boots come under different keys, and must not be mixed. A reply with
-//! more parts than the node's profile says that it reads is excused too.
+//! case is excused. Answers from different boots come under different keys, and must not be mixed, even in a partial reply. A
+//! reply with more parts than the node's profile says that it reads need not be whole.
 
 use super::checker::Checker;
 use super::names::Check;
@@ -12,7 +12,7 @@ use crate::discovery::excuses::Excuses;
 use crate::discovery::history::{Answer, NodeMap, Request, Upcoming};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{RecordTags, Reply, RequestId};
+use seedbed_node::discovery::{RecordTags, RequestId};
 use std::collections::{BTreeSet, VecDeque};
 
 const CHECK: Check = Check::ReplyWhole;
@@ -64,21 +64,50 @@ impl Checker for ReplyWhole {
                 request: datagram.label.request,
             });
         }
-        if let Observation::RequestOver(&EndedRequest {
-            node,
-            request,
-            reply: Reply::Complete(records),
-            inferred: false,
-            ..
-        }) = seen
-            && !request.over_parts_limit
+        if let Observation::RequestOver(&EndedRequest { node, request, reply, inferred: false, .. }) = seen
+            && let Some(records) = reply.records()
         {
-            judge(node, request, records, self.latest_parts.get_mut(node), history, findings);
+            let violations = findings.violations.len();
+            if reply.is_complete() && !request.over_parts_limit {
+                must_be_whole(node, request, records, self.latest_parts.get_mut(node), history, findings);
+            }
+            if findings.violations.len() == violations {
+                must_be_of_one_boot(node, request, records, history, findings);
+            }
         }
     }
 }
 
-fn judge(
+/// The answers of each boot that can have given all of a reply. Records that no boot gave are another check's concern.
+fn sources<'a>(answers: &'a [Answer], records: &'a RecordTags) -> impl Iterator<Item = &'a [Answer]> {
+    let gave = |answers: &[Answer], record| answers.iter().any(|answer| answer.records.contains(record));
+    answers.chunk_by(|one, next| one.boot == next.boot).filter(move |of_boot| {
+        of_boot.len() == answers.len()
+            || records.iter().all(|record| gave(of_boot, record) || !gave(answers, record))
+    })
+}
+
+fn must_be_of_one_boot(
+    node: NodeId,
+    request: &Request,
+    records: &RecordTags,
+    history: &History,
+    findings: &mut Findings,
+) {
+    if !request.answers.is_empty() && sources(&request.answers, records).next().is_none() {
+        let message = format!(
+            "the reply to {}'s request {} holds {}, and no one boot of {} gave it all those",
+            history[node].name,
+            request.id.0,
+            history.list(records),
+            history.name_of(request.peer),
+        );
+        let nodes = [node].into_iter().chain(history.node_of(request.peer));
+        findings.fail(CHECK, "a reply mixes the answers of two boots", nodes, message);
+    }
+}
+
+fn must_be_whole(
     node: NodeId,
     request: &Request,
     records: &RecordTags,
@@ -87,8 +116,10 @@ fn judge(
     findings: &mut Findings,
 ) {
     let answers = &request.answers[..];
-    let changed_its_mind = |[one, next]: &[Answer; 2]| one.boot == next.boot && one.records != next.records;
-    if answers.iter().all(|answer| answer.records.is_empty()) || answers.array_windows().any(changed_its_mind)
+    let changed_its_mind =
+        |of_boot: &[Answer]| of_boot.array_windows().any(|[one, next]| one.records != next.records);
+    if answers.iter().all(|answer| answer.records.is_empty())
+        || sources(answers, records).any(changed_its_mind)
     {
         return;
     }
@@ -207,5 +238,36 @@ mod tests {
         let request = fixture.ask(ADA, BOB);
         fixture.answer(request, [1, 2]).restart(BOB).answer(request, [3, 4]).end(request, complete([1, 4]));
         fixture.fails("a complete reply lacks records after its sender restarted");
+    }
+
+    #[test]
+    fn a_reply_that_holds_one_answer_may_not_add_an_earlier_boots_records() {
+        const MIXED: &str = "a reply mixes the answers of two boots";
+        let ended = |reply| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let request = fixture.ask(ADA, BOB);
+            fixture.answer(request, [1, 2, 3]).restart(BOB).answer(request, [3, 4]).end(request, reply);
+            fixture
+        };
+        ended(complete([4, 3])).holds();
+        ended(complete([1, 2, 3])).holds();
+        ended(complete([1, 3, 4])).fails(MIXED);
+        ended(complete([1, 2, 3, 4])).fails(MIXED);
+        ended(Reply::Partial(records([1, 4]))).fails(MIXED);
+        assert!(ended(Reply::Partial(records([1, 3]))).failed_checks().is_empty());
+    }
+
+    #[test]
+    fn a_boot_that_gave_two_answers_excuses_only_mixing_those() {
+        let ended = |reply| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let request = fixture.ask(ADA, BOB);
+            fixture.answer(request, [1, 2]).answer(request, [2, 3]).restart(BOB).answer(request, [4, 5]);
+            fixture.end(request, reply);
+            fixture
+        };
+        ended(complete([1, 3])).undecided();
+        ended(complete([4])).fails("a complete reply lacks records after its sender restarted");
+        ended(complete([1, 4, 5])).fails("a reply mixes the answers of two boots");
     }
 }

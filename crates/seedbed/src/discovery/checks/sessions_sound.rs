@@ -8,7 +8,7 @@ use super::names::Check;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Event, kind};
+use seedbed_node::discovery::{Digest, Event, kind};
 use std::net::SocketAddr;
 
 const CHECK: Check = Check::SessionsSound;
@@ -20,11 +20,15 @@ impl Checker for SessionsSound {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
-            Observation::Delivered { datagram, .. }
-                if datagram.label.kind == kind::Handshake
-                    && Rule::StaleHandshakeRefused.judges(&history[datagram.to].profile) =>
+            Observation::Delivered { datagram: MemberDatagram { from, to, label, payload, .. }, .. }
+                if label.kind == kind::Handshake
+                    && Rule::StaleHandshakeRefused.judges(&history[to].profile) =>
             {
-                findings.exercise(Rule::StaleHandshakeRefused);
+                let unpaused = history[to].unpaused(history.now);
+                let handshake = history.challenges.look_up(to, from, Digest::of(payload), unpaused);
+                if handshake.is_some_and(|handshake| handshake.is_repeated || handshake.is_late) {
+                    findings.exercise(Rule::StaleHandshakeRefused);
+                }
             }
             // A tap sees no new keys when a handshake is accepted twice, but it sees the answer to the request inside.
             Observation::Emitted {
@@ -98,7 +102,7 @@ mod tests {
     fn a_late_handshake_must_be_refused() {
         let mut fixture = Fixture::of(super::CHECK);
         let [timely, late] = [ADA, CAL].map(|peer| fixture.handshake(peer, BOB));
-        accept(fixture.wait(PROFILE.challenge_expires_within).deliver(&timely)).holds();
+        accept(fixture.wait(PROFILE.challenge_expires_within).deliver(&timely)).undecided();
         fixture.wait(micros(1)).deliver(&late).emit(BOB, Event::HandshakeAccepted { peer: tag(CAL) });
         fixture.fails("an expired challenge was answered");
     }
@@ -135,5 +139,42 @@ mod tests {
         let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::NONE, ..PROFILE });
         let handshake = fixture.handshake(ADA, BOB);
         fixture.deliver(&handshake).ping(ADA, BOB).undecided();
+    }
+
+    /// Much later, Bob challenges somebody else.
+    fn move_on(fixture: &mut Fixture) -> &mut Fixture {
+        fixture.wait(10 * PROFILE.challenge_expires_within).handshake(CAL, BOB);
+        fixture
+    }
+
+    #[test]
+    fn no_challenge_is_too_old_to_be_judged() {
+        let ways: [fn(&mut Fixture) -> &mut Fixture; 2] = [move_on, |fixture| move_on(fixture.restart(BOB))];
+        for later in ways {
+            let mut fixture = Fixture::of(super::CHECK);
+            let [spent, late] = [(); 2].map(|()| fixture.handshake(ADA, BOB));
+            let held = fixture.send(BOB, ADA, kind::Challenge, b"held".to_vec());
+            later(accept(fixture.deliver(&spent)));
+            accept(fixture.duplicate(&spent)).fails("a challenge was answered twice");
+            accept(fixture.deliver(&late)).fails("an expired challenge was answered");
+            let answer = fixture.deliver(&held).send(ADA, BOB, kind::Handshake, b"answer".to_vec());
+            accept(fixture.deliver(&answer)).fails("an expired challenge was answered");
+        }
+    }
+
+    #[test]
+    fn sending_an_old_challenge_again_does_not_renew_it() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.send(BOB, ADA, kind::Challenge, b"old".to_vec());
+        let again = move_on(&mut fixture).send(BOB, ADA, kind::Challenge, b"old".to_vec());
+        let answer = fixture.deliver(&again).send(ADA, BOB, kind::Handshake, b"answer".to_vec());
+        accept(fixture.deliver(&answer)).fails("an expired challenge was answered");
+    }
+
+    #[test]
+    fn only_a_stale_handshake_exercises_the_rule_against_them() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let handshake = fixture.handshake(ADA, BOB);
+        accept(fixture.deliver(&handshake)).undecided();
     }
 }

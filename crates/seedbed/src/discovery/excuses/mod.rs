@@ -105,6 +105,8 @@ impl Excuses {
     pub const LATE_CHALLENGE: Excuses = Excuses(&[PAUSED_NOW, &[node(&[Muted], ChallengeLifetime)]]);
     /// It may have made a session and dropped it again, unseen by its tap.
     pub const UNSEEN_SESSION: Excuses = Excuses(&[&[node(&[Stalled], Since).only_if(is_tapped)]]);
+    /// What it has accepted may be a forged copy of the last handshake, or one that arrived during a stall.
+    pub const OTHER_HANDSHAKE: Excuses = Excuses(&[STALL, &[pair(&[Forged], Since)]]);
     /// It may have sent only some parts of an answer so far, and its tap reports an answer at the last.
     pub const UNFINISHED_ANSWER: Excuses = Excuses(&[&[node(&[Stalled, Muted], Since).only_if(is_tapped)]]);
     /// It may have stopped waiting for a reply, unseen by its tap.

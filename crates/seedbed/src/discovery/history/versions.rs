@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, PeerTag, Record};
+use seedbed_node::discovery::{Digest, PeerTag, Record, RecordTag};
 
 /// How many of a peer's records are remembered, besides those that a table or a list of bootnodes holds.
 const VERSIONS_KEPT: usize = 16;
@@ -32,6 +32,8 @@ pub(crate) struct Records {
     /// The newest first. A search reads only the digests of their contents.
     by_peer: FxHashMap<PeerTag, VecDeque<(Digest, Rc<Version>)>>,
     of_bootnodes: FxHashMap<Digest, Rc<Version>>,
+    /// The bytes in every record that there has been. If two have one tag, this is the shorter.
+    lengths: FxHashMap<RecordTag, usize>,
     readers: Vec<Reader>,
     /// The ids that nodes which are not ours have made up, and when.
     invented: FxHashMap<PeerTag, VirtualTime>,
@@ -57,6 +59,7 @@ impl Records {
         let is_it =
             |known: &Rc<Version>| (known.record.content, known.record.addr) == (record.content, record.addr);
         if !self.of(record.id.tag()).any(is_it) {
+            self.note_length(record);
             self.are_uneven |= record.addr.is_ipv6() || record.addr.ip().is_unspecified();
             let version = Rc::new(self.read(record));
             let versions = self.by_peer.entry(record.id.tag()).or_default();
@@ -64,6 +67,16 @@ impl Records {
             let older = versions.split_off(VERSIONS_KEPT.min(versions.len()));
             versions.extend(older.into_iter().filter(|(_, version)| Rc::strong_count(version) > 1));
         }
+    }
+
+    pub fn note_length(&mut self, record: &Record) {
+        let least = self.lengths.entry(record.tag()).or_insert(usize::MAX);
+        *least = record.bytes.len().min(*least);
+    }
+
+    /// How many bytes this record takes at least.
+    pub fn least_length(&self, record: RecordTag) -> usize {
+        self.lengths.get(&record).copied().unwrap_or(0)
     }
 
     pub(super) fn note_bootnode(&mut self, record: &Record) {

@@ -1,4 +1,4 @@
-# G7. A failure died with a worker that was cut off, and an attempt with the leader
+# G7. A failure is lost if its worker is cut off until its disk is gone
 
 Status: limit
 
@@ -26,7 +26,12 @@ leader lists the jobs of workers that have not joined it when it begins to reque
 attempts listed although they may finish, as when it is lost. The cost is one small command for each batch of reports, and one
 sync for each failing run.
 
-Two parts can have no fix. If a machine is cut off from before its run fails until its disk is gone, no message that depends on
+A reader of this journal then showed that a damaged alarm drew only a warning, and so did one that could not be written. A file's
+name now has its sweep, its run, its log's hash and a checksum. If the contents are damaged, or found no room, the name alone is
+sent. A worker that finds an alarm of which it can read neither, as 0.4.0 may have left, refuses to start and says what to distrust.
+If a damaged alarm had later failures, its sweep exits 107 even where the verdict has them all.
+
+Two parts can have no fix. If a machine is cut off from before its run fails until its disk is gone, or until it dies on a disk that takes no new name, no message that depends on
 the failure ever leaves it. The others see exactly what they would see had the run been passing, and that run must be allowed to
 pass. Likewise a worker goes on starting queued jobs without a leader, so nobody can record those. Such a run is requeued and
 never passed unseen, but that attempt is not listed.
@@ -34,4 +39,4 @@ never passed unseen, but that attempt is not listed.
 ## Test
 
 `an_alarm_outlives_its_worker_until_it_is_confirmed` and `an_attempt_whose_worker_vanished_with_the_leader_is_listed`. The seeded
-histories reach both situations.
+histories reach both situations. `an_alarm_still_names_its_run_and_its_log_whatever_becomes_of_its_contents` cuts and flips every byte.

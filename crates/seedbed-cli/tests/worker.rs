@@ -360,6 +360,16 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
 }
 
 #[tokio::test]
+async fn an_early_audit_tells_its_log_before_it_repeats_the_run_without_sharing() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let early = Lease { job: Job::audit(SweepId(1), 0), unshared: true, ..canary(0, "map-order") };
+    let trace = passed(leader.have_done(early).await);
+    let told = Vec::from_iter(leader.alarms.iter().map(|alarm| (alarm.is_pass, alarm.seen.log_hash)));
+    assert_eq!(told, [(true, trace.log().unwrap().hash)]);
+}
+
+#[tokio::test]
 async fn a_disk_emptied_under_a_worker_costs_a_download_and_no_try() {
     let mut fleet = Fleet::new();
     let mut leader = fleet.elect().await;

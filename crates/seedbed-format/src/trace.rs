@@ -240,6 +240,10 @@ impl Trace {
             },
             failures: self.failures(),
             extent: self.extent.clone(),
+            continued: match self.executed {
+                Some(Executed::Continued { digest, .. }) => Some(digest),
+                _ => None,
+            },
             coverage: Coverage::default(),
         };
         (verdict, file)

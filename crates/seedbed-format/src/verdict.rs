@@ -59,6 +59,10 @@ pub struct Verdict {
     /// How far the run went on after its first failure. A run that is inconclusive after one try has the reason here.
     #[serde(default, skip_serializing_if = "Extent::is_unknown")]
     pub extent: Extent,
+    /// The digest of the log and the failures of the attempt that went on past the first. Releases before 0.5.0 kept it
+    /// only in the trace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continued: Option<Digest>,
     /// What the run reached.
     pub coverage: Coverage,
 }

@@ -20,6 +20,7 @@ fn main() -> std::io::Result<()> {
         datagrams: 80_000,
         cpu: Duration::from_millis(400),
         shrink_cpu: Duration::ZERO,
+        continued: None,
         memory: 0,
         attempts: 1,
         failures: Vec::new(),

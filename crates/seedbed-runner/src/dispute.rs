@@ -110,10 +110,11 @@ impl Runner {
             }
             None => (None, None),
         };
-        match divergence {
-            Some(divergence) => Ok(Some(Dispute { divergence, until, schedule, next })),
-            None => self.audit_the_rest(trace, even_if_long),
-        }
+        let dispute = match divergence {
+            Some(divergence) => Some(Dispute { divergence, until, schedule, next }),
+            None => self.audit_the_rest(trace, even_if_long)?,
+        };
+        Ok(dispute.inspect(|dispute| self.other_log = Some(dispute.divergence.second.log.hash)))
     }
 
     /// Compares what the logs of a trace's evidence do not cover.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use seedbed_format::encoding::tagged;
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
+use seedbed_format::{Attempt, Digest, Divergence, Ending, LogSummary, Side};
 
 use crate::error::Error;
 use crate::runner::{On, Runner};
@@ -59,6 +59,13 @@ impl Execution {
 }
 
 impl Runner {
+    /// Does `work`, and gives the hash of any attempt of it that differed from the one that it repeated. That is known
+    /// even if the work is cancelled, or does not finish, while the difference is looked into.
+    pub fn noting_differences<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, Option<Digest>) {
+        self.other_log = None;
+        (work(self), self.other_log)
+    }
+
     /// Marks an execution as one that had sharing off. Its description says so if the build has hooks, since they may
     /// be why it differs.
     pub(crate) fn unshared(&self, execution: Execution) -> Execution {
@@ -76,12 +83,13 @@ impl Runner {
         second: &Execution,
     ) -> Result<Option<Box<Divergence>>, Error> {
         let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };
+        let earlier = self.other_log.replace(second.log.hash);
         if matches!(second.on, On::SecondUnshared) && self.do_both_repeat(first, second)? {
+            self.other_log = earlier;
             // No verdict may rest on the side that had sharing on, so this is no attempt that a run can do without.
             self.was_interrupted = true;
             return Err(Error::Unfinished(self.blame_sharing(&divergence.window)));
         }
-        self.has_differed = true;
         match self.locate(&mut divergence, &first.attempt, &second.attempt, second.on) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
             Err(error) => Err(error),

@@ -126,9 +126,10 @@ impl Runner {
                 let log_hash = ending.sightings.first().map_or(ending.log_hash, |first| first.log.hash);
                 let alarm = FailureAlarm { check: Some(first.check.clone()), log_hash };
                 on_alarm(&alarm, Vec::new());
-                self.has_differed = false;
-                let confirmed = self.confirm_all(&attempt, ending, |later| on_alarm(&alarm, later));
-                if confirmed.is_err() && self.has_differed {
+                let (confirmed, other_log) = self.noting_differences(|runner| {
+                    runner.confirm_all(&attempt, ending, |later| on_alarm(&alarm, later))
+                });
+                if confirmed.is_err() && other_log.is_some() {
                     on_alarm(&FailureAlarm { check: None, ..alarm }, Vec::new());
                 }
                 self.extra_cpu = Duration::ZERO;

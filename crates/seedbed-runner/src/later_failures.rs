@@ -45,7 +45,11 @@ impl Continuation {
 
     /// The failures after the first.
     pub(crate) fn later(&self) -> Vec<LaterFailure> {
-        LaterFailure::each_of(&self.failures).into_iter().skip(1).collect()
+        let mut later = Vec::from_iter(LaterFailure::each_of(&self.failures).into_iter().skip(1));
+        if let Some(last) = later.last_mut() {
+            last.continued = self.ending.as_ref().ok().map(digest_of);
+        }
+        later
     }
 
     /// What an audit is to compare, unless the attempt did not finish.

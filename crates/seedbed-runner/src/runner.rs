@@ -12,7 +12,7 @@ use seedbed_format::protocol::{
     Guard, Hello, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
 };
 use seedbed_format::{
-    Attempt, Conclusion, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace,
+    Attempt, Conclusion, Digest, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace,
 };
 
 use crate::build::Build;
@@ -53,8 +53,8 @@ pub struct Runner {
     pub(crate) sent_failures: Vec<Failure>,
     /// Whether the latest attempt might have finished on a better machine.
     pub(crate) was_interrupted: bool,
-    /// Whether two attempts have differed since this was last reset.
-    pub(crate) has_differed: bool,
+    /// The hash of an attempt that has differed from the one that it repeated, since this was last reset.
+    pub(crate) other_log: Option<Digest>,
     /// The ids that are listed as known.
     pub(crate) known: BTreeSet<GroupId>,
 }
@@ -77,7 +77,7 @@ impl Runner {
             output: String::new(),
             sent_failures: Vec::new(),
             was_interrupted: false,
-            has_differed: false,
+            other_log: None,
             known: BTreeSet::new(),
         })
     }

@@ -42,6 +42,12 @@ pub struct LaterFailure {
     pub check: String,
     /// Stands for its check and its cause, which shrinking keeps, and for how many earlier failures have both too.
     kind: Digest,
+    /// The circumstance that names its place in the code, if one does. Shrinking keeps that too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    site: Option<String>,
+    /// As [`Verdict::continued`], if its attempt has ended. This covers what shrinking does not keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) continued: Option<Digest>,
 }
 
 impl LaterFailure {
@@ -54,13 +60,23 @@ impl LaterFailure {
             *alike += 1;
             // Ledgers store this hash, and compare it with one that they compute.
             let text = if *alike == 1 { words } else { format!("{alike} {words}") };
-            Self { check: check.as_ref().into(), kind: Digest::of(text.as_bytes()) }
+            Self {
+                check: check.as_ref().into(),
+                kind: Digest::of(text.as_bytes()),
+                site: None,
+                continued: None,
+            }
         };
         failures.into_iter().map(one).collect()
     }
 
     pub(crate) fn each_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> Vec<Self> {
-        Self::each(failures.into_iter().map(Failure::stored_check_and_cause))
+        let site = |failure: &Failure| {
+            failure.circumstances.first().filter(|it| it.starts_with(Failure::AT_SITE)).cloned()
+        };
+        let (words, sites): (Vec<_>, Vec<_>) =
+            failures.into_iter().map(|it| (it.stored_check_and_cause(), site(it))).unzip();
+        Self::each(words).into_iter().zip(sites).map(|(failure, site)| Self { site, ..failure }).collect()
     }
 
     pub(crate) fn listed_in(verdict: &Verdict) -> Vec<Self> {
@@ -69,9 +85,11 @@ impl LaterFailure {
 
     /// Whether `verdict` claims to list every failure of its run, and lacks this one.
     pub fn is_hidden_by(&self, verdict: &Verdict) -> bool {
-        verdict.outcome == RunOutcome::Fail
-            && verdict.shortfall().is_none()
-            && Self::listed_in(verdict).iter().all(|listed| listed.kind != self.kind)
+        let has_site = |site| verdict.failures.iter().any(|listed| listed.circumstances.contains(site));
+        let is_listed = Self::listed_in(verdict).iter().any(|listed| listed.kind == self.kind)
+            && self.site.as_ref().is_none_or(has_site)
+            && self.continued.zip(verdict.continued).is_none_or(|(own, theirs)| own == theirs);
+        verdict.outcome == RunOutcome::Fail && verdict.shortfall().is_none() && !is_listed
     }
 }
 
@@ -171,6 +189,26 @@ mod tests {
         let kinds =
             LaterFailure::each([("a", "b"), ("a", "c"), ("a", "b")]).into_iter().map(|each| each.kind);
         assert!(kinds.eq([r#""a" b"#, r#""a" c"#, r#"2 "a" b"#].map(|text| Digest::of(text.as_bytes()))));
+    }
+
+    #[test]
+    fn a_failure_is_not_listed_by_a_twin_at_another_site_or_in_another_attempt() {
+        let sample = include_bytes!("../../seedbed-format/tests/samples/fail.seedbed");
+        let trace = seedbed_format::Trace::decode(sample).unwrap();
+        let at = |site: &str| vec![format!("{}{site}", Failure::AT_SITE)];
+        let mut verdict = Verdict {
+            continued: Some(Digest::of(b"all")),
+            extent: seedbed_format::Extent::Whole,
+            ..trace.verdict().0
+        };
+        verdict.failures[0].circumstances = at("old");
+        let is_hidden = |site: &str, continued: Option<&[u8]>| {
+            let listed = LaterFailure::listed_in(&verdict).remove(0);
+            LaterFailure { site: at(site).pop(), continued: continued.map(Digest::of), ..listed }
+                .is_hidden_by(&verdict)
+        };
+        assert!(!is_hidden("old", None) && !is_hidden("old", Some(b"all")));
+        assert!(is_hidden("new", None) && is_hidden("old", Some(b"other")));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use metrics::histogram;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
+use tokio_util::task::TaskTracker;
 
 use super::leader::Ticket;
 use crate::ledger::{Command, CommandResult, Ledger, LedgerError, Refusal};
@@ -28,6 +29,7 @@ type Queued = (Ticket, Command);
 /// Commits each queued command, and passes on the ledger's answer once a quorum has synced it.
 pub(super) async fn commit_all(
     ledger: &Ledger,
+    tracker: &TaskTracker,
     mut queued: mpsc::UnboundedReceiver<Queued>,
     on_answer: impl Fn(Ticket, CommandResult),
 ) {
@@ -37,7 +39,7 @@ pub(super) async fn commit_all(
     loop {
         tokio::select! {
             Some(first) = queued.recv(), if writes.len() < writes_max => {
-                writes.spawn(write(ledger.clone(), batch(first, &mut queued)));
+                writes.spawn(tracker.track_future(write(ledger.clone(), batch(first, &mut queued))));
             }
             Some(written) = writes.join_next() => match written.map_err(JoinError::try_into_panic) {
                 Ok(answers) => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),

@@ -261,8 +261,9 @@ impl Coordinator {
                 () = end_of_term(&mut leadership, number) => {}
                 _ = async { phases.wait_for(follows_another).await.map(drop) } => {}
             }
-            self.term.send_replace(None);
-
+            if let Some(ended) = self.term.send_replace(None) {
+                ended.fall_silent().await;
+            }
             term::publish(Default::default());
         }
     }

@@ -9,6 +9,7 @@ use metrics::gauge;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::commits::commit_all;
 use super::leader::{
@@ -17,7 +18,7 @@ use super::leader::{
 use super::packs::Packs;
 use crate::builds::{Glibc, Sources};
 use crate::dispatch::{FleetLoad, RECONNECT_TIME, TICK};
-use crate::ledger::{Command, Ledger, LedgerError, Position};
+use crate::ledger::{Command, Ledger, LedgerError, LedgerView};
 use crate::protocol::work::ToWorker;
 
 /// Results waiting for the ledger may take this many bytes, encoded, and about ten times as much memory.
@@ -49,6 +50,7 @@ pub(super) struct Term {
     heard_until: Mutex<Instant>,
     began: Instant,
     ended: CancellationToken,
+    writes: TaskTracker,
 }
 
 #[derive(Default)]
@@ -68,9 +70,14 @@ impl Term {
         coordinators: usize,
     ) -> (Arc<Term>, impl Future<Output = ()>) {
         let leader = loop {
-            let read = ledger.read(Position::default(), |ledger| {
-                Ok(Leader::new(fastrand::Rng::new(), Context { ledger, now: Instant::now() })?)
-            });
+            let read = async {
+                // A leader that regains its quorum wins no election, so its last term's writes may still be uncommitted.
+                let (_, behind_them) = ledger.write(Vec::new()).await?;
+                let begin = |ledger: &LedgerView| {
+                    Ok(Leader::new(fastrand::Rng::new(), Context { ledger, now: Instant::now() })?)
+                };
+                ledger.read(behind_them, begin).await
+            };
             match read.await {
                 Ok((leader, _)) => break leader,
                 Err(error) => tracing::info!("cannot read the open sweeps yet: {error}"),
@@ -93,6 +100,7 @@ impl Term {
             heard_until: Mutex::new(Instant::now()),
             began: Instant::now(),
             ended: CancellationToken::new(),
+            writes: TaskTracker::new(),
         });
         let handle = term.clone();
         let end_on_drop = term.ended.clone().drop_guard();
@@ -102,7 +110,7 @@ impl Term {
             let answer = |ticket, answer| term.tell(LeaderEvent::Committed(ticket, answer));
             tokio::select! {
                 Err(error) = term.drive(leader, inbox, commands) => tracing::info!("the term ends: {error}"),
-                _ = async { tokio::join!(commit_all(&term.ledger, queued, answer), term.tick(), term.measure_lag(), term.recall_costs()) } => {}
+                _ = async { tokio::join!(commit_all(&term.ledger, &term.writes, queued, answer), term.tick(), term.measure_lag(), term.recall_costs()) } => {}
             }
         };
         (handle, work)
@@ -115,6 +123,12 @@ impl Term {
 
     pub(super) fn has_ended(&self) -> bool {
         self.ended.is_cancelled()
+    }
+
+    /// Waits until a term that has ended can add nothing more to the log.
+    pub(super) async fn fall_silent(&self) {
+        self.writes.close();
+        self.writes.wait().await;
     }
 
     /// Runs `work` in the background, until the term ends.
@@ -299,4 +313,15 @@ async fn a_new_leader_waits_for_its_workers_before_it_finds_them_wanting() {
     let mut findings = [Err(()), Ok(())].into_iter();
 
     assert_eq!(term.check_workers(|| findings.next().unwrap()).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_term_begins_behind_every_write_that_is_in_the_log() {
+    let cluster = crate::ledger::tests::cluster::Cluster::new(1).await;
+    let ledger = cluster.ledger(1);
+    for number in 0..20 {
+        let before = *ledger.changes().borrow();
+        drop(Term::begin(number, ledger.clone(), Packs::new(ledger.clone()), 1).await);
+        assert!(*ledger.changes().borrow() > before, "a read shows only the writes that are committed");
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use crate::protocol::work::machine_of;
+
 /// Names a worker process, across its sessions and across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WorkerKey(u64);
@@ -22,8 +24,7 @@ impl WorkerLocation {
             text.hash(&mut hasher);
             hasher.finish()
         };
-        let machine = name.rsplit_once('/').map_or(name, |(machine, _)| machine);
-        WorkerLocation { worker: WorkerKey(hash(name)), machine: hash(machine) }
+        WorkerLocation { worker: WorkerKey(hash(name)), machine: hash(machine_of(name)) }
     }
 
     /// Whether the two have one host name.

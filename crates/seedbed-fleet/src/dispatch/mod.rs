@@ -46,7 +46,7 @@ pub use location::{WorkerKey, WorkerLocation};
 use patrol::Patrol;
 use placement::{AUDIT_WAIT_MAX, Placement};
 
-use crate::ledger::{Admitted, SweepId};
+use crate::ledger::{Admitted, Expected, SweepId};
 use crate::protocol::work::{Job, Join};
 
 /// How often [`Dispatcher::tick`] should be called.
@@ -129,6 +129,8 @@ pub struct Dispatcher {
     held_until: Option<Instant>,
     /// Until then a machine that is missing may only be reconnecting, so no audit goes to its author's.
     expects_machines_until: Option<Instant>,
+    /// The same, after a leader that had several machines, until this one has too.
+    expects_second_machine_until: Option<Instant>,
     /// When a worker last left or began to drain, or else when this leader took over.
     departed_at: Option<Instant>,
     ticked_at: Option<Instant>,
@@ -144,10 +146,35 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// Leases nothing before `time`, so that workers can first say what they hold.
     pub fn hold_until(&mut self, time: Instant) {
-        (self.held_until, self.departed_at) = (Some(time), Some(time));
-        self.expects_machines_until = Some(time + RECONNECT_TIME);
+        self.held_until = Some(time);
+        self.expect(Expected::OneMachine, time);
         // A new leader cannot know where the builds of open sweeps have started.
         self.backlogs.values_mut().for_each(|backlog| backlog.has_started = true);
+    }
+
+    /// Has audits wait for the last leader's workers, as if those had left at `time`.
+    pub fn expect(&mut self, expected: Expected, time: Instant) {
+        if expected >= Expected::OneMachine {
+            (self.departed_at, self.expects_machines_until) = (Some(time), Some(time + RECONNECT_TIME));
+        }
+        if expected == Expected::Machines {
+            self.expects_second_machine_until = Some(time + AUDIT_WAIT_MAX);
+        }
+    }
+
+    /// What the next leader should be told to [`expect`](Self::expect), if this one knows better than the last.
+    pub fn expected(&self, now: Instant) -> Option<Expected> {
+        match self.has_several_machines() {
+            true => Some(Expected::Machines),
+            false => {
+                (!self.holders.is_empty() && !self.expects_machines(now)).then_some(Expected::OneMachine)
+            }
+        }
+    }
+
+    fn has_several_machines(&self) -> bool {
+        let mut locations = self.holders.values().map(|holder| holder.location);
+        locations.next().is_some_and(|first| locations.any(|other| !other.shares_machine_with(first)))
     }
 
     /// Learns what a run cost under an earlier leader.
@@ -221,6 +248,9 @@ impl Dispatcher {
         let worker = holder.location.worker;
         self.holders.insert(worker, holder);
         self.count_slots();
+        if self.has_several_machines() {
+            self.expects_second_machine_until = None;
+        }
         for &job in &join.held {
             if let Some(backlog) = self.backlogs.get_mut(&job.sweep)
                 && job.is_audit()
@@ -274,7 +304,7 @@ impl Dispatcher {
 
     /// Whether a machine that is missing may be about to join.
     pub fn expects_machines(&self, now: Instant) -> bool {
-        Some(now) < self.expects_machines_until
+        Some(now) < self.expects_machines_until.max(self.expects_second_machine_until)
     }
 
     /// Leases nothing more to a worker, and requeues its jobs except those that it has `kept`.
@@ -409,6 +439,24 @@ impl Dispatcher {
             backlog.begin(job);
         }
         self.requeue(job);
+    }
+
+    /// Whether a worker has a lease on a job.
+    pub fn holds(&self, worker: WorkerKey, job: Job) -> bool {
+        self.progress_at(worker, job).is_some()
+    }
+
+    fn progress_at(&self, worker: WorkerKey, job: Job) -> Option<&JobProgress> {
+        self.backlogs.get(&job.sweep)?.progress(job).filter(|it| it.holders.contains(&worker))
+    }
+
+    /// Sends a worker's lease on a job again, if it has one. It has ignored any that came while it held the job's result.
+    pub fn repeat_lease(&mut self, worker: WorkerKey, job: Job) {
+        let Some(&JobProgress { class, .. }) = self.progress_at(worker, job) else { return };
+        let grants = &mut self.orders.entry(worker).or_default().lease;
+        if grants.iter().all(|grant| grant.job != job) {
+            grants.push(Grant { job, memory: self.costs.estimate(class).memory, at_once: false });
+        }
     }
 
     /// Stops trying a job, and cancels any lease on it.

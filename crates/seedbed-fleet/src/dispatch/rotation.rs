@@ -16,6 +16,12 @@ use crate::ledger::Admitted;
 /// A failover gives a sweep back no more of its time than this, besides the gap itself.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A leader that misses its ticks for longer than this is not leading meanwhile, as when it is paused.
+const STEP_MAX: Duration = Duration::from_millis(500);
+
+/// Nor is one that can store nothing, so its count of the time stays this close to the ledger's.
+const UNSTORED_MAX: Duration = Duration::from_secs(3);
+
 /// Workers fill their queues in bursts, and give other sweeps what this one cannot take. So one that has used all that was
 /// admitted gets this many seconds' worth, and not one.
 const GROWTH: f64 = 3.0;
@@ -27,8 +33,9 @@ pub(super) struct Rotation {
     /// The first run that is untouched, and its turn.
     head: Option<(u64, u64)>,
     time_limit: Duration,
-    /// When this leader took the sweep over, and how much of the time had been used then.
-    began: (Instant, Duration),
+    /// How much of the time had been used when that was last checked.
+    elapsed: Duration,
+    checked_at: Instant,
     /// What the ledger has.
     stored: Admitted,
     is_writing: bool,
@@ -55,7 +62,8 @@ impl Rotation {
             next,
             head: None,
             time_limit,
-            began: (now, stored.elapsed),
+            elapsed: stored.elapsed,
+            checked_at: now,
             stored,
             is_writing: false,
             started: stored.runs,
@@ -102,7 +110,9 @@ impl Rotation {
 
     /// Stops giving new runs if the time is up.
     pub(super) fn check_time(&mut self, now: Instant) {
-        self.is_out_of_time |= self.elapsed(now) >= self.time_limit;
+        let step = now - std::mem::replace(&mut self.checked_at, now);
+        self.elapsed = (self.elapsed + step.min(STEP_MAX)).min(self.stored.elapsed + UNSTORED_MAX);
+        self.is_out_of_time |= self.elapsed >= self.time_limit;
     }
 
     /// What the ledger should be given, if anything. Call it at each tick, with how many runs could start without
@@ -112,7 +122,7 @@ impl Rotation {
         let ahead = if self.is_out_of_time { 0 } else { room + self.recent.round() as u64 };
         self.recent *= 0.9;
         let planned = self.tables.0.last().map_or(0, |table| table.runs.end);
-        let wanted = Admitted { runs: planned.min(self.started + ahead), elapsed: self.elapsed(now) };
+        let wanted = Admitted { runs: planned.min(self.started + ahead), elapsed: self.elapsed };
         let is_news = self.is_out_of_time
             || wanted.runs > self.stored.runs
             || wanted.elapsed >= self.stored.elapsed + CLOCK_INTERVAL;
@@ -124,10 +134,6 @@ impl Rotation {
     /// Takes in what the ledger has after that write.
     pub(super) fn admitted(&mut self, stored: Admitted) {
         (self.stored, self.is_writing) = (stored, false);
-    }
-
-    fn elapsed(&self, now: Instant) -> Duration {
-        self.began.1 + (now - self.began.0)
     }
 
     /// Moves the head to the first untouched run.

@@ -157,7 +157,7 @@ impl World {
             }
             WorkerEvent::Alarm(id, seen) => {
                 if let Some(&Attempt { job, .. }) = process.attempts.get(&id) {
-                    let alarm = Alarm { id, job, seen, later: Vec::new() };
+                    let alarm = Alarm { id, job, seen, later: Vec::new(), is_pass: false };
                     process.worker.handle_alarm(alarm.clone());
                     self.hosts[index].alarms.insert(id, alarm);
                 }

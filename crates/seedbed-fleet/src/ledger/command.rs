@@ -10,7 +10,7 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::record::{
-    Admitted, Audit, EarlyResult, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec,
+    Admitted, Audit, EarlyResult, Expected, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec,
     UnfinishedAttempt,
 };
 
@@ -145,6 +145,10 @@ pub enum Command {
     /// [`Running`](Self::Running), as it was stored before data format 4.
     #[serde(rename = "Running")]
     RunningByName(RunningJobs),
+    /// Notes that the worker of this name was connected while a sweep was open.
+    Witness(SweepId, String),
+    /// Replaces the record of the workers that a new leader should wait for.
+    Expect(Expected),
 }
 
 impl Command {

@@ -64,11 +64,12 @@ pub use command::{
 pub use config::{LedgerConfig, LedgerSettings};
 pub use handle::Ledger;
 pub use machine::view::{LedgerView, QueryError};
-pub(crate) use record::is_repeatable;
 pub use record::{
-    Admitted, Audit, AuditFinding, EarlyResult, PackedVerdict, Pending, Position, RaisedAlarm, Retention,
-    RunningJobs, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
+    Admitted, Audit, AuditFinding, EarlyResult, Expected, PackedVerdict, Pending, Position, RaisedAlarm,
+    Retention, RunningJobs, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, SweepTotals,
+    UnfinishedAttempt,
 };
+pub(crate) use record::{Witnesses, is_repeatable};
 pub use replica::LedgerError;
 pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
 pub use store::opening::is_opening_store;

@@ -11,7 +11,7 @@ use seedbed_runner::{FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
 use super::store_error::StoreError;
-use crate::protocol::work::Job;
+use crate::protocol::work::{Job, machine_of};
 use crate::wire::KeyId;
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
@@ -114,6 +114,31 @@ pub struct Sweep {
     /// How far it has come, if it has a time limit.
     #[serde(default)]
     pub admitted: Admitted,
+    /// Data format 4 did not store these.
+    #[serde(default)]
+    pub(crate) witnesses: Witnesses,
+}
+
+/// The names of workers on different machines that were connected while a sweep was open. There are two at most, since one
+/// of any two is not an audit's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witnesses(Vec<String>);
+
+impl Witnesses {
+    /// Returns whether that was news.
+    pub fn add(&mut self, worker: &str) -> bool {
+        let is_news = !self.are_enough() && self.0.iter().all(|it| machine_of(it) != machine_of(worker));
+        self.0.extend(is_news.then(|| worker.into()));
+        is_news
+    }
+
+    pub fn are_enough(&self) -> bool {
+        self.0.len() == 2
+    }
+
+    pub fn names(&self) -> &[String] {
+        &self.0
+    }
 }
 
 /// Which runs of a sweep with a time limit may have started. A leader leases a run only once the ledger has this.
@@ -250,6 +275,11 @@ impl PackedVerdict {
         self.encoded.len()
     }
 
+    /// As in the verdict.
+    pub(super) fn continued(&self) -> Option<Digest> {
+        (self.outcome == RunOutcome::Fail).then(|| self.unpack().ok()?.continued)?
+    }
+
     /// The whole verdict. This fails only if another version of seedbed packed it.
     pub fn unpack(&self) -> Result<Verdict, StoreError> {
         Verdict::decode(&self.encoded).map_err(|error| {
@@ -317,16 +347,31 @@ pub struct RunningJobs {
     pub jobs: Vec<Job>,
 }
 
-/// How an audit ended that began before its run had a verdict.
+/// The workers that a leader has, or expects back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Expected {
+    /// No worker has ever joined the cluster.
+    #[default]
+    Nobody,
+    /// They all have one host name.
+    OneMachine,
+    /// They have several.
+    Machines,
+}
+
+/// How an audit ended that began before its run had a verdict, or a second copy of the run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlyResult {
     /// As in a verdict.
     pub outcome: RunOutcome,
     /// As in a verdict.
     pub log_hash: Option<Digest>,
-    /// As in a verdict. Releases before 0.4.0 did not keep it.
+    /// As in a verdict. An audit that has more to do has none yet, and releases before 0.4.0 did not keep it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<Digest>,
+    /// As in a verdict.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continued: Option<Digest>,
     /// The worker that made the attempt.
     pub worker: String,
 }

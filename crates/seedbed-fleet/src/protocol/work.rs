@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Digest, GroupId, Run, RunOutcome, Verdict};
+use seedbed_format::{Digest, GroupId, Run, RunOutcome, Until, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,13 @@ const NAMES_CUT: &str = "names cut from a run's report";
 
 /// The unmet `sometimes` that stands for those which [`cut_to_fit`] removed.
 const SOMETIMES_CUT: &str = "every `sometimes` fits in its run's report";
+
+/// The longest reason, or name of a check, that the leader stores.
+pub(crate) const REASON_BYTES_MAX: usize = 4 << 10;
+
+pub(crate) fn clip(text: &mut String, bytes: usize) {
+    text.truncate(text.floor_char_boundary(bytes));
+}
 
 /// Removes names from a verdict's coverage until the verdict is small enough, so that it is not lost for their
 /// sake. Its `sometimes` decide whether its sweep is green, so a pass keeps them all. A failure, which may be known,
@@ -151,6 +158,26 @@ pub struct Alarm {
     /// The failures that it saw behind the first.
     #[serde(default)]
     pub later: Vec<LaterFailure>,
+    /// Whether an early audit has only passed, with the hash that is in `seen`. That may contradict the run's verdict too.
+    #[serde(default)]
+    pub is_pass: bool,
+}
+
+impl Alarm {
+    /// A new alarm, with no failures behind the first.
+    pub fn new(job: Job, seen: FailureAlarm) -> Alarm {
+        Alarm { id: fastrand::u64(..), job, seen, later: Vec::new(), is_pass: false }
+    }
+
+    /// Cuts what the build has given it, so that it fits a message.
+    #[must_use]
+    pub fn bounded(mut self) -> Alarm {
+        self.later.truncate(Until::FAILURES_MAX);
+        let checks =
+            self.seen.check.iter_mut().chain(self.later.iter_mut().map(|failure| &mut failure.check));
+        checks.for_each(|check| clip(check, REASON_BYTES_MAX));
+        self
+    }
 }
 
 /// A worker's description of itself.
@@ -177,6 +204,11 @@ impl Join {
     pub fn name(&self) -> String {
         format!("{}/{:08x}", self.machine, self.process)
     }
+}
+
+/// The machine's part of a worker's [name](Join::name).
+pub(crate) fn machine_of(worker: &str) -> &str {
+    worker.rsplit_once('/').map_or(worker, |(machine, _)| machine)
 }
 
 /// How a job ended.

@@ -24,7 +24,7 @@ const FAILURE_DELAY: Duration = Duration::from_millis(500);
 /// A build that is ready to start.
 pub(super) struct ReadyBuild {
     pub build: Build,
-    _cached: CachedBuild,
+    pub _cached: CachedBuild,
 }
 
 /// Something for the worker to act on.
@@ -46,6 +46,8 @@ pub(super) struct LocalBuilds {
 }
 
 struct BuildEntry {
+    /// The pack from which it comes. Two releases pack one build differently.
+    build_file: Digest,
     needed_at: Instant,
     download: AbortHandle,
     executable: Option<Arc<ReadyBuild>>,
@@ -90,9 +92,12 @@ impl LocalBuilds {
         let item = self.builds.entry(build).or_insert_with(|| {
             let download = obtain(self.distributor.clone(), build, build_file, self.asking.0.clone());
             let download = self.downloads.spawn(async move { (build, download.await) });
-            BuildEntry { needed_at: now, download, executable: None }
+            BuildEntry { build_file, needed_at: now, download, executable: None }
         });
-        item.needed_at = now;
+        // A pack that no lease names may have been deleted, so its download is left to expire.
+        if item.executable.is_some() || item.build_file == build_file {
+            item.needed_at = now;
+        }
     }
 
     pub fn get(&self, build: Digest) -> Option<&Arc<ReadyBuild>> {

@@ -98,6 +98,7 @@ impl Worker {
 
     /// An attempt has failed or diverged, in this process or an earlier one.
     pub fn handle_alarm(&mut self, alarm: Alarm) {
+        let alarm = alarm.bounded();
         self.alarms.insert(alarm.id, alarm.clone());
         self.send(FromWorker::Alarm(alarm));
     }

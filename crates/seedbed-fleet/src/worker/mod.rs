@@ -83,7 +83,8 @@ pub async fn run(
     tracing::info!("{} has {} slots and {} MiB", identity.name(), capacity.slots, capacity.memory >> 20);
     let alarm_files = AlarmFiles::new(&config.data, &config.cluster.id.to_string());
     let mut worker = Worker::new(identity, Instant::now());
-    alarm_files.recall().into_iter().for_each(|alarm| worker.handle_alarm(alarm));
+    alarm_files.prepare();
+    alarm_files.recall()?.into_iter().for_each(|alarm| worker.handle_alarm(alarm));
     let shared = Arc::new(Shared {
         worker: Mutex::new(worker),
         alarm_files,
@@ -125,7 +126,7 @@ impl Shared {
     /// Sends an alarm, and returns once the disk or the leader has it, so that a disk that hangs holds up no slot. A
     /// slot has one write under way at most, during which `is_writing` is set.
     fn raise(self: &Arc<Self>, alarm: Alarm, is_writing: &Arc<AtomicBool>) {
-        let id = alarm.id;
+        let (id, alarm) = (alarm.id, alarm.bounded());
         self.worker().handle_alarm(alarm.clone());
         self.changed.notify_one();
         let wait = || {

@@ -10,9 +10,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use seedbed_format::Trace;
 use seedbed_format::protocol::{ProtocolError, Usage};
-use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, LaterFailure, Options, Runner};
+use seedbed_format::{Evidence, Trace};
+use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 
 use super::disk_watch::Disk;
 use super::local_builds::ReadyBuild;
@@ -57,11 +57,7 @@ impl Slot {
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(mut task) => loop {
-                        let job = task.lease.job;
-                        let raise = |seen: &FailureAlarm, later| {
-                            alarm(Alarm { id: fastrand::u64(..), job, seen: seen.clone(), later })
-                        };
-                        let result = disk.watching(|| execute(&mut started, &task, &wrapper, raise));
+                        let result = disk.watching(|| execute(&mut started, &task, &wrapper, &alarm));
                         let Some(next) = done(result) else { break };
                         task.lease = next;
                     },
@@ -134,7 +130,7 @@ fn execute(
     kept: &mut Option<Started>,
     task: &SlotTask,
     wrapper: &[OsString],
-    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
+    alarm: impl Fn(Alarm),
 ) -> JobResult {
     let mut usage = Usage::default();
     let attempt = || {
@@ -144,7 +140,7 @@ fn execute(
         };
         started.runner.set_known(task.lease.known.clone());
         let result = match &task.lease.audited {
-            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, task.lease.unshared, alarm),
+            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, &task.lease, alarm),
             Some(AuditStage::Dispute(dispute)) => {
                 let dispute = started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute));
                 dispute.map(|dispute| JobResult::Disputed(dispute.into()))
@@ -152,7 +148,13 @@ fn execute(
             None => run(&mut started.runner, &task.lease, alarm),
         };
         usage = started.runner.take_usage();
-        result.inspect(|_| *kept = Some(started))
+        result.inspect(|_| *kept = Some(started)).map_err(|error| match error {
+            // The build has started, and would say the same on any worker of this release.
+            Error::Protocol(_, error @ (ProtocolError::Malformed(_) | ProtocolError::Refused(_))) => {
+                Error::Unfinished(format!("the worker cannot use the build: {error}"))
+            }
+            other => other,
+        })
     };
     // A build's answers are a submitter's input, and must not be able to take a slot out of service.
     let result = match catch_unwind(AssertUnwindSafe(attempt)) {
@@ -186,14 +188,18 @@ fn not_started(build: &Path, error: ProtocolError) -> JobResult {
     JobResult::NotStarted { id: fastrand::u64(..), reason }
 }
 
-fn run(
-    runner: &mut Runner,
-    lease: &Lease,
-    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
-) -> Result<JobResult, Error> {
-    let mut judged = runner.try_run_with_alarms(&lease.run, alarm)?;
-    if lease.job.is_audit() {
-        judged = runner.check_unshared(judged, lease.unshared)?;
+fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(Alarm)) -> Result<JobResult, Error> {
+    let raise = |seen: &FailureAlarm, later| alarm(Alarm { later, ..Alarm::new(lease.job, seen.clone()) });
+    let mut judged = runner.try_run_with_alarms(&lease.run, raise)?;
+    // A failure is audited again once it has its verdict.
+    if lease.job.is_audit()
+        && let Evidence::Passed(log) = &judged.trace.evidence
+    {
+        let seen = FailureAlarm { check: None, log_hash: log.hash };
+        alarm(Alarm { is_pass: true, ..Alarm::new(lease.job, seen) });
+        judged = raising_any_difference(runner, lease, alarm, |runner| {
+            runner.check_unshared(judged, lease.unshared)
+        })?;
     }
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
@@ -209,14 +215,25 @@ fn run(
 fn audit(
     runner: &mut Runner,
     saved: &[u8],
-    unshared: bool,
-    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
+    lease: &Lease,
+    alarm: impl Fn(Alarm),
 ) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
-    let dispute = runner.audit_unshared(&saved, unshared)?;
-    if let Some(dispute) = &dispute {
-        // Unlike the report, an alarm outlives this process.
-        alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash }, Vec::new());
-    }
+    let dispute =
+        raising_any_difference(runner, lease, alarm, |runner| runner.audit_unshared(&saved, lease.unshared))?;
     Ok(dispute.map_or(JobResult::matched(), |dispute| JobResult::Disputed(dispute.into())))
+}
+
+/// Unlike a report, an alarm outlives this process and the cancellation of its job.
+fn raising_any_difference<T>(
+    runner: &mut Runner,
+    lease: &Lease,
+    alarm: impl Fn(Alarm),
+    compare: impl FnOnce(&mut Runner) -> T,
+) -> T {
+    let (result, other_log) = runner.noting_differences(compare);
+    if let Some(log_hash) = other_log {
+        alarm(Alarm::new(lease.job, FailureAlarm { check: None, log_hash }));
+    }
+    result
 }

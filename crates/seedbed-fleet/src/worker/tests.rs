@@ -1,5 +1,7 @@
 //! The worker's state machine, one event at a time.
 
+mod driver;
+
 use std::time::{Duration, Instant};
 
 use seedbed_format::{Digest, Evidence, Seeds, Series, Trace};
@@ -158,8 +160,7 @@ fn an_alarm_is_kept_through_a_cancellation_and_a_drain_until_it_is_confirmed() {
     for is_cancelled_first in [false, true] {
         let mut it = Fixture::new(1, [lease(0, 1)]);
         it.start();
-        let alarm =
-            Alarm { id: 7, job: job(0), seen: FailureAlarm { check: None, log_hash: HERE }, later: vec![] };
+        let alarm = Alarm { id: 7, ..Alarm::new(job(0), FailureAlarm { check: None, log_hash: HERE }) };
         if is_cancelled_first {
             it.worker.handle_cancel(&[job(0)]);
         }
@@ -268,4 +269,14 @@ fn the_queue_of_a_large_worker_is_cancelled_at_once() {
     let began = Instant::now();
     it.worker.handle_cancel(&it.worker.held());
     assert!(it.worker.held().is_empty() && began.elapsed() < Duration::from_secs(30));
+}
+
+#[test]
+fn an_alarm_fits_a_message_however_long_its_checks_name_is() {
+    let mut it = Fixture::new(1, []);
+    it.reports();
+    let check = Some("x".repeat(FRAME_BYTES_MAX));
+    it.worker.handle_alarm(Alarm::new(job(0), FailureAlarm { check, log_hash: HERE }));
+    let Some(WorkerEffect::Send(message)) = it.worker.poll_effect(it.now) else { panic!("nothing is sent") };
+    assert!(crate::wire::encoded_size(&message) < FRAME_BYTES_MAX);
 }

@@ -231,12 +231,7 @@ impl Worker {
             unreachable!("a failure is a verdict")
         };
         let alarm = FailureAlarm { check: Some("the-real-bug".into()), log_hash: verdict.log_hash.unwrap() };
-        self.link.send(FromWorker::Alarm(Alarm {
-            id: fastrand::u64(..),
-            job: lease.job,
-            seen: alarm,
-            later: vec![],
-        }));
+        self.link.send(FromWorker::Alarm(Alarm::new(lease.job, alarm)));
     }
 
     /// Passes the next `count` runs that it is given.

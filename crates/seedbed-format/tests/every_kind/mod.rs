@@ -125,6 +125,7 @@ fn verdict(trace: &Trace, file: &[u8]) -> Verdict {
         checksum: Digest::of(file),
         cpu: Duration::from_millis(410),
         shrink_cpu: Duration::from_millis(1200),
+        continued: None,
         memory: 30 << 20,
         attempts: 2,
         coverage: coverage(),

@@ -8,13 +8,12 @@ use seedbed_runner::{Dispute, DisputeRole, FailureAlarm};
 use super::effects::{Context, REASONS_MAX, found};
 use super::pending::{OpenReport, Write};
 use super::state::Leader;
-use super::validation::clip;
 use crate::dispatch::WorkerLocation;
 use crate::ledger::{
     Audit, AuditFinding, Command, CommandResult, EarlyResult, LedgerView, QueryError, Refusal, StoreError,
     SweepId, UnfinishedAttempt, is_repeatable,
 };
-use crate::protocol::work::Job;
+use crate::protocol::work::{Job, clip};
 
 const DIFFERENCE_BYTES_MAX: usize = 8 << 10;
 
@@ -80,7 +79,7 @@ impl Leader {
                 if let Ok(verdict) = saved.verdict.unpack() {
                     self.dispatcher.learn_audits_memory(job, verdict.memory);
                 }
-                for early in early {
+                for early in early.into_iter().filter(|early| early.checksum.is_some()) {
                     self.dispatcher.audit_again(
                         WorkerLocation::named(&early.worker).worker,
                         job,
@@ -152,6 +151,7 @@ impl Leader {
             outcome: verdict.outcome,
             log_hash: verdict.log_hash,
             checksum: Some(verdict.checksum),
+            continued: verdict.continued,
             worker: report.worker.name.to_string(),
         };
         self.commit(report.costing(Command::EarlyAudit { sweep, run, result }), Write::EarlyResult(report));

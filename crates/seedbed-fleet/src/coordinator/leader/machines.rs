@@ -3,18 +3,16 @@
 use std::collections::HashSet;
 
 use super::effects::REASONS_MAX;
-use crate::dispatch::WorkerLocation;
-use crate::ledger::{LedgerView, QueryError};
+use crate::ledger::{LedgerView, QueryError, Witnesses};
 use crate::protocol::work::Job;
 
 /// A leader learns of the machines that left before its term from about this many evenly spaced verdicts.
 const RECALLED_VERDICTS: u64 = 1024;
 
-/// The machines that one sweep has had, apart from those that are connected.
+/// The machines that one sweep has had.
 #[derive(Default)]
 pub(super) struct Machines {
-    /// Two at most, since one of any two is not an audit's own.
-    pub(super) seen: Vec<WorkerLocation>,
+    pub(super) seen: Witnesses,
     has_recalled: bool,
     /// The runs whose audits have been queued again for another machine.
     pub(super) requeued: HashSet<u64>,
@@ -23,13 +21,7 @@ pub(super) struct Machines {
 }
 
 impl Machines {
-    pub(super) fn add(&mut self, location: WorkerLocation) {
-        if self.seen.len() < 2 && !self.seen.iter().any(|seen| seen.shares_machine_with(location)) {
-            self.seen.push(location);
-        }
-    }
-
-    /// Adds those that the ledger names.
+    /// Adds those that the ledger names in results, which is all that it has of a sweep from before data format 5.
     pub(super) fn recall(
         &mut self,
         ledger: &LedgerView,
@@ -42,11 +34,11 @@ impl Machines {
             for cursor in (0..saved).step_by(saved.div_ceil(RECALLED_VERDICTS).max(1) as usize) {
                 for verdict in ledger.verdicts(sweep, cursor, 1)? {
                     let audit = ledger.audit(sweep, verdict.run)?.map(|audit| audit.worker);
-                    audit.iter().chain([&verdict.worker]).for_each(|it| self.add(WorkerLocation::named(it)));
+                    audit.iter().chain([&verdict.worker]).for_each(|it| _ = self.seen.add(it));
                 }
             }
         }
-        attempts.iter().for_each(|attempt| self.add(WorkerLocation::named(&attempt.worker)));
+        attempts.iter().for_each(|attempt| _ = self.seen.add(&attempt.worker));
         Ok(())
     }
 }

@@ -12,6 +12,7 @@
 //! | `reports` | Takes in reports and alarms, and confirms them |
 //! | `runs`, `audits` | What each result writes to the ledger |
 //! | `running` | Records what each worker has started, and lists it if the worker vanished with the last leader |
+//! | `witnesses` | Records which machines the fleet and each sweep have had |
 //! | `writes` | The commands under way, and what follows each |
 
 mod audits;
@@ -30,6 +31,7 @@ mod sweeps;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod witnesses;
 mod workers;
 mod writes;
 
@@ -85,6 +87,7 @@ impl Leader {
             last_ticket: Ticket::default(),
             running: RunningRecords::inherit(context)?,
             machines: BTreeMap::new(),
+            stored_expected: None,
             confirmations: BTreeMap::new(),
             effects: Vec::new(),
             random,

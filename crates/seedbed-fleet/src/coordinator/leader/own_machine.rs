@@ -16,24 +16,13 @@ use crate::protocol::work::Job;
 const REASON: &str = "it matched only on its run's own machine, though the sweep has had another";
 
 impl Leader {
-    pub(super) fn note_machine_left(&mut self, location: WorkerLocation) {
-        self.sweeps.keys().for_each(|&sweep| self.machines.entry(sweep).or_default().add(location));
-        self.forget_machines_of_ended_sweeps();
-    }
-
-    /// A worker that joins may resend a match that has had its audit queued again. That is no second match.
-    pub(super) fn expect_resent_matches(&mut self, held: &[Job]) {
-        for job in held.iter().filter(|job| job.is_audit()) {
+    /// Once an audit has been queued again, a match that is resent, or that beat its cancellation, is not that repeat's.
+    pub(super) fn discount_matches(&mut self, jobs: &[Job]) {
+        for job in jobs.iter().filter(|job| job.is_audit()) {
             if let Some(machines) = self.machines.get_mut(&job.sweep) {
                 machines.requeued.remove(&job.run);
                 machines.requeued_for_a_worker.remove(&job.run);
             }
-        }
-    }
-
-    fn forget_machines_of_ended_sweeps(&mut self) {
-        if self.machines.len() > self.sweeps.len() {
-            self.machines.retain(|sweep, _| self.sweeps.contains_key(sweep));
         }
     }
 
@@ -48,10 +37,9 @@ impl Leader {
         if self.sessions.locations().any(is_elsewhere) {
             return Ok(true);
         }
-        self.forget_machines_of_ended_sweeps();
         let machines = self.machines.entry(job.sweep).or_default();
         found(machines.recall(ledger, job))?;
-        Ok(machines.seen.iter().copied().any(is_elsewhere))
+        Ok(machines.seen.names().iter().map(|name| WorkerLocation::named(name)).any(is_elsewhere))
     }
 
     /// Saves that an audit has matched, if that proves enough.
@@ -83,7 +71,7 @@ impl Leader {
             found(self.pursue_audit(job, context))?;
         } else if has_had_another {
             let listed = Unfinished::blameless(self.random.u64(..), REASON.into());
-            self.commit(listed.into_command(job, &report.worker), Write::LostAttempt);
+            self.commit(listed.into_command(job, &report.worker), Write::Note);
             self.save_finding(report, AuditFinding::Abandoned { reason: REASON.into() });
         } else {
             self.save_finding(report, finding);

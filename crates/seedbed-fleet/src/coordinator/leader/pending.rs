@@ -11,7 +11,7 @@ use super::submission::Submission;
 use super::validation::InspectedReport;
 use super::workers::WorkerName;
 use crate::dispatch::WorkerKey;
-use crate::ledger::{Command, SweepId};
+use crate::ledger::{Command, Expected, SweepId};
 use crate::protocol::work::Job;
 
 /// A report that has been taken in, and not yet confirmed.
@@ -56,8 +56,10 @@ pub(super) enum Write {
     Running(WorkerKey),
     /// It asks a quorum whether the sweep of this session's report exists.
     Probe(SessionId, Box<InspectedReport>, Reservation),
-    /// It lists an attempt whose worker was lost.
-    LostAttempt,
+    /// It notes something that nothing waits for, such as an attempt whose worker was lost.
+    Note,
+    /// It records which workers the next leader should wait for.
+    Expected(Expected),
     /// It lists an attempt that did not finish.
     Unfinished(OpenReport),
     /// It lists a pass that the ledger refused, because an earlier attempt had failed.

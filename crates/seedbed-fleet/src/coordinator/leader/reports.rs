@@ -8,26 +8,30 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::time::Instant;
 
-use seedbed_format::{RunOutcome, Until};
+use seedbed_format::RunOutcome;
 
 use super::effects::{Context, LeaderEffect, Reservation, SessionId};
 use super::pending::{OpenReport, Write};
 use super::runs::Unfinished;
 use super::state::Leader;
-use super::validation::{InspectedReport, REASON_BYTES_MAX, clip};
-use crate::ledger::{Command, CommandResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
+use super::validation::InspectedReport;
+use crate::ledger::{Command, CommandResult, EarlyResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
 use crate::protocol::work::{Alarm, JobKind, JobResult, ToWorker};
 
 impl Leader {
     /// Records that a worker has seen a run fail or diverge.
     pub(super) fn take_alarm(&mut self, id: SessionId, alarm: Alarm, now: Instant) {
-        let Alarm { id: alarm_id, job, seen: mut alarm, mut later } = alarm;
+        let Alarm { id: alarm_id, job, seen: alarm, later, is_pass } = alarm.bounded();
         let Some(session) = self.sessions.get_mut(id) else { return };
         session.unsaved_alarms += 1;
+        if is_pass {
+            let (log_hash, worker) = (Some(alarm.log_hash), session.worker.name.to_string());
+            let result =
+                EarlyResult { outcome: RunOutcome::Pass, log_hash, checksum: None, continued: None, worker };
+            let command = Command::EarlyAudit { sweep: job.sweep, run: job.run, result };
+            return self.commit(command, Write::Alarm(id, alarm_id));
+        }
         self.dispatcher.alarm(session.worker.location.worker, job, now);
-        later.truncate(Until::FAILURES_MAX);
-        let checks = alarm.check.iter_mut().chain(later.iter_mut().map(|failure| &mut failure.check));
-        checks.for_each(|check| clip(check, REASON_BYTES_MAX));
         let raised =
             RaisedAlarm { alarm, worker: session.worker.name.to_string(), by_audit: job.is_audit(), later };
         self.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }, Write::Alarm(id, alarm_id));
@@ -125,6 +129,9 @@ impl Leader {
             }
             // Validation lets no other finding than a match through.
             (_, JobResult::Audited(..)) => {
+                if !self.dispatcher.holds(worker, job) {
+                    self.discount_matches(&[job]);
+                }
                 self.dispatcher.finished(worker, job, None, now);
                 self.take_match(report, context)?;
             }
@@ -161,6 +168,7 @@ impl Leader {
 
     /// Lets the worker forget a report. If its session has ended, the worker sends the report again in the next.
     pub(super) fn confirm(&mut self, report: OpenReport) {
+        self.dispatcher.repeat_lease(report.worker_key(), report.job);
         self.confirmations.entry(report.session).or_default().push(report.job);
     }
 }

@@ -42,7 +42,7 @@ impl Leader {
                 format!("worker {} was lost: it had not come back when a new leader took over", worker.name);
             // A run and its audit are listed together, so their ids must differ.
             let lost = Unfinished::blameless(id ^ u64::from(job.is_audit()), reason);
-            self.commit(lost.into_command(job, &worker), Write::LostAttempt);
+            self.commit(lost.into_command(job, &worker), Write::Note);
         }
         self.running.adopt(&worker);
     }

@@ -27,9 +27,11 @@ impl Leader {
             self.effects.push(LeaderEffect::Close(earlier));
             self.dispatcher.leave(worker.location.worker, now);
         }
+        self.witness_joining(&worker.name);
         self.sessions.by_id.insert(id, Session { worker, unsaved_alarms: 0, deferred: Vec::new() });
         self.dispatcher.join(join, now);
-        self.expect_resent_matches(&join.held);
+        self.record_expected(now);
+        self.discount_matches(&join.held);
     }
 
     pub(super) fn drain(&mut self, id: SessionId, kept: &[Job], now: Instant) {
@@ -45,11 +47,10 @@ impl Leader {
         self.sessions.by_worker.remove(&worker.location.worker);
         self.effects.push(LeaderEffect::Close(id));
         self.running.check(worker.location.worker);
-        self.note_machine_left(worker.location);
         for job in self.dispatcher.leave(worker.location.worker, now) {
             let reason = format!("worker {} was lost: {why}", worker.name);
             let lost = Unfinished::blameless(self.random.u64(..), reason);
-            self.commit(lost.into_command(job, &worker), Write::LostAttempt);
+            self.commit(lost.into_command(job, &worker), Write::Note);
         }
     }
 

@@ -13,7 +13,7 @@ use super::running_records::RunningRecords;
 use super::submission::Submission;
 use super::workers::Sessions;
 use crate::dispatch::Dispatcher;
-use crate::ledger::SweepId;
+use crate::ledger::{Expected, SweepId};
 use crate::protocol::work::Job;
 
 /// Everything that a leader keeps in memory. After a method has failed, the term must end.
@@ -30,6 +30,8 @@ pub(crate) struct Leader {
     pub(super) running: RunningRecords,
     /// The machines that each open sweep has had.
     pub(super) machines: BTreeMap<SweepId, Machines>,
+    /// What the ledger says that the next leader should wait for. It is `None` while that is being changed.
+    pub(super) stored_expected: Option<Expected>,
     /// The reports to confirm with the next effects.
     pub(super) confirmations: BTreeMap<SessionId, Vec<Job>>,
     pub(super) effects: Vec<LeaderEffect>,

@@ -31,6 +31,8 @@ impl Leader {
         if !self.sweeps.is_empty() {
             self.dispatcher.hold_until(context.now + GRACE);
         }
+        let expected = *self.stored_expected.insert(context.ledger.expected()?);
+        self.dispatcher.expect(expected, context.now + GRACE);
         Ok(())
     }
 
@@ -42,6 +44,7 @@ impl Leader {
         for (ended, _) in self.sweeps.extract_if(.., |id, _| !still_open.contains(id)) {
             self.dispatcher.close(ended, context.now);
         }
+        self.machines.retain(|id, _| still_open.contains(id));
         for id in open {
             if !self.sweeps.contains_key(&id) || !(self.dispatcher.has_work(id) || self.is_writing_to(id)) {
                 found(self.open(id, context))?;
@@ -54,6 +57,7 @@ impl Leader {
     pub(super) fn refresh_sweep(&mut self, id: SweepId, context: Context) -> Result<(), StoreError> {
         if found(context.ledger.sweep(id))?.is_none_or(|sweep| sweep.state != SweepState::Open) {
             self.sweeps.remove(&id);
+            self.machines.remove(&id);
             self.dispatcher.close(id, context.now);
         } else if !self.sweeps.contains_key(&id) {
             self.has_opened |= found(self.open(id, context))?.is_some();
@@ -64,6 +68,7 @@ impl Leader {
     /// Gives the dispatcher its tick, and asks the ledger to admit the runs that it will soon need.
     pub(super) fn tick(&mut self, now: Instant) {
         self.dispatcher.tick(now);
+        self.record_expected(now);
         for (id, wanted) in self.dispatcher.take_admissions(now) {
             self.commit(Command::Admit(id, wanted), Write::Admission(id));
         }
@@ -82,6 +87,7 @@ impl Leader {
         let (submission, pending) = (Submission::read(ledger, id)?, ledger.pending(id)?);
         let (sweep, plan) = (submission.sweep.clone(), submission.plan.clone());
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
+        self.witness_opening(id, &sweep.witnesses);
         self.dispatcher.open(Backlog::of(sweep, plan, &pending, now), now);
         self.sweeps.insert(id, submission);
         for run in pending.audits {

@@ -1,6 +1,7 @@
 //! A leader and its ledger, one event at a time.
 
 mod missing_machine;
+mod outages;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

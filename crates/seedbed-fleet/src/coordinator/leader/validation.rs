@@ -6,9 +6,7 @@ use seedbed_format::{Digest, Run, RunOutcome, Trace, Verdict};
 
 use super::submission::Submission;
 use crate::ledger::{AuditFinding, PackedVerdict};
-use crate::protocol::work::{Job, JobReport, JobResult, VERDICT_BYTES_MAX};
-
-pub(super) const REASON_BYTES_MAX: usize = 4 << 10;
+use crate::protocol::work::{Job, JobReport, JobResult, REASON_BYTES_MAX, VERDICT_BYTES_MAX, clip};
 
 /// A report whose trace has been read, and whose verdict has been packed. That is most of the work of taking it in,
 /// and needs nothing of the leader's state, so sessions do it side by side.
@@ -94,8 +92,4 @@ impl InspectedReport {
         let usage = Usage { cpu: result.cpu(), ..Usage::default() };
         (JobResult::Unfinished { id: random.u64(..), reason, uses_try, usage }, None)
     }
-}
-
-pub(super) fn clip(text: &mut String, bytes: usize) {
-    text.truncate(text.floor_char_boundary(bytes));
 }

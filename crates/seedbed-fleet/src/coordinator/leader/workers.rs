@@ -1,6 +1,6 @@
 //! The table of the workers that are connected to the leader.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use super::effects::{Reservation, SessionId};
@@ -31,7 +31,7 @@ pub(super) struct Session {
 /// The one session of each connected worker.
 #[derive(Default)]
 pub(super) struct Sessions {
-    pub(super) by_id: HashMap<SessionId, Session>,
+    pub(super) by_id: BTreeMap<SessionId, Session>,
     pub(super) by_worker: HashMap<WorkerKey, SessionId>,
 }
 
@@ -43,6 +43,10 @@ impl Sessions {
 
     pub fn locations(&self) -> impl Iterator<Item = WorkerLocation> {
         self.by_id.values().map(|session| session.worker.location)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.by_id.values().map(|session| &*session.worker.name)
     }
 
     pub fn has(&self, worker: WorkerKey) -> bool {

@@ -15,7 +15,9 @@ impl Leader {
     /// Whether any result of this sweep is on its way to the ledger.
     pub(super) fn is_writing_to(&self, sweep: SweepId) -> bool {
         self.writes.values().any(|write| match write {
-            Write::Alarm(..) | Write::Running(_) | Write::Probe(..) | Write::LostAttempt => false,
+            Write::Alarm(..) | Write::Running(_) | Write::Probe(..) | Write::Note | Write::Expected(_) => {
+                false
+            }
             Write::Admission(id) => *id == sweep,
             Write::EarlyMatch(job) => job.sweep == sweep,
             Write::Unfinished(report)
@@ -40,7 +42,8 @@ impl Leader {
                 Ok(_) => self.take_reports(session, vec![*report], reservation, context)?,
                 Err(_) => self.confirmations.entry(session).or_default().push(report.job()),
             },
-            Write::LostAttempt => {}
+            Write::Note => {}
+            Write::Expected(expected) => self.stored_expected = Some(expected),
             Write::Admission(sweep) => self.admission_saved(sweep, context)?,
             Write::Unfinished(report) => self.attempt_listed(report, answer, context)?,
             Write::RefusedPass(report) => self.refused_pass_listed(report, answer, context)?,

@@ -410,6 +410,7 @@ impl Model {
                 datagrams: 0,
                 cpu: self.time_of(job),
                 shrink_cpu: Duration::ZERO,
+                continued: None,
                 memory: memory_of(&run),
                 attempts: 1,
                 failures: Vec::new(),

@@ -36,6 +36,15 @@ impl StateMachine<'_> {
         Ok(CommandEffect::Listed { tries: if attempt.by_audit { row.audit_tries } else { row.tries } })
     }
 
+    pub(super) fn add_witness(&mut self, id: SweepId, worker: String) -> Result<CommandEffect, QueryError> {
+        let mut sweep = self.view().sweep(id)?;
+        if !sweep.witnesses.add(&worker) {
+            return Ok(CommandEffect::Repeat);
+        }
+        self.changes.put_decoded(schema::sweeps().at(id.0), sweep);
+        Ok(CommandEffect::New)
+    }
+
     /// It answers as a repeat, since it changes nothing that a client can see.
     pub(super) fn record_running(&mut self, running: &RunningJobs) -> CommandEffect {
         let key = schema::running().with(&Digest::of(running.worker.as_bytes()).0);

@@ -19,18 +19,20 @@ impl StateMachine<'_> {
         &mut self,
         id: SweepId,
         cursor: u64,
-        outcome: RunOutcome,
-        log_hash: Option<Digest>,
-        worker: String,
+        EarlyResult { outcome, log_hash, continued, worker, .. }: EarlyResult,
     ) -> Result<CommandEffect, QueryError> {
         let SavedVerdict { run, verdict: first, .. } =
             self.rows().required(&schema::verdicts(id).at(cursor))?;
-        if let Some(log_hash) = log_hash
-            && is_repeatable(first.outcome)
-            && (outcome, Some(log_hash)) != (first.outcome, first.log_hash)
-        {
+        let Some(log_hash) = log_hash.filter(|_| is_repeatable(first.outcome)) else {
+            return Ok(CommandEffect::Repeat);
+        };
+        if (outcome, Some(log_hash)) != (first.outcome, first.log_hash) {
             let difference = format!("a second copy of the run ended as `{outcome}`");
             self.audit(id, provisional_mismatch(run, worker, log_hash, difference))?;
+        } else if let Some(continued) = continued.filter(|&own| first.continued().is_some_and(|it| it != own))
+        {
+            let difference = "a second copy of the run went on differently after its first failure".into();
+            self.audit(id, provisional_mismatch(run, worker, continued, difference))?;
         }
         Ok(CommandEffect::Repeat)
     }
@@ -63,7 +65,7 @@ impl StateMachine<'_> {
         row.early_results.push(result.clone());
         progress::put_run(&mut self.changes, id, run, &row)?;
         if let Some(cursor) = row.cursor {
-            self.compare_repeat(id, cursor, result.outcome, result.log_hash, result.worker)?;
+            self.compare_repeat(id, cursor, result)?;
         }
         Ok(CommandEffect::New)
     }

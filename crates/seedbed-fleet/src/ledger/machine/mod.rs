@@ -101,6 +101,11 @@ impl<'a> StateMachine<'a> {
             Command::EarlyAudit { sweep, run, result } => self.early_audit(sweep, run, result),
             Command::Running(running) | Command::RunningByName(running) => Ok(self.record_running(&running)),
             Command::Admit(sweep, admitted) => self.admit(sweep, admitted),
+            Command::Witness(sweep, worker) => self.add_witness(sweep, worker),
+            Command::Expect(expected) => {
+                self.globals.expected = Some(expected);
+                Ok(CommandEffect::Repeat)
+            }
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::Key;
 use crate::ledger::record::{
-    Audit, EarlyResult, Position, RaisedAlarm, Retention, RunningJobs, SavedVerdict, Sweep, SweepId,
-    UnfinishedAttempt,
+    Audit, EarlyResult, Expected, Position, RaisedAlarm, Retention, RunningJobs, SavedVerdict, Sweep,
+    SweepId, UnfinishedAttempt,
 };
 use crate::ledger::stored::storable::Storable;
 
@@ -54,6 +54,9 @@ pub struct Globals {
     /// Whether [`unended`] and [`endings`] list every sweep. Before data format 4 they had no rows.
     #[serde(default)]
     pub is_indexed: bool,
+    /// It is `None` until a leader of data format 5 has had a worker, or the first sweep.
+    #[serde(default)]
+    pub expected: Option<Expected>,
 }
 
 /// A run that has a verdict, an alarm or an unfinished attempt. Other runs have no row.

@@ -8,8 +8,8 @@ use seedbed_format::{Digest, Plan, RunOutcome, Table};
 use super::schema::{self, TraceRow};
 use super::{QueryError, StateMachine, progress, require_open};
 use crate::ledger::{
-    Admitted, CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
-    SweepSpec, SweepState, SweepTotals, is_repeatable,
+    Admitted, CommandEffect, EarlyResult, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep,
+    SweepId, SweepSpec, SweepState, SweepTotals, is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -35,6 +35,9 @@ impl StateMachine<'_> {
         self.globals.submissions += 1;
         self.globals.is_level |= number == 0 && self.format >= 3;
         self.globals.is_indexed |= number == 0 && self.format >= 4;
+        if number == 0 && self.format >= 5 {
+            self.globals.expected.get_or_insert_default();
+        }
         self.changes.put(schema::plan(id), plan);
         if self.format >= 4 {
             progress::begin(&mut self.changes, id);
@@ -51,6 +54,7 @@ impl StateMachine<'_> {
             ending: 0,
             passes_contradicted: 0,
             admitted: Admitted::default(),
+            witnesses: Default::default(),
         };
         self.index(&sweep);
         self.update(sweep);
@@ -71,7 +75,15 @@ impl StateMachine<'_> {
         let trace_bytes =
             if needs_trace { self.check_trace(run, verdict.checksum, trace.as_deref())? } else { 0 };
         if let Some(cursor) = row.cursor {
-            return self.compare_repeat(id, cursor, verdict.outcome, verdict.log_hash, worker);
+            let PackedVerdict { outcome, log_hash, checksum, .. } = verdict;
+            let second = EarlyResult {
+                outcome,
+                log_hash,
+                checksum: Some(checksum),
+                continued: verdict.continued(),
+                worker,
+            };
+            return self.compare_repeat(id, cursor, second);
         }
         require_open(&sweep)?;
         // Only a lost history can have started it, and its verdict would be counted in place of an admitted run's.
@@ -112,7 +124,7 @@ impl StateMachine<'_> {
             self.alarm(id, run, raised)?;
         }
         for early in row.early_results {
-            self.compare_repeat(id, cursor, early.outcome, early.log_hash, early.worker)?;
+            self.compare_repeat(id, cursor, early)?;
         }
         Ok(CommandEffect::New)
     }

@@ -12,8 +12,8 @@ use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::command::{CHUNK_BYTES, Refusal};
 use crate::ledger::record::{
-    Audit, EarlyResult, Pending, Position, Retention, RunningJobs, SavedVerdict, Sweep, SweepId, SweepState,
-    UnfinishedAttempt,
+    Audit, EarlyResult, Expected, Pending, Position, Retention, RunningJobs, SavedVerdict, Sweep, SweepId,
+    SweepState, UnfinishedAttempt,
 };
 use crate::ledger::store_error::StoreError;
 
@@ -66,6 +66,16 @@ impl<'a> LedgerView<'a> {
     /// How long the cluster has had a leader.
     pub(in crate::ledger) fn clock(&self) -> Result<Duration, StoreError> {
         Ok(self.rows.row(&schema::globals())?.unwrap_or_default().clock)
+    }
+
+    /// The workers that the last leader had. An earlier release did not say, so its cluster may have had any.
+    pub fn expected(&self) -> Result<Expected, StoreError> {
+        let globals = self.rows.row(&schema::globals())?.unwrap_or_default();
+        Ok(globals.expected.unwrap_or(if globals.submissions > 0 {
+            Expected::Machines
+        } else {
+            Expected::Nobody
+        }))
     }
 
     /// One sweep.

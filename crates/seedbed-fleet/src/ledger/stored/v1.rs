@@ -34,7 +34,7 @@ macro_rules! frozen {
     };
 }
 
-frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level, is_indexed);
+frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level, is_indexed, expected);
 frozen!(schema::FileRow { bytes: u64, holders: u64 } with is_joined);
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
@@ -49,7 +49,7 @@ frozen!(record::Sweep {
     state: SweepState,
     totals: SweepTotals,
     ended_at: Option<Duration>,
-} with ending, passes_contradicted, admitted);
+} with ending, passes_contradicted, admitted, witnesses);
 frozen!(record::SweepSpec {
     name: String,
     build: Digest,

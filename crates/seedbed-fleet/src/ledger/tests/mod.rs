@@ -64,6 +64,7 @@ pub fn verdict(outcome: RunOutcome, trace: &[u8]) -> PackedVerdict {
         attempts: 1,
         failures: Vec::new(),
         extent: Default::default(),
+        continued: None,
         coverage: Coverage::default(),
     })
 }

@@ -213,6 +213,7 @@ fn verdict(run: u64) -> Verdict {
         checksum: Digest::of(trace(run)),
         cpu: Duration::from_millis(250),
         shrink_cpu: Duration::from_millis(1500),
+        continued: None,
         memory: 40 << 20,
         coverage: Coverage {
             open_windows: Default::default(),

@@ -11,13 +11,13 @@ use crate::dispatch::{TICK, WorkerLocation};
 use crate::ledger::{SweepId, SweepSpec, SweepState, UnfinishedAttempt};
 use crate::protocol::work::{Alarm, AuditStage, JobReport, JobResult, Join, Lease, ToWorker};
 
-const SWEEP: SweepId = SweepId(1);
+pub(super) const SWEEP: SweepId = SweepId(1);
 /// The session of the machine that goes.
-const OTHER: SessionId = SessionId(2);
-const PASS: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/pass.seedbed");
-const FAIL: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/fail.seedbed");
+pub(super) const OTHER: SessionId = SessionId(2);
+pub(super) const PASS: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/pass.seedbed");
+pub(super) const FAIL: &[u8] = include_bytes!("../../../../../seedbed-format/tests/samples/fail.seedbed");
 
-fn ended_like(sample: &[u8], lease: &Lease) -> JobResult {
+pub(super) fn ended_like(sample: &[u8], lease: &Lease) -> JobResult {
     ended_holding(0, sample, lease)
 }
 
@@ -29,7 +29,7 @@ fn ended_holding(memory: u64, sample: &[u8], lease: &Lease) -> JobResult {
 
 impl Fixture {
     /// A run at one machine, and its early audit at the other.
-    fn with_early_audit() -> (Fixture, [Lease; 2]) {
+    pub(super) fn with_early_audit() -> (Fixture, [Lease; 2]) {
         let mut it = Fixture::new(1);
         let run = it
             .submit_with(
@@ -57,7 +57,7 @@ impl Fixture {
     }
 
     /// Replaces the leader, and has the first machine join the new one.
-    fn fail_over(&mut self) {
+    pub(super) fn fail_over(&mut self) {
         let context = Context { ledger: &self.ledger.view(), now: self.now };
         self.leader = Leader::new(fastrand::Rng::with_seed(2), context).unwrap();
         self.writes.clear();
@@ -71,7 +71,7 @@ impl Fixture {
     }
 
     /// The next lease, and how many whole seconds it took to come.
-    fn next_lease(&mut self) -> (Lease, u64) {
+    pub(super) fn next_lease(&mut self) -> (Lease, u64) {
         let began = self.now;
         while self.now - began < Duration::from_secs(100) {
             self.commit_all();
@@ -86,7 +86,7 @@ impl Fixture {
         panic!("no lease came")
     }
 
-    fn report_as(&mut self, session: SessionId, lease: &Lease, result: JobResult) {
+    pub(super) fn report_as(&mut self, session: SessionId, lease: &Lease, result: JobResult) {
         self.handle(LeaderEvent::Reports(
             session,
             vec![JobReport { job: lease.job, result }.into()],
@@ -96,7 +96,7 @@ impl Fixture {
 
     /// Lets every audit match at the first machine, and checks that the sweep ends with it abandoned after the whole wait.
     /// Returns the attempts that are listed.
-    fn match_until_abandoned(&mut self) -> Vec<UnfinishedAttempt> {
+    pub(super) fn match_until_abandoned(&mut self) -> Vec<UnfinishedAttempt> {
         let began = self.now;
         while self.ledger.view().sweep(SWEEP).unwrap().state == SweepState::Open {
             let (audit, _) = self.next_lease();
@@ -153,7 +153,7 @@ fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_
         // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
         let log_hash = Trace::decode(FAIL).unwrap().log().unwrap().hash;
         let seen = FailureAlarm { check: Some("the-real-bug".into()), log_hash };
-        it.handle(LeaderEvent::Alarm(OTHER, Alarm { id: 1, job: run.job, seen, later: vec![] }));
+        it.handle(LeaderEvent::Alarm(OTHER, Alarm::new(run.job, seen)));
         it.report_as(OTHER, &run, ended_like(FAIL, &run));
         it.commit_all();
         if is_saved_late {

@@ -18,7 +18,7 @@ even if the run ended before its deadline.
 
 A command in a span is the scenario's own action, so the scenario now counts as returned only once every span has ended and every command has been
 given to a node that will run again. A trigger that comes later still does not prolong the run, since one that repeats would do so for ever. But it no
-longer counts unless it is judged, so a check that has only such triggers is unmet.
+longer counts unless it is judged, so a check that has only such triggers is unmet. [AA7](AA7-late-trigger.md) has since made the run wait for those too.
 
 ## Test
 

@@ -15,8 +15,10 @@ pub(crate) struct Alarm {
 pub(crate) enum Purpose {
     /// It opens or closes a window, and always prolongs the run.
     WindowEdge,
-    /// A user's monitor set it. It prolongs the run if the scenario had not returned by then.
+    /// A user's monitor set it. It prolongs the run if it is pending when the scenario returns, or at a window's edge.
     MonitorDeadline,
+    /// It ends the time for a response. It also prolongs the run if it is pending when that would end.
+    Response,
     /// It only makes a condition or a window check again, and never prolongs the run.
     Wake,
 }

@@ -9,14 +9,16 @@ use crate::alarm_purpose::{Alarm, Purpose};
 
 #[derive(Default)]
 pub(crate) struct Alarms {
-    /// Each alarm, and whether the run waits for it. A serial number tells equal alarms apart.
-    pending: BTreeMap<(Alarm, u64), bool>,
+    /// Each alarm, whether the run waits for it, and its purpose. A serial number tells equal alarms apart.
+    pending: BTreeMap<(Alarm, u64), (bool, Purpose)>,
     /// The time of the first, which every step asks for.
     next_time: Option<VirtualTime>,
     serial: u64,
     /// How many of them the run waits for.
     awaited: Rc<Cell<usize>>,
     scenario_returned: bool,
+    /// The deadlines that have been set since then, and that the run does not wait for yet.
+    late: Vec<((Alarm, u64), Purpose)>,
 }
 
 impl Alarms {
@@ -26,19 +28,22 @@ impl Alarms {
         }
         let is_awaited = match purpose {
             Purpose::WindowEdge => true,
-            Purpose::MonitorDeadline => !self.scenario_returned,
+            Purpose::MonitorDeadline | Purpose::Response => !self.scenario_returned,
             Purpose::Wake => false,
         };
         self.serial += 1;
+        if !is_awaited && !matches!(purpose, Purpose::Wake) {
+            self.late.push(((alarm, self.serial), purpose));
+        }
         self.awaited.update(|count| count + usize::from(is_awaited));
-        self.pending.insert((alarm, self.serial), is_awaited);
+        self.pending.insert((alarm, self.serial), (is_awaited, purpose));
         self.next_time = Some(self.next_time().min(alarm.time));
     }
 
     /// Removes every pending alarm that equals this one.
     pub fn cancel(&mut self, alarm: Alarm) {
         let cancelled = self.pending.extract_if((alarm, 0)..=(alarm, u64::MAX), |_, _| true);
-        let awaited = cancelled.filter(|&(_, is_awaited)| is_awaited).count();
+        let awaited = cancelled.filter(|&(_, (is_awaited, _))| is_awaited).count();
         self.awaited.update(|count| count - awaited);
         self.note_removal(alarm);
     }
@@ -61,8 +66,12 @@ impl Alarms {
     /// Removes the first alarm that is due by `time` and passes `test`.
     pub fn pop_first_of(&mut self, time: VirtualTime, test: impl Fn(Alarm) -> bool) -> Option<Alarm> {
         let due = ..=(Alarm { time, monitor: usize::MAX, token: u64::MAX }, u64::MAX);
-        let ((alarm, _), is_awaited) = self.pending.extract_if(due, |&(alarm, _), _| test(alarm)).next()?;
+        let ((alarm, _), (is_awaited, purpose)) =
+            self.pending.extract_if(due, |&(alarm, _), _| test(alarm)).next()?;
         self.awaited.update(|count| count - usize::from(is_awaited));
+        if matches!(purpose, Purpose::WindowEdge) {
+            self.await_late(|_| true);
+        }
         self.note_removal(alarm);
         Some(alarm)
     }
@@ -73,7 +82,17 @@ impl Alarms {
         }
     }
 
-    /// From now on, a monitor's new alarm does not prolong the run. One that repeats would do so for ever.
+    /// Has the run wait for the pending deadlines of a purpose that passes `test`.
+    pub fn await_late(&mut self, test: impl Fn(Purpose) -> bool) {
+        for (key, _) in self.late.extract_if(.., |(_, purpose)| test(*purpose)) {
+            if let Some((is_awaited, _)) = self.pending.get_mut(&key) {
+                *is_awaited = true;
+                self.awaited.update(|count| count + 1);
+            }
+        }
+    }
+
+    /// From now on, a monitor's new alarm does not by itself prolong the run. One that repeats would do so for ever.
     /// Returns the count, kept up to date, of the alarms for which the run must go on.
     pub fn note_scenario_returned(&mut self) -> Rc<Cell<usize>> {
         self.scenario_returned = true;

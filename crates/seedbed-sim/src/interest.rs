@@ -22,6 +22,7 @@ enum Topic {
     AllButTraffic,
     Events,
     Crashes,
+    State,
     /// Holds the hash of the value's name. A collision only shows a monitor more than it needs.
     Value(u64),
     Datagrams(Option<Kind>),
@@ -32,6 +33,8 @@ impl Interest {
     pub const EVENTS: Self = Self { topic: Topic::Events, node: None };
     /// The crashes of nodes.
     pub const CRASHES: Self = Self { topic: Topic::Crashes, node: None };
+    /// Changes that no event tells of. See [`Monitor::look_again`](crate::Monitor::look_again).
+    pub(crate) const STATE: Self = Self { topic: Topic::State, node: None };
 
     /// The publications of the value with this name.
     pub fn value(name: &str) -> Self {
@@ -55,7 +58,7 @@ impl Interest {
     }
 
     pub(crate) fn can_be_narrowed(self) -> bool {
-        self.node.is_none() && !matches!(self.topic, Topic::Everything | Topic::AllButTraffic)
+        self.node.is_none() && !matches!(self.topic, Topic::Everything | Topic::AllButTraffic | Topic::State)
     }
 
     /// Every event, with or without sends and deliveries.
@@ -107,6 +110,12 @@ impl Subscribers {
     pub fn replace(&mut self, monitor: usize, interests: &mut Vec<Interest>, new: Vec<Interest>) {
         std::mem::replace(interests, new).into_iter().for_each(|interest| self.remove(monitor, interest));
         interests.iter().for_each(|&interest| self.add(monitor, interest));
+    }
+
+    /// The monitors that have [`Interest::STATE`], if any has.
+    #[inline]
+    pub fn to_state(&self) -> Option<&BTreeSet<usize>> {
+        self.to_some.get(&Interest::STATE)
     }
 
     /// Whether any monitor needs sends and deliveries.

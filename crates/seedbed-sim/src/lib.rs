@@ -14,6 +14,7 @@ mod address;
 mod alarm_purpose;
 mod alarms;
 mod bytes;
+mod clock_readers;
 mod condition;
 mod dice;
 #[doc(hidden)]

@@ -1,7 +1,6 @@
 //! What checks and prompters may know about the run besides its events.
 
 use crate::address;
-use crate::monitor::{Happening, Seen};
 use crate::record::RecordKind;
 use crate::world::network::gate_state::Gate;
 use crate::world::nodes::past::Status;
@@ -23,6 +22,7 @@ pub struct View<'a>(pub(crate) &'a World);
 impl<'a> View<'a> {
     /// The virtual time.
     pub fn now(self) -> VirtualTime {
+        self.0.clock_readers.was_read.set(true);
         self.0.log().past_time.get().unwrap_or(self.0.now())
     }
 
@@ -220,30 +220,6 @@ impl<'a> View<'a> {
         let node = &self.0.nodes[node.index()];
         let shown = self.position().max(node.latest_turn);
         self.past_position().is_none() && node.published.get(name).is_some_and(|value| value.position > shown)
-    }
-
-    /// The values that stood at the entry that is being shown, and that the rest of their node's turn has replaced. Each
-    /// is given as a publication.
-    pub(crate) fn values_replaced_in_turn<E: 'a>(self) -> impl Iterator<Item = Seen<'a, E>> {
-        let nodes = self.nodes().filter(move |&node| !self.has_pending_turn(node));
-        nodes.flat_map(move |node| {
-            let state = &self.0.nodes[node.index()];
-            state.published.keys().filter_map(move |name| {
-                let value = state.past.value(name, self.position())??;
-                let what = Happening::Published(name, &value.bytes);
-                let (time, id, boot) = (self.now(), self.0.timeline.root(), state.boots);
-                Some(Seen {
-                    time,
-                    id,
-                    cause: None,
-                    node,
-                    boot,
-                    what,
-                    detail: &value.value_type,
-                    receiver: None,
-                })
-            })
-        })
     }
 
     /// How many datagrams the gate had caught by the entry that is being shown.

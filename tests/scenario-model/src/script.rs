@@ -243,6 +243,8 @@ pub enum Condition {
     Times(Box<Condition>, u64),
     /// Every node has a value with the name at this index, and of at least this much. It is written with `state`.
     AllHigh(usize, u8),
+    /// A `state` that holds while the clock is at or after the first time, and before the second.
+    Clock(Nanos, Nanos),
     /// The nodes in scope agree on the value with the name at this index. Only a wait has this.
     Agreed(usize, Scope),
     /// An `Event`, `Sent`, `Delivered`, `Published` or `Times` has held at each of these nodes.

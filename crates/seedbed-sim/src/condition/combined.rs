@@ -42,6 +42,15 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
         since.max(self.second.0.held_since(view, positions.start..second.1))
     }
 
+    fn earliest_time(&self, previous_wait: VirtualTime) -> VirtualTime {
+        self.first.0.earliest_time(previous_wait).max(self.second.0.earliest_time(previous_wait))
+    }
+
+    fn begin_witnessing(&mut self, view: View<'_>) {
+        self.first.0.begin_witnessing(view);
+        self.second.0.begin_witnessing(view);
+    }
+
     fn describe(&self) -> String {
         format!("{} and {}", self.first.0.describe(), self.second.0.describe())
     }
@@ -208,6 +217,14 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
 
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
         self.0.held_since(view, positions)
+    }
+
+    fn earliest_time(&self, previous_wait: VirtualTime) -> VirtualTime {
+        self.0.earliest_time(previous_wait)
+    }
+
+    fn begin_witnessing(&mut self, view: View<'_>) {
+        self.0.begin_witnessing(view);
     }
 
     fn stands(&self, view: View<'_>) -> bool {

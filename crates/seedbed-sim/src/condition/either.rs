@@ -45,10 +45,21 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
         let second = self.has_second_held.then(|| self.second.held_since(view, positions.clone()));
         let since = first.into_iter().chain(second).min().unwrap_or(view.position());
         // One half may have taken over from the other.
-        if !view.passes_at(since, |view| self.stands(view)) {
+        if since < positions.start || !view.passes_at(since, |view| self.stands(view)) {
             return since;
         }
         view.unbroken_since(positions.start..since, |view| self.stands(view))
+    }
+
+    fn earliest_time(&self, previous_wait: VirtualTime) -> VirtualTime {
+        let first = self.has_first_held.then(|| self.first.earliest_time(previous_wait));
+        let second = self.has_second_held.then(|| self.second.earliest_time(previous_wait));
+        first.into_iter().chain(second).min().unwrap_or(previous_wait)
+    }
+
+    fn begin_witnessing(&mut self, view: View<'_>) {
+        self.first.begin_witnessing(view);
+        self.second.begin_witnessing(view);
     }
 
     fn stands(&self, view: View<'_>) -> bool {

@@ -6,7 +6,7 @@ use super::packets::show;
 use crate::monitor::Seen;
 use crate::view::View;
 use crate::world::network::gate_state::Gate;
-use seedbed_format::NodeId;
+use seedbed_format::{NodeId, VirtualTime};
 use std::ops::Range;
 
 /// A condition on what a [`Gate`] has caught.
@@ -26,7 +26,15 @@ impl<E> Condition<E> for Holds {
     }
 
     fn held_since(&mut self, view: View<'_>, _: Range<usize>) -> usize {
-        view.position()
+        let held_at = |&position: &usize| {
+            let _rewind = view.rewind(position);
+            Condition::<E>::check(self, None, view).is_some()
+        };
+        (view.0.log().start()..view.position()).rev().take_while(held_at).last().unwrap_or(view.position())
+    }
+
+    fn earliest_time(&self, _: VirtualTime) -> VirtualTime {
+        VirtualTime::ZERO
     }
 
     fn describe(&self) -> String {

@@ -26,7 +26,8 @@ pub trait Condition<E>: 'static {
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output>;
 
     /// When it has just held while reading old events, the position of the log at which it really came to hold. That
-    /// differs from the view's if it judged the state as it was at the end of `positions`. Their start is early enough.
+    /// differs from the view's if it judged the state as it was at the end of `positions`. Their start is early enough,
+    /// except for a watch or a gate, which tells of one moment and gives that.
     #[doc(hidden)]
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
         if positions.is_empty() || !view.passes_at(positions.end, |view| self.check(None, view).is_some()) {
@@ -34,6 +35,16 @@ pub trait Condition<E>: 'static {
         }
         view.unbroken_since(positions, |view| self.check(None, view).is_some())
     }
+
+    /// When it has just held while reading old events, a time before which it did not come to hold.
+    #[doc(hidden)]
+    fn earliest_time(&self, previous_wait: VirtualTime) -> VirtualTime {
+        previous_wait
+    }
+
+    /// Says that it is the witness of a window that opens now, so that nothing earlier counts.
+    #[doc(hidden)]
+    fn begin_witnessing(&mut self, _: View<'_>) {}
 
     /// Whether the state that the view shows is enough for it to hold, whatever it has seen so far.
     #[doc(hidden)]

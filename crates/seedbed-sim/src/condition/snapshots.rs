@@ -3,6 +3,7 @@
 use super::flaw::Flaw;
 use super::interface::Condition;
 use super::scope::Scope;
+use crate::clock_readers::StateTest;
 use crate::interest::Interest;
 use crate::monitor::{Happening, Seen};
 use crate::view::View;
@@ -11,11 +12,12 @@ use seedbed_node::Message;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::panic::Location;
+use std::rc::Rc;
 
 /// How many nodes a missed agreement names.
 const LISTED_MAX: usize = 8;
 
-/// Whether a condition on the present state must look again. It always does on entry, when there is no event.
+/// Whether a condition on the present state must look again in the middle of a turn. It always does without an event.
 fn changes_state<E>(seen: Option<&Seen<'_, E>>) -> bool {
     use Happening::*;
     seen.is_none_or(|seen| {
@@ -25,22 +27,23 @@ fn changes_state<E>(seen: Option<&Seen<'_, E>>) -> bool {
 
 /// A condition: the state of the whole run passes `test`.
 ///
-/// It is tested on entry, and after each publication, boot, crash, pause, resumption, partition and healing.
+/// It is tested on entry, after every turn and action, and at each publication, boot, crash, pause, resumption, partition
+/// and healing. While it reads [the clock](View::now), it is also tested at every millisecond in between.
 pub fn state(name: &str, test: impl Fn(View<'_>) -> bool + 'static) -> Snapshot {
-    Snapshot { name: name.into(), test: Box::new(test) }
+    Snapshot { name: name.into(), test: Rc::new(test) }
 }
 
 /// A condition on the state of the whole run; see [`state`].
 pub struct Snapshot {
     name: String,
-    test: Box<dyn Fn(View<'_>) -> bool>,
+    test: StateTest,
 }
 
 impl<E> Condition<E> for Snapshot {
     type Output = ();
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        (changes_state(seen) && (self.test)(view)).then_some(())
+        (changes_state(seen) && view.0.clock_readers.passes(&self.test, view)).then_some(())
     }
 
     fn stands(&self, view: View<'_>) -> bool {
@@ -53,6 +56,10 @@ impl<E> Condition<E> for Snapshot {
 
     fn needs_traffic(&self) -> bool {
         false
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        vec![Interest::everything(false), Interest::STATE]
     }
 
     fn nearest_miss(&self, _: View<'_>) -> String {

@@ -2,6 +2,7 @@
 
 use super::handle::{Outcome, Sim};
 use super::stepping::TimeLimit;
+use crate::alarm_purpose::Purpose;
 use crate::record::COUNTED;
 use crate::world::World;
 use crate::{Launch, View};
@@ -12,6 +13,9 @@ use std::time::Duration;
 
 /// The revision of the simulator's rules. Raise it when a change gives old schedules another meaning.
 const RULES: u32 = 2;
+
+/// How often a run that would end goes on for the responses that are owed. Triggers that overlap would keep it going for ever.
+const LATE_ROUNDS_MAX: u32 = 16;
 
 impl<L: Launch> Sim<L> {
     /// Runs on for the commands' spans, the windows and the pending alarms. Whatever the scenario left undone fails the run.
@@ -135,9 +139,14 @@ impl<L: Launch> Sim<L> {
     }
 
     fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {
-        while awaited.get() > 0 {
-            self.advance(TimeLimit::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
-            self.run_for(Duration::ZERO)?;
+        for round in 0..=LATE_ROUNDS_MAX {
+            if round > 0 {
+                self.monitors.alarms.await_late(|purpose| matches!(purpose, Purpose::Response));
+            }
+            while awaited.get() > 0 {
+                self.advance(TimeLimit::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
+                self.run_for(Duration::ZERO)?;
+            }
         }
         Ok(())
     }

@@ -47,6 +47,8 @@ pub struct Sim<L: Launch> {
     pub(super) monitors: monitors::Monitors<L::Event>,
     /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
     pub(super) used_up: usize,
+    /// The time of the event or the deadline at which that wait ended.
+    pub(super) wait_ended: VirtualTime,
     /// The position in the log of the scenario's latest command.
     pub(super) latest_command: Option<usize>,
     pub(super) missed: missed_events::MissedEvents,
@@ -92,6 +94,7 @@ impl<L: Launch> Sim<L> {
             give_up_at: attempt.give_up_at,
             monitors: monitors::Monitors::default(),
             used_up: 0,
+            wait_ended: VirtualTime::ZERO,
             latest_command: None,
             missed: missed_events::MissedEvents::default(),
             wait_names: wait_names::WaitNames::new(waits),
@@ -278,6 +281,7 @@ impl<L: Launch> Sim<L> {
 
     /// Changes the world at once, even in the middle of a turn, unless the run has ended. `action` must start no turn.
     pub(super) fn act(&mut self, action: impl FnOnce(&mut World)) {
+        self.look_again();
         if self.proceed().is_ok() {
             self.inside(|sim| action(&mut sim.world));
             self.dispatch();

@@ -3,7 +3,9 @@
 //! A monitor cannot change the world while it looks at it, so what it asks for is collected as
 //! requests. Call [`Monitors::apply_requests`] after showing an event or sounding an alarm.
 
+use crate::alarm_purpose::{Alarm, Purpose};
 use crate::alarms::Alarms;
+use crate::clock_readers::{StateTest, first_pass};
 use crate::interest::{Interest, Subscribers};
 use crate::monitor::{Happening, Monitor, Request, Review, Seen};
 use crate::rewind::Rewind;
@@ -24,6 +26,8 @@ pub(super) struct Monitors<E> {
     requests: Vec<Request>,
     /// The monitors that the latest event was shown to. It is kept for its allocation.
     observers: Vec<usize>,
+    /// The tests that read the clock when their monitors last looked again.
+    clock_readers: Vec<(usize, StateTest)>,
 }
 
 struct Active<E> {
@@ -42,6 +46,7 @@ impl<E> Default for Monitors<E> {
             footprint: Footprint::Node,
             requests: Vec::new(),
             observers: Vec::new(),
+            clock_readers: Vec::new(),
         }
     }
 }
@@ -64,6 +69,7 @@ impl<E: 'static> Monitors<E> {
     pub fn sound_past_alarms(&mut self, time: VirtualTime, view: View<'_>, rewind: &Rewind<'_>) {
         let number = self.all.len() - 1;
         loop {
+            self.look_again_in_past(view);
             let alarms = &mut self.alarms;
             self.requests.retain(|request| {
                 match *request {
@@ -73,7 +79,8 @@ impl<E: 'static> Monitors<E> {
                 }
                 false
             });
-            let Some(alarm) = alarms.pop_first_of(time, |alarm| alarm.monitor == number) else { return };
+            self.follow_clock(view, time);
+            let Some(alarm) = self.alarms.pop_first_of(time, |alarm| alarm.monitor == number) else { return };
             rewind.show_past(alarm.time);
             self.call(number, view, |monitor, review| monitor.on_alarm(alarm.token, review));
         }
@@ -91,6 +98,44 @@ impl<E: 'static> Monitors<E> {
         self.subscribers.find(seen, &mut self.observers);
         for index in 0..self.observers.len() {
             self.call(self.observers[index], view, |monitor, review| monitor.observe(seen, review));
+        }
+    }
+
+    /// Whether any monitor has a condition on the whole state.
+    #[inline]
+    pub fn read_state(&self) -> bool {
+        self.subscribers.to_state().is_some()
+    }
+
+    /// Has those monitors look at it again.
+    pub fn look_again(&mut self, view: View<'_>) {
+        self.have_look(Vec::from_iter(self.subscribers.to_state().into_iter().flatten().copied()), view);
+    }
+
+    /// The same for the monitor that was added last, in the past.
+    fn look_again_in_past(&mut self, view: View<'_>) {
+        let reads_state = |active: &Active<E>| active.monitor.interests().contains(&Interest::STATE);
+        let number = self.all.len() - 1;
+        self.have_look(self.all[number].as_ref().is_some_and(reads_state).then_some(number), view);
+    }
+
+    fn have_look(&mut self, numbers: impl IntoIterator<Item = usize>, view: View<'_>) {
+        self.clock_readers.clear();
+        for number in numbers {
+            let look = || self.call(number, view, |monitor, review| monitor.look_again(review));
+            let tests = view.0.clock_readers.collect(look);
+            self.clock_readers.extend(tests.into_iter().map(|test| (number, test)));
+        }
+    }
+
+    /// Sets an alarm for each test that time alone makes pass by the `next` time at which anything is due.
+    pub fn follow_clock(&mut self, view: View<'_>, next: VirtualTime) {
+        for &(monitor, ref test) in &self.clock_readers {
+            // How often it is tried depends on the strategy's own events, which a replay lacks.
+            let end = next.min(self.alarms.next_time());
+            if let Some(time) = view.0.host.run_outside(|| first_pass(test, view, end)) {
+                self.alarms.set(Alarm { time, monitor, token: 0 }, Purpose::Wake);
+            }
         }
     }
 

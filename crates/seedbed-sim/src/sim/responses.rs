@@ -1,6 +1,7 @@
 //! `after_each`: every time that one thing happens, another must follow in time.
 
 use super::handle::Sim;
+use crate::alarm_purpose::Purpose;
 use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
 use crate::condition::times::Momentary;
@@ -49,7 +50,7 @@ where
     R: Condition<L::Event>,
 {
     /// Fails the run unless each response comes by the end of `limit`, counted from its trigger. The run goes on for
-    /// the responses that are owed when the scenario returns. With [`Duration::MAX`] each must come before the run ends.
+    /// the responses that are owed when it would end. With [`Duration::MAX`] each must come before the run ends.
     pub fn within(self, limit: Duration) {
         let Self { sim, name, location, trigger, response } = self;
         note!(sim, "after_each({name}, {}).within({limit:?})", trigger.in_full());
@@ -177,7 +178,7 @@ where
                 self.fail(&owed, Flaw::CAUSE, message, review);
             }
         } else if owed.condition.check(None, review).is_none() {
-            review.set_alarm(too_late, token as u64);
+            review.set_alarm_for(Purpose::Response, too_late, token as u64);
             owed.interests.iter().for_each(|&interest| self.subscribers.add(token, interest));
             let known = self.interests.len();
             self.interests.extend(&owed.interests);
@@ -197,6 +198,10 @@ where
             Some(owed) => self.fail_for_lack(&owed, &format!("within {:?}", self.limit), review),
             None => self.settle(self.owed.keys().copied().collect(), None, review),
         }
+    }
+
+    fn look_again(&mut self, review: &mut Review<'_>) {
+        self.settle(self.subscribers.to_state().into_iter().flatten().copied().collect(), None, review);
     }
 
     fn finish(&mut self, review: &mut Review<'_>) {

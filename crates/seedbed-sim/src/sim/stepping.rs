@@ -71,6 +71,8 @@ impl<L: Launch> Sim<L> {
         let is_cut_off = limit > self.give_up_at;
         let (end, limit) = (end.min(self.give_up_at), limit.min(self.give_up_at));
         self.record_limit(until);
+        // Where the log ended when the state was last looked at. What a strategy does for itself calls for no new look.
+        let mut looked_at = None;
         loop {
             self.proceed()?;
             if done(self) {
@@ -78,6 +80,19 @@ impl<L: Launch> Sim<L> {
             }
             if !matches!(until, TimeLimit::ActionCanHappen(..)) {
                 self.use_up(self.world.log().end());
+            }
+            if self.monitors.read_state() {
+                if self.world.continue_turn() {
+                    self.dispatch();
+                    continue;
+                }
+                let position = Some(self.world.log().end());
+                if looked_at != position && self.look_again() {
+                    looked_at = position;
+                    continue;
+                }
+                let next = self.world.timeline.next_time(end);
+                self.monitors.follow_clock(View(&self.world), next);
             }
             if self.world.recorder.is_some() && self.continue_transition(until) {
                 self.dispatch();
@@ -91,14 +106,30 @@ impl<L: Launch> Sim<L> {
                 if is_alarm {
                     self.monitors.sound_alarm(View(&self.world));
                     self.apply_requests();
+                    looked_at = None;
                 } else if is_cut_off {
                     self.world.conclusion = Some(Conclusion::Unfinished(format!("cut off at {end}")));
                 } else {
+                    if !matches!(until, TimeLimit::ActionCanHappen(..)) {
+                        self.wait_ended = self.now();
+                    }
                     return Ok(());
                 }
             }
             self.dispatch();
         }
+    }
+
+    /// Has conditions on the whole state look at it, and says whether they did. The alarms of an instant come first.
+    pub(super) fn look_again(&mut self) -> bool {
+        let is_due =
+            self.monitors.read_state() && self.monitors.next_alarm() > self.now() && self.proceed().is_ok();
+        if is_due {
+            self.inside(|sim| sim.monitors.look_again(View(&sim.world)));
+            self.apply_requests();
+            self.dispatch();
+        }
+        is_due
     }
 
     /// Puts the events before this position of the log behind the scenario, so that no later wait sees them.
@@ -116,6 +147,7 @@ impl<L: Launch> Sim<L> {
         while self.proceed().is_ok() && self.inside(|sim| sim.world.continue_turn()) {
             self.dispatch();
         }
+        self.look_again();
     }
 
     /// Finishes the turn, and lets a node that has just resumed handle the inputs that waited. No time passes.

@@ -59,13 +59,14 @@ impl<L: Launch> Sim<L> {
     fn await_watch<T>(
         &mut self,
         name: &str,
-        Watch(watched): &Watch<L::Event, T>,
+        Watch(watched, _): &Watch<L::Event, T>,
         deadline: VirtualTime,
     ) -> Outcome<Option<T>> {
         self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some())?;
         let Some((output, position)) = watched.borrow_mut().result.take() else { return Ok(None) };
         self.missed.end_wait();
         self.use_up(position);
+        self.wait_ended = self.wait_ended.max(watched.borrow().since);
         self.world.record_check(name, RecordKind::CheckHeld);
         self.dispatch();
         Ok(Some(output))

@@ -7,7 +7,7 @@ use crate::interest::Interest;
 use crate::monitor::{Monitor, Review, Seen};
 use crate::process::Launch;
 use crate::view::View;
-use seedbed_format::Location;
+use seedbed_format::{Location, VirtualTime};
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,7 +15,11 @@ use std::rc::Rc;
 /// A condition that is being watched from an earlier moment. Waiting for it succeeds even if it
 /// held before the wait began. See [`Sim::watch`].
 #[must_use = "a watch checks nothing until it is waited for"]
-pub struct Watch<E, T>(pub(super) Rc<RefCell<Watched<E, T>>>);
+pub struct Watch<E, T>(
+    pub(super) Rc<RefCell<Watched<E, T>>>,
+    /// Whether this is the witness of a window that opened after the condition had held.
+    pub(super) bool,
+);
 
 pub(super) struct Watched<E, T> {
     pub condition: Alarmed<dyn Condition<E, Output = T>>,
@@ -23,6 +27,10 @@ pub(super) struct Watched<E, T> {
     pub result: Option<(T, usize)>,
     /// Where the log ended at that moment.
     judged_at: usize,
+    /// The time from which it has held. Until it does, that at which the wait before it ended.
+    pub since: VirtualTime,
+    /// When it was found to hold, if no event made it.
+    found_at: Option<VirtualTime>,
     /// A wait is shown more than its condition needs, so that it can report the nearest miss.
     is_wait: bool,
     /// Where the scenario made it, until a wait or a window takes it or a clone of it.
@@ -31,7 +39,7 @@ pub(super) struct Watched<E, T> {
 
 impl<E, T> Clone for Watch<E, T> {
     fn clone(&self) -> Self {
-        Self(Rc::clone(&self.0))
+        Self(Rc::clone(&self.0), self.1)
     }
 }
 
@@ -50,6 +58,8 @@ impl<E: 'static, T: 'static> Watch<E, T> {
         if let Some(output) = watched.condition.inner.check(seen, review.view) {
             watched.result = Some((output, review.view.position()));
             watched.judged_at = review.view.0.log().end();
+            watched.since = seen.map_or(review.view.now(), |seen| seen.time);
+            watched.found_at = seen.is_none().then_some(watched.since);
             // It sets no further alarm, which a search would have to put in order for nothing.
             return review.retire();
         }
@@ -62,7 +72,12 @@ impl<E: 'static, T: 'static> Watch<E, T> {
 
 impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
     fn start(&mut self, review: &mut Review<'_>) {
+        let previous_wait = self.0.borrow().since;
         self.check(None, review);
+        let watched = &mut *self.0.borrow_mut();
+        if watched.result.is_some() {
+            watched.since = watched.condition.inner.earliest_time(previous_wait);
+        }
     }
 
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>) {
@@ -73,7 +88,8 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
         let watched = self.0.borrow();
         let interests = watched.condition.inner.interests();
         if watched.is_wait {
-            vec![Interest::everything(interests.into_iter().any(Interest::includes_traffic))]
+            let everything = Interest::everything(interests.iter().any(|it| it.includes_traffic()));
+            interests.into_iter().filter(|&it| it == Interest::STATE).chain([everything]).collect()
         } else {
             interests
         }
@@ -84,6 +100,10 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
     }
 
     fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
+        self.check(None, review);
+    }
+
+    fn look_again(&mut self, review: &mut Review<'_>) {
         self.check(None, review);
     }
 
@@ -107,13 +127,28 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         let watched = &mut *self.0.borrow_mut();
         watched.unused_since = None;
         let (output, position) = watched.result.as_ref()?;
-        (*position <= view.position()).then(|| output.clone())
+        (*position <= view.position() && (!self.1 || watched.condition.inner.stands(view)))
+            .then(|| output.clone())
     }
 
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
         let Watched { condition, result, judged_at, .. } = &mut *self.0.borrow_mut();
-        let _rewind = view.rewind(result.as_ref().map_or(view.position(), |&(_, position)| position));
+        let position = result.as_ref().map_or(view.position(), |&(_, position)| position);
+        if position < positions.start {
+            return position;
+        }
+        let _rewind = view.rewind(position);
         condition.inner.held_since(view, positions.start..*judged_at)
+    }
+
+    fn earliest_time(&self, _: VirtualTime) -> VirtualTime {
+        self.0.borrow().since
+    }
+
+    fn begin_witnessing(&mut self, view: View<'_>) {
+        let Watched { result, found_at, .. } = &*self.0.borrow();
+        let has_held = result.as_ref().is_some_and(|&(_, position)| position <= view.position());
+        self.1 = has_held && *found_at < Some(view.now());
     }
 
     fn describe(&self) -> String {
@@ -129,7 +164,7 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         self.0.borrow().condition.inner.outline()
     }
 
-    fn deadline(&self) -> Option<seedbed_format::VirtualTime> {
+    fn deadline(&self) -> Option<VirtualTime> {
         self.0.borrow().condition.inner.deadline()
     }
 
@@ -173,13 +208,18 @@ impl<L: Launch> Sim<L> {
         is_wait: bool,
     ) -> Watch<L::Event, C::Output> {
         let condition: Box<dyn Condition<L::Event, Output = C::Output>> = Box::new(condition);
-        let watch = Watch(Rc::new(RefCell::new(Watched {
-            condition: Alarmed::new(condition),
-            result: None,
-            judged_at: 0,
-            is_wait,
-            unused_since: None,
-        })));
+        let watch = Watch(
+            Rc::new(RefCell::new(Watched {
+                condition: Alarmed::new(condition),
+                result: None,
+                judged_at: 0,
+                since: self.wait_ended,
+                found_at: None,
+                is_wait,
+                unused_since: None,
+            })),
+            false,
+        );
         self.add_check(watch.clone(), self.used_up, || watch.0.borrow().result.is_some());
         watch
     }

@@ -8,7 +8,7 @@ use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
 use crate::condition::state::State;
 use crate::interest::Interest;
-use crate::monitor::{Happening, Monitor, Review, Seen};
+use crate::monitor::{Happening, Monitor, Review, Seen, unseen};
 use crate::process::Launch;
 use crate::record::RecordKind;
 use crate::view::View;
@@ -53,25 +53,45 @@ impl<L: Launch> Sim<L> {
         self.never(name, state.negated())
     }
 
-    /// The position of the log at which an opener came to hold, if that has happened. It is no earlier than the end of the
-    /// previous wait.
-    fn find_opening(&self, opener: &mut dyn Condition<L::Event, Output = ()>) -> Option<usize> {
+    /// The position of the log at which an opener came to hold, if that has happened, and the earliest time for that.
+    fn find_opening(
+        &self,
+        opener: &mut dyn Condition<L::Event, Output = ()>,
+    ) -> Option<(usize, VirtualTime)> {
         let (view, unread) = (self.view(), self.used_up..self.view().position());
         let _rewind = view.rewind(unread.start);
         let mut opening = None;
         // A value can hold on entry although it was published later, so an earlier opening may still turn up.
         let mut look = |seen: Option<&Seen<'_, L::Event>>| {
             if opener.check(seen, view).is_some() {
-                let since = opener.held_since(view, unread.clone()).max(unread.start);
+                let since = (opener.held_since(view, unread.clone()), opener.earliest_time(self.wait_ended));
                 opening = Some(since.min(opening.unwrap_or(since)));
             }
-            let is_final = opening.is_some_and(|opening| opening <= view.position());
+            let is_final = opening.is_some_and(|(opening, _)| opening <= view.position());
             if is_final { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         if look(None).is_continue() {
             read_log(view, unread.clone(), |seen| look(Some(seen)));
         }
         opening
+    }
+
+    /// Adds a window whose opener held at this position, unless a wait has used up events that it would have to judge.
+    fn add_open_window(&mut self, mut guard: Guard<L::Event>, position: usize, earliest: VirtualTime) {
+        let (log, start, before) = (self.world.log(), position.max(self.used_up), position.saturating_sub(1));
+        if before < log.start() || log.between(position..start).iter().any(|it| !matches!(it.kind, unseen!()))
+        {
+            let message = format!(
+                "the opener of `{}` held before the previous wait ended, so the window would miss its first events. Write \
+                 the window before that wait",
+                guard.name
+            );
+            self.fail("checks-complete", "a window was written too late", message, guard.location);
+            return;
+        }
+        let time = log.between(before..position).iter().fold(earliest, |time, entry| time.max(entry.time));
+        guard.phase = Phase::Scheduled(time);
+        self.inside(|sim| sim.add_monitor(guard, start, Some(time)));
     }
 
     /// Whether the condition is about no node or no datagram. That fails the check, unless shrinking emptied it.
@@ -144,14 +164,10 @@ impl<L: Launch> Window<'_, L> {
         if is_void {
             return;
         }
-        let (mut start, mut has_old_opener) = (sim.used_up, false);
-        if let Phase::Awaiting(opener) = &mut phase {
-            let opening = sim.find_opening(&mut *opener.inner);
-            (start, has_old_opener) = (opening.unwrap_or(sim.view().position()), opening.is_some());
-        }
-        if has_old_opener {
-            phase = Phase::Scheduled(sim.now());
-        }
+        let opening = match &mut phase {
+            Phase::Awaiting(opener) => sim.find_opening(&mut *opener.inner),
+            _ => None,
+        };
         let guard = Guard {
             name,
             location,
@@ -162,9 +178,11 @@ impl<L: Launch> Window<'_, L> {
             witnesses,
             length,
             phase,
-            has_old_opener,
         };
-        sim.add_check(guard, start, || false);
+        match opening {
+            Some((position, earliest)) => sim.add_open_window(guard, position, earliest),
+            None => sim.add_check(guard, sim.used_up, || false),
+        }
     }
 }
 
@@ -183,8 +201,6 @@ struct Guard<E> {
     has_failed: bool,
     /// The alternatives that have been reported and still hold, as a wrong value does, with their nodes.
     standing: Vec<(u64, Vec<NodeId>)>,
-    /// Whether its opener had held before it was added.
-    has_old_opener: bool,
 }
 
 enum Phase<E> {
@@ -220,14 +236,8 @@ impl<E: Message> Guard<E> {
         review.set_alarm_for(Purpose::WindowEdge, now + self.length, 0);
         review.change_interests();
         review.log(&self.name, RecordKind::WindowOpen);
+        self.witnesses.iter_mut().for_each(|witness| witness.inner.begin_witnessing(review.view));
         self.check(None, review);
-        if self.has_old_opener {
-            let replaced: Vec<_> = review.view.values_replaced_in_turn().collect();
-            // A condition on the whole state ignores the event and reads the view, so that must have them too.
-            let rewind = review.view.rewind(review.view.position());
-            rewind.show_past(now);
-            replaced.iter().for_each(|value| self.check(Some(value), review));
-        }
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
@@ -352,6 +362,10 @@ impl<E: Message> Monitor<E> for Guard<E> {
     }
 
     fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
+        self.review(None, review);
+    }
+
+    fn look_again(&mut self, review: &mut Review<'_>) {
         self.review(None, review);
     }
 

@@ -18,6 +18,7 @@ use super::strategy_view::StrategyView;
 use super::usage::Usage;
 use super::{impairments, routes, streams, timeline, turns};
 use crate::bytes::Span;
+use crate::clock_readers::ClockReaders;
 use crate::faults::{Faults, Links};
 use crate::host::Host;
 use crate::log::Log;
@@ -48,6 +49,7 @@ pub(crate) struct World {
     pub recorder: Option<Box<Recorder>>,
     /// The scenario's line that has read a value as another type, while the panic for that unwinds.
     pub misreader: Cell<Option<&'static Location<'static>>>,
+    pub clock_readers: ClockReaders,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -72,6 +74,7 @@ impl World {
             usage: Usage::default(),
             recorder: None,
             misreader: Cell::new(None),
+            clock_readers: ClockReaders::default(),
             conclusion: None,
         };
         world.set_links(Links::default());

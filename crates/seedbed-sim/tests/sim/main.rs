@@ -30,4 +30,5 @@ mod story;
 mod strategies;
 mod values;
 mod waits;
+mod whole_windows;
 mod windows;

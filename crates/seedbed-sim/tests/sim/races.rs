@@ -245,14 +245,13 @@ fn a_run_waits_for_a_node_that_a_fault_keeps_from_its_command() {
 }
 
 #[test]
-fn a_trigger_that_the_run_did_not_last_to_judge_does_not_count() {
+fn a_run_goes_on_for_triggers_that_overlap_but_not_for_ever() {
     let ending = play(|sim| {
         let (ada, _) = pair(sim);
-        sim.after_each("answered", event!(Event::Alarm(_)), |_| event!(Event::Synced)).within(secs(5));
-        sim.command(ada, Command::Set(secs(1), vec![true]));
-        sim.never("a timeout", event!(Event::TimedOut)).over(..secs(2));
-        Ok(())
+        sim.after_each("repeated", event!(Event::Alarm(_)), |_| event!(Event::Alarm(_))).within(secs(5));
+        (0..100).for_each(|second| sim.command(ada, Command::Set(secs(second), vec![true])));
+        sim.run_for(millis(1))
     });
-    assert_eq!(ending.conclusion, Conclusion::Passed);
-    assert!(!ending.coverage.sometimes["the trigger of `answered`"]);
+    assert_eq!((ending.conclusion, ending.time.0), (Conclusion::Passed, 17_000_000_000));
+    assert_eq!(ending.coverage.exercised["repeated"], 17, "the last trigger was not judged");
 }

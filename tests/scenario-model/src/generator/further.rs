@@ -154,7 +154,11 @@ impl Author {
     }
 
     fn property(&mut self) -> Condition {
-        match self.rng.u32(..6) {
+        match self.rng.u32(..7) {
+            6 => {
+                let from = self.time() * self.pick(&[1, 10]) + self.rng.u64(..2);
+                Condition::Clock(from, from + 1_000_000)
+            }
             0 => Condition::AllHigh(self.rng.usize(..NAMES.len()), self.rng.u8(..2)),
             1 => Condition::Times(Box::new(self.momentary_condition()), self.rng.u64(..4)),
             2 => {

@@ -17,6 +17,10 @@ pub struct Checks {
     pub facts: Vec<Noted>,
     /// How many of them came before the previous wait ended.
     pub used_up: usize,
+    /// The time of the event or the deadline at which that wait ended.
+    pub wait_ended: Nanos,
+    /// The position and the time at which a window reads the run, while it catches up with an old opener.
+    pub past: Option<(usize, Nanos)>,
     /// How many of them the observers have been shown.
     shown: usize,
     /// In the order in which they were added. A wait that is under way is the last.
@@ -58,7 +62,7 @@ pub struct Answers {
 struct Question {
     alarm: Nanos,
     answered: bool,
-    /// Whether it came before the scenario returned, so that the run must last until its alarm.
+    /// Whether the run must last until its alarm.
     prolongs_run: bool,
 }
 
@@ -111,12 +115,15 @@ impl Model<'_> {
                     if alarm {
                         tracker.sound_alarm(self.now);
                     }
-                    match tracker.follow(self, end) {
+                    match tracker.watch(self, end) {
                         Some(met) => Observer::Met(name, met),
                         None => Observer::Watch(name, tracker),
                     }
                 }
                 Observer::Window(guard) => {
+                    if alarm && guard.has_edge_at(self.now) {
+                        self.await_deadlines(true);
+                    }
                     self.update_window(guard, end, alarm)?.map_or(Observer::Nobody, Observer::Window)
                 }
                 Observer::Monitor(answers) => Observer::Monitor(self.update_monitor(answers, end, alarm)?),
@@ -125,6 +132,31 @@ impl Model<'_> {
                 }
                 finished => finished,
             };
+        Ok(())
+    }
+
+    /// Has the run wait for every response that is owed, and perhaps for the monitors' alarms.
+    fn await_deadlines(&mut self, of_monitors: bool) {
+        for observer in &mut self.checks.observers {
+            match observer {
+                Observer::Responses(responses) => responses.prolong_run(),
+                Observer::Monitor(answers) if of_monitors => {
+                    answers.questions.iter_mut().for_each(|question| question.prolongs_run = true)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Lets time pass until nothing prolongs the run any more.
+    fn run_on(&mut self) -> Outcome {
+        let end = |checks: &Checks| checks.observers.iter().filter_map(Observer::needs_run_until).max();
+        for round in 0..=16 {
+            if round > 0 {
+                self.await_deadlines(false);
+            }
+            while self.step(Limit::Before(end(&self.checks).unwrap_or(0).max(self.now)))? {}
+        }
         Ok(())
     }
 
@@ -151,7 +183,7 @@ impl Model<'_> {
 
     pub(super) fn run_for(&mut self, length: Nanos) -> Outcome {
         self.run_until(self.now + length)?;
-        self.checks.used_up = self.checks.facts.len();
+        (self.checks.used_up, self.checks.wait_ended) = (self.checks.facts.len(), self.now);
         Ok(())
     }
 
@@ -182,11 +214,12 @@ impl Model<'_> {
                 self.checks.observers.pop_if(|wait| matches!(wait, Observer::Met(..)))
             {
                 self.checks.used_up = met.position;
+                self.checks.wait_ended = self.checks.wait_ended.max(met.earliest);
                 return self.log_held(check).map(|()| Some(met.sight));
             }
             if !self.step(Limit::Through(deadline))? {
                 self.checks.observers.pop();
-                self.checks.used_up = self.checks.facts.len();
+                (self.checks.used_up, self.checks.wait_ended) = (self.checks.facts.len(), self.now);
                 return Ok(None);
             }
         }
@@ -261,14 +294,12 @@ impl Model<'_> {
 
     /// The section "What a run can go on past" of `docs/internals/verdicts.md`.
     pub(super) fn outlast_scenario(&mut self) -> Outcome {
-        let end = |checks: &Checks| checks.observers.iter().filter_map(Observer::needs_run_until).max();
-        if end(&self.checks).is_none() {
+        if self.checks.observers.iter().all(|observer| observer.needs_run_until().is_none()) {
             return Ok(());
         }
         (self.checks.has_returned, self.checks.was_ended) = (true, true);
         self.finish_turn()?;
-        while self.step(Limit::Before(end(&self.checks).unwrap_or(0).max(self.now)))? {}
-        Ok(())
+        self.run_on()
     }
 
     /// The section "The end of a run" of `docs/internals/checks.md`.
@@ -276,14 +307,9 @@ impl Model<'_> {
         self.finish_turn()?;
         self.await_commands()?;
         self.checks.has_returned = true;
-        loop {
-            let end =
-                self.checks.observers.iter().filter_map(Observer::needs_run_until).fold(self.now, Nanos::max);
-            if !self.step(Limit::Before(end))? {
-                self.close_remaining_windows()?;
-                self.check_gates_caught()?;
-                return self.check_commands_given();
-            }
-        }
+        self.run_on()?;
+        self.close_remaining_windows()?;
+        self.check_gates_caught()?;
+        self.check_commands_given()
     }
 }

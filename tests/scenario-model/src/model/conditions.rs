@@ -24,6 +24,7 @@ pub enum Fact {
     Crashed {
         is_exit: bool,
     },
+    Booted,
     /// An event that no condition looks at.
     Other,
 }
@@ -50,6 +51,30 @@ impl Noted {
 }
 
 impl Model<'_> {
+    /// How many facts there are, and what time it is, for a condition that looks at the run.
+    pub(super) fn present(&self) -> (usize, Nanos) {
+        self.checks.past.unwrap_or((self.checks.facts.len(), self.now))
+    }
+
+    /// The node's latest boot or crash by then.
+    pub(super) fn latest_change(&self, node: Node) -> Option<&Fact> {
+        let facts = self.checks.facts[..self.present().0].iter().filter(|noted| noted.node == node);
+        facts.map(|noted| &noted.fact).rfind(|fact| matches!(fact, Fact::Booted | Fact::Crashed { .. }))
+    }
+
+    /// Whether the state of the run is by itself enough for a condition.
+    fn stands(&self, condition: &Condition) -> bool {
+        let value = |node, name| self.published(node, name, self.present().0);
+        match condition {
+            Condition::Published(State { name, least, scope, lasting }) => {
+                let is_high = |node| in_scope(scope, node) && value(node, *name) >= Some(*least);
+                lasting.unwrap_or(0) == 0 && self.present_nodes().any(is_high)
+            }
+            Condition::Or(one, other) => self.stands(one) || self.stands(other),
+            _ => false,
+        }
+    }
+
     /// A node's published value after this many facts.
     pub(super) fn published(&self, node: Node, name: usize, position: usize) -> Option<u8> {
         self.checks.facts[..position].iter().rev().find_map(|noted| noted.sets(node, name)).flatten()
@@ -63,6 +88,10 @@ pub struct Met {
     pub position: usize,
     /// How many there were when it really came to hold. A value can have stood for longer, or have been published later.
     pub since: usize,
+    /// It did not come to hold before this time.
+    pub earliest: Nanos,
+    /// When a watch was found to hold, if no event made it.
+    found_at: Option<Nanos>,
     pub sight: Sight,
 }
 
@@ -94,6 +123,8 @@ pub struct Tracker {
     are_alternatives: bool,
     /// Whether it gives what its parts saw.
     has_output: bool,
+    /// Whether a watch has looked at it before.
+    has_entered: bool,
 }
 
 /// A condition that is not made of others.
@@ -117,6 +148,10 @@ struct Part {
     counts_from: Vec<usize>,
     /// Whether any node in scope has had the value at all.
     had_value: bool,
+    /// Whether it is a watch that had held before the window opened which it is to witness.
+    is_too_old: bool,
+    /// When it began to be followed.
+    entered: Nanos,
 }
 
 pub fn in_scope(scope: &Scope, node: Node) -> bool {
@@ -148,6 +183,7 @@ impl Tracker {
             parts,
             are_alternatives: matches!(condition, Condition::Or(..)),
             has_output: !matches!(condition, Condition::Each(..)),
+            has_entered: false,
         }
     }
 
@@ -158,7 +194,7 @@ impl Tracker {
             if let ([one, other], true) = (&self.parts[..], self.are_alternatives) {
                 let first = one.sight.clone().map(Box::new).map(Sight::First);
                 if let Some(sight) = first.or(other.sight.clone().map(Box::new).map(Sight::Second)) {
-                    let met = self.met(sight);
+                    let met = self.met(model, sight);
                     let stands = |position| self.parts.iter().any(|part| part.stands(model, position));
                     return Some(Met { since: unbroken_since(met.since, stands), ..met });
                 }
@@ -167,7 +203,7 @@ impl Tracker {
             if let Some(sights) = sights {
                 let both = |one, other| Sight::Both(Box::new(one), Box::new(other));
                 let sight = sights.into_iter().reduce(both).filter(|_| self.has_output);
-                return Some(self.met(sight.unwrap_or(Sight::Nothing)));
+                return Some(self.met(model, sight.unwrap_or(Sight::Nothing)));
             }
             if self.position >= end {
                 return None;
@@ -185,24 +221,83 @@ impl Tracker {
         }
     }
 
-    fn met(&self, sight: Sight) -> Met {
-        let since = self.parts.iter().filter(|part| part.sight.is_some()).map(|part| part.since);
-        let since = if self.are_alternatives { since.min() } else { since.max() };
-        Met { position: self.position, since: since.unwrap_or(self.position), sight }
+    /// The least of what the parts that have held give if they are alternatives, and otherwise the greatest.
+    fn combine<T: Ord>(&self, of: impl Fn(&Part) -> T) -> Option<T> {
+        let all = self.parts.iter().filter(|part| part.sight.is_some()).map(of);
+        if self.are_alternatives { all.min() } else { all.max() }
     }
 
-    /// As [`follow`](Self::follow), for the opener of a window. It gives the position at which the window opens.
-    pub fn find_opening(&mut self, model: &Model, end: usize) -> Option<usize> {
-        let mut opening = self.follow(model, end)?.since;
-        while self.position < opening {
+    fn met(&self, model: &Model, sight: Sight) -> Met {
+        let earliest = self.combine(|part| match part.condition {
+            Condition::Watch(watch) => model.watch_result(watch).expect("it has been met").earliest,
+            Condition::Caught(..) | Condition::HoldsFrom(..) => 0,
+            _ => model.checks.wait_ended,
+        });
+        Met {
+            position: self.position,
+            since: self.combine(|part| part.since).unwrap_or(self.position),
+            earliest: earliest.unwrap_or(model.checks.wait_ended),
+            found_at: None,
+            sight,
+        }
+    }
+
+    /// As [`follow`](Self::follow), for a watch or a wait.
+    pub fn watch(&mut self, model: &Model, end: usize) -> Option<Met> {
+        let (position, has_entered) = (self.position, std::mem::replace(&mut self.has_entered, true));
+        let met = self.follow(model, end)?;
+        Some(if met.position > position {
+            Met { earliest: model.checks.facts[met.position - 1].time, ..met }
+        } else {
+            Met {
+                earliest: if has_entered { model.now } else { met.earliest },
+                found_at: Some(model.now),
+                ..met
+            }
+        })
+    }
+
+    /// Makes it the witness of a window that opens now.
+    pub fn witnessing(mut self, model: &Model) -> Self {
+        for part in &mut self.parts {
+            let is_old = |met: &Met| met.position <= self.position && met.found_at < Some(model.present().1);
+            part.is_too_old = matches!(part.condition, Condition::Watch(watch) if model.watch_result(watch).is_some_and(is_old));
+        }
+        self
+    }
+
+    /// As [`follow`](Self::follow), for the opener of a window. It gives the position and the time at which the window
+    /// opens. Only a watch or a gate tells of a moment before the end of the previous wait.
+    pub fn find_opening(&mut self, model: &Model, end: usize) -> Option<(usize, Nanos)> {
+        let used_up = model.checks.used_up;
+        let position_of = |part: &Part| match part.condition {
+            Condition::Watch(watch) => {
+                let met = model.watch_result(watch).expect("it has been met");
+                match model.checks.watched[&watch].0 {
+                    _ if met.position < used_up => met.position,
+                    Condition::Caught(..) | Condition::HoldsFrom(..) => met.since,
+                    _ => met.since.max(used_up),
+                }
+            }
+            Condition::Caught(..) | Condition::HoldsFrom(..) => part.since,
+            _ => part.since.max(used_up),
+        };
+        let look = |tracker: &mut Self, end| {
+            let met = tracker.follow(model, end)?;
+            let of_parts = tracker.combine(position_of).unwrap_or(used_up);
+            Some((if of_parts < used_up { of_parts } else { met.since.max(used_up) }, met.earliest))
+        };
+        let mut opening = look(self, end)?;
+        while self.position < opening.0 {
             for part in &mut self.parts {
                 part.sight = None;
                 part.read(model, self.position);
             }
             self.position += 1;
-            opening = self.follow(model, self.position).map_or(opening, |met| opening.min(met.since));
+            opening = look(self, self.position).map_or(opening, |other| opening.min(other));
         }
-        Some(opening.max(model.checks.used_up))
+        let latest = model.checks.facts[..opening.0].last();
+        Some((opening.0, latest.map_or(0, |noted| noted.time).max(opening.1)))
     }
 
     /// When a `lasting` rule next fires, if nothing happens first.
@@ -215,6 +310,9 @@ impl Tracker {
         for part in &mut self.parts {
             if let Some((_, node)) = part.deadline().filter(|(deadline, _)| *deadline <= now) {
                 (part.sight, part.since) = (Some(Sight::Node(node)), self.position);
+                if matches!(part.condition, Condition::Clock(..)) {
+                    part.sight = Some(Sight::Nothing);
+                }
             }
         }
     }
@@ -248,6 +346,8 @@ impl Part {
             since: 0,
             counts_from: Vec::new(),
             had_value: false,
+            is_too_old: false,
+            entered: model.present().1,
         };
         let Condition::Published(state) = condition else { return part };
         let facts = &model.checks.facts;
@@ -256,9 +356,7 @@ impl Part {
             let unread = start.position(model).max(turn);
             let publishes = |noted: &Noted| noted.sets(node, state.name).flatten().is_some();
             let (counts_from, value) = match start {
-                Start::Opener(opener) if turn <= opener => {
-                    (unread, model.published(node, state.name, unread))
-                }
+                Start::Opener(opener) => (opener, model.published(node, state.name, opener)),
                 // The unread publications of a node's latest turn take the place of its present value.
                 _ if facts[unread..].iter().any(publishes) => (unread, None),
                 _ => (facts.len(), model.published(node, state.name, facts.len())),
@@ -280,16 +378,10 @@ impl Part {
                 let node = model.node(*node);
                 (node.has_exited && node.latest_turn <= position).then_some(Sight::Nothing)
             }
-            Condition::Caught(gate, count) => {
-                let caught = model.gates[gate].caught.iter().filter(|sent| **sent <= position).count();
-                (caught as u64 >= *count).then_some(Sight::Nothing)
+            Condition::Caught(..) | Condition::HoldsFrom(..) => {
+                self.is_met_by_gate(model, position).then_some(Sight::Nothing)
             }
-            Condition::HoldsFrom(gate, senders) => {
-                let held = model.gates[gate].held.iter().map(|flight| &model.network.flights[*flight]);
-                let held: Vec<_> = held.filter(|flight| flight.facts_at_send <= position).collect();
-                let holds_from = |sender: &Node| held.iter().any(|flight| flight.datagram.from.0 == *sender);
-                senders.iter().all(holds_from).then_some(Sight::Nothing)
-            }
+            Condition::Clock(from, to) => (*from..*to).contains(&model.now).then_some(Sight::Nothing),
             // These two read the present, even while the others are still reading earlier facts.
             Condition::AllHigh(name, least) if must_look => {
                 let is_high = |node| model.published(node, *name, model.checks.facts.len()) >= Some(*least);
@@ -303,7 +395,7 @@ impl Part {
                 let mut values = BTreeSet::from_iter(model.present_nodes().filter(counts).map(value));
                 values.pop_first().flatten().filter(|_| values.is_empty()).map(Sight::Value)
             }
-            Condition::Watch(watch) => {
+            Condition::Watch(watch) if !self.is_too_old || model.stands(&model.checks.watched[watch].0) => {
                 model.watch_result(*watch).filter(|met| met.position <= position).map(|met| met.sight.clone())
             }
             _ => None,
@@ -316,8 +408,25 @@ impl Part {
                     unbroken_since(since, |position| self.stands(model, position))
                 }
                 Condition::Watch(watch) => model.watch_result(*watch).expect("it has been met").since,
+                Condition::Caught(..) | Condition::HoldsFrom(..) => {
+                    unbroken_since(position, |position| self.is_met_by_gate(model, position))
+                }
                 _ => position,
             };
+        }
+    }
+
+    fn is_met_by_gate(&self, model: &Model, position: usize) -> bool {
+        match &self.condition {
+            Condition::Caught(gate, count) => {
+                model.gates[gate].caught.iter().filter(|sent| **sent <= position).count() as u64 >= *count
+            }
+            Condition::HoldsFrom(gate, senders) => {
+                let held = model.gates[gate].held.iter().map(|flight| &model.network.flights[*flight]);
+                let held: Vec<_> = held.filter(|flight| flight.facts_at_send <= position).collect();
+                senders.iter().all(|sender| held.iter().any(|flight| flight.datagram.from.0 == *sender))
+            }
+            _ => false,
         }
     }
 
@@ -371,7 +480,7 @@ impl Part {
         }
         self.had_value |= value.is_some();
         if value.is_some_and(|value| value >= state.least) {
-            self.high_since.entry(node).or_insert(model.now);
+            self.high_since.entry(node).or_insert(model.present().1);
             let is_high =
                 |position: &usize| model.published(node, state.name, *position) >= Some(state.least);
             self.high_from
@@ -385,6 +494,9 @@ impl Part {
 
     /// When its `lasting` rule fires if nothing happens first, and at which node.
     fn deadline(&self) -> Option<(Nanos, Node)> {
+        if let Condition::Clock(from, _) = self.condition {
+            return (self.sight.is_none() && self.entered < from).then_some((from, 0));
+        }
         let Condition::Published(State { lasting: Some(length), .. }) = self.condition else { return None };
         self.high_since
             .iter()

@@ -19,13 +19,17 @@ struct Owed {
     node: Node,
     /// The first instant at which the response is too late.
     alarm: Nanos,
-    /// Whether its trigger came before the scenario returned.
+    /// Whether the run must last until it has come or is too late.
     prolongs_run: bool,
 }
 
 impl Responses {
     pub fn alarm(&self) -> Option<Nanos> {
         self.owed.first().map(|owed| owed.alarm)
+    }
+
+    pub fn prolong_run(&mut self) {
+        self.owed.iter_mut().for_each(|owed| owed.prolongs_run = true);
     }
 
     pub fn needs_run_until(&self) -> Option<Nanos> {

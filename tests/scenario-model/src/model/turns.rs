@@ -77,7 +77,8 @@ impl Model<'_> {
                 state.has_exited = false;
                 state.memory = Some(Memory::default());
                 let acts = state.puppet.on_boot.clone();
-                let id = self.log(entry(What::Boot(self.address(node).socket_address())))?;
+                let id =
+                    self.log(entry(What::Boot(self.address(node).socket_address())).meaning(Fact::Booted))?;
                 let (real, clock) = (self.peek(), self.now);
                 let was_reported =
                     |disk| real.is_some_and(|real| real.what == emitted(&Event::Booted { disk, clock }));

@@ -3,7 +3,7 @@
 use seedbed_format::log::What;
 
 use super::checks::Observer;
-use super::conditions::{Start, Tracker, in_scope};
+use super::conditions::{Fact, Start, Tracker, in_scope};
 use super::log::Predicted;
 use super::{Failure, Model, Outcome};
 use crate::script::{Condition, Nanos, Node, Pattern, Rule, Scope, Span, Window, check_name};
@@ -42,6 +42,12 @@ impl Guard {
             Phase::Failed(end, _) => end,
             Phase::Open { since, .. } => Some(since + self.length?),
         }
+    }
+
+    /// Whether it opens or closes at this time, and has an end.
+    pub fn has_edge_at(&self, time: Nanos) -> bool {
+        self.end()
+            .is_some_and(|end| end == time || matches!(self.phase, Phase::OpensAt(start) if start == time))
     }
 
     pub fn alarm(&self) -> Option<Nanos> {
@@ -100,7 +106,10 @@ impl Model<'_> {
             if matches!(guard.phase, Phase::OpensAt(start) if start == self.now) {
                 self.open(&mut guard, Start::Line)?;
             }
-            self.add_observer(Observer::Window(guard))?;
+            self.review()?;
+            if let Some(guard) = self.catch_up_with_opener(guard)? {
+                self.add_observer(Observer::Window(guard))?;
+            }
         }
         match window.span {
             Span::During(length) => self.run_for(length),
@@ -108,11 +117,43 @@ impl Model<'_> {
         }
     }
 
+    /// Lets a window whose opener has held already live through what has happened since. Returns it unless it has closed.
+    fn catch_up_with_opener(&mut self, mut guard: Box<Guard>) -> Outcome<Option<Box<Guard>>> {
+        let Phase::OpensAfter(opener) = &mut guard.phase else { return Ok(Some(guard)) };
+        let Some((start, time)) = opener.find_opening(self, self.checks.facts.len()) else {
+            return Ok(Some(guard));
+        };
+        if start < self.checks.used_up {
+            return self.fail(self.incomplete(self.line));
+        }
+        self.checks.past = Some((start, time));
+        let guard = self.open(&mut guard, Start::Opener(start)).and_then(|()| self.relive(guard));
+        self.checks.past = None;
+        guard
+    }
+
+    fn relive(&mut self, mut guard: Box<Guard>) -> Outcome<Option<Box<Guard>>> {
+        let mut is_alarm = false;
+        loop {
+            let (position, _) = self.present();
+            let Some(open) = self.update_window(guard, position, is_alarm)? else { return Ok(None) };
+            guard = open;
+            let next = self.checks.facts.get(position).map(|noted| noted.time);
+            let alarm = guard.alarm().filter(|&alarm| next.map_or(alarm < self.now, |next| alarm <= next));
+            is_alarm = alarm.is_some();
+            self.checks.past = alarm.map(|alarm| (position, alarm)).or(next.map(|next| (position + 1, next)));
+            if self.checks.past.is_none() {
+                return Ok(Some(guard));
+            }
+        }
+    }
+
     fn open(&mut self, guard: &mut Guard, start: Start) -> Outcome {
         self.log(Predicted::nowhere(What::WindowOpen(check_name(guard.window.name))))?;
         let track = |condition: &Condition| Tracker::new(self, condition, start);
         let (violation, witness) = (track(&guard.violation()), guard.window.witness.as_ref().map(track));
-        guard.phase = Phase::Open { since: self.now, violation, witness };
+        let witness = witness.map(|witness| witness.witnessing(self));
+        guard.phase = Phase::Open { since: self.present().1, violation, witness };
         Ok(())
     }
 
@@ -123,14 +164,14 @@ impl Model<'_> {
         end: usize,
         alarm: bool,
     ) -> Outcome<Option<Box<Guard>>> {
-        if guard.end() == Some(self.now) && matches!(guard.phase, Phase::Open { .. }) {
+        if guard.end() == Some(self.present().1) && matches!(guard.phase, Phase::Open { .. }) {
             return if alarm { self.close(&guard).map(|()| None) } else { Ok(Some(guard)) };
         }
         let opens_at = match &mut guard.phase {
-            Phase::Failed(closes, _) if alarm && *closes == Some(self.now) => return Ok(None),
+            Phase::Failed(closes, _) if alarm && *closes == Some(self.present().1) => return Ok(None),
             Phase::Failed(_, violation) => {
                 if alarm {
-                    violation.sound_alarm(self.now);
+                    violation.sound_alarm(self.present().1);
                 }
                 violation.read_on(self, end);
                 None
@@ -138,13 +179,16 @@ impl Model<'_> {
             Phase::OpensAt(_) => alarm.then_some(end),
             Phase::OpensAfter(opener) => {
                 if alarm {
-                    opener.sound_alarm(self.now);
+                    opener.sound_alarm(self.present().1);
                 }
-                opener.find_opening(self, end)
+                opener.follow(self, end).map(|_| end)
             }
             Phase::Open { violation, witness, .. } => {
                 if alarm {
-                    witness.iter_mut().chain([violation]).for_each(|tracker| tracker.sound_alarm(self.now));
+                    witness
+                        .iter_mut()
+                        .chain([violation])
+                        .for_each(|tracker| tracker.sound_alarm(self.present().1));
                 }
                 None
             }
@@ -160,7 +204,7 @@ impl Model<'_> {
                 guard.phase = Phase::Failed(guard.end(), violation);
             }
         }
-        if matches!(guard.phase, Phase::Failed(..)) && guard.end() != Some(self.now) {
+        if matches!(guard.phase, Phase::Failed(..)) && guard.end() != Some(self.present().1) {
             self.fail_and_go_on(guard.failure(None))?;
         }
         Ok(Some(guard))
@@ -196,9 +240,9 @@ impl Model<'_> {
             return self.fail_and_go_on(guard.failure(None));
         };
         let forbidden = guard.violation();
-        let each_lacks_value = violation
-            .values_seen()
-            .any(|(only, seen)| !seen && only.is_some_and(|node| self.node(node).is_up()));
+        let each_lacks_value = violation.values_seen().any(|(only, seen)| {
+            !seen && only.is_some_and(|node| matches!(self.latest_change(node), Some(Fact::Booted)))
+        });
 
         let is_vacuous = self.is_vacuous(&forbidden) || each_lacks_value;
         let is_excused = |condition: &Condition| self.leaves_nodes_out() && self.is_vacuous(condition);
@@ -207,7 +251,7 @@ impl Model<'_> {
 
         let cause = if is_vacuous && self.leaves_nodes_out() {
             return self.log_held(held);
-        } else if is_vacuous || self.now == *since || self.is_too_early(&forbidden, *since) {
+        } else if is_vacuous || self.present().1 == *since || self.is_too_early(&forbidden, *since) {
             COULD_NOT_FAIL
         } else if lacks_witness || violation.lacks_value() || self.watch_lacks_value(&forbidden) {
             NO_WITNESS
@@ -221,7 +265,7 @@ impl Model<'_> {
     fn is_too_early(&self, condition: &Condition, since: Nanos) -> bool {
         match condition {
             Condition::Published(state) => {
-                state.lasting.is_some_and(|length| length > 0 && self.now - since <= length)
+                state.lasting.is_some_and(|length| length > 0 && self.present().1 - since <= length)
             }
             Condition::And(one, other) | Condition::Or(one, other) => {
                 self.is_too_early(one, since) || self.is_too_early(other, since)
@@ -263,7 +307,7 @@ impl Model<'_> {
 
     /// Whether a condition could not have been met by now.
     fn is_vacuous(&self, condition: &Condition) -> bool {
-        let has_booted = |node: Node| self.node(node).boots > 0;
+        let has_booted = |node: Node| self.latest_change(node).is_some();
         let none_booted =
             |scope: &Scope| !self.present_nodes().any(|node| in_scope(scope, node) && has_booted(node));
         match condition {
@@ -292,7 +336,7 @@ fn scopes(condition: &Condition) -> Vec<Scope> {
     };
     match condition {
         Condition::Event(_, scope) | Condition::Agreed(_, scope) => vec![scope.clone()],
-        Condition::AllHigh(..) => vec![None],
+        Condition::AllHigh(..) | Condition::Clock(..) => vec![None],
         Condition::Exited(node) => vec![Some(vec![*node])],
         Condition::Times(inner, _) => scopes(inner),
         Condition::Published(state) => vec![state.scope.clone()],

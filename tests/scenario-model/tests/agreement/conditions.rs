@@ -62,6 +62,10 @@ pub fn all_high(name: usize, least: u8) -> Snapshot {
     state("all high", move |view| view.nodes().all(|node| view.published(node, NAMES[name]) >= Some(least)))
 }
 
+pub fn time_within(times: std::ops::Range<u64>) -> Snapshot {
+    state("the time", move |view| times.contains(&view.now().0))
+}
+
 pub fn agreement(name: usize, scope: &script::Scope) -> Agreed<u8> {
     scope.iter().fold(agreed(NAMES[name]), |agreed, nodes| agreed.among(&ids(nodes)))
 }
@@ -226,6 +230,9 @@ macro_rules! with_any {
             script::Condition::Times(inner, count) => with_count!(&**inner, *count, |$name| $body),
             script::Condition::Exited(node) => bind!(seedbed::exited(NodeId(*node)), |$name| $body),
             script::Condition::AllHigh(name, least) => bind!(all_high(*name, *least), |$name| $body),
+            script::Condition::Clock(from, to) => {
+                bind!($crate::conditions::time_within(*from..*to), |$name| $body)
+            }
             script::Condition::Agreed(name, scope) => bind!(agreement(*name, scope), |$name| $body),
             other => with_simple!($handles, other, |$name| $body),
         }

@@ -40,6 +40,18 @@ Polishing is the first to replay and shrink a counted example, so it can turn a 
 
 The examples and their budgets depend only on the verdicts, so each command polishes the same ones with the same result.
 
+## The list changes no failure
+
+Counting had three costs in answers. The list chose each failure's budget, and so its id (AM3, AM7). One example stood for a group (AE3). And only a client knew what it had polished (JK1).
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What decides an id? | The first stage, whose budget depends only on the failure's place in its run | Ids that shrinking cannot change. A coincidence would then stay in the id |
+| Which failure gets a third of the budget? | The run's first. A new one behind known ones gets a sixteenth, as it does without a list | A third for each, which makes a red night several times as long |
+| May polishing move a failure to another group? | Only by freeing a follower that is not listed by its own id | Always, as before. Its new id was one that no run without the list would print |
+| Which counted failures are polished? | Those of the lowest runs, within 200,000 datagrams | A budget in seconds, which lets the machine decide. All of them: at 0.7 s each, the 793 above would take over four times as long as their runs |
+| When? | After the last verdict | While verdicts arrive, since two clients then execute different runs |
+
 ## Where it stands
 
 `benches/planted/run` and `benches/red-night` print these.

@@ -1,202 +1,97 @@
-//! The second stage of shrinking: each group's smallest example is polished.
+//! The second stage of shrinking: each group's smallest example is polished, and so are the first known failures.
 //!
-//! The result is a file of its own beside the run's, so no verdict, file or checksum changes. Polishing may begin while
-//! verdicts still arrive, but only the final examples' results are used, unless an earlier one did not replay.
+//! The result is a file of its own beside the run's, so no verdict, file or checksum changes. It begins once every verdict is
+//! in, so that all who follow one sweep execute the same examples.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
-use std::pin::Pin;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures_util::FutureExt;
-use futures_util::future::select_all;
-use seedbed_format::Trace;
+use seedbed_format::{Digest, Trace};
 use seedbed_report::{GroupExample, Reporter};
-use seedbed_runner::{Build, Cancel, Error, Options, Runner};
-use tokio::sync::oneshot;
+use seedbed_runner::{Build, Cancel, Error, Polishing};
+use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use crate::out::{OutFolder, save_as};
 
-/// How often a sweep's examples are looked at. Its first ones are soon replaced by smaller ones.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-
-/// It is `None` if the example needed no polishing.
-type Polished = anyhow::Result<Option<(Trace, Build)>>;
-
-/// All that the result of polishing depends on, and the number of its run.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Task {
-    number: u64,
-    file: PathBuf,
-    is_leading: bool,
-}
-
-impl Task {
-    fn of(example: &GroupExample) -> Option<Task> {
-        Some(Task { number: example.number, file: example.file.clone()?, is_leading: example.is_leading })
-    }
-}
-
-/// A task that is under way. Dropping it stops it.
-struct Job {
-    result: oneshot::Receiver<Polished>,
+/// Polishes the examples of one report. Dropping it stops it.
+pub struct Polisher<'a> {
+    folder: &'a OutFolder,
+    build: Build,
     cancel: Cancel,
+    results: UnboundedReceiver<(GroupExample, Result<Option<Trace>, Error>)>,
+    left: usize,
 }
 
-impl Drop for Job {
+impl Drop for Polisher<'_> {
     fn drop(&mut self) {
         self.cancel.cancel();
     }
 }
 
-/// Polishes the examples of one report.
-pub struct Polisher {
-    cores: NonZeroUsize,
-    polish: fn(&Task, Cancel) -> Polished,
-    running: BTreeMap<Task, Job>,
-    done: BTreeMap<Task, Polished>,
-    /// The runs that did not replay, and that the report has been told of.
-    reported: BTreeSet<u64>,
-    reviewed_at: Instant,
-}
-
-impl Polisher {
-    pub fn new(cores: NonZeroUsize) -> Self {
-        Self {
-            cores,
-            polish,
-            running: BTreeMap::new(),
-            done: BTreeMap::new(),
-            reported: BTreeSet::new(),
-            reviewed_at: Instant::now(),
-        }
-    }
-
-    /// Works ahead on the examples so far. Call it as verdicts arrive.
-    pub fn anticipate(&mut self, reporter: &mut Reporter) {
-        if self.reviewed_at.elapsed() >= REVIEW_INTERVAL {
-            self.work_ahead(&Vec::from_iter(reporter.tally().examples().iter().filter_map(Task::of)));
-            self.report_divergences(reporter);
-            self.reviewed_at = Instant::now();
-        }
-    }
-
-    /// Gives each example to the report, polished. One that does not replay counts as an audit that gave another hash.
-    pub async fn finish(mut self, reporter: &mut Reporter, folder: &OutFolder) {
+impl<'a> Polisher<'a> {
+    /// Starts on the examples of a report whose verdicts are all in, `jobs` at once, unless there is nothing that it can do.
+    pub fn start(
+        reporter: &mut Reporter,
+        folder: &'a OutFolder,
+        build: Digest,
+        jobs: NonZeroUsize,
+    ) -> Option<Self> {
+        let examples = Some(reporter.tally().examples()).filter(|examples| !examples.is_empty())?;
         reporter.polishing();
-        let examples = reporter.tally().examples().into_iter().filter_map(|it| Some((Task::of(&it)?, it)));
-        let (mut tasks, mut examples): (Vec<_>, Vec<_>) = examples.unzip();
-        self.forget_setbacks();
-        while let Some((index, Task { file, .. }, polished)) = self.take_next(&mut tasks).await {
-            let example = examples.remove(index);
-            let Err(error) = save(reporter, folder, &example, &file, polished) else { continue };
-            match is_divergence(&error) {
-                true => reporter.example_diverged(&example, &error),
-                false => reporter.left_unpolished(&example, &format!("{error:#}")),
-            }
-        }
-        self.report_divergences(reporter);
-    }
-
-    /// A run that did not replay is not excused by a smaller example, or by Ctrl-C.
-    fn report_divergences(&mut self, reporter: &mut Reporter) {
-        for (Task { number, file, .. }, result) in &self.done {
-            if let Err(error) = result
-                && is_divergence(error)
-                && self.reported.insert(*number)
-            {
-                reporter.mismatch(*number, &format!("replayed for polishing\n{error}\n{}", file.display()));
-            }
-        }
-    }
-
-    /// Half of the cores are left, since the sweep's workers may be on this machine.
-    fn work_ahead(&mut self, wanted: &[Task]) {
-        self.work_on(wanted, self.cores.get().div_ceil(2));
-    }
-
-    /// Stops the tasks that are not `wanted`, and starts the first of the others, until there are so many `jobs`.
-    fn work_on(&mut self, wanted: &[Task], jobs: usize) {
-        self.running.retain(|task, job| match Pin::new(&mut job.result).now_or_never() {
-            Some(result) => {
-                self.done.insert(task.clone(), result.expect("polishing does not panic"));
-                false
-            }
-            None => wanted.contains(task),
+        let kept = || Build::kept_in(folder.path(), build)?.context("its build is not beside it");
+        let give_up =
+            |error| examples.iter().for_each(|it| reporter.left_unpolished(it, &format!("{error:#}")));
+        let (build, cancel) = (kept().map_err(give_up).ok()?, Cancel::default());
+        let polishing = Polishing { build: build.clone(), jobs, cancel: cancel.clone() };
+        let ((sender, results), left) = (mpsc::unbounded_channel(), examples.len());
+        let open = |example: &GroupExample| {
+            let file = example.file.as_deref().expect("the file of every failed run is saved");
+            Ok((Trace::read(file)?, example.is_leading))
+        };
+        // The runtime would wait for one of its own threads, even after Ctrl-C.
+        thread::spawn(move || {
+            polishing.execute(&examples, open, |it, result| _ = sender.send((it.clone(), result)))
         });
-        self.done.retain(|task, result| wanted.contains(task) || result.as_ref().is_err_and(is_divergence));
-        for task in wanted {
-            if self.running.len() < jobs && !self.running.contains_key(task) && !self.done.contains_key(task)
-            {
-                let ((sender, result), cancel) = (oneshot::channel(), Cancel::default());
-                self.running.insert(task.clone(), Job { result, cancel: cancel.clone() });
-                // The runtime would wait for one of its own threads, even after Ctrl-C.
-                let (polish, task) = (self.polish, task.clone());
-                thread::spawn(move || _ = sender.send(polish(&task, cancel)));
-            }
-        }
+        Some(Self { folder, build, cancel, results, left })
     }
 
-    /// Lets the tasks that have failed be tried again, since the sweep may have left them too little of the machine.
-    fn forget_setbacks(&mut self) {
-        self.done.retain(|_, result| result.as_ref().err().is_none_or(is_divergence));
-    }
-
-    /// Waits until one of the `wanted` tasks is done, and removes it. Returns where it stood too.
-    async fn take_next(&mut self, wanted: &mut Vec<Task>) -> Option<(usize, Task, Polished)> {
-        while !wanted.is_empty() {
-            self.work_on(wanted, self.cores.get());
-            let mut places = wanted.iter().enumerate();
-            if let Some((index, result)) = places.find_map(|(index, it)| Some((index, self.done.remove(it)?)))
-            {
-                return Some((index, wanted.remove(index), result));
+    /// Gives polished examples to the report, up to the next that does not replay. That counts as an audit that gave another
+    /// hash, and its run's number and that hash are returned.
+    pub async fn next_divergence(&mut self, reporter: &mut Reporter) -> Option<(u64, Digest)> {
+        while self.left > 0 {
+            let (example, result) = self.results.recv().await.expect("polishing does not panic");
+            self.left -= 1;
+            let saved = match result {
+                Err(error @ Error::LogMismatch { found, .. }) => {
+                    reporter.example_diverged(&example, &error);
+                    return Some((example.number, found));
+                }
+                Err(error) => Err(error.into()),
+                Ok(polished) => polished.map_or(Ok(()), |trace| self.save(reporter, &example, &trace)),
+            };
+            if let Err(error) = saved {
+                reporter.left_unpolished(&example, &format!("{error:#}"));
             }
-            let (result, index, _) = select_all(self.running.values_mut().map(|job| &mut job.result)).await;
-            let task = self.running.keys().nth(index).expect("it was running").clone();
-            self.running.remove(&task);
-            self.done.insert(task, result.expect("polishing does not panic"));
         }
         None
+    }
+
+    /// Saves a polished example that the reports may show.
+    fn save(&self, reporter: &mut Reporter, example: &GroupExample, trace: &Trace) -> anyhow::Result<()> {
+        let is_shown = example.is_smallest || reporter.tally().is_unmasked(example, trace);
+        let Some(file) = example.file.as_ref().filter(|_| is_shown) else { return Ok(()) };
+        let beside = file.with_extension(format!("polished.{}", Trace::EXTENSION));
+        self.folder.will_write(&beside)?;
+        save_as(&beside, trace, &self.build)?;
+        reporter.polished(example, trace, &beside);
+        Ok(())
     }
 }
 
 /// Polishes the examples of a report whose verdicts are all in, `jobs` at once.
-pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, jobs: NonZeroUsize) {
-    Polisher::new(jobs).finish(reporter, folder).await
-}
-
-fn is_divergence(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::LogMismatch { .. }))
-}
-
-fn save(
-    reporter: &mut Reporter,
-    folder: &OutFolder,
-    example: &GroupExample,
-    file: &Path,
-    polished: Polished,
-) -> anyhow::Result<()> {
-    let Some((trace, build)) = polished? else { return Ok(()) };
-    let beside = file.with_extension(format!("polished.{}", Trace::EXTENSION));
-    folder.will_write(&beside)?;
-    save_as(&beside, &trace, &build)?;
-    reporter.polished(example, &trace, &beside);
-    Ok(())
-}
-
-fn polish(Task { file, is_leading, .. }: &Task, cancel: Cancel) -> Polished {
-    let trace = Trace::read(file)?;
-    if !trace.artifact().is_some_and(|artifact| artifact.is_unpolished()) {
-        return Ok(None);
+pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, build: Digest, jobs: NonZeroUsize) {
+    if let Some(mut polisher) = Polisher::start(reporter, folder, build, jobs) {
+        while polisher.next_divergence(reporter).await.is_some() {}
     }
-    let build = Build::beside(file, &trace)?.context("its build is not beside it")?;
-    let mut runner = Runner::start(&build, Options { cancel, ..Options::default() })?;
-    let polish = if *is_leading { Runner::polish } else { Runner::polish_briefly };
-    Ok(Some((polish(&mut runner, &trace)?, build)))
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,7 +1,7 @@
 //! The closing report, as plain text. What needs attention comes last, next to the prompt.
 
 use crate::status::Status;
-use crate::tally::{Audits, Example, FailureGroup, Tally, UnreachedEnd};
+use crate::tally::{Audits, Example, FailureGroup, Tally, UnreachedEnd, waiver_of};
 use crate::text::{counted, grouped, printable, rounded};
 use seedbed_format::{GroupId, KnownFailure};
 use std::fmt;
@@ -76,7 +76,11 @@ impl Tally {
         let outdated = self.known.outdated.iter().map(|(old, new)| {
             format!("warning: {old} is an id of an earlier release, which can cover several places; list {new} instead")
         });
-        unjudged.chain(open).chain(ended).chain(outdated).collect()
+        let sampled = (self.unproven.left_out > 0).then(|| {
+            let failures = counted(self.unproven.left_out, "known failure");
+            format!("Not judged in full: the budget for polishing left out {failures}")
+        });
+        unjudged.chain(open).chain(ended).chain(sampled).chain(outdated).collect()
     }
 
     /// How many groups are not known, if any are, as a sentence.
@@ -206,13 +210,6 @@ impl fmt::Display for Tally {
         self.why_pending().iter().try_for_each(|line| writeln!(f, "{line}"))?;
         writeln!(f, "{} {}", self.status().word(), self.headline())
     }
-}
-
-/// What to do about an unmet `sometimes`.
-pub fn waiver_of(name: &str) -> String {
-    format!(
-        "Run more seeds. If a helper has it only for other scenarios, add `sometimes_if_reached = [{name:?}]` to the attribute"
-    )
 }
 
 fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result {

@@ -386,6 +386,7 @@ mod tests {
             record: SweepRecord {
                 version: 2,
                 status: None,
+                objections: None,
                 cut_short: Default::default(),
                 unfinished: 0,
                 not_started: 0,

@@ -41,7 +41,6 @@ mod wording;
 
 #[cfg(feature = "cli")]
 pub use capture::Capture;
-pub use closing::waiver_of;
 #[cfg(feature = "cli")]
 pub use comparison::{ComparedGroup, Comparison, Search, SweepFolder, Trial};
 #[cfg(feature = "cli")]
@@ -57,6 +56,6 @@ pub use status::Status;
 pub use story::{difference, parting, story};
 #[cfg(feature = "cli")]
 pub use streams::stop_waiting_for_readers;
-pub use tally::{Audits, GroupExample, Saved, Tally, Totals, UnreachedEnd};
+pub use tally::{Audits, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals, UnreachedEnd};
 pub use text::shell_word;
 pub use wording::Names;

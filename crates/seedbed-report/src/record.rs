@@ -5,7 +5,7 @@
 
 use crate::file_names::RECORD;
 use crate::measurements::Distribution;
-use crate::tally::Tally;
+use crate::tally::{Objection, Tally};
 use seedbed_format::{GroupId, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -55,6 +55,9 @@ pub struct SweepRecord {
     /// The exit status that its verdicts gave. Version 1 does not say.
     #[serde(default)]
     pub status: Option<u8>,
+    /// Every reason why it was not green. Release 0.4.0 and earlier ones give only the status, which is the worst one's.
+    #[serde(default)]
+    pub objections: Option<Vec<Objection>>,
     /// How many runs of each scenario failed and were not judged to their end, so that they may have had more failures.
     #[serde(default)]
     pub cut_short: BTreeMap<String, u64>,
@@ -144,6 +147,7 @@ impl SweepRecord {
         Self {
             version: VERSION,
             status: Some(tally.status().code()),
+            objections: Some(tally.objections()),
             cut_short: cut_short.filter(|&(_, runs)| runs > 0).collect(),
             unfinished: tally.pending() + tally.totals.inconclusive + tally.totals.diverged,
             not_started: tally.left_out.not_started,

@@ -41,8 +41,6 @@ pub struct Reporter {
     subject: Option<Subject>,
     progress: Progress,
     announced: usize,
-    /// Why the command will exit with an error, whatever its runs did.
-    error: Option<String>,
     started: Instant,
     plots: Plots,
     measurements: Measurements,
@@ -64,17 +62,7 @@ impl Reporter {
         let progress = Progress::start(&tally);
         let (started, plots) = (Instant::now(), Plots::default());
         let measurements = Measurements::default();
-        Self {
-            tally,
-            output,
-            subject: None,
-            progress,
-            announced: 0,
-            error: None,
-            started,
-            plots,
-            measurements,
-        }
+        Self { tally, output, subject: None, progress, announced: 0, started, plots, measurements }
     }
 
     /// Says what the reports are about. Without this there is no `report.json`.
@@ -204,12 +192,12 @@ impl Reporter {
         for example in self.tally.examples().iter().filter(|example| example.is_known) {
             self.tally.left_unpolished(example.group, "the command ended first");
         }
-        self.error = Some(format!("{error:#}"));
+        self.tally.error = Some(format!("{error:#}"));
     }
 
     /// Prints the closing report and the summary line, and writes the reports.
     pub fn finish(self) -> io::Result<Status> {
-        let Self { tally, output, subject, progress, started, plots, measurements, error, .. } = self;
+        let Self { mut tally, output, subject, progress, started, plots, measurements, .. } = self;
         drop(progress);
         let (elapsed, smallest) = (started.elapsed(), OpenedArtifact::read(&tally));
         // A folded group's story is told only if there is no other.
@@ -229,22 +217,21 @@ impl Reporter {
         let measurements = measurements.finish();
         say(&format!("\n{}{tally}", measurements::table(&measurements)));
         let sweep = output.sweep.as_deref();
-        let write_reports = |folder: &Path, error: Option<&str>| {
+        let write_reports = |folder: &Path, tally: &Tally, smallest: &[OpenedArtifact<'_>]| {
             files::write_reports(&files::SweepResults {
                 id: sweep,
                 subject: subject.as_ref(),
-                tally: &tally,
+                tally,
                 folder,
                 elapsed,
                 plots: &plots,
-                smallest: &smallest,
+                smallest,
                 measurements: &measurements,
-                error,
             })
         };
         // The reports come first, so that a script that has read the summary line finds them.
         let written = output.folder.as_ref().map_or(Ok(()), |folder| {
-            write_reports(folder, error.as_deref())?;
+            write_reports(folder, &tally, &smallest)?;
             say(&printable(&format!("Report: {}", folder.join(HTML).display())));
             Ok(())
         });
@@ -253,15 +240,14 @@ impl Reporter {
             GroupLine::all(&tally).try_for_each(|line| json::print(&line))?;
             json::print(&SummaryLine::new(sweep, &tally))
         };
-        if output.json
-            && let Err(failed) = print()
-        {
-            if let (Some(folder), None) = (&output.folder, &error) {
-                write_reports(folder, Some(&failed.to_string()))
-                    .or_else(|_| files::remove_reports(folder))?;
-            }
-            return Err(failed);
+        let printed = if output.json { print() } else { Ok(()) };
+        let Err(failed) = printed.and(written) else { return Ok(tally.status()) };
+        // The command exits with this error, so no green report may stay.
+        if let Some(folder) = output.folder.as_ref().filter(|_| tally.status() == Status::Passed) {
+            tally.error = Some(failed.to_string());
+            write_reports(folder, &tally, &OpenedArtifact::read(&tally))
+                .or_else(|_| files::remove_reports(folder))?;
         }
-        written.map(|()| tally.status())
+        Err(failed)
     }
 }

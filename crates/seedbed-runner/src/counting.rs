@@ -2,7 +2,8 @@
 //!
 //! A real node has known bugs in nearly every run, and proving each again would leave little time to look for new ones.
 //! Now and then a new bug hides behind a known signature until it is shrunk, so the seed still chooses some known failures,
-//! for about a tenth of the time. See `journal/counting-known-failures.md`.
+//! for about a tenth of the time, and [polishing](crate::polishing) shrinks the first of the others. The list decides only
+//! when a failure is shrunk, and never how. See `journal/counting-known-failures.md`.
 
 use std::collections::BTreeSet;
 
@@ -23,9 +24,9 @@ const SHRINKING_EVENTS: u64 = 40_000;
 pub(crate) enum Treatment {
     /// Nothing more is executed, and this is its artifact.
     Count(Box<Artifact>),
-    /// It is known if it is a follower, so it is shrunk only if it comes free of the failures before it.
-    Separate,
-    /// It is shrunk.
+    /// It is shrunk, and seems to be known.
+    Verify,
+    /// It is shrunk, and is not listed.
     Shrink,
 }
 
@@ -42,7 +43,7 @@ pub(crate) fn treatments(known: &BTreeSet<GroupId>, seed: u64, whole: &Ending) -
         if !is_listed(known, &summary) {
             Treatment::Shrink
         } else if is_chosen || !has_listed_id(known, whole, failure, summary) {
-            Treatment::Separate
+            Treatment::Verify
         } else {
             Treatment::Count(artifact.into())
         }

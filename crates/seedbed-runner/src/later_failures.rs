@@ -8,8 +8,8 @@ use std::time::Duration;
 use seedbed_format::encoding::compact;
 use seedbed_format::log::Executed;
 use seedbed_format::{
-    Artifact, Attempt, Checkpoint, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure, Run,
-    StoredSchedule, Until, Vec1,
+    Artifact, Attempt, Checkpoint, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure,
+    Reproduction, Run, StoredSchedule, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
@@ -22,7 +22,7 @@ use crate::tries::LaterFailure;
 
 /// In haste, each failure gets this fraction of the whole budget.
 const BUDGET_DIVISOR: u64 = 16;
-/// The first that is not known gets a third, or this many times the events of its run, if that is more. Where runs are cheap, a stubborn
+/// A run's first gets a third, or this many times the events of its run, if that is more. Where runs are cheap, a stubborn
 /// failure must not keep the next from being found.
 const LEADING_RUNS: u64 = 8;
 
@@ -81,7 +81,7 @@ impl Runner {
         Ok(Continuation { attempt, ending, failures: std::mem::take(&mut self.sent_failures) })
     }
 
-    /// The budget in haste of a run's first failure that is not known.
+    /// The budget in haste of a run's first failure.
     pub(crate) fn leading_budget(&self, continuation: Option<&Continuation>) -> u64 {
         let whole = continuation.and_then(|continuation| continuation.ending.as_ref().ok());
         whole.map_or(u64::MAX, |whole| (LEADING_RUNS * whole.events).max(self.options.shrink_budget / 3))
@@ -114,9 +114,8 @@ impl Runner {
         let mut treatments =
             whole.map(|whole| counting::treatments(&self.known, seed, whole)).unwrap_or_default();
         treatments.resize_with(continuation.failures.len(), || Treatment::Shrink);
-        let leading = treatments.iter().position(|treatment| matches!(treatment, Treatment::Shrink));
         // A run with known failures only is repeated as often as a pass is.
-        if leading.is_some()
+        if treatments.iter().any(|treatment| matches!(treatment, Treatment::Shrink))
             && let Some(whole) = whole.ok().filter(|whole| may_be_green(whole))
             && let run = Execution::new("the run", &continuation.attempt, whole)
             // Only its events say whether it is short, so that every try and every machine decides alike.
@@ -126,21 +125,11 @@ impl Runner {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
         for (position, treatment) in treatments.into_iter().enumerate().skip(artifacts.len()) {
-            let share = self.options.shrink_budget / BUDGET_DIVISOR;
-            let (is_new, budget) = match treatment {
-                Treatment::Count(artifact) => {
-                    artifacts.push(*artifact);
-                    continue;
-                }
-                Treatment::Separate => (false, share),
-                Treatment::Shrink if Some(position) == leading => {
-                    (true, self.leading_budget(Some(continuation)))
-                }
-                Treatment::Shrink => (true, share),
-            };
-            let separation =
-                &mut Separation { budget: 2 * share, is_thorough: is_new, shrinks_followers: is_new };
-            let result = self.confirm_one(continuation, position, separation, budget);
+            if let Treatment::Count(artifact) = treatment {
+                artifacts.push(*artifact);
+                continue;
+            }
+            let result = self.confirm_one(continuation, position);
             // A verdict's hash is that of its first failure, so it cannot do without that one.
             let result = if position == 0 { Ok(result?) } else { self.or_why_hopeless(result)? };
             match result {
@@ -159,6 +148,16 @@ impl Runner {
         Ok((Evidence::Failed(Vec1::try_from_vec(artifacts).expect("the first failure is there")), extent))
     }
 
+    /// Replays and shrinks a failure that was only counted, exactly as its run would have without a list.
+    pub(crate) fn confirm_counted(&mut self, run: &Run, counted: &Reproduction) -> Result<Confirmed, Error> {
+        let continuation = self.go_on(run)?;
+        let whole = continuation.ending.as_ref().map_err(|why| Error::Unfinished(why.clone()))?;
+        let position = whole.sightings.iter().position(|sighting| sighting.log.hash == counted.log.hash);
+        let position =
+            position.ok_or(Error::LogMismatch { expected: counted.log.hash, found: whole.log_hash })?;
+        self.confirm_one(&continuation, position)
+    }
+
     /// What a repeat of the whole run found. If it did not finish, the run's failures stand, but no list can excuse it.
     fn or_cut_short<T>(
         &self,
@@ -171,18 +170,17 @@ impl Runner {
         }))
     }
 
-    /// Replays and shrinks one of the failures.
+    /// Replays and shrinks one of the failures. The effort can decide its group, so it depends on nothing but the run.
     ///
     /// The run is executed again up to that failure, to record its schedule. A part of the whole run's schedule would
     /// not do: a strategy amends decisions that it has made, so the seed could not regenerate that part. But one that is
     /// too long to store need not be recorded.
-    fn confirm_one(
-        &mut self,
-        continuation: &Continuation,
-        position: usize,
-        separation: &mut Separation,
-        budget: u64,
-    ) -> Result<Confirmed, Error> {
+    fn confirm_one(&mut self, continuation: &Continuation, position: usize) -> Result<Confirmed, Error> {
+        let share = self.options.shrink_budget / BUDGET_DIVISOR;
+        let (ref mut separation, budget) = match position {
+            0 => (Separation::default(), self.leading_budget(Some(continuation))),
+            _ => (Separation { budget: 2 * share, is_thorough: true, shrinks_followers: true }, share),
+        };
         let failure = &continuation.failures[position];
         let attempt =
             Attempt { until: Until::reaching(failure, position > 0), ..continuation.attempt.clone() };
@@ -190,6 +188,8 @@ impl Runner {
         let sighting = whole.and_then(|whole| whole.sightings.get(position));
         let sighted = sighting.map(|sighting| Execution::new("the run", &attempt, sighting.log.clone()));
         if let (Some(whole @ Ending { schedule: Some(schedule), .. }), Some(run)) = (whole, &sighted)
+            // A run without a list has recorded its first failure.
+            && position > 0
             && schedule.bytes() as u64 * run.log.events / whole.events
                 > StoredSchedule::ORIGINAL_BYTES_MAX as u64
         {

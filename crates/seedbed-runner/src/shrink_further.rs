@@ -5,11 +5,10 @@
 
 use std::time::Instant;
 
-use seedbed_format::{Artifact, Attempt, Choices, Ending, Evidence, Reproduction, StoredSchedule, Trace};
+use seedbed_format::{Artifact, Attempt, Ending, Evidence, Reproduction, StoredSchedule, Trace};
 
 use crate::confirm::{Confirmed, replay_of};
 use crate::dispute::expect_log;
-use crate::divergence::Execution;
 use crate::replay::only_failures;
 use crate::runner::On;
 use crate::shrink::{Effort, Separation, Shrunk, first_survey, shrink};
@@ -23,40 +22,32 @@ const POLISHING_DIVISOR: u64 = 16;
 const BRIEF_DIVISOR: u64 = 200;
 
 impl Runner {
-    /// Replays and shrinks the first failure of `trace`, if it was only counted. The result is the same on any machine.
+    /// Replays and shrinks the first failure of `trace`, if it was only counted. The result is what its run gives without a list.
     pub fn shrink_if_counted(&mut self, trace: &mut Trace) -> Result<(), Error> {
-        self.shrink_counted_within(trace, u64::MAX)
-    }
-
-    fn shrink_counted_within(&mut self, trace: &mut Trace, hasty_budget: u64) -> Result<(), Error> {
         let Some(Artifact { original, is_counted: true, .. }) = trace.artifact() else { return Ok(()) };
         self.adopt(trace)?;
-        let attempt = original.attempt(&trace.run, Choices::Strategy);
-        let failed = self.attempt(&attempt, drop)?;
-        expect_log(original.log.hash, failed.log_hash)?;
-        let (run, separation) =
-            (Execution::new("the run", &attempt, &failed), &mut thorough(self.options.shrink_budget));
-        match self.confirm_from(&run, &failed, &original.failure, Some(separation), hasty_budget)? {
+        match self.confirm_counted(&trace.run, original)? {
             Confirmed::Failure(shrunk) => *trace.artifact_mut().expect("it has a failure") = *shrunk,
             Confirmed::Diverged(both) => expect_log(both.first.log.hash, both.second.log.hash)?,
         }
         Ok(())
     }
 
-    /// A trace of the first failure of `trace` alone, with all the passes that its run spared it.
+    /// A trace of the first failure of `trace` alone, with all the passes that its run spared it. They leave it in its
+    /// group, unless they free a follower that is not listed by its own id.
     pub fn polish(&mut self, trace: &Trace) -> Result<Trace, Error> {
         let whole = self.options.shrink_budget;
-        self.polish_within(trace, u64::MAX, |rough| {
+        self.polish_within(trace, |rough| {
             Some(whole / if rough.is_out_of_budget && !rough.is_follower { 2 } else { POLISHING_DIVISOR })
         })
     }
 
-    /// Like [`polish`](Self::polish), for an example that few will read. If it was only counted, it gets a third of the
-    /// budget, as it would if it were not listed. One that this leaves large stays so.
+    /// Like [`polish`](Self::polish), for an example that few will read. One that was only counted, and that shrinking
+    /// leaves large, stays so.
     pub fn polish_briefly(&mut self, trace: &Trace) -> Result<Trace, Error> {
         let whole = self.options.shrink_budget;
         let was_counted = trace.artifact().is_some_and(|artifact| artifact.is_counted);
-        self.polish_within(trace, whole / 3, |rough| match rough.is_out_of_budget {
+        self.polish_within(trace, |rough| match rough.is_out_of_budget {
             true => (!was_counted).then_some(whole / POLISHING_DIVISOR),
             false => Some(whole / BRIEF_DIVISOR),
         })
@@ -65,11 +56,10 @@ impl Runner {
     fn polish_within(
         &mut self,
         trace: &Trace,
-        hasty_budget: u64,
         budget_for: impl FnOnce(&Artifact) -> Option<u64>,
     ) -> Result<Trace, Error> {
         let mut trace = trace.of_failure(0).ok_or_else(|| only_failures(trace, "a schedule to polish"))?;
-        self.shrink_counted_within(&mut trace, hasty_budget)?;
+        self.shrink_if_counted(&mut trace)?;
         let mut best = trace.artifacts()[0].clone();
         if std::mem::take(&mut best.is_rough)
             && let Some(budget) = budget_for(&best)
@@ -78,6 +68,8 @@ impl Runner {
             let effort = Effort { budget, salt: 1, hasty_budget: None };
             if let (Some(found), is_out_of_budget) = self.shrink_once(&trace, &best.shrunk, effort, None)?
                 && size(&found.shrunk) <= size(&best.shrunk)
+                && (found.group() == best.group()
+                    || best.is_follower && !found.is_follower && !trace.known.contains(&best.group()))
             {
                 best = Artifact { original: best.original, is_out_of_budget, ..found };
             }
@@ -148,6 +140,9 @@ impl Runner {
                     let (artifact, _) = artifacts.split_off_first();
                     let shrunk = Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() };
                     Some(Artifact { shrunk, is_follower, unfinished_attempt, ..artifact })
+                }
+                (_, Evidence::Diverged(both)) => {
+                    expect_log(both.first.log.hash, both.second.log.hash).map(|()| None)?
                 }
                 _ => None,
             };

@@ -1,6 +1,6 @@
 //! `seedbed wait` and `seedbed verdicts`, and the second half of `seedbed sweep`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -141,7 +141,6 @@ impl<'a> Following<'a> {
             Trust::Key(own) => sweep.spec.submitter == Some(own),
             Trust::Any => true,
         };
-        let mut polisher = Polisher::new(std::thread::available_parallelism()?);
         let mut follower = Follower::new(self.id, until);
         let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
         while let Some(update) = follower.next(client).await? {
@@ -151,9 +150,6 @@ impl<'a> Following<'a> {
             };
             let update = self.last.insert(update);
             report_update(reporter, &plan, update, &artifacts)?;
-            if is_trusted {
-                polisher.anticipate(reporter);
-            }
             if update.load.workers > update.load.workers_benched || !update.verdicts.is_empty() {
                 had_workers_at = Some(Instant::now());
             } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
@@ -172,8 +168,7 @@ impl<'a> Following<'a> {
         }
         let why_not = match &self.files {
             Some(Files { folder, .. }) if is_trusted => {
-                polisher.finish(reporter, folder).await;
-                return Ok(());
+                return polish(client, &sweep, reporter, folder).await;
             }
             Some(_) => "another key submitted the build, so only `--trust-build` executes it",
             None => "`seedbed wait` does that, and `verdicts` executes no build",
@@ -198,6 +193,21 @@ impl<'a> Following<'a> {
     }
 }
 
+/// Polishes the examples. The cluster stores each divergence, since a later client may not meet it.
+async fn polish(
+    client: &mut Client,
+    sweep: &Sweep,
+    reporter: &mut Reporter,
+    folder: &OutFolder,
+) -> anyhow::Result<()> {
+    let jobs = std::thread::available_parallelism()?;
+    let Some(mut polisher) = Polisher::start(reporter, folder, sweep.spec.build, jobs) else { return Ok(()) };
+    while let Some((run, log_hash)) = polisher.next_divergence(reporter).await {
+        client.report_mismatch(sweep.id, run, log_hash).await?;
+    }
+    Ok(())
+}
+
 /// Tells the report which known groups needed the polishing that they do not get.
 async fn leave_unpolished(
     client: &mut Client,
@@ -205,10 +215,15 @@ async fn leave_unpolished(
     reporter: &mut Reporter,
     why: &str,
 ) -> anyhow::Result<()> {
-    for example in reporter.tally().examples().into_iter().filter(|example| example.is_known) {
+    let mut told = BTreeSet::new();
+    for example in reporter.tally().examples() {
+        if !example.is_known || told.contains(&example.group) {
+            continue;
+        }
         let trace = Trace::decode(&client.traces(id, vec![example.number]).await?.swap_remove(0))?;
         if trace.artifacts().get(example.index).is_some_and(Artifact::is_unpolished) {
             reporter.left_unpolished(&example, why);
+            told.insert(example.group);
         }
     }
     Ok(())

@@ -201,6 +201,16 @@ impl Client {
         self.call(ClientRequest::Resume(id)).await.map(drop)
     }
 
+    /// Stores that a replay of a run gave this other hash, so that the sweep is red for every later reader.
+    pub async fn report_mismatch(
+        &mut self,
+        sweep: SweepId,
+        run: u64,
+        log_hash: seedbed_format::Digest,
+    ) -> Result<(), ClientError> {
+        self.call(ClientRequest::Mismatch { sweep, run, log_hash }).await.map(drop)
+    }
+
     /// Removes a sweep with its verdicts and traces.
     pub async fn delete(&mut self, id: SweepId) -> Result<(), ClientError> {
         self.call(ClientRequest::Delete(id)).await.map(drop)

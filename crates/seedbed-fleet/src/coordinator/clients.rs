@@ -17,7 +17,8 @@ use super::leader::LeaderEvent;
 use super::term::Term;
 use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::{
-    CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal, SweepId, SweepSpec,
+    Audit, AuditFinding, CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal,
+    SweepId, SweepSpec,
 };
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response, TooLittleMemory,
@@ -141,6 +142,12 @@ impl Session<'_> {
                     one_reply_of(sweeps.map(Ok)).map(ClientReply::Sweeps)
                 })
                 .await
+            }
+            ClientRequest::Mismatch { sweep, run, log_hash } => {
+                let difference = "a replay for polishing had another event log".into();
+                let finding = AuditFinding::Mismatch { log_hash, difference, provisional: false };
+                let audit = Audit { run, worker: format!("a client with the key {}", self.key), finding };
+                self.change_sweep(sweep, Command::Audit { sweep, audit }).await
             }
             ClientRequest::Resume(sweep) => self.change_sweep(sweep, Command::Resume(sweep)).await,
             ClientRequest::Cancel(sweep) => self.change_sweep(sweep, Command::Cancel(sweep)).await,

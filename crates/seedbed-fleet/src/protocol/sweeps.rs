@@ -84,6 +84,15 @@ pub enum ClientRequest {
     Delete(SweepId),
     /// Opens a paused sweep again: [`ClientReply::Done`].
     Resume(SweepId),
+    /// Stores that the client's replay of a run had another event log, as an audit's is: [`ClientReply::Done`].
+    Mismatch {
+        /// The sweep.
+        sweep: SweepId,
+        /// The run, which must have a verdict.
+        run: u64,
+        /// The hash of the replay's log.
+        log_hash: Digest,
+    },
 }
 
 /// The answer to a [`ClientRequest`].

@@ -2,11 +2,14 @@
 
 use crate::record::{GroupRecord, SweepRecord};
 use crate::status::Status;
+use crate::tally::ObjectionKind;
 use crate::text::{counted, grouped};
 
 /// A sentence for each doubt.
 pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
-    let mut gaps = Vec::from_iter(bad_status(new).into_iter().chain(lack_of_time(new, old)));
+    let mut gaps = Vec::from_iter(
+        objections(new).into_iter().chain(may_be_unpolished(new)).chain(lack_of_time(new, old)),
+    );
     let unjudged = new.unfinished + new.cut_short.values().sum::<u64>();
     for (count, before, noun, after) in [
         (unjudged, "did not judge", "run", " to the end"),
@@ -44,10 +47,10 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
     // The old sweep is needed only to show that a group or an unmet `sometimes` is old, and that the group has not grown.
     let mut of_old = Vec::new();
     if !new.groups.is_empty() || !new.unmet.is_empty() {
-        // Its failures hide its other reasons for a status. And the longest runs go first, so they are no fair sample.
+        // The longest runs go first, so they are no fair sample.
         let unjudged =
             (old.unfinished > 0).then(|| format!("did not judge {}", counted(old.unfinished, "run")));
-        of_old.extend(bad_status(old).or(unjudged).into_iter().chain(lack_of_time(old, new)));
+        of_old.extend(objections(old).into_iter().chain(unjudged).chain(lack_of_time(old, new)));
     }
     let of_old = of_old.iter().map(|gap| format!("The old sweep {gap}, so it is no measure of the groups."));
     of_new.chain(of_old).collect()
@@ -66,10 +69,33 @@ fn lack_of_time(sweep: &SweepRecord, other: &SweepRecord) -> Vec<String> {
     tables.chain(scenarios).collect()
 }
 
-fn bad_status(sweep: &SweepRecord) -> Option<String> {
+/// Why a sweep was not green, apart from what the comparison itself judges.
+fn objections(sweep: &SweepRecord) -> Option<String> {
+    let is_compared = |kind| matches!(kind, ObjectionKind::FailedRuns | ObjectionKind::UnmetSometimes);
+    let mut others = Vec::from_iter(sweep.objections.iter().flatten().filter(|it| !is_compared(it.kind)));
+    others.dedup_by_key(|objection| objection.kind);
+    let others = Vec::from_iter(others.iter().map(|objection| objection.message.as_str())).join("; ");
     let mut doubtful = [Status::Inconclusive, Status::Diverged].into_iter();
-    let status = doubtful.find(|status| sweep.status == Some(status.code()))?;
-    Some(format!("exited {} ({})", status.code(), status.word()))
+    let status = doubtful.find(|status| sweep.status == Some(status.code()));
+    let exited = status.map(|status| format!("exited {} ({})", status.code(), status.word()));
+    match exited {
+        _ if others.is_empty() => exited,
+        Some(exited) => Some(format!("{exited}, since {others}")),
+        None => Some(format!("did not only fail ({others})")),
+    }
+}
+
+/// Release 0.4.0 counted known failures, and does not say whether a red sweep polished them.
+fn may_be_unpolished(sweep: &SweepRecord) -> Option<String> {
+    let is_of_that_release = sweep.objections.is_none() && sweep.unreached_ends.is_some();
+    let is_polished = |group: &GroupRecord| {
+        group.artifact.as_ref().is_some_and(|file| file.to_string_lossy().ends_with(".polished.seedbed"))
+    };
+    let is_in_doubt = is_of_that_release
+        && sweep.status == Some(Status::Failed.code())
+        && sweep.groups.iter().any(|group| group.known.is_some() && !is_polished(group));
+    is_in_doubt
+        .then(|| "is of an earlier release, which does not say whether its known groups were polished".into())
 }
 
 /// The scenarios whose groups have enough runs to cover them all.

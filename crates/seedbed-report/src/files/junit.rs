@@ -6,7 +6,7 @@
 
 use super::results::SweepResults;
 use crate::status::Status;
-use crate::tally::{Example, FailureGroup, ScenarioTally, Tally, UnreachedEnd};
+use crate::tally::{Example, FailureGroup, ScenarioTally};
 use crate::text::{counted, printable};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
@@ -14,10 +14,16 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let mut report =
         Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {}", printable(id))));
     report.set_time(sweep.elapsed);
-    let scenarios = sweep.tally.scenarios.iter().map(|(name, of)| (name.as_str(), cases(sweep, name, of)));
-    let error = sweep.error.filter(|_| sweep.tally.status() == Status::Passed);
-    let error = error.map(|error| red("the command", Status::Inconclusive, "it ended with an error", error));
-    let overall = sweep_cases(sweep.tally).into_iter().chain(error).collect();
+    let mut objections = sweep.tally.objections();
+    objections.retain(|objection| !objection.kind.counts_verdicts());
+    let objections_to = |scenario: Option<&str>| {
+        let own = objections.iter().filter(|objection| objection.scenario.as_deref() == scenario);
+        Vec::from_iter(own.map(|it| red(&it.name, it.kind.status(), &it.message, &it.details)))
+    };
+    let scenarios = sweep.tally.scenarios.iter();
+    let scenarios =
+        scenarios.map(|(name, of)| (name.as_str(), cases(sweep, name, of, objections_to(Some(name)))));
+    let overall = objections_to(None);
     for (name, mut cases) in scenarios.chain([("sweep", overall)]) {
         for case in &mut cases {
             case.set_classname(printable(name));
@@ -33,7 +39,12 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     report.to_string().expect("writing to memory does not fail")
 }
 
-fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<TestCase> {
+fn cases(
+    sweep: &SweepResults<'_>,
+    name: &str,
+    scenario: &ScenarioTally,
+    objections: Vec<TestCase>,
+) -> Vec<TestCase> {
     let mut cases = Vec::new();
     if scenario.totals.pass > 0 {
         // Tools follow a case by its name from night to night, so the count is not part of it.
@@ -49,13 +60,7 @@ fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<
         let message = format!("{} more did not pass", counted(unlisted, "run"));
         cases.push(red("runs not listed", Status::Failed, &message, ""));
     }
-    for (_, check) in sweep.tally.unmet().into_iter().filter(|&(scenario, _)| scenario == name) {
-        cases.push(red(&format!("sometimes: {check}"), Status::Failed, "it held in no run", ""));
-    }
-    for end in sweep.tally.ends_hidden_by_known().into_iter().filter(|end| end.scenario == name) {
-        let name = format!("the end of {}", end.title());
-        cases.push(red(&name, Status::Inconclusive, &end.to_string(), UnreachedEnd::ADVICE));
-    }
+    cases.extend(objections);
     cases.extend(sweep.tally.groups.sorted().into_iter().filter_map(|group| known_case(group, name)));
     cases
 }
@@ -81,55 +86,6 @@ fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
     let mut case = red(&name, example.status(), &message, &description);
     case.set_time(example.cpu);
     case
-}
-
-/// The cases that concern the whole sweep rather than one scenario.
-fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
-    let mismatch = |(number, difference): &(u64, String)| {
-        red(&format!("audit of run {number}"), Status::Diverged, "it gave another hash", difference)
-    };
-    let pending = [(tally.pending(), "run"), (tally.audits.pending + tally.audits.abandoned, "audit")]
-        .into_iter()
-        .filter(|&(count, _)| count > 0);
-    let pending = pending.map(|(count, noun)| {
-        red(
-            &format!("pending {noun}s"),
-            Status::Inconclusive,
-            &format!("{} did not finish", counted(count, noun)),
-            "",
-        )
-    });
-    let unlisted = tally.mismatch_count - tally.mismatches.len() as u64;
-    let unlisted = (unlisted > 0).then(|| {
-        red(
-            "audits not listed",
-            Status::Diverged,
-            &format!("{} more gave another hash", counted(unlisted, "audit")),
-            "",
-        )
-    });
-    let tables = tally.tables_not_run().into_iter().map(|number| {
-        red(
-            &format!("table {number}"),
-            Status::Inconclusive,
-            &format!("the time was up, and {}", tally.left_out.gap_in(number)),
-            "",
-        )
-    });
-    let stopped = tally
-        .left_out
-        .stopped_by
-        .map(|limit| red(&format!("limit on {limit}"), Status::Inconclusive, "it stopped the sweep", ""));
-    tally
-        .mismatches
-        .iter()
-        .map(mismatch)
-        .chain(unlisted)
-        .chain(pending)
-        .chain(tables)
-        .chain(stopped)
-        .chain(tally.unpolished_line().map(|line| red("known groups", Status::Inconclusive, &line, "")))
-        .collect()
 }
 
 fn red(name: &str, status: Status, message: &str, description: &str) -> TestCase {

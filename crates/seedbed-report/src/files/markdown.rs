@@ -18,6 +18,9 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         text += &format!("Audits: {audits}.\n");
     }
 
+    if let Some(error) = &tally.error {
+        text += &format!("The command ended with an error: {}.\n", code(error));
+    }
     for line in tally.why_pending().into_iter().chain(tally.distinct_failures()) {
         text += &format!("{line}\n");
     }

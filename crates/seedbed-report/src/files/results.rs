@@ -51,8 +51,6 @@ impl<'a> OpenedArtifact<'a> {
 
 /// Everything that the report files show.
 pub(crate) struct SweepResults<'a> {
-    /// Why the command exits with an error, if it does.
-    pub error: Option<&'a str>,
     pub id: Option<&'a str>,
     pub subject: Option<&'a Subject>,
     pub tally: &'a Tally,

@@ -2,21 +2,24 @@
 //!
 //! A tally keeps two bits for each run. Beyond that its size follows the number of scenarios and
 //! checks, not the number of runs: lists of examples stop at a limit and count what they left out.
-//! No limit affects the totals or the [`Status`]. It does no I/O and reads no clock.
+//! No limit affects the totals or the [`Status`](crate::Status). It does no I/O and reads no clock.
 
 mod coverage;
 mod ends;
 mod groups;
 mod known;
 mod left_out;
+mod objections;
 mod polishing;
 mod saved;
 mod state;
+mod unproven;
 
 pub use ends::UnreachedEnd;
 pub(crate) use groups::{Example, FailureGroup};
-pub use polishing::GroupExample;
-pub use saved::Saved;
+pub(crate) use objections::waiver_of;
+pub use objections::{Objection, ObjectionKind};
+pub use saved::{GroupExample, Saved};
 #[cfg(feature = "cli")]
 pub(crate) use state::ScenarioTally;
 pub use state::{Audits, Tally, Totals};

@@ -1,8 +1,8 @@
-//! What a tally is told about each run.
+//! What a tally is told about each run, and what it asks to have polished.
 
-use seedbed_format::{Plan, Run, Verdict};
+use seedbed_format::{GroupId, Plan, Run, Verdict};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// A verdict and the run that it belongs to.
 #[derive(Clone, Copy, Debug)]
@@ -24,4 +24,23 @@ impl Saved<'_> {
         let (_, series) = plan.series_of(self.number.min(plan.len().saturating_sub(1)))?;
         Some(series.settings.iter().map(|(name, set)| (name.clone(), set.to_string())).collect())
     }
+}
+
+/// A failure that is to be polished.
+#[derive(Clone, Debug)]
+pub struct GroupExample {
+    /// The group.
+    pub group: GroupId,
+    /// Whether the list of known failures covers it.
+    pub is_known: bool,
+    /// Whether the reports lead with it, since it is neither known nor folded beneath the others.
+    pub is_leading: bool,
+    /// Whether it is its group's smallest, which the reports show.
+    pub is_smallest: bool,
+    /// The number of the example's run.
+    pub number: u64,
+    /// Which of that run's failures it is, from 0.
+    pub index: usize,
+    /// The file that has it as its first failure, if there is one on this machine.
+    pub file: Option<PathBuf>,
 }

@@ -1,6 +1,6 @@
 //! The tally itself, and how a verdict is added to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
@@ -8,8 +8,7 @@ use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
 use super::coverage::Reached;
 use super::groups::{Example, FailureGroups, MESSAGE_MAX};
 use super::saved::Saved;
-use super::{coverage, ends, known, left_out};
-use crate::status::Status;
+use super::{coverage, ends, known, left_out, unproven};
 use crate::text::clipped;
 
 /// How many runs that did not pass are listed one by one, for each scenario.
@@ -123,6 +122,11 @@ pub struct Tally {
     pub(crate) mismatches: Vec<(u64, String)>,
     /// The known groups whose examples were not polished, and why.
     pub(crate) unpolished: BTreeMap<GroupId, String>,
+    pub(crate) unproven: unproven::Unproven,
+    /// The runs with a failure that seemed to be known until it was polished.
+    pub(super) unmasked: BTreeSet<u64>,
+    /// Why the command ends with an error, whatever its runs did.
+    pub(crate) error: Option<String>,
     pub(crate) datagrams: u64,
     pub(crate) cpu: Duration,
     pub(crate) shrink_cpu: Duration,
@@ -191,6 +195,7 @@ impl Tally {
         self.left_out.add(number);
         self.known.add(saved);
         self.groups.add(saved, &self.known.list);
+        self.unproven.add(saved, &self.known.list);
         self.ends.add(saved, &self.known.list);
         let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
         scenario.totals.add(verdict.outcome);
@@ -338,25 +343,6 @@ impl Tally {
     /// The scenario and name of each fault that the scenario allowed, and that occurred in none of its runs.
     pub fn unused_faults(&self) -> Vec<(&str, &str)> {
         self.for_each_scenario(coverage::Sum::unused_faults)
-    }
-
-    /// How the command should exit if it stopped now.
-    pub fn status(&self) -> Status {
-        if self.diverged() > 0 {
-            Status::Diverged
-        } else if self.totals.fail > self.known_runs() + self.cut_short_runs() || !self.unmet().is_empty() {
-            Status::Failed
-        } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
-            || self.cut_short_runs() > 0
-            || self.left_out.stopped_by.is_some()
-            || !self.tables_not_run().is_empty()
-            || !self.unpolished.is_empty()
-            || !self.ends_hidden_by_known().is_empty()
-        {
-            Status::Inconclusive
-        } else {
-            Status::Passed
-        }
     }
 
     /// How often each named situation occurred, over all scenarios.

@@ -1,5 +1,6 @@
 //! The reports, from made-up traces and verdicts. `web/test` drives the two pages in a browser.
 
+mod agreement;
 mod capture;
 mod files;
 mod fixture;

@@ -1,16 +1,16 @@
 //! The examples of a test's known groups. They are polished as a sweep's are, so that both give the same answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::Trace;
-use seedbed_report::Tally;
-use seedbed_runner::{Error, Options, Runner};
+use seedbed_report::{GroupExample, Tally};
+use seedbed_runner::{Cancel, Error, Polishing};
 
 use super::Environment;
 use super::red::Red;
 use super::test::Test;
 
-/// The traces of the runs that have a group's example, by number.
+/// The traces of the runs that have an example, by number.
 #[derive(Default)]
 pub(super) struct Examples(BTreeMap<u64, Trace>);
 
@@ -18,7 +18,7 @@ impl Examples {
     /// Keeps the trace of a run that `tally` has just recorded, for as long as it has an example.
     pub fn offer(&mut self, tally: &Tally, number: u64, trace: &Trace) {
         if trace.artifact().is_some() {
-            let wanted = Vec::from_iter(tally.examples().iter().map(|example| example.number));
+            let wanted = BTreeSet::from_iter(tally.examples().iter().map(|example| example.number));
             self.0.extend(wanted.contains(&number).then(|| (number, trace.clone())));
             self.0.retain(|number, _| wanted.contains(number));
         }
@@ -34,31 +34,32 @@ impl Test {
         tally: &Tally,
         Examples(traces): &Examples,
     ) -> Result<(), Red> {
-        for example in tally.examples() {
-            let trace = traces[&example.number].of_failure(example.index).expect("it has that failure");
-            if !trace.artifacts()[0].is_unpolished() {
-                continue;
+        let open = |example: &GroupExample| {
+            Ok((
+                traces[&example.number].of_failure(example.index).expect("it has that failure"),
+                example.is_leading,
+            ))
+        };
+        let (build, mut red) = (environment.build.clone(), BTreeMap::new());
+        let polishing = Polishing { build, jobs: environment.jobs, cancel: Cancel::default() };
+        polishing.execute(&tally.examples(), open, |example, polished| {
+            let unmasked = polished.map(|trace| trace.filter(|trace| tally.is_unmasked(example, trace)));
+            red.extend(unmasked.transpose().map(|why| ((example.number, example.group), why)));
+        });
+        let Some(((number, group), why)) = red.pop_first() else { return Ok(()) };
+        let seed = traces[&number].run.seed;
+        let complaint = match why {
+            Ok(polished) => format!(
+                "Seed {seed} seemed to have the known failure {group}, until it was shrunk.\n\n{}",
+                self.tell(environment, &polished)?
+            ),
+            Err(error @ Error::LogMismatch { .. }) => {
+                format!("DIVERGED the known failure {group} of seed {seed} does not replay: {error}\n")
             }
-            let (group, seed) = (example.group, trace.run.seed);
-            let complaint = match Runner::start(&environment.build, Options::default())?
-                .polish_briefly(&trace)
-            {
-                Ok(polished) if self.is_known(environment, &polished.artifacts()[0]) => continue,
-                Ok(polished) => format!(
-                    "Seed {seed} seemed to have the known failure {group}, until it was shrunk.\n\n{}",
-                    self.tell(environment, &polished)?
-                ),
-                Err(error @ Error::LogMismatch { .. }) => {
-                    format!("DIVERGED the known failure {group} of seed {seed} does not replay: {error}\n")
-                }
-                Err(error) => {
-                    format!(
-                        "INCONCLUSIVE the known failure {group} of seed {seed} was not polished: {error}\n"
-                    )
-                }
-            };
-            return Err(Red(format!("{complaint}  rerun     {}", self.rerun(environment, path, seed))));
-        }
-        Ok(())
+            Err(error) => {
+                format!("INCONCLUSIVE the known failure {group} of seed {seed} was not polished: {error}\n")
+            }
+        };
+        Err(Red(format!("{complaint}  rerun     {}", self.rerun(environment, path, seed))))
     }
 }

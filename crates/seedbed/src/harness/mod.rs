@@ -16,8 +16,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
-use seedbed_report::{Saved, Tally, UnreachedEnd, shell_word, story, waiver_of, without_ci_commands};
+use seedbed_format::{Artifact, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
+use seedbed_report::{ObjectionKind, Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner};
 
 use crate::discovery::Network;
@@ -135,8 +135,13 @@ impl Test {
             let later = trace.artifacts().iter().position(is_new).filter(|&index| index > 0);
             let mut trace = later.and_then(|index| trace.of_failure(index)).unwrap_or(trace);
             if trace.artifact().is_some_and(|artifact| artifact.is_rough) {
-                let polished = Runner::start(&environment.build, Options::default())?.polish(&trace)?;
-                if let Some((rough, polished)) = trace.artifact_mut().zip(polished.artifact())
+                let polished = Runner::start(&environment.build, Options::default())
+                    .and_then(|mut it| it.polish(&trace));
+                let polished = polished
+                    .inspect_err(|error| warn(&format!("warning: the failure was not polished: {error}")))
+                    .ok();
+                if let Some((rough, polished)) =
+                    trace.artifact_mut().zip(polished.as_ref().and_then(Trace::artifact))
                     && rough.group() == polished.group()
                 {
                     rough.clone_from(polished);
@@ -154,17 +159,12 @@ impl Test {
             )));
         }
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
-        let unmet = tally.unmet().into_iter().filter(|_| environment.seed.is_none());
-        let unmet = unmet.map(|(_, name)| {
-            format!(
-                "FAIL sometimes {name:?} held in no run (id {})\n  {}",
-                GroupId::of_sometimes(name),
-                waiver_of(name)
-            )
-        });
-        let ends = tally.ends_hidden_by_known().into_iter();
-        let ends = ends.map(|end| format!("INCONCLUSIVE {end}\n  {}", UnreachedEnd::ADVICE));
-        let complaints = Vec::from_iter(unmet.chain(ends));
+        let mut objections = tally.objections();
+        objections.retain(|it| it.kind != ObjectionKind::UnmetSometimes || environment.seed.is_none());
+        let complaints = objections
+            .iter()
+            .map(|it| format!("{} {}\n  {}", it.kind.status().word(), it.message, it.details));
+        let complaints = Vec::from_iter(complaints);
         if complaints.is_empty() {
             Ok(())
         } else {

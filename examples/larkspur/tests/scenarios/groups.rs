@@ -114,3 +114,33 @@ fn a_later_failure_has_the_schedule_and_log_of_a_run_that_stops_at_it() {
     }
     assert!(later >= 3, "only {later} later failures");
 }
+
+#[test]
+fn a_list_of_known_failures_changes_no_shrunk_schedule() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options { shrink_budget: 200_000, ..Options::default() }).unwrap();
+    let parameters =
+        [("nodes", "6"), ("duration", "10s"), ("defect", "first-part-only,crossed-handshake-keys")];
+    let parameters = parameters.map(|(name, value)| (name.into(), value.into()));
+    let runs = (0..200).map(|seed| Run { parameters: parameters.clone().into(), ..run("", "", seed) });
+    let traces = runs.map(|run| runner.run(&run).unwrap().trace);
+    let traces = Vec::from_iter(traces.filter(|trace| trace.artifacts().len() > 1).take(3));
+    assert_eq!(traces.len(), 3);
+    for bare in traces {
+        let as_found =
+            || bare.artifacts().iter().map(|artifact| artifact.original.failure.signature().group());
+        let wide = bare.verdict().0.failures.into_iter().filter_map(|failure| failure.wide_group());
+        for known in
+            [as_found().take(1).collect(), as_found().take(1).chain(wide).collect(), as_found().collect()]
+        {
+            runner.set_known(known);
+            let listed = runner.run(&bare.run).unwrap().trace;
+            for (index, expected) in bare.artifacts().iter().enumerate() {
+                let mut one = listed.of_failure(index).unwrap();
+                runner.shrink_if_counted(&mut one).unwrap();
+                let essence = |of: &Artifact| (of.shrunk.log.hash, of.is_follower, of.group());
+                assert_eq!(essence(&one.artifacts()[0]), essence(expected), "seed {}", bare.run.seed);
+            }
+        }
+    }
+}

@@ -38,3 +38,53 @@ fn one_bug_two_checks(sim: &mut Sim<Adder>) -> Outcome {
     let name = if sim.seed() < 100 { "the usual check" } else { "a rare check" };
     sim.never(name, event!(sum if *sum != 5)).during(secs(1))
 }
+
+struct Late;
+
+impl Node for Late {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot(_: &(), cx: &mut Context<()>) -> Self {
+        cx.set_timer(secs(1), 0);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        cx.emit(&());
+    }
+}
+
+/// It fails in the company of a second node. In seed 1199, shrinking shows that to be a coincidence.
+#[seedbed::scenario]
+fn company(sim: &mut Sim<Late>) -> Outcome {
+    struct Blames(NodeId);
+    impl seedbed::Monitor<()> for Blames {
+        fn observe(&mut self, seen: &seedbed::Seen<'_, ()>, review: &mut seedbed::Review<'_>) {
+            if seen.node == self.0 && matches!(seen.what, seedbed::Happening::Event(_)) {
+                let booted = review.view.nodes().filter(|&node| review.view.boots(node) > 0).count();
+                review.fail_with(seedbed::Failure {
+                    check: "quiet".into(),
+                    cause: "it spoke".into(),
+                    circumstances: vec![if booted > 1 { "in company" } else { "alone" }.into()],
+                    subject: None,
+                    message: "an event".into(),
+                    nodes: vec![seen.node],
+                    location: None,
+                });
+            }
+        }
+    }
+    sim.allow_any_workload();
+    let ada = sim.start("ada", ());
+    if sim.seed() == 1199 {
+        sim.start_many(1, ());
+    } else {
+        sim.start("bob", ());
+    }
+    sim.monitor(Blames(ada));
+    sim.run_for(secs(2))
+}

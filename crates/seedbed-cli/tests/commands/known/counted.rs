@@ -93,7 +93,7 @@ fn the_seed_chooses_a_few_known_failures_to_be_shrunk() {
 }
 
 /// Emits a number after a second, which is really random if it leaks.
-struct Late(bool);
+pub(super) struct Late(bool);
 
 impl Node for Late {
     type Config = bool;
@@ -172,6 +172,28 @@ fn a_counted_example_that_is_polished_into_an_unlisted_failure_is_red() {
 }
 
 #[test]
+fn more_seeds_are_as_red_as_fewer() {
+    let project = with_company_known();
+    for seeds in ["1001..1002", "1000..1002"] {
+        project.run(&format!("coincidence --seeds {seeds} --known known.toml")).exits(100).says("(alone)");
+    }
+}
+
+#[test]
+fn the_cluster_remembers_a_divergence_that_a_client_found() {
+    let (fleet, known) =
+        (Fleet::start(1), fs::read_to_string(with_company_known().path("known.toml")).unwrap());
+    let id = fleet.submit(
+        &format!("scenario = 'coincidence'\nseeds = '1..2'\nset = {{ leaks = true }}\n{known}"),
+        "--audit 0",
+    );
+    for command in ["wait", "verdicts", "wait"] {
+        let said = fleet.seedbed(&format!("{command} {id}")).exits(107);
+        assert_eq!(said.last("summary")["audit_mismatches"], 1);
+    }
+}
+
+#[test]
 fn a_counted_example_that_does_not_replay_is_a_divergence() {
     with_company_known().run("coincidence --seeds 2 --jobs 1 --set leaks=true --known known.toml").exits(107);
 }
@@ -186,6 +208,7 @@ fn cargo_test_is_red_if_a_counted_example_is_polished_into_an_unlisted_failure()
     let test = |seeds| project.test_at(&format!("SEEDBED_SEEDS={seeds}"), "known::counted::coincidence");
 
     test("1000..1001").exits(0);
+    test("1000..1002").exits(101).says("until it was shrunk");
     test("1..2").exits(101).says("until it was shrunk").says(", alone");
 }
 

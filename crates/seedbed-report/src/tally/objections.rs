@@ -1,0 +1,189 @@
+//! Every reason why a sweep is not green.
+//!
+//! This is the one place that decides it. The exit status is the worst objection's, `junit.xml` and `cargo test` show them all,
+//! and `report.json` stores them, so that a worse one hides none from `seedbed compare`.
+
+use seedbed_format::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::ends::UnreachedEnd;
+use super::state::Tally;
+use crate::status::Status;
+use crate::text::counted;
+
+/// A kind of reason why a sweep is not green.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ObjectionKind {
+    /// Runs have the verdict `diverged`.
+    DivergedRuns,
+    /// Runs have a failure that is not known.
+    FailedRuns,
+    /// Runs have the verdict `inconclusive`.
+    InconclusiveRuns,
+    /// Runs had known failures only, but were not judged to their end.
+    CutShortRuns,
+    /// An audit, or a replay for polishing, gave another hash.
+    Mismatch,
+    /// A `sometimes` held in no run.
+    UnmetSometimes,
+    /// Known failures ended every run of a scenario.
+    UnreachedEnd,
+    /// Runs have no verdict yet.
+    PendingRuns,
+    /// Audits are pending, or were abandoned.
+    UnfinishedAudits,
+    /// The time was up before anything ran of a table.
+    TableNotRun,
+    /// A limit on failures or storage stopped the sweep.
+    Stopped,
+    /// A known failure was not polished.
+    Unpolished,
+    /// The command ended with an error.
+    CommandError,
+    /// A later release wrote it.
+    #[serde(other)]
+    Unknown,
+}
+
+impl ObjectionKind {
+    /// What it makes of the exit status.
+    pub fn status(self) -> Status {
+        match self {
+            Self::DivergedRuns | Self::Mismatch => Status::Diverged,
+            Self::FailedRuns | Self::UnmetSometimes => Status::Failed,
+            _ => Status::Inconclusive,
+        }
+    }
+
+    /// Whether it counts runs that the reports also list one by one.
+    pub fn counts_verdicts(self) -> bool {
+        matches!(self, Self::DivergedRuns | Self::FailedRuns | Self::InconclusiveRuns | Self::CutShortRuns)
+    }
+}
+
+/// One reason why a sweep is not green.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Objection {
+    /// Its kind.
+    pub kind: ObjectionKind,
+    /// The scenario, unless it concerns the whole sweep.
+    pub scenario: Option<String>,
+    /// What it is about, in words that are the same from night to night.
+    pub name: String,
+    /// What is wrong, as a clause.
+    pub message: String,
+    /// Any evidence or advice.
+    #[serde(skip)]
+    pub details: String,
+}
+
+impl Objection {
+    fn new(kind: ObjectionKind, name: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { kind, scenario: None, name: name.into(), message: message.into(), details: String::new() }
+    }
+
+    /// One that says what `count` of these things did, unless there are none.
+    fn counting(kind: ObjectionKind, name: &str, count: u64, noun: &str, did: &str) -> Option<Self> {
+        (count > 0).then(|| Self::new(kind, name, format!("{} {did}", counted(count, noun))))
+    }
+
+    fn of(self, scenario: &str) -> Self {
+        Self { scenario: Some(scenario.into()), ..self }
+    }
+
+    fn with(self, details: impl Into<String>) -> Self {
+        Self { details: details.into(), ..self }
+    }
+}
+
+impl Tally {
+    /// How the command should exit if it stopped now.
+    pub fn status(&self) -> Status {
+        self.objections().iter().map(|objection| objection.kind.status()).max().unwrap_or(Status::Passed)
+    }
+
+    /// Every reason why the sweep would not be green if it stopped now.
+    pub fn objections(&self) -> Vec<Objection> {
+        [self.objections_to_scenarios(), self.objections_to_sweep()].concat()
+    }
+
+    fn objections_to_scenarios(&self) -> Vec<Objection> {
+        use ObjectionKind::*;
+        let mut all = Vec::new();
+        for (scenario, of) in &self.scenarios {
+            for (kind, count, did) in [
+                (DivergedRuns, of.totals.diverged, "diverged"),
+                (FailedRuns, of.totals.fail - of.known_runs - of.cut_short_runs, "failed"),
+                (InconclusiveRuns, of.totals.inconclusive, "never finished"),
+                (CutShortRuns, of.cut_short_runs, "stopped short after known failures"),
+            ] {
+                all.extend(Objection::counting(kind, "runs", count, "run", did).map(|it| it.of(scenario)));
+            }
+        }
+        for (scenario, name) in self.unmet() {
+            let message = format!("sometimes {name:?} held in no run (id {})", GroupId::of_sometimes(name));
+            all.push(
+                Objection::new(UnmetSometimes, format!("sometimes: {name}"), message)
+                    .of(scenario)
+                    .with(waiver_of(name)),
+            );
+        }
+        for end in self.ends_hidden_by_known() {
+            let objection =
+                Objection::new(UnreachedEnd, format!("the end of {}", end.title()), end.to_string());
+            all.push(objection.of(end.scenario).with(self::UnreachedEnd::ADVICE));
+        }
+        all
+    }
+
+    fn objections_to_sweep(&self) -> Vec<Objection> {
+        use ObjectionKind::*;
+        let mut all = Vec::from_iter(self.mismatches.iter().map(|(number, difference)| {
+            let name = format!("audit of run {number}");
+            Objection::new(Mismatch, &name, format!("the {name} gave another hash")).with(difference)
+        }));
+        let (unlisted, audits) =
+            (self.mismatch_count - self.mismatches.len() as u64, self.audits.pending + self.audits.abandoned);
+        all.extend(Objection::counting(
+            Mismatch,
+            "audits not listed",
+            unlisted,
+            "audit",
+            "more gave another hash",
+        ));
+        all.extend(Objection::counting(PendingRuns, "pending runs", self.pending(), "run", "did not finish"));
+        all.extend(Objection::counting(
+            UnfinishedAudits,
+            "pending audits",
+            audits,
+            "audit",
+            "did not finish",
+        ));
+        for number in self.tables_not_run() {
+            let message = format!("the time was up, and {}", self.left_out.gap_in(number));
+            all.push(Objection::new(TableNotRun, format!("table {number}"), message));
+        }
+        if let Some(limit) = self.left_out.stopped_by {
+            all.push(Objection::new(
+                Stopped,
+                format!("limit on {limit}"),
+                format!("its limit on {limit} stopped the sweep"),
+            ));
+        }
+        all.extend(self.unpolished_line().map(|line| Objection::new(Unpolished, "known groups", line)));
+        if let Some(error) = &self.error {
+            all.push(
+                Objection::new(CommandError, "the command", "the command ended with an error").with(error),
+            );
+        }
+        all
+    }
+}
+
+/// What to do about an unmet `sometimes`.
+pub(crate) fn waiver_of(name: &str) -> String {
+    format!(
+        "Run more seeds. If a helper has it only for other scenarios, add `sometimes_if_reached = [{name:?}]` to the attribute"
+    )
+}

@@ -1,0 +1,18 @@
+# BA3. A kill at an event takes away the bytes of a failed sync, so a node that trusts them passes
+
+Status: open
+
+**Found by** a tester of the simulator's core, a model.
+
+**Promise.** disk.md: after a `kill`, a node's "writes stay visible and unsynced, so the next boot can read what a later loss of power takes away". After a failed sync its bytes "stay visible but never become durable".
+order.md: what a crash cuts off from a turn "never happens".
+
+**How it showed.** `kill-drops-failed-bytes.sh` scripts the classic mistake. A sync fails, and the node is killed at the event that reports it. The next boot would find the record, sync with success, acknowledge it,
+and lose it with the power. But if the node would have written a log line after that event, the kill removes the record. The next boot writes it afresh, and 100 of 100 seeds pass.
+
+**Control.** Without that log line, which the kill cuts off anyway, the run fails.
+
+**Cause.** `Disk::end_process` in `seedbed-sim/src/disk/state.rs` undoes the rest of a turn by building the visible tree again from the durable one and the unsynced operations.
+Those that any earlier failed sync gave up on are in neither.
+
+Class: wrong pass. Trigger: a failed sync, and a scripted kill at an event that a write follows in the same turn.

@@ -1,0 +1,24 @@
+# BB6. Six calls of an executable get another answer than on Linux, with no refusal
+
+Status: open
+
+A tester of the clients and connectors, a model, found it. Four were other testers' leads.
+
+**Promise.** "A call is answered as Linux would answer it, or it is refused with its name" (`docs/internals/linux.md`). None of these is among its listed departures.
+
+**How it shows.** `answers-unlike-linux.sh`. The causes were only read.
+
+| Call | Linux | seedbed | Cause |
+| --- | --- | --- | --- |
+| `poll` of the output for `POLLIN` | Nothing | Ready at once, though `read` gives `EBADF` | Not traced |
+| `pwritev2` on the output, at offset -1 | Writes | `ESPIPE` | Not traced |
+| The C library's `fchmodat` with `AT_SYMLINK_NOFOLLOW`, on a plain file | Succeeds | `EOPNOTSUPP` with glibc, `ENOENT` with musl | It goes through `/proc/self/fd`, whose limit is documented, though this result is not |
+| `msync` with `MS_SYNC` and `MS_ASYNC` | `EINVAL` | Succeeds | `msync` in `seedbed-exec/src/address_space.rs` ignores its flags |
+| `MADV_POPULATE_WRITE` on a read-only page | `EINVAL` | Succeeds | `madvise` there ignores the access |
+| `mlock` of an unmapped page | `ENOMEM` | Succeeds | `seedbed-kernel/src/process/mod.rs` accepts any range |
+
+**How often.** Every run, with glibc and with musl.
+
+**Control.** The same program gets the expected answers on Linux, and passes without those calls.
+
+Class: broken promise. The trigger is plain use of rare calls.

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,7 @@ pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, 
         return Err(ConfigError::new(&path, problem));
     }
     let _lock = lock(files)?;
+    replaceable(&path)?;
     let mut record: AuthorityFile = read(&path, "authority.toml")?;
     let (CoordinatorConfig { cluster, .. }, _) = CoordinatorConfig::load(&files.coordinator(1))?;
     let role = match holder {
@@ -82,7 +84,9 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
         Err(_) => revocable_key_in(Path::new(which), files)?,
     };
     let (_, first) = CoordinatorConfig::load(&files.coordinator(1))?;
-    for path in first.coordinators().map(|id| files.coordinator(id)) {
+    let paths = Vec::from_iter(first.coordinators().map(|id| files.coordinator(id)));
+    paths.iter().try_for_each(|path| replaceable(path).map(drop))?;
+    for path in paths {
         let revoked: BTreeSet<KeyId> = CoordinatorConfig::load(&path)?.0.cluster.revoked;
         let keys: toml_edit::Array = revoked.union(&[key].into()).map(KeyId::to_string).collect();
         edit(&path, |file| file["cluster"]["revoked"] = toml_edit::value(keys))?;
@@ -129,15 +133,29 @@ fn lock(files: &ClusterFiles) -> Result<File, ConfigError> {
     locked.map_err(|error| ConfigError::new(&files.0, error))
 }
 
-/// Replaces a file in one step, since a running process may be reading it. The new file is private to the old one's
-/// owner.
+/// The file that `path` leads to, unless a process could go on reading its old contents under another name.
+fn replaceable(path: &Path) -> Result<PathBuf, ConfigError> {
+    let target = path.canonicalize().map_err(|error| ConfigError::new(path, error))?;
+    if target.metadata().map_err(|error| ConfigError::new(path, error))?.nlink() > 1 {
+        let problem = "has a hard link, which a change would not reach; make that a symbolic link or a copy, and try again";
+        return Err(ConfigError::new(path, problem));
+    }
+    Ok(target)
+}
+
+/// Replaces a file in one step, since a running process may be reading it. Only the old one's owner can read the new
+/// file, and its group if that could.
 fn replace(path: &Path, text: &str) -> Result<(), ConfigError> {
-    let directory = path.parent().expect("a cluster's files are in a directory");
+    let target = replaceable(path)?;
+    let directory = target.parent().expect("a file is in a directory");
     let replaced = tempfile::NamedTempFile::new_in(directory).and_then(|mut file| {
-        std::os::unix::fs::fchown(&file, Some(std::os::unix::fs::MetadataExt::uid(&path.metadata()?)), None)?;
+        let old = target.metadata()?;
+        let group_mode = old.mode() & 0o060;
+        fchown(&file, Some(old.uid()), (group_mode != 0).then(|| old.gid()))?;
+        file.as_file().set_permissions(PermissionsExt::from_mode(0o600 | group_mode))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&target)?;
         durable::sync_directory(directory)
     });
     replaced.map_err(|error| ConfigError::new(path, error))

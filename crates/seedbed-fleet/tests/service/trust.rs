@@ -197,6 +197,30 @@ fn only_a_workers_or_submitters_key_of_this_cluster_can_be_revoked() {
 }
 
 #[test]
+fn a_revocation_reaches_the_file_behind_a_link_or_is_refused() {
+    let cluster = Cluster::configure(1);
+    let (files, elsewhere) = (&cluster.files, tempfile::tempdir().unwrap());
+    let [live, _] = [files.coordinator(1), files.authority()].map(|link| {
+        let target = elsewhere.path().join(link.file_name().unwrap());
+        std::fs::rename(&link, &target).unwrap();
+        std::os::unix::fs::symlink(&target, link).unwrap();
+        target
+    });
+    // A coordinator that reads its file as a member of the group must still be able to.
+    std::fs::set_permissions(&live, PermissionsExt::from_mode(0o640)).unwrap();
+
+    let key = config::issue(files, Holder::Worker, &files.0.join("new.toml")).unwrap();
+    config::revoke(files, &key.to_string()).unwrap();
+
+    assert!(CoordinatorConfig::load(&live).unwrap().0.cluster.revoked.contains(&key));
+    assert!(files.coordinator(1).is_symlink() && files.authority().is_symlink());
+    assert_eq!(live.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    std::fs::hard_link(&live, elsewhere.path().join("in-use.toml")).unwrap();
+    let refusal = config::revoke(files, files.client().to_str().unwrap()).unwrap_err();
+    assert!(refusal.to_string().contains("hard link"), "{refusal}");
+}
+
+#[test]
 fn revocations_that_are_made_at_the_same_time_all_count() {
     let cluster = Cluster::configure(3);
     let files = &cluster.files;

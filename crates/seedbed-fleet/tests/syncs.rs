@@ -316,6 +316,20 @@ async fn every_journal_is_written_again_before_the_coordinator_votes() {
     }
 }
 
+/// Otherwise damage to its last writes would pass, after a power cut, for a write that was torn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_coordinator_syncs_the_receipt_of_a_write_before_it_answers() {
+    let lone = Lone::new();
+    let (ledger, receipt) =
+        (lone.start_on(&lone.config.data).await, lone.config.data.join("ledger/log/receipt"));
+    SYNCED_UP_TO.lock().unwrap().remove(&receipt);
+
+    ledger.write(Vec::new()).await.unwrap();
+
+    assert!(SYNCED_UP_TO.lock().unwrap().clone().contains_key(&receipt));
+    ledger.shut_down().await;
+}
+
 /// It is what shows that a disk which returns later is from a lost history.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leaders_first_write_is_synced_in_its_state_before_it_is_answered() {

@@ -224,6 +224,11 @@ impl Ledger {
         self.incarnation().unwrap().store.clone()
     }
 
+    #[cfg(test)]
+    pub(super) async fn make_way_for(&self, id: CoordinatorId) {
+        self.incarnation().unwrap().raft.wait().await.trigger().transfer_leader(id).await.unwrap();
+    }
+
     fn space(&self) -> Option<DiskSpace> {
         self.0.incarnation().map_or_else(|| DiskSpace::at(&self.0.config.data), |it| it.store.space())
     }

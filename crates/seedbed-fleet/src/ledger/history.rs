@@ -46,6 +46,19 @@ impl HistorySummary {
     }
 }
 
+/// The writes of a leader: those that it had at some time in its term, and all that it makes itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lineage {
+    pub earlier: HistorySummary,
+    pub incarnation: u64,
+}
+
+impl Lineage {
+    pub fn includes(&self, write: Position) -> bool {
+        write.incarnation == self.incarnation || self.earlier.includes(write)
+    }
+}
+
 /// Whether the entry `theirs`, at or before `applied`, shows that its log cannot have `applied`. Terms only rise
 /// along a log, so this can be told even if the entries before `applied` have been purged.
 pub fn contradicts(theirs: LogId, applied: LogId) -> bool {

@@ -6,6 +6,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::forks::LeaderCheck;
 use super::raft::Raft;
 use super::raft_types::Ballot;
 use super::roster::Roster;
@@ -28,6 +29,7 @@ pub struct Incarnation {
     pub spent_ballot: OnceLock<Ballot>,
     /// When it last accepted a leader's entries or heartbeat.
     pub led_at: Mutex<Option<Instant>>,
+    pub leader_check: LeaderCheck,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
     pub id: u64,
     pub ended: CancellationToken,
@@ -35,8 +37,18 @@ pub struct Incarnation {
 
 impl Incarnation {
     pub fn new(store: Arc<Store>) -> Incarnation {
-        let (raft, vouched, doubted, spent_ballot, led_at, ended) = Default::default();
-        Incarnation { store, raft, vouched, doubted, spent_ballot, led_at, id: fastrand::u64(1..), ended }
+        let (raft, vouched, doubted, spent_ballot, led_at, leader_check, ended) = Default::default();
+        Incarnation {
+            store,
+            raft,
+            vouched,
+            doubted,
+            spent_ballot,
+            led_at,
+            leader_check,
+            id: fastrand::u64(1..),
+            ended,
+        }
     }
 
     pub fn disk_hangs(&self) -> bool {

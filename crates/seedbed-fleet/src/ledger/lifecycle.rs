@@ -84,7 +84,7 @@ impl Replica {
                     ));
                 }
                 IncarnationEnd::Store(StoreError::Damaged(_))
-                    if store::set_aside(&self.config.data).is_ok() =>
+                    if store::set_aside(&self.config.data, &self.config.cluster).is_ok() =>
                 {
                     tracing::warn!("the damaged data is set aside, and will be copied afresh from a peer");
                 }
@@ -133,6 +133,7 @@ impl Replica {
             error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
             () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::scrub_files(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_refusals(&incarnation.store, &self.peers) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
@@ -201,9 +202,9 @@ impl Replica {
         if let Some(vote) = vote {
             incarnation.spent_ballot.get_or_init(|| vote.leader_id);
         }
-        let _ = incarnation
-            .raft
-            .set(raft::start(self.config.id, &incarnation.store, &self.peers, backoff).await?);
+        let _ = incarnation.raft.set(
+            raft::start(self.config.id, incarnation.id, &incarnation.store, &self.peers, backoff).await?,
+        );
         let raft = incarnation.raft.wait().await;
         if self.is_alone() || (vote.is_none() && self.config.id == 1) {
             // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.

@@ -13,6 +13,7 @@
 //! | `machine` | What each [`Command`] does, and what a [`LedgerView`] shows. It does no I/O |
 //! | `raft_types`, `roster`, `history`, `survey` | Log entries and votes, who votes, and summaries of what a disk holds |
 //! | `store` | The log and the state on disk, with checksums |
+//! | `forks` | Whether a leader or a snapshot has the history that this disk has |
 //! | `peers`, `snapshot` | Calls to other coordinators |
 //! | `stalls` | Warnings about a slow disk, processor or quorum |
 //! | `raft` | The storage and network that openraft needs |
@@ -29,6 +30,7 @@ mod backup_offer;
 mod command;
 pub(crate) mod config;
 mod disk_space;
+mod forks;
 pub(crate) mod handle;
 mod history;
 mod incarnation;

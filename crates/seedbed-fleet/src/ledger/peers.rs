@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
 
+use super::history::Lineage;
 use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
     payload_bytes,
@@ -63,7 +64,8 @@ pub enum PeerRequest {
     Copy {
         after: Option<LogId>,
     },
-    Append(AppendRequest),
+    /// A leader sends its lineage until the peer has answered, and again when it is asked to.
+    Append(AppendRequest, Option<Lineage>),
     PreVote(VoteRequest),
     Vote(VoteRequest),
     /// Offers the leader's state, which follows in pages if the reply is `Ready`. A second reply ends the call.
@@ -106,6 +108,8 @@ pub enum PeerReply {
     /// The caller may copy nothing, since it is not a voter in the peer's log.
     Retired,
     Transferred(TransferResponse),
+    /// The peer takes no entries until it has the caller's lineage.
+    LineageWanted,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -118,6 +122,8 @@ pub enum PeerError {
     Unexpected,
     #[error("one end of the call is retired")]
     Retired,
+    #[error("the peer has another history")]
+    Forked,
 }
 
 /// The connections to every other coordinator.
@@ -446,7 +452,7 @@ impl PeerCall<'_> {
     /// How long a request and its reply may take.
     pub fn limit_for(&self, request: &PeerRequest) -> Duration {
         let limit = match request {
-            PeerRequest::Append(append) => {
+            PeerRequest::Append(append, _) => {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
                 CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
             }

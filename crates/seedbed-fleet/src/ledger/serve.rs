@@ -12,6 +12,7 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
+use super::forks::{Finding, named_entries};
 use super::history::contradicts;
 use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Stamped, within};
@@ -36,7 +37,7 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
     loop {
         let request: Stamped<PeerRequest> = within(IDLE_LIMIT, caller.connection.recv()).await?;
         let _serving = match request.message {
-            PeerRequest::Append(_) | PeerRequest::Vote(_) | PeerRequest::Install(_) => {
+            PeerRequest::Append(..) | PeerRequest::Vote(_) | PeerRequest::Install(_) => {
                 Some(replica.peers.serving(from)?.read().await)
             }
             _ => None,
@@ -46,8 +47,13 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
         } else if !replica.peers.is_current(from, request.boot).await? {
             caller.reply(PeerReply::Fenced).await?;
         } else if let Some(incarnation) = replica.incarnation().filter(|it| !it.disk_hangs()) {
-            let answer = caller.answer(&incarnation, request.message);
-            incarnation.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)??;
+            let answer = caller.answer(&incarnation, request.boot, request.message);
+            let answered = incarnation.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)?;
+            if let Err(PeerError::Forked) = answered {
+                tracing::warn!("coordinator {from} leads without writes that this one has saved");
+                replica.peers.doubt();
+            }
+            answered?;
         } else {
             caller.reply(PeerReply::Unavailable).await?;
         }
@@ -61,7 +67,12 @@ struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    async fn answer(&mut self, incarnation: &Incarnation, request: PeerRequest) -> Result<(), PeerError> {
+    async fn answer(
+        &mut self,
+        incarnation: &Incarnation,
+        boot: u64,
+        request: PeerRequest,
+    ) -> Result<(), PeerError> {
         let raft = || async { timeout(REJOIN_WAIT, incarnation.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
             PeerRequest::Identify => self.replica.peers.identify_to(self.from),
@@ -77,8 +88,13 @@ impl Caller<'_> {
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
-            PeerRequest::Append(request) => {
-                self.check_history(raft().await?, &request)?;
+            PeerRequest::Append(request, lineage) => {
+                check_terms(raft().await?, &request)?;
+                match incarnation.leader_check.judge(&incarnation.store, boot, &request, lineage).await? {
+                    Finding::Sound => {}
+                    Finding::Unknown => return self.reply(PeerReply::LineageWanted).await,
+                    Finding::Forked => return Err(PeerError::Forked),
+                }
                 let appended = raft().await?.append_entries(request).await.map_err(unavailable)?;
                 if !matches!(appended, Err(AppendError::HigherVote(_))) {
                     *incarnation.led_at.lock().unwrap() = Some(Instant::now());
@@ -109,26 +125,6 @@ impl Caller<'_> {
             }
         };
         self.reply(reply).await
-    }
-
-    /// A disk from a lost history can rejoin while the new one has no write to show. Raft would then skip the leader's
-    /// entries up to those that it has applied, and so merge the two. Rejoining again finds the fork.
-    fn check_history(&self, raft: &Raft, request: &AppendRequest) -> Result<(), PeerError> {
-        let (vote, applied) = {
-            let metrics = raft.metrics();
-            let metrics = metrics.borrow_watched();
-            (metrics.vote.leader_id, metrics.last_applied)
-        };
-        let Some(applied) = applied else { return Ok(()) };
-        let mut theirs =
-            request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
-        // A leader that has been deposed may have any log.
-        if request.vote.leader_id >= vote && theirs.any(|id| contradicts(id, applied)) {
-            tracing::warn!("coordinator {} leads without entries that this one has applied", self.from);
-            self.replica.peers.doubt();
-            return Err(PeerError::Unexpected);
-        }
-        Ok(())
     }
 
     async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
@@ -176,6 +172,19 @@ impl Caller<'_> {
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
         within(SEND_LIMIT, self.connection.send(&self.replica.peers.stamp(message))).await
     }
+}
+
+/// Fails if the leader's log cannot have the last entry applied here, even if that is no write. Raft would skip the
+/// leader's entries up to there.
+fn check_terms(raft: &Raft, request: &AppendRequest) -> Result<(), PeerError> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let is_contradicted = |applied| named_entries(request).any(|id| contradicts(id, applied));
+    // A leader that has been deposed may have any log.
+    if request.vote.leader_id >= metrics.vote.leader_id && metrics.last_applied.is_some_and(is_contradicted) {
+        return Err(PeerError::Forked);
+    }
+    Ok(())
 }
 
 /// Raft is not running here. Closing the connection tells the caller so.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use super::forks::have_forked;
 use super::peers::{PeerError, within};
 use super::store::Store;
 use super::store::state::{StateStore, StateView};
@@ -87,7 +88,8 @@ pub async fn receive_rows(receiver: &mut Receiver) -> Result<Option<Vec<(Bytes, 
     })
 }
 
-/// Receives a whole state into a new generation of `store`, synced but not installed.
+/// Receives a whole state into a new generation of `store`, synced but not installed. It fails if that is of another history
+/// than the current one.
 pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
     let fill = store.run(move |store| {
@@ -104,7 +106,9 @@ pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<
     };
     let (state, read) = tokio::join!(fill, read);
     read?;
-    state?.map(Arc::new).ok_or(PeerError::Unexpected)
+    let state = state?.map(Arc::new).ok_or(PeerError::Unexpected)?;
+    let unless_forked = move |store: &Store| Ok((!have_forked(&store.state(), &state)?).then_some(state));
+    store.run(unless_forked).await?.ok_or(PeerError::Forked)
 }
 
 /// Does `work` on `store`, and keeps the other end waiting for as long as the disk does not hang. Gives up if that end

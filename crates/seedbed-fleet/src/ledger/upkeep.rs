@@ -27,6 +27,7 @@ const COPY_LOG_BYTES: u64 = 64 << 20;
 /// Deleting a sweep removes far more than this in each interval, and saving results far less.
 const STEADY_REMOVAL_BYTES: u64 = 256 << 10;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -87,6 +88,14 @@ pub async fn watch_files(store: &Arc<Store>) -> StoreError {
         if let Err(error) = store.run(Store::check_in_place).await {
             return error;
         }
+    }
+}
+
+/// Returns once one of the store's files is found damaged.
+pub async fn scrub_files(store: &Arc<Store>) -> Result<Infallible, StoreError> {
+    loop {
+        sleep(SCRUB_INTERVAL).await;
+        store.run(|store| store.log.0.scrub().and_then(|()| store.state().scrub())).await?;
     }
 }
 

@@ -23,6 +23,7 @@ pub type Raft = openraft::Raft<Types, storage::Storage>;
 /// Starts Raft on the store of a coordinator that has rejoined.
 pub async fn start(
     id: CoordinatorId,
+    incarnation: u64,
     store: &Arc<Store>,
     peers: &Arc<Peers>,
     backoff: &Arc<ElectionBackoff>,
@@ -47,7 +48,8 @@ pub async fn start(
     };
     let config = Arc::new(config.validate().expect("the constants above are consistent"));
     let reachability = Arc::new(reachability::Reachability::new(peers.ids().count() + 1));
-    let network = network::PeerNetwork { peers: peers.clone(), store: store.clone(), reachability };
+    let network =
+        network::PeerNetwork { peers: peers.clone(), store: store.clone(), reachability, incarnation };
     let storage =
         storage::Storage { store: store.clone(), backoff: backoff.clone(), pace: peers.pace.clone() };
     let raft = Raft::new(id, config, network, storage.clone(), storage).await;

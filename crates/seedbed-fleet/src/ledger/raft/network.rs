@@ -1,6 +1,7 @@
 //! The peers as openraft's network.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::{BoxStream, Stream, StreamExt, try_unfold};
@@ -13,9 +14,10 @@ use tokio::time::sleep;
 
 use super::pipeline::Pipeline;
 use super::reachability::Reachability;
+use crate::ledger::history::Lineage;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{
-    AppendRequest, TransferRequest, TransferResponse, Types, Vote, VoteRequest, VoteResponse,
+    AppendRequest, Ballot, TransferRequest, TransferResponse, Types, Vote, VoteRequest, VoteResponse,
 };
 use crate::ledger::roster::Voters;
 use crate::ledger::snapshot::{self, Snapshot};
@@ -29,19 +31,29 @@ pub struct PeerNetwork {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
     pub reachability: Arc<Reachability>,
+    /// The id that this coordinator's writes have.
+    pub incarnation: u64,
 }
 
 /// The network, aimed at one peer.
 pub struct PeerClient {
     network: PeerNetwork,
     to: CoordinatorId,
+    /// This coordinator's lineage, as of the latest ballot in which it led.
+    lineage: Mutex<Option<(Ballot, Lineage)>>,
+    has_lineage: AtomicBool,
 }
 
 impl RaftNetworkFactory<Types> for PeerNetwork {
     type Network = PeerClient;
 
     async fn new_client(&mut self, to: CoordinatorId, _: &EmptyNode) -> PeerClient {
-        PeerClient { network: self.clone(), to }
+        PeerClient {
+            network: self.clone(),
+            to,
+            lineage: Mutex::default(),
+            has_lineage: AtomicBool::default(),
+        }
     }
 }
 
@@ -74,16 +86,29 @@ impl PeerClient {
     }
 
     /// Fails unless the peer may be sent entries or a heartbeat now.
-    async fn begin_append(&self) -> Result<(), RPCError<Types>> {
+    async fn begin_append(&self, request: AppendRequest) -> Result<PeerRequest, RPCError<Types>> {
         let PeerNetwork { peers, reachability, .. } = &self.network;
         if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
         {
             return Err(Unreachable::from_string("no majority answers this leader").into());
         }
-        Ok(())
+        let lineage = self.lineage_to_send(request.vote.leader_id).await?;
+        Ok(PeerRequest::Append(request, lineage))
+    }
+
+    async fn lineage_to_send(&self, ballot: Ballot) -> Result<Option<Lineage>, PeerError> {
+        if let Some((_, lineage)) = self.lineage.lock().unwrap().as_ref().filter(|it| it.0 == ballot) {
+            return Ok((!self.has_lineage.load(Ordering::Relaxed)).then(|| lineage.clone()));
+        }
+        let (_, earlier) = self.network.store.run(Store::survey).await?;
+        let lineage = Lineage { earlier, incarnation: self.network.incarnation };
+        *self.lineage.lock().unwrap() = Some((ballot, lineage.clone()));
+        Ok(Some(lineage))
     }
 
     async fn end_append(&self, reply: PeerReply) -> Appended {
+        self.has_lineage
+            .store(matches!(reply, PeerReply::Appended(_) | PeerReply::Conflict { .. }), Ordering::Relaxed);
         let appended = match reply {
             PeerReply::Appended(last) => Ok(last),
             PeerReply::Conflict { at, hint } => {
@@ -143,8 +168,8 @@ impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = Snapshot;
 
     async fn append_entries(&mut self, request: AppendRequest, _: RPCOption) -> Appended {
-        self.begin_append().await?;
-        self.end_append(self.network.peers.call(self.to, PeerRequest::Append(request)).await?).await
+        let request = self.begin_append(request).await?;
+        self.end_append(self.network.peers.call(self.to, request).await?).await
     }
 
     fn stream_append<'s, S>(
@@ -163,8 +188,7 @@ impl RaftNetworkV2<Types> for PeerClient {
                     tokio::select! {
                         biased;
                         Some(request) = requests.next(), if pipeline.has_room() => {
-                            client.begin_append().await?;
-                            pipeline.send(PeerRequest::Append(request)).await?;
+                            pipeline.send(client.begin_append(request).await?).await?;
                         }
                         Some(arrival) = pipeline.arrival() => {
                             let appended = client.end_append(pipeline.take(arrival).await?).await?;

@@ -258,5 +258,6 @@ fn store_new(store: &Store, entries: &[RaftEntry]) -> Result<(), StoreError> {
     while known < entries.len() && holds(&entries[known])? {
         known += 1;
     }
+    store.note_owner();
     store.log.append(&entries[known..])
 }

@@ -59,6 +59,11 @@ impl Anchor {
         })
     }
 
+    /// The number of the journal that has the latest batch, and where that batch ends.
+    pub fn end(&self) -> (u64, u64) {
+        (self.journal.number, self.journal.length)
+    }
+
     /// Fails unless the batch of `bytes` that was just written follows the one before it.
     pub fn follow(&mut self, bytes: u64) -> Result<(), StoreError> {
         let length = self.journal.length + bytes;

@@ -27,6 +27,7 @@ use super::inspect;
 use super::journal::{batch_bytes, cut_torn_write};
 use super::listing::list;
 use super::receipt::Receipt;
+use super::scrub::Scrubber;
 use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
 use crate::ledger::machine::rows::{Key, Rows, Scan, Writes};
@@ -94,6 +95,7 @@ pub struct Database {
     /// Held while writing. It is `None` unless every batch is synced.
     receipt: Mutex<Option<Receipt>>,
     anchor: Mutex<Anchor>,
+    scrubber: Mutex<Scrubber>,
     durability: Durability,
     shared: Arc<OpenDatabase>,
 }
@@ -166,8 +168,27 @@ impl Database {
         let keyspaces = directory.join("keyspaces");
         let parents = [list(&keyspaces)?, vec![keyspaces, directory.into()]].concat();
         parents.iter().try_for_each(|directory| sync_directory(directory))?;
-        let anchor = Anchor::new(directory)?.into();
-        Ok(Database { latest: latest.into(), receipt: receipt.into(), anchor, durability, shared })
+        let anchor = Anchor::new(directory)?;
+        let scrubber = Scrubber::new(directory, anchor.end())?.into();
+        Ok(Database {
+            latest: latest.into(),
+            receipt: receipt.into(),
+            anchor: anchor.into(),
+            scrubber,
+            durability,
+            shared,
+        })
+    }
+
+    /// From now on, a synced write also waits for the sync of its [`Receipt`].
+    pub fn sync_receipts(&self) {
+        self.receipt.lock().unwrap().iter_mut().for_each(|receipt| receipt.is_synced = true);
+    }
+
+    /// Checks those of its files that are due.
+    pub fn scrub(&self) -> Result<(), StoreError> {
+        let end = self.anchor.lock().unwrap().end();
+        self.scrubber.lock().unwrap().pass(end)
     }
 
     /// The database after its latest batch.

@@ -1,27 +1,22 @@
 //! Getting a database's files ready for fjall, and finding the damage that it would not report as such.
 //!
 //! It sizes allocations by counts that it has not yet checked, and panics at some of what only a compaction reads. So
-//! one flipped bit could abort the process at every start, and no repair would ever begin. This reads the file formats
-//! of the pinned versions of lsm-tree and sfa.
+//! one flipped bit could abort the process at every start, and no repair would ever begin.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use twox_hash::XxHash3_128;
 
 use super::durability::Durability;
 use super::journal::{self, journals};
 use super::listing::{list, or_empty};
+use super::manifest::{Manifest, has_absurd_sections};
 use crate::ledger::store_error::StoreError;
 
-/// A magic number, two versions, a checksum, and the position and length of the table of contents.
-const TRAILER_BYTES: usize = 4 + 2 + 16 + 8 + 8;
-const CONTENTS_POSITION_AT: usize = 22;
-/// A sound file has fewer than ten.
-const SECTIONS_MAX: u32 = 1000;
+/// The tree in which fjall keeps the settings of the others. They pass through no journal.
+pub const SETTINGS_TREE: &str = "keyspaces/0";
 
 /// Checks the database in `directory`, whose batches are written with `durability`, and makes its journals durable.
 /// Damaged files are left as they are.
@@ -48,7 +43,8 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
     if journals.is_empty() {
         return Err(damaged(&directory.join("*.jnl")));
     }
-    if let Some(file) = trees.par_iter().find_map_first(|tree| damaged_file(tree).transpose()) {
+    if let Some(file) = trees.par_iter().find_map_first(|tree| damaged_file(tree, &journals[0].1).transpose())
+    {
         return Err(damaged(&file?));
     }
     for (_, path) in journals {
@@ -61,6 +57,18 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
     Ok(())
 }
 
+/// Whether no row was ever written to the database in `directory`.
+pub fn is_unused(directory: &Path) -> io::Result<bool> {
+    let mut is_unused = true;
+    for (_, path) in journals(directory)? {
+        is_unused &= journal::read_used(&path)?.is_empty();
+    }
+    for tree in list(&directory.join("keyspaces"))? {
+        is_unused &= tree.ends_with(SETTINGS_TREE) || list(&tree.join("tables"))?.is_empty();
+    }
+    Ok(is_unused)
+}
+
 /// Takes fjall's own lock, so that files which another process is writing are neither judged nor touched.
 fn lock(directory: &Path) -> Result<Option<File>, StoreError> {
     let Some(file) = or_empty(File::open(directory.join("lock")).map(Some))? else { return Ok(None) };
@@ -71,70 +79,24 @@ fn lock(directory: &Path) -> Result<Option<File>, StoreError> {
     }
 }
 
-/// A tree's `current` file gives the number and checksum of its manifest, and that gives the checksum of each table.
-/// fjall ignores both.
-fn damaged_file(tree: &Path) -> io::Result<Option<PathBuf>> {
+/// Large values are not read here, since every row is checked once the database is open.
+fn damaged_file(tree: &Path, oldest_journal: &Path) -> io::Result<Option<PathBuf>> {
     // fjall panics at such a name, and again as it unwinds.
     if tree.is_dir() && tree.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_none() {
         return Ok(Some(tree.to_owned()));
     }
-    let current = or_empty(fs::read(tree.join("current")))?;
-    if let Some((number, checksum)) = current.split_first_chunk() {
-        let manifest = tree.join(format!("v{}", u64::from_le_bytes(*number)));
-        if !checksum.starts_with(&checksum_of(&manifest)?) {
-            return Ok(Some(manifest));
-        }
-        let found = tables_in(&manifest)?.into_par_iter().find_map_first(|(id, checksum)| {
-            let table = tree.join(format!("tables/{id}"));
-            checksum_of(&table).map(|actual| (actual != checksum).then_some(table)).transpose()
-        });
-        if found.is_some() {
-            return found.transpose();
-        }
-    }
     let files = [list(&tree.join("tables"))?, list(&tree.join("blobs"))?].concat();
-    Ok(files.into_iter().find(|file| section_count(file).is_some_and(|count| count > SECTIONS_MAX)))
-}
-
-/// A missing file counts as an empty one.
-fn checksum_of(path: &Path) -> io::Result<[u8; 16]> {
-    let (mut hasher, mut buffer) = (XxHash3_128::new(), vec![0; 1 << 16]);
-    if let Some(mut file) = or_empty(File::open(path).map(Some))? {
-        while let length @ 1.. = file.read(&mut buffer)? {
-            hasher.write(&buffer[..length]);
-        }
+    if let Some(file) = files.into_iter().find(|file| has_absurd_sections(file)) {
+        return Ok(Some(file));
     }
-    Ok(hasher.finish_128().to_le_bytes())
-}
-
-/// The id and checksum of each table that a sound manifest lists. They are in runs, and the runs in levels.
-fn tables_in(manifest: &Path) -> io::Result<Vec<(u64, [u8; 16])>> {
-    fn next<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
-        let mut bytes = [0; N];
-        reader.read_exact(&mut bytes).map(|()| bytes)
+    let Some(manifest) = Manifest::current(tree)? else { return Ok(None) };
+    if !manifest.file.is_sound()? {
+        let journaled_from = journal::first_sequence_number(oldest_journal)?.unwrap_or(u64::MAX);
+        let is_mended = !tree.ends_with(SETTINGS_TREE) && manifest.step_back(journaled_from)?;
+        return Ok((!is_mended).then_some(manifest.file.path));
     }
-    let archive = sfa::Reader::new(manifest).map_err(io::Error::other)?;
-    let section = archive.toc().section(b"tables").ok_or(io::ErrorKind::InvalidData)?;
-    let (reader, mut tables) = (&mut section.buf_reader(manifest)?, Vec::new());
-    for _level in 0..u8::from_le_bytes(next(reader)?) {
-        for _run in 0..u8::from_le_bytes(next(reader)?) {
-            for _table in 0..u32::from_le_bytes(next(reader)?) {
-                let (id, _kind, checksum) = (next(reader)?, next::<1>(reader)?, next(reader)?);
-                let _sequence_number = next::<8>(reader)?;
-                tables.push((u64::from_le_bytes(id), checksum));
-            }
-        }
-    }
-    Ok(tables)
-}
-
-/// `None` if the file is unfinished, which is harmless, or broken in a way that fjall will report.
-fn section_count(path: &Path) -> Option<u32> {
-    let file = File::open(path).ok()?;
-    let (mut trailer, mut contents) = ([0; TRAILER_BYTES], [0; 8]);
-    file.read_exact_at(&mut trailer, file.metadata().ok()?.len().checked_sub(TRAILER_BYTES as u64)?).ok()?;
-    file.read_exact_at(&mut contents, u64::from_le_bytes(*trailer[CONTENTS_POSITION_AT..].first_chunk()?))
-        .ok()?;
-    let count = contents.strip_prefix(b"TOC!").filter(|_| trailer.starts_with(b"SFA!"))?;
-    Some(u32::from_le_bytes(*count.first_chunk()?))
+    let tables = manifest.contents()?.tables.into_par_iter();
+    tables
+        .find_map_first(|it| it.is_sound().map(|is_sound| (!is_sound).then_some(it.path)).transpose())
+        .transpose()
 }

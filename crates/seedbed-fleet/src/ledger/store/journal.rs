@@ -81,6 +81,22 @@ pub fn write_again(path: &Path, journal: &[u8]) -> io::Result<()> {
     file.sync_all()
 }
 
+/// The sequence number of a journal's first batch, if that is sound.
+pub fn first_sequence_number(path: &Path) -> io::Result<Option<u64>> {
+    let journal = read_used(path)?;
+    let number = field(&journal, SEQUENCE_NUMBER_AT).map(u64::from_le_bytes);
+    Ok(number.filter(|_| matches!(batch_at(&journal, 0), Some((_, true)))))
+}
+
+/// Whether these bytes are sound batches, and nothing else.
+pub fn is_sound(journal: &[u8]) -> bool {
+    let mut start = 0;
+    while let Some((end, true)) = batch_at(journal, start) {
+        start = end;
+    }
+    start == journal.len()
+}
+
 /// Whether a sound batch follows one that is not.
 pub fn has_hole(journal: &[u8]) -> bool {
     let number_at = |start| field(journal, start + SEQUENCE_NUMBER_AT).map(u64::from_le_bytes);

@@ -5,6 +5,7 @@
 //! DATA/ledger/log/        The identity, the vote and the log
 //! DATA/ledger/state-*/    The state; the log names the current one
 //! DATA/damaged/           A ledger that failed a check, kept until its replacement has caught up
+//! DATA/unidentified-*/    Such a ledger that does not say whose it is, kept for the operator
 //! DATA/spare-room/zeros   Zeros that hold room back while the store is open
 //! ```
 //!
@@ -15,6 +16,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use super::listing::{list, or_empty};
+use super::owner::Owner;
 use crate::durable::sync_directory;
 use crate::ledger::store_error::StoreError;
 
@@ -36,6 +38,20 @@ pub fn states(root: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(list(root)?.into_iter().filter(is_state).collect())
 }
 
+/// The log and the states in `root`, whether or not the log exists.
+fn databases(root: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok([vec![root.join(LOG)], states(root)?].concat())
+}
+
+fn owners_in(root: &Path) -> io::Result<Vec<Owner>> {
+    databases(root)?.iter().filter_map(|database| Owner::of(database).transpose()).collect()
+}
+
+/// Whose the logs and states in `data` say they are, including those that are set aside.
+pub fn owners(data: &Path) -> io::Result<impl Iterator<Item = Owner>> {
+    Ok(owners_in(&data.join(LEDGER))?.into_iter().chain(owners_in(&data.join(DAMAGED))?))
+}
+
 /// Fails, having changed nothing, unless `data` is new or has the form of a data directory.
 pub fn check(data: &Path) -> Result<(), StoreError> {
     let refuse = |found: &Path, remedy: &str| {
@@ -45,8 +61,15 @@ pub fn check(data: &Path) -> Result<(), StoreError> {
     if let Some(state) = states(data)?.first() {
         return refuse(state, "give the directory above it");
     }
+    let is_data = |path: &Path| path.join(LEDGER).join(LOG).exists() || super::founder::path(path).exists();
+    if !is_data(data)
+        && !data.join(DAMAGED).exists()
+        && let Some(below) = list(data)?.iter().find(|path| is_data(path))
+    {
+        return refuse(below, "if that holds this coordinator's data, give it, and otherwise move it away");
+    }
     for root in [LEDGER, DAMAGED].map(|name| data.join(name)) {
-        let known = [states(&root)?, vec![root.join(LOG), root.join("lost+found")]].concat();
+        let known = [databases(&root)?, vec![root.join("lost+found")]].concat();
         if let Some(foreign) = list(&root)?.into_iter().find(|path| !known.contains(path)) {
             let remedy =
                 format!("if the data is in {}, give that, and otherwise move this away", root.display());
@@ -57,26 +80,38 @@ pub fn check(data: &Path) -> Result<(), StoreError> {
 }
 
 /// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
-pub fn set_aside(data: &Path) -> Result<(), StoreError> {
+pub fn set_aside(data: &Path, cluster: &str) -> Result<(), StoreError> {
     check(data)?;
     // Data that was set aside earlier has not been replaced yet, so it holds more than this does, and is the one to
     // keep.
     if list(&data.join(DAMAGED))?.is_empty() {
         fs::rename(data.join(LEDGER), data.join(DAMAGED))?;
     } else {
-        remove_ledger(&data.join(LEDGER))?;
+        remove_ledger(&data.join(LEDGER), cluster)?;
     }
     Ok(sync_directory(data)?)
 }
 
 /// Removes what was set aside, now that it has been replaced.
-pub fn remove_damaged(data: &Path) -> io::Result<()> {
-    remove_ledger(&data.join(DAMAGED))
+pub fn remove_damaged(data: &Path, cluster: &str) -> io::Result<()> {
+    remove_ledger(&data.join(DAMAGED), cluster)
 }
 
-/// The log goes first, because a state without one is never taken for sound.
-fn remove_ledger(root: &Path) -> io::Result<()> {
-    [root.join(LOG)].iter().chain(&states(root)?).try_for_each(|path| or_empty(fs::remove_dir_all(path)))?;
+/// One that does not say that it is `cluster`'s is only moved.
+fn remove_ledger(root: &Path, cluster: &str) -> io::Result<()> {
+    let owners = owners_in(root)?;
+    let is_ours = !owners.is_empty() && owners.iter().all(|owner| owner.cluster == cluster);
+    if !is_ours && databases(root)?.iter().any(|database| database.exists()) {
+        let kept = root.with_file_name(format!("unidentified-{:08x}", fastrand::u32(..)));
+        fs::rename(root, &kept)?;
+        tracing::warn!(
+            "{} holds damaged data that may be another cluster's; remove it if it is not needed",
+            kept.display()
+        );
+        return Ok(());
+    }
+    // The log goes first, because a state without one is never taken for sound.
+    databases(root)?.iter().try_for_each(|path| or_empty(fs::remove_dir_all(path)))?;
     match fs::remove_dir(root) {
         Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
         removed => or_empty(removed),

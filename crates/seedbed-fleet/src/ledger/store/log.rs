@@ -12,11 +12,13 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Storage, Tree, Values};
 use super::durability::Durability;
+use super::owner::Owner;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote, payload_bytes};
 use crate::ledger::roster::Roster;
 use crate::ledger::store_error::StoreError;
+use crate::ledger::stored::FORMAT;
 use crate::ledger::stored::storable::Storable;
 use crate::wire::{ClusterIdentity, CoordinatorId, KeyId};
 
@@ -235,8 +237,13 @@ impl<V: Rows> LogView<V> {
         self.rows().row(&identity_key())
     }
 
-    pub fn copying_from(&self) -> Result<Option<String>, StoreError> {
-        self.rows().row(&copying_key())
+    /// Whose history it has, whole or partly copied.
+    pub(super) fn owner(&self) -> Result<Option<Owner>, StoreError> {
+        Ok(match self.identity()? {
+            Some(DiskIdentity { format, cluster }) => Some(Owner { cluster: cluster.id, format }),
+            None if self.head.last.is_none() => None,
+            None => self.rows().row(&copying_key())?.map(|cluster| Owner { cluster, format: FORMAT }),
+        })
     }
 
     pub fn generation(&self) -> Result<Option<u64>, StoreError> {

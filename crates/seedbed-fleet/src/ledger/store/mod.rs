@@ -12,8 +12,11 @@ mod journal;
 mod layout;
 mod listing;
 pub(super) mod log;
+mod manifest;
 pub(super) mod opening;
+mod owner;
 mod receipt;
+mod scrub;
 mod spare;
 pub(super) mod state;
 
@@ -32,6 +35,7 @@ pub use self::layout::set_aside;
 use self::layout::{LEDGER, LOG};
 pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
+use self::owner::Owner;
 use self::spare::SpareRoom;
 use super::disk_space::DiskSpace;
 use super::history::HistorySummary;
@@ -69,6 +73,7 @@ pub struct Store {
     /// When history was last sent to a peer that is catching up.
     copied_at: Mutex<Option<Instant>>,
     data: PathBuf,
+    cluster: String,
     open: TaskTracker,
     changes: watch::Sender<Position>,
 }
@@ -92,12 +97,23 @@ impl Store {
         changes: watch::Sender<Position>,
     ) -> Result<Store, StoreError> {
         layout::check(data)?;
+        // This comes before any search for damage, since damaged data is replaced.
+        layout::owners(data)?.try_for_each(|owner| check_owner(data, &owner, cluster))?;
         let (root, spare) = (data.join(LEDGER), SpareRoom::new(data));
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
         let (log, log_bytes) = LogStore::open(&root.join(LOG), open.token())?;
-        let state = open_state(data, &log, &open)?;
+        if cluster.coordinators == 1 {
+            log.0.sync_receipts();
+        }
+        let state = open_state(data, &log, &open).or_else(|error| {
+            log.view()?
+                .owner()?
+                .iter()
+                .try_for_each(|owner| check_owner(data, owner, cluster))
+                .and(Err(error))
+        })?;
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
@@ -109,6 +125,7 @@ impl Store {
             hangs: Hangs::default(),
             copied_at: Mutex::new(None),
             data: data.to_owned(),
+            cluster: cluster.id.clone(),
             open,
             changes,
         };
@@ -133,28 +150,28 @@ impl Store {
 
     /// Fails unless whatever history this disk has, whole or partly copied, is that of the `expected` cluster.
     fn check_cluster(&self, expected: &ClusterIdentity) -> Result<(), StoreError> {
-        let (log, data) = (self.log.view()?, self.data.display());
-        let id = match log.identity()? {
-            Some(DiskIdentity { format, .. }) if format > FORMAT => {
-                return Err(StoreError::Unusable(format!(
-                    "{data} has data format {format}, from a later release of seedbed; upgrade this coordinator"
-                )));
+        let log = self.log.view()?;
+        if log.identity()?.is_none() && log.head.last.is_none() {
+            return self.log.save_copying_from(&expected.id);
+        }
+        let owner = log.owner()?.unwrap_or_else(|| Owner { cluster: expected.id.clone(), format: FORMAT });
+        check_format(&self.data, owner.format)?;
+        let found = ClusterIdentity { id: owner.cluster, coordinators: self.coordinators()? };
+        if found != *expected {
+            return Err(mismatch(&self.data, &found.id, &found.to_string(), expected));
+        }
+        self.note_owner();
+        Ok(())
+    }
+
+    /// Marks the log and the state as this cluster's. Without that they are only never removed, so a full disk may put it off.
+    pub fn note_owner(&self) {
+        let root = self.data.join(LEDGER);
+        for database in [root.join(LOG), layout::state(&root, self.state().generation)] {
+            if let Err(error) = Owner::note(&database, &self.cluster) {
+                tracing::debug!("cannot note the owner of {}: {error}", database.display());
             }
-            Some(identity) => identity.cluster.id,
-            None if log.head.last.is_none() => return self.log.save_copying_from(&expected.id),
-            None => log.copying_from()?.unwrap_or_else(|| expected.id.clone()),
-        };
-        let found = ClusterIdentity { id, coordinators: self.coordinators()? };
-        let remedy = if found.id != expected.id {
-            "use that cluster's file, or this cluster's data directory or an empty one"
-        } else if found != *expected {
-            "make `cluster.coordinators` list every coordinator, even one that is down, and no other"
-        } else {
-            return Ok(());
-        };
-        Err(StoreError::Unusable(format!(
-            "{data} belongs to {found}, but the configuration file describes {expected}; {remedy}"
-        )))
+        }
     }
 
     /// How many coordinators the history was founded with. Every roster shows that, in the log or in the state.
@@ -191,11 +208,16 @@ impl Store {
         let generation = self.state();
         // The state is read first, so that the log has all that it has applied.
         let (state, log) = (generation.view(), self.log.view()?);
+        let applied = state.meta()?.last_log_id;
+        if applied < log.head.purged && applied < self.applied()? {
+            // Between the two, entries were applied and purged.
+            return self.survey();
+        }
         let view = LedgerView::new(state.rows());
         let mut history = HistorySummary::default();
         history.applied = view.position()?;
         view.incarnations()?.into_iter().chain([history.applied]).for_each(|write| history.extend_to(write));
-        let mut next = state.meta()?.last_log_id.next_index();
+        let mut next = applied.next_index();
         while let entries @ [.., last] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
             entries.iter().filter_map(position_of).for_each(|write| history.push(write));
             next = last.log_id.index + 1;
@@ -243,6 +265,7 @@ impl Store {
         self.log.save_generation(state.generation)?;
         let replaced = std::mem::replace(&mut *self.state.lock().unwrap(), state);
         replaced.keep(false);
+        self.note_owner();
         self.announce()
     }
 
@@ -307,8 +330,44 @@ impl Store {
     /// Records that this disk has caught up, and so is blank no more.
     pub fn adopt(&self, cluster: ClusterIdentity) -> Result<(), StoreError> {
         self.log.save_identity(&DiskIdentity { format: FORMAT, cluster })?;
-        Ok(layout::remove_damaged(&self.data)?)
+        self.note_owner();
+        Ok(layout::remove_damaged(&self.data, &self.cluster)?)
     }
+}
+
+fn check_owner(
+    data: &Path,
+    Owner { cluster, format }: &Owner,
+    expected: &ClusterIdentity,
+) -> Result<(), StoreError> {
+    check_format(data, *format)?;
+    if *cluster == expected.id {
+        Ok(())
+    } else {
+        Err(mismatch(data, cluster, &format!("cluster {cluster}"), expected))
+    }
+}
+
+fn check_format(data: &Path, format: u32) -> Result<(), StoreError> {
+    if format > FORMAT {
+        return Err(StoreError::Unusable(format!(
+            "{} has data format {format}, from a later release of seedbed; upgrade this coordinator",
+            data.display()
+        )));
+    }
+    Ok(())
+}
+
+/// The data is that of the cluster with this `id`, as `described`.
+fn mismatch(data: &Path, id: &str, described: &str, expected: &ClusterIdentity) -> StoreError {
+    let remedy = match id == expected.id {
+        true => "make `cluster.coordinators` list every coordinator, even one that is down, and no other",
+        false => "use that cluster's file, or this cluster's data directory or an empty one",
+    };
+    let data = data.display();
+    StoreError::Unusable(format!(
+        "{data} belongs to {described}, but the configuration file describes {expected}; {remedy}"
+    ))
 }
 
 /// Opens and checks the generation that the log names, removes any others, and fits the log to it.
@@ -323,7 +382,9 @@ fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateSt
     let mut others = layout::states(root)?;
     others.retain(|path| *path != directory);
     // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
-    if named.is_none() && !others.is_empty() && !founder::path(data).exists() {
+    let is_used = |state: &PathBuf| !inspect::is_unused(state).unwrap_or(false);
+    if named.is_none() && !others.is_empty() && (!founder::path(data).exists() || others.iter().any(is_used))
+    {
         return Err(StoreError::Damaged("the log is missing".into()));
     }
     let state = StateStore::open(root, generation, open.token())?;

@@ -1,7 +1,8 @@
 //! A note of how many batches a database has synced, kept outside its journal.
 //!
 //! A journal whose end is damaged or gone looks like one whose last write a power cut tore. The receipt tells them
-//! apart. It is written after each sync and is never synced itself, so it can be behind the journal but never ahead.
+//! apart. It is written after each sync, so it can be behind the journal but never ahead. Only a lone coordinator syncs
+//! it too. With peers, a disk that has lost writes unnoticed is an old copy, and catches up.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -15,6 +16,7 @@ use crate::ledger::store_error::StoreError;
 pub struct Receipt {
     file: File,
     batches: u64,
+    pub is_synced: bool,
 }
 
 impl Receipt {
@@ -30,7 +32,7 @@ impl Receipt {
             let (lost, directory) = (synced - batches, directory.display());
             return Err(StoreError::Damaged(format!("{directory} lacks its last {lost} synced writes")));
         }
-        Ok(Receipt { file, batches })
+        Ok(Receipt { file, batches, is_synced: false })
     }
 
     /// The number of the next batch, which that batch must store.
@@ -41,7 +43,8 @@ impl Receipt {
     /// Notes that the next batch has been synced.
     pub fn advance(&mut self) -> io::Result<()> {
         self.batches += 1;
-        self.file.write_all_at(&encode(self.batches), 0)
+        self.file.write_all_at(&encode(self.batches), 0)?;
+        if self.is_synced { self.file.sync_data() } else { Ok(()) }
     }
 }
 

@@ -130,6 +130,10 @@ impl StateStore {
         self.database.check_in_place()
     }
 
+    pub fn scrub(&self) -> Result<(), StoreError> {
+        self.database.scrub()
+    }
+
     /// Puts off compactions while the result lives. A view keeps its rows' files, so they would free nothing.
     pub fn put_off_compactions(&self) -> Arc<()> {
         self.snapshots.clone()

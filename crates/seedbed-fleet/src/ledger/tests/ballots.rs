@@ -115,7 +115,7 @@ async fn a_replaced_leader_does_not_take_over_the_term_that_its_replacement_won(
             PeerRequest::PreVote(asked) | PeerRequest::Vote(asked) => {
                 PeerReply::Voted(VoteResponse::new(asked.vote, None, true))
             }
-            PeerRequest::Append(_) => PeerReply::HigherVote(Vote::new_committed(TERM, 3)),
+            PeerRequest::Append(..) => PeerReply::HigherVote(Vote::new_committed(TERM, 3)),
             _ => PeerReply::Unavailable,
         };
         let _the_test_may_be_over = tell.send(request);
@@ -129,7 +129,7 @@ async fn a_replaced_leader_does_not_take_over_the_term_that_its_replacement_won(
     while terms_led.len() < 2 {
         match soon("a request", heard.recv()).await.unwrap() {
             PeerRequest::Vote(asked) => drop(campaigns.insert(asked.vote.leader_id.term)),
-            PeerRequest::Append(append) => drop(terms_led.insert(append.vote.leader_id.term)),
+            PeerRequest::Append(append, _) => drop(terms_led.insert(append.vote.leader_id.term)),
             _ => {}
         }
     }

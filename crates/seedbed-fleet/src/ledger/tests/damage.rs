@@ -257,3 +257,72 @@ async fn an_idle_coordinator_that_is_overwritten_with_an_old_copy_copies_a_peers
     cluster.cut_off(&[]);
     cluster.assert_saved(3, 10).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_finds_damage_that_no_read_meets() {
+    let spoil = |file: &Path| overwrite(file, 20, b"not what was written");
+    let remove = |file: &Path| fs::remove_file(file).unwrap();
+    let story = async |kind: &str, damage: fn(&Path)| {
+        let cluster = Cluster::new(3).await;
+        let [_, _, follower] = cluster.roles().await;
+        cluster.write(Command::upload(noise(0, 1 << 16)).collect()).await;
+        cluster.save(0..10).await;
+        cluster.assert_saved(follower, 10).await;
+        cluster.ledger(follower).store().state().compact_all().unwrap();
+        // It cannot rejoin now, so its failure cannot be missed.
+        cluster.cut_off(&[follower]);
+
+        let files = files_named(&cluster.data(follower), |name| name.contains(kind));
+        damage(files.iter().max_by_key(|file| (file.as_os_str().len(), *file)).unwrap());
+
+        cluster.until(follower, |phase| !phase.has_rejoined()).await;
+        cluster.cut_off(&[]);
+        cluster.assert_saved(follower, 10).await;
+    };
+    tokio::join!(story("/3/tables/", spoil), story("/4/blobs/", remove), story("log/0.jnl", spoil));
+}
+
+/// The manifest that the `current` of the log's tree names.
+fn manifest_of_log(data: &Path) -> PathBuf {
+    let tree = data.join("ledger/log/keyspaces/1");
+    tree.join(format!(
+        "v{}",
+        u64::from_le_bytes(*fs::read(tree.join("current")).unwrap().first_chunk().unwrap())
+    ))
+}
+
+/// A lone coordinator with 20 verdicts, whose log has just been flushed. Nothing has happened to that tree since.
+async fn stopped_after_a_flush() -> Cluster {
+    use fjall::AbstractTree;
+
+    let cluster = stopped_alone().await;
+    let log = fjall::Database::builder(cluster.data(1).join("ledger/log")).worker_threads_unchecked(0);
+    let log = log.open().unwrap();
+    log.keyspace("0", Default::default).unwrap().tree.flush_active_memtable(0).unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_manifest_that_was_being_written_again_when_the_disk_failed_loses_nothing() {
+    let cluster = stopped_after_a_flush().await;
+    fs::write(manifest_of_log(&cluster.data(1)), "").unwrap();
+
+    drop(open(&cluster.data(1)).unwrap());
+
+    cluster.start(1);
+    cluster.assert_saved(1, 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_manifest_before_a_damaged_one_is_not_used_once_the_journal_has_gone() {
+    let cluster = stopped_after_a_flush().await;
+    assert_is_found(&cluster.data(1), "a manifest whose rows are in no journal", |data| {
+        fs::write(manifest_of_log(data), "").unwrap();
+        ["0.jnl", "receipt"]
+            .iter()
+            .for_each(|file| fs::remove_file(data.join("ledger/log").join(file)).unwrap());
+        File::create(data.join("ledger/log/1.jnl")).unwrap();
+        let before = manifest_of_log(data);
+        assert!(open(data).is_err() && manifest_of_log(data) == before);
+    });
+}

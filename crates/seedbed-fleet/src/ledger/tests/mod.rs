@@ -6,6 +6,8 @@ mod damage;
 mod disks;
 mod faults;
 mod files;
+mod forks;
+mod owners;
 mod races;
 mod released;
 mod retirement;

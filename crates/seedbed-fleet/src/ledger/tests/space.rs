@@ -59,14 +59,14 @@ async fn deleting_a_sweep_gives_its_builds_space_back() {
 }
 
 /// Flushing and compacting announce nothing, so there is no event to wait for.
-async fn poll_until(reached: impl Fn() -> bool) {
+pub async fn poll_until(reached: impl Fn() -> bool) {
     while !reached() {
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
 }
 
 /// The size of the files in every directory with this name, of the log and the state.
-fn bytes_in(data: &Path, directory: &str) -> u64 {
+pub fn bytes_in(data: &Path, directory: &str) -> u64 {
     let files = walkdir::WalkDir::new(data).into_iter().flatten();
     let files = files.filter(|file| file.path().parent().unwrap().ends_with(directory));
     files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
@@ -101,7 +101,7 @@ fn a_store_opens_although_it_cannot_hold_room_back() {
     open_store(data.path()).unwrap().keep_spare_room();
 }
 
-fn open_store(data: &Path) -> Result<Store, StoreError> {
+pub fn open_store(data: &Path) -> Result<Store, StoreError> {
     Store::open(data, &identity("test", 1), Default::default(), Default::default())
 }
 
@@ -111,7 +111,7 @@ fn a_sweep_that_has_filled_its_disk_can_be_deleted() {
 }
 
 /// Runs an ignored test in a mount namespace of its own.
-fn run_on_a_small_disk(story: &str) {
+pub fn run_on_a_small_disk(story: &str) {
     let small = tempfile::tempdir().unwrap();
     let on_a_small_disk = |program: &Path| {
         let script = r#"mount -t tmpfs -o size=500m tmpfs "$TMPDIR" && exec "$@""#;

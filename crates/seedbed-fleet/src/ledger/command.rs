@@ -210,7 +210,7 @@ pub enum Refusal {
     #[error("run {0} cannot pass, because an earlier attempt failed or diverged")]
     PassAfterAlarm(u64),
     #[error(
-        "the leader's disk has only {} MiB free, and sweeps are not deleted early to make room; delete some sweeps, \
+        "a coordinator's disk has only {} MiB free, and sweeps are not deleted early to make room; delete some sweeps, \
          or lower `keep_days`",
         free_bytes >> 20
     )]

@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
+
 /// The size of a file system, and how much of it is free.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct DiskSpace {
     pub total_bytes: u64,
     pub free_bytes: u64,
@@ -24,6 +27,15 @@ impl DiskSpace {
 
     pub fn has_room_for_verdicts(&self) -> bool {
         self.free_bytes >= self.reserve() / 16
+    }
+
+    pub fn without(self, bytes: u64) -> DiskSpace {
+        DiskSpace { free_bytes: self.free_bytes.saturating_sub(bytes), ..self }
+    }
+
+    /// How much of its reserve is free, in thousandths. Of two disks, the one with less refuses a write first.
+    pub fn roominess(&self) -> u128 {
+        u128::from(self.free_bytes) * 1000 / u128::from(self.reserve().max(1))
     }
 
     fn reserve(&self) -> u64 {

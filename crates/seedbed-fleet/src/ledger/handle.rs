@@ -97,7 +97,7 @@ impl Ledger {
         Ok(written)
     }
 
-    /// Fails if the disk is too low for a new sweep, a file or a verdict among `commands`.
+    /// Fails if this disk, or one that a majority needs, is too low for a new sweep, a file or a verdict among `commands`.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
         let incarnation = self.incarnation()?;
         // If the disk hangs, so does this write, and a leader is then replaced at once.
@@ -110,7 +110,9 @@ impl Ledger {
             space = incarnation.store.ask_for_space() => space,
             never = try_the_disk => never,
         };
-        let Some(space) = space.filter(|it| !it.has_room_for_sweeps()) else {
+        let fullest =
+            space.into_iter().chain(self.0.peers.followers_space()).min_by_key(DiskSpace::roominess);
+        let Some(space) = fullest.filter(|it| !it.has_room_for_sweeps()) else {
             return Ok(());
         };
         for command in commands {

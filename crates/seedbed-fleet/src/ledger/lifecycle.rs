@@ -134,6 +134,8 @@ impl Replica {
             () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::scrub_files(&incarnation.store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_log) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_state) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_refusals(&incarnation.store, &self.peers) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
 
+use super::disk_space::DiskSpace;
 use super::history::Lineage;
 use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
@@ -91,7 +92,8 @@ pub enum PeerReply {
     Snapshot {
         source: DiskReport,
     },
-    Appended(Option<LogId>),
+    /// With the room that is left on the follower's disk.
+    Appended(Option<LogId>, Option<DiskSpace>),
     Conflict {
         at: LogId,
         hint: Option<Vec<LogId>>,
@@ -167,6 +169,8 @@ struct Peer {
     answered_at: Mutex<Option<Instant>>,
     /// What its latest reply said of its disk.
     slack: Mutex<Duration>,
+    /// The room on its disk when it last accepted entries or a heartbeat, and when that was.
+    space: Mutex<Option<(DiskSpace, Instant)>>,
     /// Whether it answered the latest request for its vote.
     is_voting: AtomicBool,
     serving: RwLock<()>,
@@ -233,6 +237,21 @@ impl Peers {
     /// As last [measured](Self::measure_round_trip).
     pub fn round_trip(&self) -> Duration {
         *self.round_trip.lock().unwrap()
+    }
+
+    pub fn note_space(&self, id: CoordinatorId, space: Option<DiskSpace>) {
+        *self.peers[&id].space.lock().unwrap() = space.map(|space| (space, Instant::now()));
+    }
+
+    /// The fullest disk of those followers that the roomiest majority needs. One that no longer follows is no part of it.
+    pub fn followers_space(&self) -> Option<DiskSpace> {
+        let recent = |peer: &Peer| {
+            let (space, at) = (*peer.space.lock().unwrap())?;
+            (at.elapsed() < CALL_LIMIT + *peer.slack.lock().unwrap()).then_some(space)
+        };
+        let mut spaces = Vec::from_iter(self.peers.values().filter_map(recent));
+        spaces.sort_by_key(DiskSpace::roominess);
+        spaces.into_iter().rev().take(self.peers.len() / 2).next_back()
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {

@@ -100,7 +100,7 @@ impl Caller<'_> {
                     *incarnation.led_at.lock().unwrap() = Some(Instant::now());
                 }
                 match appended {
-                    Ok(last) => PeerReply::Appended(last),
+                    Ok(last) => PeerReply::Appended(last, incarnation.store.last_space()),
                     Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
                     Err(AppendError::Conflict { log_id, hint }) => {
                         PeerReply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }

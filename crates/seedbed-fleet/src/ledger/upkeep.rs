@@ -28,6 +28,7 @@ const COPY_LOG_BYTES: u64 = 64 << 20;
 const STEADY_REMOVAL_BYTES: u64 = 256 << 10;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+const MERGE_INTERVAL: Duration = Duration::from_millis(200);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -128,10 +129,20 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     }
 }
 
+/// Has `merge` merge tables whenever it can.
+pub async fn merge_tables(
+    store: &Arc<Store>,
+    merge: fn(&Store) -> Result<bool, StoreError>,
+) -> Result<Infallible, StoreError> {
+    loop {
+        if !store.run(merge).await? {
+            sleep(MERGE_INTERVAL).await;
+        }
+    }
+}
+
 /// Compacts the state whenever no deletion is under way.
 pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError> {
-    // An earlier incarnation may have removed files, and then stopped or run out of room.
-    store.run(|store| store.state().compact_files()).await?;
     let mut removed_before = 0;
     loop {
         sleep(COMPACT_INTERVAL).await;

@@ -108,9 +108,12 @@ impl PeerClient {
 
     async fn end_append(&self, reply: PeerReply) -> Appended {
         self.has_lineage
-            .store(matches!(reply, PeerReply::Appended(_) | PeerReply::Conflict { .. }), Ordering::Relaxed);
+            .store(matches!(reply, PeerReply::Appended(..) | PeerReply::Conflict { .. }), Ordering::Relaxed);
         let appended = match reply {
-            PeerReply::Appended(last) => Ok(last),
+            PeerReply::Appended(last, space) => {
+                self.network.peers.note_space(self.to, space);
+                Ok(last)
+            }
             PeerReply::Conflict { at, hint } => {
                 Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
             }

@@ -101,7 +101,9 @@ impl RaftLogStorage<Types> for Storage {
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
-        self.write_log("syncing new entries", move |store| store.log.append(&entries)).await?;
+        // The reply tells the leader what room is left.
+        let append = move |store: &Store| store.log.append(&entries).inspect(|()| _ = store.space());
+        self.write_log("syncing new entries", append).await?;
         flushed.io_completed(Ok(()));
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! It sizes allocations by counts that it has not yet checked, and panics at some of what only a compaction reads. So
 //! one flipped bit could abort the process at every start, and no repair would ever begin.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,10 +14,8 @@ use super::durability::Durability;
 use super::journal::{self, journals};
 use super::listing::{list, or_empty};
 use super::manifest::{Manifest, has_absurd_sections};
+use super::settings::{self, SETTINGS_TREE};
 use crate::ledger::store_error::StoreError;
-
-/// The tree in which fjall keeps the settings of the others. They pass through no journal.
-pub const SETTINGS_TREE: &str = "keyspaces/0";
 
 /// Checks the database in `directory`, whose batches are written with `durability`, and makes its journals durable.
 /// Damaged files are left as they are.
@@ -54,7 +53,30 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
         }
         journal::write_again(&path, &contents)?;
     }
+    trees.iter().try_for_each(|tree| remove_unlisted(tree))?;
+    // The old settings work too, and the room for the new ones may only come as the state is opened.
+    if Manifest::current(&directory.join(SETTINGS_TREE))?.is_some()
+        && let Err(error) = settings::update(directory)
+    {
+        tracing::warn!(
+            "cannot update the settings of {} until it is next opened: {error}",
+            directory.display()
+        );
+    }
     Ok(())
+}
+
+/// Removes what a compaction that failed has left, which may be all the room that there was.
+fn remove_unlisted(tree: &Path) -> io::Result<()> {
+    let Some(manifest) = Manifest::current(tree)? else { return Ok(()) };
+    let contents = manifest.contents()?;
+    let listed = BTreeSet::from_iter(contents.files().map(|file| &file.path));
+    stored_files(tree)?.iter().filter(|file| !listed.contains(file)).try_for_each(fs::remove_file)
+}
+
+fn stored_files(tree: &Path) -> io::Result<Vec<PathBuf>> {
+    let files = [list(&tree.join("tables"))?, list(&tree.join("blobs"))?].concat();
+    Ok(files.into_iter().filter(|path| path.is_file()).collect())
 }
 
 /// Whether no row was ever written to the database in `directory`.
@@ -85,8 +107,7 @@ fn damaged_file(tree: &Path, oldest_journal: &Path) -> io::Result<Option<PathBuf
     if tree.is_dir() && tree.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_none() {
         return Ok(Some(tree.to_owned()));
     }
-    let files = [list(&tree.join("tables"))?, list(&tree.join("blobs"))?].concat();
-    if let Some(file) = files.into_iter().find(|file| has_absurd_sections(file)) {
+    if let Some(file) = stored_files(tree)?.into_iter().find(|file| has_absurd_sections(file)) {
         return Ok(Some(file));
     }
     let Some(manifest) = Manifest::current(tree)? else { return Ok(None) };

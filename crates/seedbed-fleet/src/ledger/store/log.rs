@@ -10,9 +10,10 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Storage, Tree, Values};
+use super::database::{Database, DatabaseView, Storage, Tree};
 use super::durability::Durability;
 use super::owner::Owner;
+use super::settings::Values;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote, payload_bytes};
@@ -114,11 +115,6 @@ impl LogStore {
         // After a crash the system may hold entries that never reached the disk.
         log.0.sync()?;
         Ok((log, bytes))
-    }
-
-    /// Gives the space of purged entries back to the file system.
-    pub fn compact(&self) -> Result<(), StoreError> {
-        self.0.compact(0)
     }
 }
 

@@ -16,7 +16,9 @@ mod manifest;
 pub(super) mod opening;
 mod owner;
 mod receipt;
+mod room;
 mod scrub;
+mod settings;
 mod spare;
 pub(super) mod state;
 
@@ -36,7 +38,7 @@ use self::layout::{LEDGER, LOG};
 pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
 use self::owner::Owner;
-use self::spare::SpareRoom;
+use self::room::Room;
 use super::disk_space::DiskSpace;
 use super::history::HistorySummary;
 use super::machine::view::LedgerView;
@@ -62,7 +64,9 @@ pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
 /// The open log and state.
 pub struct Store {
     /// Dropped first, so that the room is there once the databases have closed.
-    spare: SpareRoom,
+    room: Room,
+    /// What [`space`](Self::space) last found.
+    last_space: Mutex<Option<DiskSpace>>,
     pub log: LogStore,
     state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
@@ -99,7 +103,7 @@ impl Store {
         layout::check(data)?;
         // This comes before any search for damage, since damaged data is replaced.
         layout::owners(data)?.try_for_each(|owner| check_owner(data, &owner, cluster))?;
-        let (root, spare) = (data.join(LEDGER), SpareRoom::new(data));
+        let (root, room) = (data.join(LEDGER), Room::new(data));
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
@@ -117,7 +121,8 @@ impl Store {
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
-            spare,
+            room,
+            last_space: Mutex::default(),
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
@@ -272,8 +277,21 @@ impl Store {
     /// Gives back the space of what was removed from the state, and if there was any, of the purged log too. Returns
     /// whether there was.
     pub fn compact(&self) -> Result<bool, StoreError> {
-        let room = || DiskSpace::at(&self.data).map_or(u64::MAX, |space| space.free_bytes);
-        if self.state().compact(room)? { self.log.compact().map(|()| true) } else { Ok(false) }
+        if self.state().compact(&self.room)? {
+            self.log.0.compact_within(0, &self.room).map(|_| true)
+        } else {
+            Ok(false)
+        }
+    }
+
+    /// Merges some of the log's tables, and returns whether it did.
+    pub fn merge_log(&self) -> Result<bool, StoreError> {
+        self.log.0.merge_tables(&self.room)
+    }
+
+    /// Merges some of the state's tables, and returns whether it did.
+    pub fn merge_state(&self) -> Result<bool, StoreError> {
+        self.state().merge_tables(&self.room)
     }
 
     /// Deletes the files that a compaction has replaced, and that a view was still using when it ended.
@@ -282,10 +300,17 @@ impl Store {
         self.log.0.forget_old_versions()
     }
 
-    /// The disk's space, without what is kept for deletions.
+    /// The disk's space, without what is kept for deletions or needed for compactions.
     pub fn space(&self) -> Option<DiskSpace> {
-        let space = DiskSpace::at(&self.data)?;
-        Some(DiskSpace { free_bytes: space.free_bytes.saturating_sub(self.spare.missing_bytes()), ..space })
+        let is_congested = self.log.0.is_congested() || self.state().is_congested();
+        let space = self.room.space().map(|space| space.without(if is_congested { u64::MAX } else { 0 }));
+        *self.last_space.lock().unwrap() = space;
+        space
+    }
+
+    /// The [`space`](Self::space) after the latest append, or later.
+    pub fn last_space(&self) -> Option<DiskSpace> {
+        *self.last_space.lock().unwrap()
     }
 
     /// [`space`](Self::space), for async threads.
@@ -299,10 +324,8 @@ impl Store {
 
     /// Holds room back for deletions.
     pub fn keep_spare_room(&self) {
-        let stored = self.log.0.stored_bytes() + self.state().stored_bytes();
-        if let Some(Err(error)) = DiskSpace::at(&self.data).map(|it| self.spare.adjust(stored, &it)) {
-            tracing::debug!("cannot hold room back for deletions: {error}");
-        }
+        self.room.keep_spare(self.log.0.stored_bytes() + self.state().stored_bytes());
+        self.space();
     }
 
     /// Fails if the files of the log or the state are no longer those in the data directory.

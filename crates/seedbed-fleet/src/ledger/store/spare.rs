@@ -68,6 +68,17 @@ impl SpareRoom {
         Ok(())
     }
 
+    /// Frees all the room, if that is at least `bytes`, and returns whether it did.
+    pub fn give_up(&self, bytes: u64) -> bool {
+        let Some(file) = self.file.get() else { return false };
+        let held = file.metadata().map_or(0, |it| it.len());
+        let is_freed = held >= bytes && file.set_len(0).is_ok();
+        if is_freed {
+            self.missing_bytes.store(held, Ordering::Relaxed);
+        }
+        is_freed
+    }
+
     /// The room that could not be held back. It is for deletions all the same, so it does not count as free.
     pub fn missing_bytes(&self) -> u64 {
         self.missing_bytes.load(Ordering::Relaxed)

@@ -21,8 +21,10 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Tree, Values, checksum};
+use super::database::{Database, DatabaseView, Relocated, Tree, checksum};
 use super::durability::Durability;
+use super::room::Room;
+use super::settings::Values;
 use crate::ledger::command::CommandResult;
 use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Key, Rows, Scan};
@@ -68,13 +70,25 @@ fn tree_of(tag: u8) -> usize {
 pub struct StateStore {
     database: Database,
     pub generation: u64,
-    /// For each tree, the size of the rows removed since it was opened or compacted.
+    /// For each tree, the size of the rows removed since it was compacted.
     removed_bytes: [AtomicU64; TREES.len()],
+    /// For each tree, what the last attempt to compact it has found. There is none before the first.
+    findings: Mutex<[Option<Finding>; TREES.len()]>,
     /// Each snapshot has a clone.
     snapshots: Arc<()>,
     /// The leader that made the latest write to be synced as it was applied.
     synced_leader: Mutex<Option<Ballot>>,
     directory: Directory,
+}
+
+/// What stays true of a tree until more is removed from it.
+#[derive(Clone, Copy, Default)]
+struct Finding {
+    removed_bytes: u64,
+    /// The room that compacting it takes, if that was too much.
+    needed_bytes: u64,
+    /// Whether it has no partly dead file of large values.
+    is_tidy: bool,
 }
 
 /// A directory that is removed once it is closed, unless it is to be kept.
@@ -100,8 +114,8 @@ impl StateStore {
         let path = super::layout::state(root, generation);
         let database = Database::open(&path, &TREES, Durability::Later, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
-        let (removed_bytes, snapshots, synced_leader) = Default::default();
-        Ok(StateStore { database, generation, removed_bytes, snapshots, synced_leader, directory })
+        let (removed_bytes, findings, snapshots, synced_leader) = Default::default();
+        Ok(StateStore { database, generation, removed_bytes, findings, snapshots, synced_leader, directory })
     }
 
     /// Decides whether this generation stays on disk after it is dropped.
@@ -152,34 +166,95 @@ impl StateStore {
         self.removed_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
     }
 
-    /// Gives the space of removed files back to the file system. This is cheap and needs almost no room, since
-    /// chunks are kept outside their tree.
-    pub fn compact_files(&self) -> Result<(), StoreError> {
-        self.database.compact(tree_of(tag::CHUNK))
+    pub fn merge_tables(&self, room: &Room) -> Result<bool, StoreError> {
+        self.database.merge_tables(room)
     }
 
-    /// Gives the space of removed rows back, where that is worth the work and `room` allows it. Reads and writes go
-    /// on meanwhile. Returns whether it compacted anything.
-    pub fn compact(&self, room: impl Fn() -> u64) -> Result<bool, StoreError> {
-        let mut has_compacted = false;
-        let is_put_off = || Arc::strong_count(&self.snapshots) > 1;
+    pub fn is_congested(&self) -> bool {
+        self.database.is_congested()
+    }
+
+    /// Gives some of the space of removed rows back, where that is worth the work and `room` allows it. Reads and writes go
+    /// on meanwhile. Returns whether it did, and so may have more to give.
+    pub fn compact(&self, room: &Room) -> Result<bool, StoreError> {
+        let mut has_freed = false;
         // Files go first, which may make room for the rest.
-        for (tree, removed_bytes) in self.removed_bytes.iter().enumerate().rev() {
-            let (removed, size) = (removed_bytes.load(Ordering::Relaxed), self.database.disk_bytes(tree));
-            // Any other tree is rewritten whole, so it waits until the work is at most four times what was removed.
-            let is_worthwhile = || removed > size / 4 && size.saturating_sub(removed) < room();
-            if removed > COMPACT_BYTES_MIN
-                && (tree == tree_of(tag::CHUNK) || is_worthwhile())
-                && !is_put_off()
-            {
-                self.database.compact(tree)?;
-                if !is_put_off() {
-                    removed_bytes.fetch_sub(removed, Ordering::Relaxed);
-                }
-                has_compacted = true;
+        for (tree, finding) in self.findings.lock().unwrap().iter_mut().enumerate().rev() {
+            if self.is_put_off() {
+                break;
             }
+            has_freed |= match tree == tree_of(tag::CHUNK) {
+                true => self.compact_files(tree, finding, room)?,
+                false => self.compact_rows(tree, finding, room)?,
+            };
         }
-        Ok(has_compacted)
+        Ok(has_freed)
+    }
+
+    fn is_put_off(&self) -> bool {
+        Arc::strong_count(&self.snapshots) > 1
+    }
+
+    /// Chunks are kept outside their tree, so compacting that is cheap. It is also done at first, since an earlier
+    /// incarnation may have removed files, and then stopped or run out of room.
+    fn compact_files(
+        &self,
+        tree: usize,
+        finding: &mut Option<Finding>,
+        room: &Room,
+    ) -> Result<bool, StoreError> {
+        let removed = self.removed_bytes[tree].load(Ordering::Relaxed);
+        let mut has_freed = false;
+        if (finding.is_none() || removed > COMPACT_BYTES_MIN) && self.database.compact_within(tree, room)? {
+            self.note_freed(tree, removed);
+            (*finding, has_freed) = (Some(Finding::default()), removed > COMPACT_BYTES_MIN);
+        }
+        if let Some(finding) = finding.as_mut().filter(|it| !it.is_tidy) {
+            let relocated = self.database.relocate(tree, room)?;
+            finding.is_tidy = relocated == Relocated::NothingLeft;
+            has_freed |= relocated == Relocated::Some;
+        }
+        Ok(has_freed)
+    }
+
+    fn compact_rows(
+        &self,
+        tree: usize,
+        finding: &mut Option<Finding>,
+        room: &Room,
+    ) -> Result<bool, StoreError> {
+        let removed = || self.removed_bytes[tree].load(Ordering::Relaxed);
+        if finding.is_none() {
+            self.removed_bytes[tree]
+                .fetch_max(self.database.estimate_removed_bytes(tree)?, Ordering::Relaxed);
+        }
+        let mut dropped = 0;
+        if finding.is_none_or(|it| removed() > it.removed_bytes + COMPACT_BYTES_MIN) {
+            dropped = self.database.drop_dead_tables(tree)?;
+            self.note_freed(tree, dropped.min(removed()));
+            *finding = None;
+        }
+        let (removed, size) = (removed(), self.database.disk_bytes(tree));
+        let finding = finding.get_or_insert(Finding { removed_bytes: removed, ..Finding::default() });
+        // The tree is rewritten whole, so that waits until the work is at most four times what was removed.
+        if removed <= COMPACT_BYTES_MIN.max(size / 4) || room.claim(finding.needed_bytes).is_none() {
+            return Ok(dropped > 0);
+        }
+        if !self.database.compact_within(tree, room)? {
+            finding.needed_bytes = self.database.measure_compaction(tree)?;
+            let Some(_claim) = room.claim(finding.needed_bytes) else { return Ok(dropped > 0) };
+            self.database.compact(tree)?;
+        }
+        self.note_freed(tree, removed);
+        *finding = Finding::default();
+        Ok(true)
+    }
+
+    fn note_freed(&self, tree: usize, bytes: u64) {
+        // A snapshot that began meanwhile keeps the old files, and they go only with a later compaction.
+        if !self.is_put_off() {
+            self.removed_bytes[tree].fetch_sub(bytes, Ordering::Relaxed);
+        }
     }
 
     #[cfg(test)]

@@ -215,7 +215,7 @@ fn a_store_that_is_overwritten_in_place_acknowledges_nothing_more() {
         let (store, log) = (open(data.path()).unwrap(), data.path().join("ledger/log"));
         copy_over(&log, old.path());
         fs::copy(old.path().join("0.jnl"), old.path().join("7.jnl")).unwrap();
-        store.log.compact().unwrap();
+        store.log.0.compact(0).unwrap();
         write(&store).unwrap();
 
         let (from, to) = (old.path().join(file), log.join(file));

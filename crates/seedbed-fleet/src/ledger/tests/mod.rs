@@ -11,6 +11,7 @@ mod owners;
 mod races;
 mod released;
 mod retirement;
+mod room;
 mod samples;
 mod space;
 

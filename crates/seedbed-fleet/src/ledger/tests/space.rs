@@ -264,13 +264,13 @@ async fn space_comes_back_after_a_backup_and_beside_other_removals() {
     let cluster = Cluster::with_log_kib(1, 1024).await;
     submit_large(&cluster, SweepId(101)).await;
     let state = cluster.ledger(1).store().state();
-    state.compact_files().unwrap();
+    state.compact_all().unwrap();
     let directory = cluster.data(1).join(format!("ledger/state-{:016x}", state.generation));
     assert!(bytes_in(&directory, "blobs") >= BUILD_BYTES);
     let backup = Snapshot::of(state.clone());
     cluster.write(vec![Command::Delete(SweepId(101))]).await;
     soon("the removal", poll_until(|| state.removed_bytes() > BUILD_BYTES)).await;
-    state.compact(|| u64::MAX).unwrap();
+    cluster.ledger(1).store().compact().unwrap();
 
     drop(backup);
 

@@ -3,24 +3,26 @@
 //! Each value ends in a checksum of its key and itself, which every read checks. fjall checks its own
 //! blocks too, but not that a value belongs to its key, nor anything that it holds in memory.
 
-use std::collections::BTreeSet;
+mod compaction;
+mod relocation;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::iter::Peekable;
 use std::ops::{Bound, Range};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
-use fjall::{
-    AbstractTree, CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
-    Readable,
-};
+use fjall::{AbstractTree, CompressionType, Keyspace, PersistMode, Readable};
 use rayon::prelude::*;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use twox_hash::XxHash3_64;
 
+pub use self::relocation::Relocated;
+use self::relocation::Relocation;
 use super::anchor::Anchor;
 use super::durability::Durability;
 use super::inspect;
@@ -28,6 +30,7 @@ use super::journal::{batch_bytes, cut_torn_write};
 use super::listing::list;
 use super::receipt::Receipt;
 use super::scrub::Scrubber;
+use super::settings::{self, Values};
 use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
 use crate::ledger::machine::rows::{Key, Rows, Scan, Writes};
@@ -35,34 +38,20 @@ use crate::ledger::store_error::StoreError;
 use crate::ledger::stored::storable::Storable;
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
-const MEMTABLE_BYTES: u64 = 16 << 20;
-const COMPRESSED_BLOCK_BYTES: u32 = 16 << 10;
-/// fjall's first worker only flushes, and spins while compactions wait for the others.
+/// They flush, and move whole tables. The first only flushes, and spins while moves wait for the others.
 const WORKER_THREADS: usize = 3;
 const CACHE_BYTES: u64 = 16 << 20;
 /// The smallest journal that fjall allows. It bounds how much is replayed on opening.
 const JOURNAL_BYTES: u64 = 64 << 20;
-/// fjall holds up a write at 4 sealed memtables or 30 runs in level 0, and never lets it go if its workers have
-/// failed. So writes wait here instead, a little sooner.
+/// fjall holds up a write at 4 sealed memtables, and never lets it go if its workers have failed. So writes wait here
+/// instead, a little sooner.
 const SEALED_MEMTABLES_MAX: usize = 2;
-const RUNS_MAX: usize = 24;
 
 /// A range of keys that gets a tree of its own, so that compacting one never rewrites another.
 pub struct Tree {
     /// The first byte of its least key. It holds all keys up to the next tree's.
     pub first_tag: u8,
     pub values: Values,
-}
-
-/// What a tree's values are like, which decides how they are stored.
-#[derive(Clone, Copy)]
-pub enum Values {
-    /// Read one at a time: small blocks, as they are.
-    Small,
-    /// Much alike, and read in order: large blocks, compressed.
-    Repetitive,
-    /// Kept out of the tree, and so out of its compactions.
-    Large,
 }
 
 /// What the log needs of a database. The seeded histories provide it in memory.
@@ -97,6 +86,10 @@ pub struct Database {
     anchor: Mutex<Anchor>,
     scrubber: Mutex<Scrubber>,
     durability: Durability,
+    /// For each tree, held while it is compacted.
+    turns: Vec<Mutex<()>>,
+    is_congested: AtomicBool,
+    relocations: Vec<Arc<Relocation>>,
     shared: Arc<OpenDatabase>,
 }
 
@@ -124,8 +117,13 @@ impl Database {
         open: TaskTrackerToken,
     ) -> Result<Database, StoreError> {
         inspect::prepare(directory, durability)?;
+        let (relocations, turns): (Vec<Arc<Relocation>>, Vec<Mutex<()>>) =
+            trees.iter().map(|_| (Arc::default(), Mutex::default())).unzip();
         let try_open = || {
+            let names = trees.iter().map(|tree| tree.first_tag.to_string());
+            let by_name = BTreeMap::from_iter(names.zip(relocations.clone()));
             fjall::Database::builder(directory)
+                .with_compaction_filter_factories(Arc::new(move |name| Some(by_name.get(name)?.clone())))
                 .worker_threads(WORKER_THREADS)
                 .cache_size(CACHE_BYTES)
                 .max_cached_files(Some(DescriptorBudget::of_this_process().cached_files))
@@ -142,21 +140,10 @@ impl Database {
             return Err(StoreError::Damaged("a journal has an impossible sequence number".into()));
         }
         let trees = trees.iter().map(|tree| {
-            // A large table's filter, in one piece, does not stay in the cache and is read again for every key.
-            let options = KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]));
-            let options = match tree.values {
-                Values::Small => options.data_block_compression_policy(CompressionPolicy::disabled()),
-                Values::Repetitive => options
-                    .data_block_size_policy(BlockSizePolicy::all(COMPRESSED_BLOCK_BYTES))
-                    .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4)),
-                Values::Large => options.with_kv_separation(Some(
-                    KvSeparationOptions::default().compression(CompressionType::None),
-                )),
-            };
-            Ok((tree.first_tag, database.keyspace(&tree.first_tag.to_string(), || options)?))
+            Ok((
+                tree.first_tag,
+                database.keyspace(&tree.first_tag.to_string(), || settings::for_new_tree(tree.values))?,
+            ))
         });
         let trees = trees.collect::<Result<_, StoreError>>()?;
         let shared = Arc::new(OpenDatabase { trees, database, _open: open });
@@ -175,6 +162,9 @@ impl Database {
             receipt: receipt.into(),
             anchor: anchor.into(),
             scrubber,
+            turns,
+            is_congested: AtomicBool::default(),
+            relocations,
             durability,
             shared,
         })
@@ -213,9 +203,8 @@ impl Database {
         };
         writes.into_iter().for_each(|(key, value)| add(key, value));
         let mut receipt = self.receipt.lock().unwrap();
-        self.wait_while(|tree| {
-            tree.sealed_memtable_count() >= SEALED_MEMTABLES_MAX || tree.tree.l0_run_count() >= RUNS_MAX
-        })?;
+        self.wait_while(|tree| tree.sealed_memtable_count() >= SEALED_MEMTABLES_MAX)?;
+        self.limit_runs()?;
         let receipt = receipt.as_mut().filter(|_| durability == Durability::Synced);
         if let Some(receipt) = &receipt {
             add(batches_key().bytes, Some(receipt.next().encode()));
@@ -269,31 +258,6 @@ impl Database {
     pub fn sync(&self) -> Result<(), StoreError> {
         self.shared.database.persist(PersistMode::SyncData)?;
         self.check_in_place()
-    }
-
-    /// Rewrites one tree without its removed rows. Left alone, fjall frees their space only as new rows push the
-    /// removals down its levels, which is no help on a disk too full to take any.
-    pub fn compact(&self, tree: usize) -> Result<(), StoreError> {
-        let (first_tag, tree) = &self.shared.trees[tree];
-        self.forget_old_versions()?;
-        tree.rotate_memtable()?;
-        self.wait_while(|it| it == tree && it.sealed_memtable_count() > 0)?;
-        // One compaction only finds out which large values are dead. The next deletes the files that hold nothing
-        // else, and each rewrites a few of the files that are partly dead.
-        let (mut dead_bytes, latest_write) = (u64::MAX, tree.tree.get_highest_persisted_seqno());
-        loop {
-            tree.major_compact()?;
-            self.forget_old_versions()?;
-            let before = std::mem::replace(&mut dead_bytes, tree.fragmented_blob_bytes());
-            if dead_bytes == 0 || dead_bytes >= before {
-                break;
-            }
-        }
-        // fjall keeps a journal until each tree's tables show a later write, and those may just have gone.
-        if tree.tree.get_highest_persisted_seqno() < latest_write {
-            self.seal_memtable(*first_tag)?;
-        }
-        Ok(())
     }
 
     /// Has every idle tree flushed, if there are more than `journals_max`. fjall keeps a journal until each tree's

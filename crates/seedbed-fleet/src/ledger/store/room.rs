@@ -1,0 +1,62 @@
+//! The room on a store's disk. No compaction begins without the room to finish, since one that fails closes the store, and
+//! would fail again at every opening.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use super::spare::SpareRoom;
+use crate::ledger::disk_space::DiskSpace;
+
+/// What compactions leave for the deletions and votes that are written meanwhile.
+const MARGIN_BYTES: u64 = 2 << 20;
+
+pub struct Room {
+    data: PathBuf,
+    spare: SpareRoom,
+    /// What the compactions under way may write.
+    claimed_bytes: Mutex<u64>,
+}
+
+/// Room for one compaction, until this is dropped.
+pub struct Claim<'a>(&'a Room, u64);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        *self.0.claimed_bytes.lock().unwrap() -= self.1;
+    }
+}
+
+impl Room {
+    pub fn new(data: &Path) -> Room {
+        Room { data: data.into(), spare: SpareRoom::new(data), claimed_bytes: Mutex::default() }
+    }
+
+    /// The disk's space, without what is claimed, or kept for deletions.
+    pub fn space(&self) -> Option<DiskSpace> {
+        Some(
+            DiskSpace::at(&self.data)?
+                .without(*self.claimed_bytes.lock().unwrap() + self.spare.missing_bytes()),
+        )
+    }
+
+    /// Sets `bytes` aside, if there is that much. It gives up the spare room if nothing else will do.
+    pub fn claim(&self, bytes: u64) -> Option<Claim<'_>> {
+        let free = DiskSpace::at(&self.data).map_or(u64::MAX, |space| space.free_bytes);
+        let mut claimed = self.claimed_bytes.lock().unwrap();
+        let lacking = (*claimed + bytes + MARGIN_BYTES).saturating_sub(free);
+        if lacking > 0 && !self.spare.give_up(lacking) {
+            return None;
+        }
+        *claimed += bytes;
+        Some(Claim(self, bytes))
+    }
+
+    /// Holds room back for deleting some of the `stored` bytes.
+    pub fn keep_spare(&self, stored: u64) {
+        let Some(space) = DiskSpace::at(&self.data) else { return };
+        let claimed = self.claimed_bytes.lock().unwrap();
+        if let Err(error) = self.spare.adjust(stored, &space.without(*claimed)) {
+            tracing::debug!("cannot hold room back for deletions: {error}");
+        }
+    }
+}

@@ -22,8 +22,8 @@ use crate::wire::{Connection, Sender};
 
 const BEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Either end gives up on a chunk that takes this long, heartbeats or not.
-const CHUNK_TIME_MAX: Duration = Duration::from_secs(20);
+/// Either end gives up on a chunk of which nothing moves for this long, heartbeats or not.
+const STALL_LIMIT: Duration = Duration::from_secs(20);
 
 /// Asks for the chunks of the pack that the ledger stores as `file`.
 #[derive(Serialize, Deserialize)]
@@ -63,21 +63,21 @@ where
 
 /// Answers one caller with the chunks that `open` gives for a file, from an index on. It takes one at a time.
 pub(crate) async fn serve_chunks<F, S>(
-    connection: Connection,
+    mut connection: Connection,
     open: impl FnOnce(Digest, usize) -> F,
 ) -> Result<()>
 where
     F: Future<Output = Result<S>>,
     S: Stream<Item = Result<Bytes>>,
 {
-    let Connection { mut sender, mut receiver } = connection;
-    receiver.limit_silence(CHUNK_TIME_MAX);
-    let Pull { file, from_chunk, held } = receiver.recv().await?;
-    let all = with_heartbeats(&mut sender, open(file, from_chunk)).await??.zip(iter(from_chunk..usize::MAX));
+    let Pull { file, from_chunk, held } = connection.receiver.recv_unless_silent(STALL_LIMIT).await?;
+    let all = with_heartbeats(&mut connection.sender, open(file, from_chunk))
+        .await??
+        .zip(iter(from_chunk..usize::MAX));
     let wanted = all.filter(|(chunk, index)| ready(chunk.is_err() || !held.contains(index)));
     let mut chunks = std::pin::pin!(wanted.map(|(chunk, _)| chunk));
-    while let Some(chunk) = with_heartbeats(&mut sender, chunks.next()).await? {
-        timeout(CHUNK_TIME_MAX, sender.send(&chunk?)).await??;
+    while let Some(chunk) = with_heartbeats(&mut connection.sender, chunks.next()).await? {
+        connection.send_unless_stalled(&chunk?, STALL_LIMIT).await?;
     }
     Ok(())
 }
@@ -118,7 +118,7 @@ impl Relay {
         for (index, name) in manifest.chunks.iter().enumerate().skip(from_chunk) {
             let chunk = match cached.get(&index) {
                 Some(chunk) => chunk.clone(),
-                None => timeout(CHUNK_TIME_MAX, source.recv()).await.context("no progress")??,
+                None => source.receiver.recv_unless_stuck(STALL_LIMIT).await?,
             };
             ensure!(ChunkName::of(&chunk) == *name, "a chunk arrived damaged");
             self.0.send_modify(|progress| progress.chunks.push(chunk));

@@ -27,6 +27,9 @@ use super::status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
 use super::store::{self, Store};
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
+/// A status mentions writes that have waited this long.
+const STUCK_SECONDS: u64 = 5;
+
 /// One coordinator's handle on the replicated ledger. Clones are cheap.
 #[derive(Clone)]
 pub struct Ledger(Arc<Replica>);
@@ -194,9 +197,12 @@ impl Ledger {
             purged: 0,
             disk_bytes,
             retired: None,
+            saved_nothing_for: None,
             low_disk: space.filter(|it| !it.has_room_for_sweeps()).map(|it| it.free_bytes),
         };
         let Some(incarnation) = self.0.incarnation() else { return status };
+        let stuck_for = incarnation.stuck_since.lock().unwrap().map(|since| since.elapsed().as_secs());
+        status.saved_nothing_for = stuck_for.filter(|&seconds| seconds >= STUCK_SECONDS);
         if let Some(metrics) = incarnation.raft.get().map(Raft::metrics) {
             let metrics = metrics.borrow_watched();
             status.term = metrics.current_term;

@@ -29,6 +29,8 @@ pub struct Incarnation {
     pub spent_ballot: OnceLock<Ballot>,
     /// When it last accepted a leader's entries or heartbeat.
     pub led_at: Mutex<Option<Instant>>,
+    /// While it leads and entries wait to be applied, since when none has been.
+    pub stuck_since: Mutex<Option<Instant>>,
     pub leader_check: LeaderCheck,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
     pub id: u64,
@@ -37,7 +39,8 @@ pub struct Incarnation {
 
 impl Incarnation {
     pub fn new(store: Arc<Store>) -> Incarnation {
-        let (raft, vouched, doubted, spent_ballot, led_at, leader_check, ended) = Default::default();
+        let (raft, vouched, doubted, spent_ballot, led_at, stuck_since, leader_check, ended) =
+            Default::default();
         Incarnation {
             store,
             raft,
@@ -45,6 +48,7 @@ impl Incarnation {
             doubted,
             spent_ballot,
             led_at,
+            stuck_since,
             leader_check,
             id: fastrand::u64(1..),
             ended,

@@ -222,7 +222,7 @@ impl Replica {
         raft: &Raft,
         backoff: &ElectionBackoff,
     ) -> StoreError {
-        let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
+        let (metrics, mut quorum, mut applied) = (raft.metrics(), QuorumWatch::default(), None);
         loop {
             let (slack, led_at) = (self.peers.slack(), *incarnation.led_at.lock().unwrap());
             let was_led_within = |limit| led_at.is_some_and(|at| at.elapsed() < limit);
@@ -236,6 +236,12 @@ impl Replica {
                 let has_quorum =
                     self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX + slack);
                 quorum.note(silence.filter(|_| !self.is_alone()));
+                let now_applied = metrics.last_applied.map(|id| id.index);
+                let is_stuck = std::mem::replace(&mut applied, now_applied) == now_applied
+                    && now_applied < metrics.last_log_index
+                    && metrics.state == ServerState::Leader;
+                let mut stuck_since = incarnation.stuck_since.lock().unwrap();
+                *stuck_since = is_stuck.then(|| stuck_since.unwrap_or_else(tokio::time::Instant::now));
                 // Raft keeps its last leader for as long as no other can be elected.
                 let is_led = was_led_within(QUORUM_SILENCE_MAX + slack);
                 match (metrics.state, metrics.current_leader) {

@@ -34,12 +34,12 @@ use super::store_error::StoreError;
 use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
-/// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
+/// How long a peer may be silent in a call, besides the time to store its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// A new connection and its first call take four round trips.
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-/// A copy's reply may carry entries. For an install's reply, this limits the silence.
+/// The same, before the reply to a copy or an install.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 /// A round trip is the quickest of this many calls, unless one of them shows the peer to be near.
 const TIMED_CALLS: usize = 3;
@@ -460,15 +460,16 @@ pub struct PeerCall<'a> {
 impl PeerCall<'_> {
     /// Sends a request and waits for its reply.
     pub async fn ask(&mut self, request: PeerRequest) -> Result<PeerReply, PeerError> {
-        let reply = within(self.limit_for(&request), async {
-            self.connection.send(&self.peers.stamp(request)).await?;
-            self.connection.recv().await
-        });
-        let reply = reply.await;
+        let limit = self.limit_for(&request);
+        let reply = async {
+            self.connection.send_unless_stalled(&self.peers.stamp(request), limit).await?;
+            self.connection.receiver.recv_unless_silent(limit).await
+        };
+        let reply = reply.await.map_err(PeerError::from);
         self.check(reply).await
     }
 
-    /// How long a request and its reply may take.
+    /// How long the peer may be silent in a call. One whose bytes keep arriving may take any time.
     pub fn limit_for(&self, request: &PeerRequest) -> Duration {
         let limit = match request {
             PeerRequest::Append(append, _) => {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::forks::{Finding, named_entries};
 use super::history::contradicts;
 use super::incarnation::Incarnation;
-use super::peers::{PeerError, PeerReply, PeerRequest, Stamped, within};
+use super::peers::{PeerError, PeerReply, PeerRequest, Stamped};
 use super::raft::Raft;
 use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};
 use super::replica::Replica;
@@ -35,7 +35,7 @@ const SEND_LIMIT: Duration = Duration::from_secs(30);
 pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
     let mut caller = Caller { connection, from, replica };
     loop {
-        let request: Stamped<PeerRequest> = within(IDLE_LIMIT, caller.connection.recv()).await?;
+        let request: Stamped<PeerRequest> = caller.connection.recv_acknowledging(IDLE_LIMIT).await?;
         let _serving = match request.message {
             PeerRequest::Append(..) | PeerRequest::Vote(_) | PeerRequest::Install(_) => {
                 Some(replica.peers.serving(from)?.read().await)
@@ -170,7 +170,7 @@ impl Caller<'_> {
     }
 
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
-        within(SEND_LIMIT, self.connection.send(&self.replica.peers.stamp(message))).await
+        Ok(self.connection.send_unless_stalled(&self.replica.peers.stamp(message), SEND_LIMIT).await?)
     }
 }
 

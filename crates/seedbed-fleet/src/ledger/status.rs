@@ -210,6 +210,9 @@ pub struct LedgerStatus {
     /// The free bytes of its disk, if they are too few for new sweeps.
     #[serde(default)]
     pub low_disk: Option<u64>,
+    /// If it leads, and writes have waited long with none being saved: for how many seconds.
+    #[serde(default)]
+    pub saved_nothing_for: Option<u64>,
 }
 
 impl LedgerStatus {
@@ -228,6 +231,12 @@ impl LedgerStatus {
 impl fmt::Display for LedgerStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "coordinator {}: {}", self.id, self.phase)?;
+        if let Some(seconds) = self.saved_nothing_for {
+            write!(
+                f,
+                "; writes are waiting, and none has been saved for {seconds}s, so check the links and the disks"
+            )?;
+        }
         self.low_disk.map_or(Ok(()), |free| write!(f, "; its disk has only {} MiB free", free >> 20))
     }
 }
@@ -244,6 +253,7 @@ fn a_follower_that_lags_or_is_retired_is_not_called_following() {
         disk_bytes: 0,
         retired: None,
         low_disk: None,
+        saved_nothing_for: None,
     };
     let compared = |applied, retired| {
         let mut status = follower.clone();

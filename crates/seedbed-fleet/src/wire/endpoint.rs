@@ -204,10 +204,11 @@ impl Endpoint {
         let name = ServerName::try_from(expected.certificate_name()).expect("a role's name is a DNS name");
         within_handshake_limit(async {
             let began = Instant::now();
-            let mut socket = tune(TcpStream::connect(address).await?)?;
-            socket.set_round_trip(began.elapsed());
+            let (socket, connected) = (tune(TcpStream::connect(address).await?)?, Instant::now());
             let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
-            let stream = connector.connect(name, socket).await?;
+            let mut stream = connector.connect(name, socket).await?;
+            // The first may include looking a name up, and the second a busy peer.
+            stream.get_mut().0.note_round_trip((connected - began).min(connected.elapsed()));
             greet(self, Connection::new(stream.into()), None).await
         })
         .await
@@ -325,7 +326,7 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     let began = Instant::now();
     let mut stream = endpoint.acceptor.accept(tune(socket)?).await?;
     let (socket, session) = stream.get_mut();
-    socket.set_round_trip(began.elapsed());
+    socket.note_round_trip(began.elapsed());
     let certificates = session.peer_certificates().expect("the verifier demands a certificate");
     let (role, key) = holder_of(&certificates[0])?;
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));

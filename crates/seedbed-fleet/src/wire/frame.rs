@@ -68,7 +68,7 @@ impl Connection {
         self.sender.send(message).await
     }
 
-    /// Like [`send`](Self::send), but fails once the other end has taken nothing and sent no heartbeat for `limit`.
+    /// Like [`send`](Self::send), but fails once the other end has taken nothing and sent nothing for `limit`.
     pub async fn send_unless_stalled<T: Serialize>(
         &mut self,
         message: &T,
@@ -85,6 +85,21 @@ impl Connection {
     /// See [`Receiver::recv`].
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
         self.receiver.recv().await
+    }
+
+    /// Like [`Receiver::recv_unless_silent`], but sends heartbeats while a message is arriving. Its sender cannot see how
+    /// much of it is still on the way, and so needs them to tell a narrow link from a dead one.
+    pub async fn recv_acknowledging<T: DeserializeOwned>(&mut self, limit: Duration) -> Result<T, WireError> {
+        loop {
+            let before = self.receiver.buffer.len();
+            match timeout(BEAT_INTERVAL, self.receiver.recv_unless_silent(limit)).await {
+                Ok(message) => return message,
+                Err(_) if self.receiver.buffer.len() == before => {}
+                Err(_) => {
+                    timeout(limit, self.sender.beat()).await.map_err(|_| WireError::Silent(limit))??
+                }
+            }
+        }
     }
 
     /// From now on, [`Sender::forward`] sends heartbeats only while the other end is heard. That end then notices a
@@ -204,33 +219,51 @@ impl Receiver {
 
     /// Like [`recv`](Self::recv), with the size in which the message travelled.
     pub(crate) async fn recv_with_size<T: DeserializeOwned>(&mut self) -> Result<(T, usize), WireError> {
-        loop {
-            match self.take_frame()? {
-                Some(frame) if frame.is_empty() => {}
-                Some(frame) => return Ok((tagged::decode(&frame)?, frame.len())),
-                None => self.fill().await?,
-            }
-        }
+        self.next_message(self.silence_max).await
     }
 
     /// Like [`recv`](Self::recv), with a limit on silence for this message alone.
     pub async fn recv_unless_silent<T: DeserializeOwned>(&mut self, limit: Duration) -> Result<T, WireError> {
-        let usual = self.silence_max.replace(limit);
-        let message = self.recv().await;
-        self.silence_max = usual;
-        message
+        Ok(self.next_message(Some(limit)).await?.0)
     }
 
-    /// Does `work`, unless `limit` passes without a heartbeat first. A message is left for [`recv`](Self::recv).
+    /// Like [`recv`](Self::recv), but also fails once `limit` passes with nothing but heartbeats.
+    pub async fn recv_unless_stuck<T: DeserializeOwned>(&mut self, limit: Duration) -> Result<T, WireError> {
+        loop {
+            let before = self.buffer.len().max(LENGTH_BYTES);
+            match timeout(limit, self.recv()).await {
+                Ok(message) => return message,
+                Err(_) if self.buffer.len() > before => {}
+                Err(_) => return Err(WireError::Silent(limit)),
+            }
+        }
+    }
+
+    async fn next_message<T: DeserializeOwned>(
+        &mut self,
+        silence_max: Option<Duration>,
+    ) -> Result<(T, usize), WireError> {
+        loop {
+            match self.take_frame()? {
+                Some(frame) if frame.is_empty() => {}
+                Some(frame) => return Ok((tagged::decode(&frame)?, frame.len())),
+                None => self.fill(silence_max).await?,
+            }
+        }
+    }
+
+    /// Does `work`, unless `limit` passes without a byte first. What arrives is left for [`recv`](Self::recv).
     async fn while_beating<T>(
         &mut self,
         limit: Duration,
         work: impl Future<Output = T>,
     ) -> Result<T, WireError> {
+        self.silence.end();
         let listen = async {
-            loop {
-                timeout(limit, self.next_heartbeat()).await.map_err(|_| WireError::Silent(limit))??;
+            while self.buffer.len() <= FRAME_BYTES_MAX {
+                self.fill(Some(limit)).await?;
             }
+            Err(WireError::TooLarge(self.buffer.len()))
         };
         let done = tokio::select! {
             biased;
@@ -239,17 +272,6 @@ impl Receiver {
         };
         self.silence.end();
         done
-    }
-
-    async fn next_heartbeat(&mut self) -> Result<(), WireError> {
-        while self.buffer.len() < LENGTH_BYTES {
-            self.fill().await?;
-        }
-        if !self.buffer.starts_with(&HEARTBEAT) {
-            return std::future::pending().await;
-        }
-        self.buffer.advance(LENGTH_BYTES);
-        Ok(())
     }
 
     pub(super) fn silence(&self) -> Silence {
@@ -261,7 +283,7 @@ impl Receiver {
             sender.buffer.extend_from_slice(&self.buffer);
             self.buffer.clear();
             sender.flush().await?;
-            self.fill().await?;
+            self.fill(self.silence_max).await?;
         }
     }
 
@@ -282,11 +304,11 @@ impl Receiver {
         Ok(Some(frame))
     }
 
-    async fn fill(&mut self) -> Result<(), WireError> {
+    async fn fill(&mut self, silence_max: Option<Duration>) -> Result<(), WireError> {
         self.buffer.reserve(READ_BYTES);
         let since = self.silence.begin();
         let read = self.stream.read_buf(&mut self.buffer);
-        let outcome = match self.silence_max {
+        let outcome = match silence_max {
             Some(limit) => timeout_at(since + limit, read).await.map_err(|_| WireError::Silent(limit))?,
             None => read.await,
         };

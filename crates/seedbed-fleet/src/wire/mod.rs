@@ -6,6 +6,7 @@
 //! travel in frames of at most [`FRAME_BYTES_MAX`].
 
 mod directory;
+mod distance;
 mod endpoint;
 mod frame;
 mod identity;

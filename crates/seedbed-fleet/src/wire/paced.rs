@@ -6,8 +6,9 @@
 //! buffer grows within milliseconds. On a full link it shrinks until the queue is short, however many sockets share it.
 
 use std::io;
+use std::net::IpAddr;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -15,27 +16,33 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
+use super::distance;
+
 /// How much queueing the sockets on a link may cause together. It is far below Raft's election timeout.
 const QUEUE_TIME: Duration = Duration::from_millis(100);
-/// A longer round trip is taken to be queueing, and not distance.
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 const WINDOW_MIN: usize = 32 << 10;
 const WINDOW_MAX: usize = 8 << 20;
 
 pub(super) struct PacedSocket {
     socket: TcpStream,
+    peer: IpAddr,
     window: Window,
 }
 
 impl PacedSocket {
     pub(super) fn new(socket: TcpStream) -> io::Result<PacedSocket> {
-        let paced = PacedSocket { socket, window: Window::new(Instant::now()) };
+        let paced = PacedSocket {
+            peer: socket.peer_addr()?.ip().to_canonical(),
+            socket,
+            window: Window::new(Instant::now()),
+        };
         paced.apply_window().map(|()| paced)
     }
 
     /// Allows for the path's own round trip, so that a distant peer is not mistaken for a full link.
-    pub(super) fn set_round_trip(&mut self, round_trip: Duration) {
-        self.window.delay_max = QUEUE_TIME + round_trip.min(ROUND_TRIP_MAX);
+    pub(super) fn note_round_trip(&mut self, measured: Duration) {
+        distance::note_round_trip(self.peer, measured);
+        self.window.allow_for(distance::round_trip(self.peer));
     }
 
     fn apply_window(&self) -> io::Result<()> {
@@ -58,7 +65,13 @@ impl Window {
         Window { bytes: WINDOW_MIN, delay_max: QUEUE_TIME, written: 0, counting_since: now }
     }
 
-    /// Counts bytes that the socket has accepted, and tells whether the window changed.
+    /// A window grows by the ratio of `delay_max` to the round trip, so a long path is allowed a longer queue. Raft's
+    /// timeouts grow with the round trip too.
+    fn allow_for(&mut self, round_trip: Duration) {
+        self.delay_max = round_trip + QUEUE_TIME.max(round_trip / 2);
+    }
+
+    /// Counts bytes that the socket has accepted, and tells whether the window was sized anew.
     fn note_written(&mut self, bytes: usize, now: Instant) -> bool {
         self.written += bytes;
         let elapsed = now - self.counting_since;
@@ -67,18 +80,22 @@ impl Window {
             return false;
         }
         let delivered_in_time = self.written as f64 * self.delay_max.div_duration_f64(elapsed);
-        let before = self.bytes;
-        self.bytes = (delivered_in_time as usize).min(2 * before).clamp(WINDOW_MIN, WINDOW_MAX);
+        self.bytes = (delivered_in_time as usize).min(2 * self.bytes).clamp(WINDOW_MIN, WINDOW_MAX);
         (self.written, self.counting_since) = (0, now);
-        self.bytes != before
+        true
     }
 }
 
 impl AsyncWrite for PacedSocket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write(cx, bytes))?;
+        let Poll::Ready(written) = Pin::new(&mut self.socket).poll_write(cx, bytes)? else {
+            distance::note_full();
+            return Poll::Pending;
+        };
         if self.window.note_written(written, Instant::now()) {
             self.apply_window()?;
+            let round_trip = distance::round_trip(self.peer);
+            self.window.allow_for(round_trip);
         }
         Poll::Ready(Ok(written))
     }
@@ -111,6 +128,20 @@ mod tests {
         let start = window.counting_since;
         for ms in 1..=1000 {
             window.note_written(bytes_per_ms, start + Duration::from_millis(ms));
+        }
+    }
+
+    #[test]
+    fn a_window_grows_on_a_wide_link_however_long_that_is() {
+        for round_trip in [10, 270, 700, 1500].map(Duration::from_millis) {
+            let mut window = Window::new(Instant::now());
+            let start = window.counting_since;
+            window.allow_for(round_trip);
+            for trips in 1..=100 {
+                // Linux counts its own bookkeeping against the buffer.
+                window.note_written(window.bytes * 9 / 10, start + round_trip * trips);
+            }
+            assert_eq!(window.bytes, WINDOW_MAX, "at {round_trip:?}");
         }
     }
 

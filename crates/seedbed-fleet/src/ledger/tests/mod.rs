@@ -7,6 +7,7 @@ mod disks;
 mod faults;
 mod files;
 mod forks;
+mod links;
 mod owners;
 mod races;
 mod released;

@@ -1,0 +1,85 @@
+//! However narrow a link is, what keeps arriving is waited for.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+
+use super::cluster::{Cluster, soon};
+use super::noise;
+use super::space::poll_until;
+use crate::ledger::*;
+
+const BYTES_PER_SECOND: usize = 100_000;
+
+async fn trickle(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) -> std::io::Result<()> {
+    let mut buffer = [0; 8192];
+    while let length @ 1.. = from.read(&mut buffer).await? {
+        tokio::time::sleep(Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND as f64)).await;
+        to.write_all(&buffer[..length]).await?;
+    }
+    Ok(())
+}
+
+/// An address that leads to `target`, at [`BYTES_PER_SECOND`] for each connection.
+async fn narrow_way_to(target: String) -> String {
+    let socket = TcpSocket::new_v4().unwrap();
+    // What a large buffer holds would still arrive after its sender has given up.
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(64).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await
+            && let Ok(called) = TcpStream::connect(&target).await
+        {
+            let [(from_caller, to_caller), (from_called, to_called)] =
+                [caller, called].map(TcpStream::into_split);
+            tokio::spawn(trickle(from_caller, to_called));
+            tokio::spawn(trickle(from_called, to_caller));
+        }
+    });
+    address
+}
+
+async fn start_behind_narrow_links(cluster: &Cluster, id: u64) {
+    let mut file = cluster.membership(id);
+    for address in &mut file.coordinators {
+        *address = narrow_way_to(address.clone()).await;
+    }
+    cluster.start_with(id, cluster.data(id), &file);
+    cluster.until(id, LedgerPhase::has_rejoined).await;
+}
+
+fn upload_that_takes(seconds: usize) -> Vec<Command> {
+    Command::upload(noise(0, seconds * BYTES_PER_SECOND)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_takes_long_to_reach_the_followers_is_saved() {
+    let cluster = Cluster::new(3).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        start_behind_narrow_links(&cluster, id).await;
+    }
+    let leader = cluster.leader().await;
+
+    let says_so = || cluster.ids().any(|id| cluster.ledger(id).status().saved_nothing_for.is_some());
+
+    tokio::join!(cluster.write(upload_that_takes(8)), soon("the status", poll_until(says_so)));
+
+    cluster.save(0..1).await;
+    cluster.assert_saved(leader.status().id % 3 + 1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_rejoins_although_one_entry_takes_long_to_copy() {
+    let cluster = Cluster::new(3).await;
+    cluster.stop(3).await;
+    cluster.write(upload_that_takes(11)).await;
+    cluster.save(0..1).await;
+
+    start_behind_narrow_links(&cluster, 3).await;
+
+    cluster.assert_saved(3, 1).await;
+}

@@ -97,10 +97,11 @@ impl Args {
                 say(&format!("Confirmed on your word. The failure was {ruled_out}."));
                 if let Some(acceptance) = trace.artifact_mut().and_then(|it| it.acceptance.as_mut()) {
                     acceptance.hiders = Some(ruled_out.hiders);
+                    acceptance.lacking = ruled_out.lacking;
                 }
             }
             Err(Error::Undecided(Staleness::OutsideSearch(_))) => say("Confirmed on your word."),
-            Err(Error::Undecided(why @ Staleness::Alike(_))) => {
+            Err(Error::Undecided(why @ (Staleness::Alike(_) | Staleness::Sibling(_)))) => {
                 say(&format!("STALE {why}. {}", why.advice()));
                 return Ok(Some(Status::Inconclusive));
             }

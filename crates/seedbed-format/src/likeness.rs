@@ -132,6 +132,16 @@ impl Reproduction {
 }
 
 impl Failure {
+    /// Every id that it may turn out to have once it is shrunk.
+    pub fn possible_groups(&self) -> BTreeSet<GroupId> {
+        let signature = self.signature();
+        let wide = signature.site().cloned().into_iter().chain([AFTER_FAILURE.into()]).collect();
+        let needs = NEEDS.iter().filter(|_| self.is_of_own_check());
+        let needs = needs.map(|&need| [&self.circumstances[..], &[need.into()]].concat());
+        let all = needs.chain([wide, self.circumstances.clone()]);
+        all.map(|circumstances| Signature { circumstances, ..signature.clone() }.group()).collect()
+    }
+
     /// The words of its message, without numbers, ids or the names of these nodes. Two failures of a scenario's own check
     /// that differ in these may be two bugs, although they have one signature.
     pub fn wording(&self, nodes: &[Participant]) -> BTreeSet<String> {

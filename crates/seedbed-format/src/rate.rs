@@ -20,6 +20,12 @@ pub struct Rate {
     /// Whether each run was an exhaustive search.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_searches: bool,
+    /// The checks, rules and `sometimes` that had occasion to judge in every failing run, and in how many runs each had.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub judged: BTreeMap<String, u32>,
+    /// The kinds of event and of datagram that came with the failure, and are no failure by themselves.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub outputs: BTreeSet<String>,
 }
 
 /// Measuring ends after this many failures.
@@ -66,6 +72,9 @@ pub struct Acceptance {
     /// The failures that fresh runs had in its place. Until that is recorded, any is accepted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hiders: Option<BTreeSet<GroupId>>,
+    /// What fresh runs lacked of [`Rate::judged`] and [`Rate::outputs`]. It is recorded with the hiders.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lacking: BTreeSet<String>,
 }
 
 #[cfg(test)]

@@ -86,6 +86,8 @@ impl Trials {
                             Err(error) if is_out_of_time(&error) => Trial::OutOfTime,
                             Err(error) if is_unfinished(&error) => Trial::Unfinished(format!("{error:#}")),
                             Err(error) => match error.downcast_ref() {
+                                // The group itself is not there, and is not ruled out.
+                                Some(Error::Undecided(Staleness::Sibling(_))) => Trial::Passes,
                                 Some(Error::Undecided(Staleness::Alike(other))) => {
                                     Trial::Alike(other.clone())
                                 }

@@ -5,6 +5,7 @@
 mod compare;
 mod cut_short;
 mod edits;
+mod false_fixes;
 mod features;
 mod fixture;
 mod follow;

@@ -494,8 +494,8 @@ fn a_bug_that_needs_another_fault_is_not_the_stored_one() {
     let project = Project::new();
     let [copy, restart] =
         ["counts-copy", "forgets"].map(|bug| failure(&project, &format!("sums --set code={bug}")));
-    assert_eq!(["forgets", "forgets,counts-copy"].map(|code| bisect(&project, &copy, code)), [0, 1]);
-    assert_eq!(["counts-copy", "forgets,counts-copy"].map(|code| bisect(&project, &restart, code)), [0, 1]);
+    assert_eq!(["forgets", "forgets,counts-copy"].map(|code| bisect(&project, &copy, code)), [125, 1]);
+    assert_eq!(["counts-copy", "forgets,counts-copy"].map(|code| bisect(&project, &restart, code)), [125, 1]);
     list_as_known(&project, &copy);
     regression(&project, &restart, "counts-copy").exits(0);
     regression(&project, &restart, "forgets,counts-copy").exits(RED).says("is back");

@@ -3,7 +3,7 @@
 //! On top of a [trial](super::trial), any failure under the stored schedule counts unless it is known, and a pass needs
 //! its decisions to take effect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
@@ -14,6 +14,7 @@ use seedbed_format::{
 };
 
 use super::excuse::Excuse;
+use super::occasions::judged_in;
 use super::ruled_out::RuledOut;
 use super::stale::Staleness;
 use super::trial::Finding;
@@ -101,7 +102,7 @@ impl Runner {
             (Finding::Absent(ruled_out), Adapted::Pass(..)) => Adapted::Pass(ending, ruled_out),
             (Finding::Unknown(why), Adapted::Pass(..)) => outside(ending, why),
             (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(..)))
-                if why.shows_bug() || matches!(why, Staleness::Weakened(_)) =>
+                if why.shows_bug() || matches!(why, Staleness::Weakened(_) | Staleness::Silenced(_)) =>
             {
                 Adapted::Stale(ending, why)
             }
@@ -122,8 +123,10 @@ impl Runner {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::of(&run, trace, &self.build)?;
         let (tracker, ending) = self.track(&wanted, wanted.whole())?;
-        let exposure = tracker.exposure(&ending, self.defaults(&run)?);
-        let acceptance = Acceptance { exposure, unmatched: ending.unmatched, hiders: None };
+        let mut exposure = tracker.exposure(&ending, self.defaults(&run)?);
+        exposure.is_counted &= judged_in(&ending).any(|it| it == wanted.stored.failure.check);
+        let acceptance =
+            Acceptance { exposure, unmatched: ending.unmatched, hiders: None, lacking: BTreeSet::new() };
         trace.artifact_mut().expect("only a failure has a changed run").acceptance = Some(acceptance);
         Ok(())
     }

@@ -43,8 +43,8 @@ impl Runner {
     ) -> Result<Option<Staleness>, Error> {
         let (fresh, check) = (fresh.filter(|it| it.runs > 0), &wanted.stored.failure.check);
         let ending = crate::runner::decided(self.track(wanted, wanted.whole())?.1)?;
-        let is_reached =
-            ending.coverage.exercised.contains_key(check) || fresh.is_some_and(|it| it.reaches_check);
+        let count = ending.coverage.exercised.get(check).copied();
+        let is_reached = fresh.map_or(count.is_some(), |it| it.reaches_check || count > Some(0));
         let own = wanted.artifact.exposure.clone().unwrap_or_default();
         let mut doubt = None;
         for old in [&own].into_iter().chain(wanted.artifact.acceptance.as_ref().map(|it| &it.exposure)) {

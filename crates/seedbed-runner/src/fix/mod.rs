@@ -1,10 +1,11 @@
 //! Telling whether changed code still has a stored failure.
 //!
-//! No schedule can show that a bug is gone, since any edit may move its race. So "fixed" rests on two things, whichever
+//! No schedule can show that a bug is gone, since any edit may move its race. So "fixed" rests on three things, whichever
 //! command asks:
 //!
 //! - [`rediscovery`]: the failure's own build shows how often fresh runs have it, and the changed build passes many
 //!   more runs than that takes;
+//! - [`occasions`] and [`siblings`]: those runs had occasion to fail, and none failed the same check for the same cause;
 //! - [`exposure`]: the scenario is still the same test.
 //!
 //! The stored schedule and the search [`nearby`] can only find the failure. They come first because they are quick, and
@@ -15,11 +16,13 @@ mod excuse;
 mod exposure;
 mod lookalikes;
 mod nearby;
+mod occasions;
 mod pool;
 mod rediscovery;
 mod retiming;
 mod ruled_out;
 mod searched;
+mod siblings;
 pub(crate) mod stale;
 pub(crate) mod tracker;
 mod trial;

@@ -14,8 +14,10 @@ use seedbed_format::{
 
 use super::Staleness;
 use super::nearby::cost;
+use super::occasions::{HARMLESS_RUNS, Owed, judged_in};
 use super::ruled_out::RuledOut;
 use super::searched::Sought;
+use super::siblings::Siblings;
 use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::later_failures::extent_of;
@@ -25,6 +27,8 @@ use crate::{Error, Runner};
 /// An edit may make a failure rarer. So a changed build's runs go on past those that are due: for this many events, and
 /// within the second budget to three times their number.
 const EXTRA_EVENTS: [u64; 2] = [500_000, 2_000_000];
+/// While they have judged too little, they go on to this many times the number that is due.
+const PATIENCE: u32 = 10;
 /// What starting an attempt costs besides the processor time that it reports.
 const ATTEMPT_TIME: Duration = Duration::from_micros(300);
 
@@ -34,7 +38,12 @@ struct Fresh {
     /// A replay that has the wanted failure.
     found: Option<Attempt>,
     has_other_failure: bool,
-    reaches_check: bool,
+    /// See [`judged_in`].
+    judged: BTreeSet<String>,
+    /// Whether the wanted check failed in any way.
+    fails_check: bool,
+    /// Its [siblings](super::siblings) of the wanted failure.
+    siblings: BTreeMap<Signature, Failure>,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// The ids of its failures at other sites.
@@ -99,7 +108,8 @@ impl Runner {
     fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
         let is_of_searches = wanted.run.strategy == Strategy::Exhaustive;
         let (mut rate, mut time) = (Rate { is_of_searches, ..Rate::default() }, Duration::ZERO);
-        let activity = self.options.activity.clone();
+        let (activity, mut passing) = (self.options.activity.clone(), Vec::new());
+        let mut always_judged = None::<BTreeSet<_>>;
         // The failure's own seed was chosen for failing, so it is no sample.
         self.execute_each(
             1..,
@@ -108,6 +118,12 @@ impl Runner {
             |fresh| {
                 rate.runs += 1;
                 rate.failures += u32::from(fresh.found.is_some());
+                if fresh.found.is_some() {
+                    always_judged = Some(always_judged.as_ref().unwrap_or(&fresh.judged) & &fresh.judged);
+                } else if !fresh.fails_check && fresh.unfinished.is_none() && passing.len() < HARMLESS_RUNS {
+                    passing.push(rate.runs);
+                }
+                fresh.judged.into_iter().for_each(|name| *rate.judged.entry(name).or_default() += 1);
                 let mut others = fresh.elsewhere;
                 others.extend(fresh.hiders.iter().filter(|_| fresh.found.is_none()).map(Signature::group));
                 for other in others {
@@ -125,6 +141,8 @@ impl Runner {
                 }
             },
         )?;
+        rate.judged.retain(|name, _| always_judged.as_ref().is_some_and(|it| it.contains(name)));
+        rate.outputs = self.harmless_outputs(wanted, &passing)?;
         Ok(rate)
     }
 
@@ -134,20 +152,26 @@ impl Runner {
         let (due, acceptance) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.as_ref());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
         let (mut hiders, mut events) = (BTreeMap::<_, u32>::new(), 0);
+        let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known));
         let activity = self.options.activity.clone();
         let ended = self.execute_each(
             0..,
             due.unwrap_or_default() as usize,
             |runner, number| runner.fresh(wanted, number),
             |fresh| {
+                ruled_out.runs += 1;
                 if let Some(found) = fresh.found {
-                    return ControlFlow::Break(Some(Finding::Found(found.into())));
+                    if let finding @ Some(_) = siblings.add_find(found, ruled_out.runs) {
+                        return ControlFlow::Break(finding);
+                    }
+                } else {
+                    fresh.siblings.values().for_each(|it| siblings.add(it));
                 }
                 if let Some(why) = fresh.unfinished {
                     return ControlFlow::Break(Some(Finding::Unknown(Staleness::Unfinished(why))));
                 }
-                ruled_out.runs += 1;
-                ruled_out.reaches_check |= fresh.reaches_check;
+                owed.take_run(&fresh.judged);
+                ruled_out.reaches_check |= fresh.judged.contains(&wanted.stored.failure.check);
                 ruled_out.other_failures += u32::from(fresh.has_other_failure);
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
                 events += fresh.events;
@@ -155,21 +179,40 @@ impl Runner {
                 activity.set(format!("confirming: not found in {} of at least {due} runs", ruled_out.runs));
                 let is_enough =
                     ruled_out.runs >= due && events >= EXTRA_EVENTS[usize::from(ruled_out.runs / 3 < due)];
-                if is_enough { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
+                let may_end = owed.is_empty() || ruled_out.runs / PATIENCE >= due;
+                if is_enough && may_end { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
         )?;
-        ruled_out.hiders = hiders.keys().map(Signature::group).collect();
+        ruled_out.hiders = hiders.keys().map(Signature::group).chain(siblings.listed.clone()).collect();
+        match (ended.flatten(), siblings.finding()) {
+            (_, Some(finding @ Finding::Found(_))) | (Some(finding), _) | (_, Some(finding)) => {
+                return Ok(finding);
+            }
+            (None, None) => {}
+        }
+        let unjudged = owed.into_names();
+        let lost = old.map_or(Ok(BTreeSet::new()), |old| self.lost_outputs(wanted, old, ruled_out.runs))?;
+        ruled_out.lacking = &unjudged | &lost;
+        let own = unjudged.get(&wanted.stored.failure.check);
+        let silence = (own.or(unjudged.first()))
+            .map(|it| {
+                format!("`{it}` had occasion to judge in every failing run, and now seldom or never has")
+            })
+            .or(lost
+                .first()
+                .map(|it| format!("no run has {it} any more, so the check may have nothing to judge")))
+            .filter(|_| acceptance.is_none_or(|it| it.hiders.is_some()));
         if let Some(acceptance) = acceptance {
             hiders.retain(|it, _| {
                 acceptance.hiders.as_ref().is_some_and(|accepted| !accepted.contains(&it.group()))
             });
         }
-        let doubt = || match old.filter(|_| due.is_some()) {
+        let doubt = match old.filter(|_| due.is_some()) {
             None if acceptance.is_some() => None,
             None => Some(Staleness::Unmeasured(old.cloned())),
             Some(old) => hider(old, &hiders, ruled_out.runs).map(|it| Staleness::Hidden(it.to_string())),
         };
-        Ok(ended.flatten().or_else(|| doubt().map(Finding::Unknown)).unwrap_or(Finding::Absent(ruled_out)))
+        Ok(doubt.or(silence.map(Staleness::Silenced)).map_or(Finding::Absent(ruled_out), Finding::Unknown))
     }
 
     /// Executes the fresh run with this number. That of an exhaustive test is a whole search.
@@ -178,8 +221,11 @@ impl Runner {
         let mut judge = |runner: &mut Self, attempt: &Attempt, ending: &Ending| {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
-            fresh.reaches_check |= ending.coverage.exercised.contains_key(&wanted.stored.failure.check);
+            fresh.judged.extend(judged_in(ending));
             let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
+            fresh.fails_check |= failures.clone().any(|it| it.check == wanted.stored.failure.check);
+            let akin = failures.clone().filter(|it| wanted.is_akin(it));
+            fresh.siblings.extend(akin.map(|it| (it.signature(), it.clone())));
             fresh
                 .elsewhere
                 .extend(failures.filter(|it| wanted.is_elsewhere(it)).map(|it| it.signature().group()));

@@ -13,10 +13,12 @@ pub struct RuledOut {
     pub runs: u32,
     /// How many of those had another.
     pub other_failures: u32,
-    /// Whether any of them reached the failure's check.
+    /// Whether any of them judged the failure's check.
     pub(super) reaches_check: bool,
     /// Those of their other failures that may have taken its place.
     pub hiders: BTreeSet<GroupId>,
+    /// What they lacked of [`Rate::judged`] and [`Rate::outputs`], with a user's leave.
+    pub lacking: BTreeSet<String>,
     /// How often the old build had it.
     pub old: Option<Rate>,
 }

@@ -22,6 +22,14 @@ pub enum Staleness {
     /// This failure of another group is either the stored one after an edit, or another bug.
     #[error("seedbed cannot tell whether this is its failure after an edit, or another bug: {0}")]
     Alike(String),
+    /// This failure has the stored one's check and cause, and may be what is left of its bug.
+    #[error(
+        "fresh runs still fail its check for the same cause. That may be its own bug or may hide its own, and seedbed cannot tell: {0}"
+    )]
+    Sibling(String),
+    /// Fresh runs had too little occasion to fail, as this clause says.
+    #[error("{0}")]
+    Silenced(String),
     /// An attempt hung, died or stopped early, for this reason.
     #[error("an attempt did not finish: {0}")]
     Unfinished(String),
@@ -49,7 +57,7 @@ fn unmeasured(rate: Option<&Rate>) -> String {
 impl Staleness {
     /// Whether an attempt failed or hung, which no pass of another build makes up for.
     pub fn shows_bug(&self) -> bool {
-        matches!(self, Self::Hidden(_) | Self::Alike(_) | Self::Unfinished(_))
+        matches!(self, Self::Hidden(_) | Self::Alike(_) | Self::Sibling(_) | Self::Unfinished(_))
     }
 
     /// What would let a trial tell.
@@ -68,7 +76,10 @@ impl Staleness {
                 "Try the fix with the scenario as it was, or see that the edited one still fails without the fix."
             }
             Self::Hidden(_) => "Mend that failure first.",
-            Self::Alike(_) => "Mend that failure, or list it as known and use `seedbed keep --confirm`.",
+            Self::Silenced(_) => "If a correct node no longer does that, use `seedbed keep --confirm`.",
+            Self::Alike(_) | Self::Sibling(_) => {
+                "Mend that failure, or list it as known and use `seedbed keep --confirm`."
+            }
             Self::Unfinished(_) => "Mend that, or raise the limit that it met.",
         }
     }

@@ -35,6 +35,8 @@ pub(super) struct Wanted<'a> {
     pub has_same_sites: bool,
     /// The ids that its run listed, or that its build's fresh runs had. One at another site is another bug, however alike.
     listed: BTreeSet<GroupId>,
+    /// The ids that its run listed.
+    pub known: BTreeSet<GroupId>,
     /// The [lookalikes](super::lookalikes) that have been found so far.
     pub lookalikes: BTreeSet<Signature>,
 }
@@ -54,6 +56,7 @@ impl<'a> Wanted<'a> {
             is_unedited: false,
             has_same_sites: false,
             listed: BTreeSet::new(),
+            known: BTreeSet::new(),
             lookalikes: BTreeSet::new(),
         }
     }
@@ -63,7 +66,12 @@ impl<'a> Wanted<'a> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let seen = artifact.rate.iter().flat_map(|rate| rate.hiders.keys());
         let listed = trace.known.iter().chain(seen).copied().collect();
-        Ok(Self { listed, has_same_sites: trace.build == build.digest(), ..Self::new(run, artifact) })
+        Ok(Self {
+            listed,
+            known: trace.known.clone(),
+            has_same_sites: trace.build == build.digest(),
+            ..Self::new(run, artifact)
+        })
     }
 
     /// How late an attempt may fail, unless the failure is a missed deadline.
@@ -80,6 +88,17 @@ impl<'a> Wanted<'a> {
             .filter(|(failure, _)| !self.is_elsewhere(failure))
             .find(|(failure, former)| self.stored.is_like(failure, *former, ending.rules))
             .map(|it| it.0)
+    }
+
+    /// Whether a failure has the wanted check and cause, and no other site.
+    pub fn is_akin(&self, failure: &Failure) -> bool {
+        failure.stored_check_and_cause() == self.stored.failure.stored_check_and_cause()
+            && !self.has_other_site(&failure.signature())
+    }
+
+    /// Whether a user has accepted that fresh runs lack this check, rule, `sometimes` or output.
+    pub fn waives(&self, name: &str) -> bool {
+        self.artifact.acceptance.as_ref().is_some_and(|it| it.lacking.contains(name))
     }
 
     /// Whether a failure is at another site, which a search goes past.

@@ -33,6 +33,11 @@ impl Test {
         }
         for (file, trace) in regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario) {
             let artifact = trace.artifact().ok_or_else(|| Red(kept::untried(file, "it holds no failure")))?;
+            // A like failure that is listed by now is another bug.
+            let mut trace = trace.clone();
+            let listed = environment.kept.known.ids_for(self.scenario);
+            trace.known.extend(listed.into_iter().filter(|&id| id != artifact.group()));
+            let trace = &trace;
             let regression = Regression { test: self, environment, fails, file, trace, artifact };
             match regression.find_fault() {
                 Ok(None) => {}
@@ -138,10 +143,8 @@ impl Regression<'_> {
 
     /// Whether the kept failure is found once the listed ones at other sites are not taken for it.
     fn is_found_beside_known(&self, runner: &mut Runner) -> Result<bool, Error> {
-        let mut trace = self.trace.clone();
-        trace.known.extend(self.environment.kept.known.ids_for(self.test.scenario));
-        match runner.look_for(&mut trace, &BTreeMap::new(), |_| Ok(())) {
-            Err(alike @ Error::Undecided(Staleness::Alike(_))) => Err(alike),
+        match runner.look_for(&mut self.trace.clone(), &BTreeMap::new(), |_| Ok(())) {
+            Err(alike @ Error::Undecided(Staleness::Alike(_) | Staleness::Sibling(_))) => Err(alike),
             presence => Ok(matches!(presence, Ok(Presence::Found))),
         }
     }

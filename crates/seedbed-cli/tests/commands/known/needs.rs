@@ -78,14 +78,14 @@ fn a_bug_that_needs_nothing_is_not_a_stored_one_that_needs_a_restart() {
     let group = project.run("keeps_record --seeds 8 --set bugs=forgets").exits(100).last("group");
     let kept = project.sh(&format!("seedbed keep {} --json", group["artifact"])).exits(0).last("kept");
     let kept = kept["path"].as_str().unwrap();
-    for (bugs, has_it) in [("expires", 0), ("expires,forgets", 1)] {
+    for (bugs, bisected, tested) in [("expires", 125, 0), ("expires,forgets", 1, RED)] {
         project
             .sh(&format!("seedbed replay {kept} --bisect --build ./build --set bugs={bugs}"))
-            .exits(has_it);
+            .exits(bisected);
         let mut trace = Trace::read(kept.as_ref()).unwrap();
         trace.run.parameters.insert("bugs".into(), bugs.into());
         fs::write(kept, trace.encode()).unwrap();
-        project.test_at("", "known::needs::kept_regressions_of_keeps_record").exits(101 * has_it);
+        project.test_at("", "known::needs::kept_regressions_of_keeps_record").exits(tested);
     }
 }
 

@@ -1,0 +1,214 @@
+//! Edits that fix nothing, or half of a bug, are green in no command. The parameter `code` stands in for the code.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::Project;
+use crate::trials::{adapt, bisect, keep, set_in};
+
+kinds! { Ask, Part }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Event {
+    Asked,
+    Answered(u8),
+}
+
+/// With `forgets` or `errs`, it mishandles a quarter of its requests.
+struct Clerk(String);
+
+impl Node for Clerk {
+    type Config = String;
+    type Command = ();
+    type Event = Event;
+
+    fn boot(code: &String, _: &mut Context<Event>) -> Self {
+        Self(code.clone())
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, (): ()) {
+        let ([draw, other], has) = (cx.random(), |name| self.0.contains(name));
+        if has("ignores-commands") || has("ignores-most") && other > 0 {
+            return;
+        }
+        if !has("hides-requests") {
+            cx.emit(&Event::Asked);
+        }
+        if !(has("hides-answers") || has("forgets") && draw < 64) {
+            cx.emit(&Event::Answered(if has("errs") && draw < 64 { 4 } else { 3 }));
+        }
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(code = "", check = "after_each"))]
+fn serves(sim: &mut Sim<Clerk>) -> Outcome {
+    let (code, check): (String, String) = (sim.param("code")?, sim.param("check")?);
+    let ada = sim.start("ada", code);
+    if check == "never" {
+        sim.never("a wrong answer", event!(Event::Answered(sum) if *sum > 3)).over(..);
+    } else {
+        sim.after_each("it is answered", event!(Event::Asked), |_| event!(Event::Answered(_)))
+            .within(secs(1));
+    }
+    sim.command(ada, ());
+    sim.run_for(secs(2))
+}
+
+/// The statuses of `--adapt`, `--bisect` and the kept regression, on other code.
+fn answers(project: &Project, file: &str, kept: &str, code: &str) -> [i32; 3] {
+    let scenario = set_in(kept, "code", code).run.scenario;
+    let test = project.test_at("", &format!("false_fixes::kept_regressions_of_{scenario}"));
+    [adapt(project, file, &format!("code={code}")).status, bisect(project, file, code), test.status]
+}
+
+#[test]
+fn a_node_that_leaves_its_check_nothing_to_judge_is_not_fixed() {
+    for (check, bug, edits) in [
+        ("after_each", "forgets", &["ignores-most", "ignores-commands", "hides-requests"][..]),
+        ("never", "errs", &["ignores-commands", "hides-answers"]),
+    ] {
+        let project = Project::new();
+        let night = |code: &str, out| {
+            project.run(&format!("serves --seeds 20 --set check={check} --set code={code} --out {out}"))
+        };
+        let group = night(bug, "old").exits(100).last("group");
+        let file = group["artifact"].as_str().unwrap();
+        let kept = keep(&project, file);
+        assert_eq!(answers(&project, file, &kept, ""), [0; 3], "{check}");
+        for code in edits.iter().map(|edit| format!("{bug},{edit}")) {
+            assert!(!answers(&project, file, &kept, &code).contains(&0), "{code}");
+            night(&code, "new");
+            assert_ne!(project.sh("seedbed compare old new --json").last("group")["status"], "gone");
+        }
+        project.sh(&format!("seedbed keep --confirm {kept} --build ./build")).exits(0);
+        project.test_at("", "false_fixes::kept_regressions_of_serves").exits(0);
+    }
+}
+
+/// Adds up the two parts of a reply, and asks again while it lacks one. It may count a part twice.
+struct Adder {
+    code: String,
+    peer: Option<SocketAddr>,
+    request: u8,
+    parts: Vec<u8>,
+}
+
+impl Adder {
+    fn ask(&mut self, cx: &mut Context<Event>) {
+        if self.code.contains("renumbers") {
+            self.request += 1;
+            self.parts.clear();
+        }
+        cx.send(self.peer.unwrap(), &[self.request], Ask);
+        cx.set_timer(millis(300), 0);
+    }
+}
+
+impl Node for Adder {
+    type Config = String;
+    type Command = SocketAddr;
+    type Event = Event;
+
+    fn boot(code: &String, _: &mut Context<Event>) -> Self {
+        Self { code: code.clone(), peer: None, request: 0, parts: Vec::new() }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, peer: SocketAddr) {
+        self.peer = Some(peer);
+        self.ask(cx);
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<Event>, _: u64) {
+        if self.parts.len() < 2 {
+            self.ask(cx);
+        }
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        match *payload {
+            [request] => (1..=2).for_each(|it| cx.send(from, &[request, it], Label::new(Part).part(it, 2))),
+            [request, part] if request == self.request && self.parts.len() < 2 => {
+                let is_counted = !self.parts.contains(&part) || self.code.contains("counts-twice");
+                self.parts.extend(is_counted.then_some(part));
+                if self.parts.len() == 2 {
+                    cx.emit(&Event::Answered(self.parts.iter().sum()));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+#[seedbed::scenario(faults = [drop, duplicate], params(code = ""))]
+fn adds_parts(sim: &mut Sim<Adder>) -> Outcome {
+    let code: String = sim.param("code")?;
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code));
+    sim.never("a wrong sum", event!(Event::Answered(sum) if *sum != 3)).over(..);
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn half_of_a_fix_is_no_fix_even_if_both_groups_of_the_bug_were_listed() {
+    let project = Project::new();
+    let night = "adds_parts --seeds 300 --strategy dense --set code=counts-twice";
+    let groups = project.run(&format!("{night} --out first")).exits(100).all("group");
+    let entries = groups.iter().map(|it| format!("[[known]]\ngroup = {}\nreason = 'later'\n", it["id"]));
+    fs::write(project.path("known.toml"), String::from_iter(entries)).unwrap();
+    let listed = project.run(&format!("{night} --out second --known known.toml")).all("group");
+    for groups in [groups, listed] {
+        let retried = groups.iter().find(|it| !it["circumstances"].to_string().contains("duplicate"));
+        let file = retried.unwrap()["artifact"].as_str().unwrap();
+        let kept = keep(&project, file);
+        assert_eq!(answers(&project, file, &kept, ""), [0; 3]);
+        assert!(!answers(&project, file, &kept, "counts-twice,renumbers").contains(&0));
+        fs::remove_file(kept).unwrap();
+    }
+}
+
+/// With `old` it fails by chance, and seldom after a restart. With `new` it fails after each restart.
+struct Gambler;
+
+impl Node for Gambler {
+    type Config = (String, u64);
+    type Command = ();
+    type Event = ();
+
+    fn boot((code, seed): &(String, u64), cx: &mut Context<()>) -> Self {
+        let has_restarted = cx.now() > VirtualTime::ZERO;
+        let is_unlucky = if has_restarted { seed % 50 == 10 } else { seed % 2 == 1 };
+        if code.contains("old") && is_unlucky || code.contains("new") && has_restarted {
+            cx.set_timer(millis(1), 0);
+        }
+        Self
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        cx.emit(&());
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(faults = [restart], params(code = ""))]
+fn gambles(sim: &mut Sim<Gambler>) -> Outcome {
+    let config = (sim.param("code")?, sim.seed());
+    sim.start("ada", config);
+    sim.never("it loses", event!(())).during(secs(10))
+}
+
+#[test]
+fn an_old_bug_that_seldom_needs_a_restart_is_not_a_new_one_that_always_does() {
+    let project = Project::new();
+    project.run("gambles --seeds 10 --set code=old --out old").exits(100);
+    let groups = project.run("gambles --seeds 10 --set code=old,new --out new").exits(100).all("group");
+    project.sh("seedbed compare old new").exits(100).says("FAIL 1 new");
+    let new = groups.iter().find(|it| it["circumstances"].to_string().contains("restart")).unwrap();
+    let file = new["artifact"].as_str().unwrap();
+    assert_eq!(["old", "old,new", "new", ""].map(|code| bisect(&project, file, code)), [125, 1, 1, 0]);
+}

@@ -1,0 +1,128 @@
+//! Whether a changed build's fresh runs had occasion to fail. A node that does nothing breaks no check.
+//!
+//! So they must judge what the failing runs judged. A window counts as judged once it is open, whatever it is shown, so the
+//! nodes must also still emit and send what they did around the failure.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use seedbed_format::log::{Filter, What};
+use seedbed_format::{Attempt, Ending, Rate};
+
+use super::wanted::Wanted;
+use crate::runner::On;
+use crate::{Error, Runner};
+
+/// How many of the old build's passing runs show which outputs are harmless.
+pub(super) const HARMLESS_RUNS: usize = 3;
+
+/// The checks and rules that had something to judge, and the `sometimes` that held.
+pub(super) fn judged_in(ending: &Ending) -> impl Iterator<Item = String> {
+    let checks = ending.coverage.exercised.iter().filter(|it| *it.1 > 0).map(|it| it.0);
+    checks.chain(ending.coverage.sometimes.iter().filter(|it| *it.1).map(|it| it.0)).cloned()
+}
+
+/// In how many more fresh runs each check, rule and `sometimes` must be judged.
+#[derive(Default)]
+pub(super) struct Owed(BTreeMap<String, u64>);
+
+impl Owed {
+    /// A run shows nothing of a check that it does not judge. So the failed one and its rules need the margin over the old
+    /// build that the runs do, and the rest need one run.
+    pub fn of(wanted: &Wanted<'_>) -> Self {
+        let Some(old) = &wanted.artifact.rate else { return Self::default() };
+        let due = u64::from(old.runs_due().unwrap_or_default());
+        let owed = old.judged.iter().filter(|it| !wanted.waives(it.0)).map(|(name, &runs)| {
+            let rest = name.strip_prefix(&wanted.stored.failure.check);
+            let is_own = rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'));
+            let share = (u64::from(runs) * due).div_ceil(old.runs.max(1).into());
+            (name.clone(), if is_own { share.max(1) } else { 1 })
+        });
+        Self(owed.collect())
+    }
+
+    pub fn take_run(&mut self, judged: &BTreeSet<String>) {
+        self.0.retain(|name, runs| {
+            *runs -= u64::from(judged.contains(name));
+            *runs > 0
+        });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn into_names(self) -> BTreeSet<String> {
+        self.0.into_keys().collect()
+    }
+}
+
+impl Runner {
+    /// The [outputs](Rate::outputs) of a failure, on a build that has it, where the fresh runs with these numbers pass its
+    /// check. If none does, no event is known to be harmless, and a datagram is once it has been delivered.
+    pub(super) fn harmless_outputs(
+        &mut self,
+        wanted: &Wanted<'_>,
+        passing: &[u32],
+    ) -> Result<BTreeSet<String>, Error> {
+        if passing.is_empty() {
+            return self.outputs_under(wanted.itself(), delivery);
+        }
+        let mut harmless = BTreeSet::new();
+        for &number in passing {
+            harmless.extend(self.outputs_under(wanted.fresh(number), output)?);
+        }
+        Ok(&harmless & &self.outputs_under(wanted.itself(), output)?)
+    }
+
+    /// Those of the old build's outputs that neither the stored schedule nor any of this many fresh runs has.
+    pub(super) fn lost_outputs(
+        &mut self,
+        wanted: &Wanted<'_>,
+        old: &Rate,
+        runs: u32,
+    ) -> Result<BTreeSet<String>, Error> {
+        let mut lost = BTreeSet::from_iter(old.outputs.iter().filter(|it| !wanted.waives(it)).cloned());
+        if !lost.is_empty() {
+            self.execute_each(
+                [wanted.whole()].into_iter().chain((0..runs).map(|number| wanted.fresh(number))),
+                0,
+                |runner, attempt| runner.outputs_under(attempt, output),
+                |seen| {
+                    lost = &lost - &seen;
+                    if lost.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                },
+            )?;
+        }
+        Ok(lost)
+    }
+
+    fn outputs_under(
+        &mut self,
+        attempt: Attempt,
+        name: fn(&What) -> Option<String>,
+    ) -> Result<BTreeSet<String>, Error> {
+        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..attempt });
+        let mut outputs = BTreeSet::new();
+        self.execute(On::First, &logged, &mut |entry| outputs.extend(name(&entry.what)))?;
+        Ok(outputs)
+    }
+}
+
+/// An event goes by its variant or its type. Kept regressions store these names.
+fn output(what: &What) -> Option<String> {
+    let What::Event(text) = what else { return delivery(what) };
+    let name = text.split(|it: char| !it.is_alphanumeric()).next();
+    Some(
+        name.filter(|it| it.starts_with(char::is_uppercase))
+            .map_or("an event".into(), |it| format!("the event `{it}`")),
+    )
+}
+
+fn delivery(what: &What) -> Option<String> {
+    let What::Deliver(datagram) = what else { return None };
+    Some(match datagram.label.kind.name() {
+        "" => "a datagram without a label".into(),
+        kind => format!("a datagram of the kind `{kind}`"),
+    })
+}

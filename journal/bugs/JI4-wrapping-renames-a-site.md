@@ -1,9 +1,15 @@
-# JI4. Wrapping a statement's lines renames its site
+# JI4. Wrapping a statement's lines renamed its site
 
-Status: open
+Status: fixed
 
-**Found by** a tester, who renamed a wait's variable. Its id stayed until `cargo fmt` broke the line, and then the listed failure was red.
+**Found by** a tester.
 
-**Cause.** A site is a digest of lines, and a column. Layout would stop counting only if the table named tokens.
+**How it showed.** A listed failure was red after `cargo fmt` broke its line.
 
-**Test.** Expected to fail: `tests/open-bugs/ids/wrapped-statement.sh`.
+**Cause.** A site was a digest of lines, and a column.
+
+**Fix.** It is a digest of the statement's tokens, and a token's number. Nothing more passes: the whole statement counts where a part did. See [the design](../sites-from-tokens.md).
+
+**Cost.** The table in the build has two bytes for each token and 13 for each line, where it had five for each line.
+
+**Test.** `a_formatter_changes_no_site`.

@@ -56,6 +56,9 @@ pub(crate) struct Place {
     /// As the file was linked, which is what `addr2line` takes.
     pub address: u64,
     pub function: Option<&'static str>,
+    /// The addresses of that function.
+    pub extent: Range<u64>,
+    pub file: Elf<'static>,
 }
 
 impl Image {
@@ -106,8 +109,12 @@ impl Image {
         let function = tables.find_map(|(symbols, names)| {
             let mut functions = symbols.iter().filter(|symbol| symbol.st_symtype() == abi::STT_FUNC);
             let symbol = functions.find(|symbol| address.wrapping_sub(symbol.st_value) < symbol.st_size)?;
-            names.get(symbol.st_name as usize).ok()
+            Some((
+                names.get(symbol.st_name as usize).ok()?,
+                symbol.st_value..symbol.st_value + symbol.st_size,
+            ))
         });
-        Some(Place { path, address, function })
+        let (function, extent) = function.unzip();
+        Some(Place { path, address, function, extent: extent.unwrap_or_default(), file })
     }
 }

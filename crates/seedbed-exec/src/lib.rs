@@ -20,6 +20,7 @@
 //! threads and faults that a Rust node has.
 
 mod address_space;
+mod crash_site;
 #[cfg(feature = "discv5")]
 pub mod discv5;
 mod executable;

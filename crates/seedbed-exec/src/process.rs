@@ -112,7 +112,7 @@ impl Process {
     /// Where an instruction is, in words that begin with "at" or "in".
     pub fn describe(&self, address: u64) -> String {
         match self.place(address) {
-            Some(Place { path, address, function: Some(name) }) => {
+            Some(Place { path, address, function: Some(name), .. }) => {
                 format!("in `{name}`, at {address:#x} of {path}")
             }
             Some(Place { path, address, .. }) => format!("at {address:#x} of {path}"),

@@ -402,6 +402,7 @@ impl Thread {
 
     fn crash(&self, action: &str, detail: &str) -> ! {
         let function = self.process.place(self.context.registers.rip).and_then(|place| place.function);
-        self.proxy.refuse(action, &self.last_words(detail), function)
+        let site = crate::crash_site::of(self.process, self.context.registers);
+        self.proxy.crash(action, &self.last_words(detail), function, site.as_deref())
     }
 }

@@ -54,9 +54,12 @@ impl Failure {
         Signature { check, cause, circumstances }
     }
 
-    /// How the first circumstance of a panic or of an unnamed wait begins. The rest names its line and column, in a way
-    /// that depends on no profile and outlives edits of other lines.
+    /// How the first circumstance of a panic or of an unnamed wait begins. The rest names its place, in a way
+    /// that depends on no profile and outlives edits of other statements.
     pub const AT_SITE: &str = "at site ";
+
+    /// What comes between that and a digest of the failure's words. Builds of release 0.4.0 give neither.
+    pub const BEFORE_WORDS: char = '#';
 
     /// How it begins if the build cannot tell the failure's place from others. No list of known failures excuses those.
     pub const AT_UNKNOWN_SITE: &str = "at site unknown";
@@ -80,6 +83,13 @@ pub struct Location {
 }
 
 impl Location {
+    /// The file's package, its version or revision, and its path in that, if cargo downloaded it.
+    pub fn downloaded_file(&self) -> Option<String> {
+        let inner = |cache| Some(self.file.split_once(cache)?.1.split_once('/')?.1);
+        let from_git = || Some(format!("{}-{}", self.dependency()?, inner("/git/checkouts/")?));
+        inner("/registry/src/").map(String::from).or_else(from_git)
+    }
+
     /// The package that the file belongs to, if cargo downloaded it. One from a registry is named with its version.
     pub fn dependency(&self) -> Option<&str> {
         match self.file.split_once("/registry/src/") {

@@ -24,10 +24,14 @@ impl Signature {
     /// The id of the group of failures that have this signature.
     ///
     /// Users keep ids in their lists of known failures, so the way in which one is computed must not change. A
-    /// [site](Failure::AT_SITE) says where a failure is, so the id then leaves out what the check and the cause say of that.
+    /// [site](Failure::AT_SITE) has both the place and the words, so the id then leaves out the cause, which is for people.
     pub fn group(&self) -> GroupId {
         let Self { check, cause, circumstances } = self;
         let Digest(digest) = Digest::of(&match self.site() {
+            Some(site) if site.contains(Failure::BEFORE_WORDS) => {
+                compact::encode(&(without_number(check), circumstances))
+            }
+            // What release 0.4.0 stored keeps its id.
             Some(_) => compact::encode(&(without_number(check), without_place(cause), circumstances)),
             None => compact::encode(&(check, cause, circumstances)),
         });
@@ -66,7 +70,7 @@ fn without_number(check: &str) -> &str {
     check.strip_suffix(" of its kind)").and_then(|it| it.rsplit_once(" (number ")).map_or(check, |it| it.0)
 }
 
-/// The parts of a panic's cause, apart from its file, function, column and number, which depend on the optimiser.
+/// The parts of a cause of 0.4.0, apart from its file, function, column and number, which depend on the optimiser.
 fn without_place(cause: &str) -> Vec<&str> {
     let cause = cause.trim_end_matches(']');
     let after_file = cause.strip_prefix("a node panicked in ").and_then(|it| it.split_once(": "));
@@ -97,7 +101,7 @@ pub struct Former {
     pub check: String,
     /// The way in which it failed.
     pub cause: String,
-    /// Whether the former id still covers the failure. It does not if it was shared by plainly different failures.
+    /// Whether the former id still covers a failure that has no site. It does not if plainly different failures shared it.
     pub is_accepted: bool,
 }
 

@@ -44,19 +44,20 @@ impl FailureSummary {
         groups
     }
 
-    /// The ids of earlier releases that still cover it, although they may cover other sites too.
+    /// The ids of release 0.2.0 that still cover it. None does if it has a site, since they would cover other sites too.
     pub fn outdated_groups(&self) -> Vec<GroupId> {
-        let mut groups = self.former_groups(true);
+        if self.signature().site().is_some() { Vec::new() } else { self.former_groups(true) }
+    }
+
+    /// The ids that covered it in releases before 0.4.0, and no longer do.
+    pub fn refused_groups(&self) -> Vec<GroupId> {
+        let mut groups = self.former_groups(false);
         if self.signature().site().is_some() {
             let signature = self.signature().without_site();
+            groups.extend(self.former_groups(true));
             groups.extend(self.groups_of(signature.clone()).into_iter().chain(self.wide_group_of(signature)));
         }
         groups
-    }
-
-    /// The ids that covered it in earlier releases, and no longer do.
-    pub fn refused_groups(&self) -> Vec<GroupId> {
-        self.former_groups(false)
     }
 
     fn former_groups(&self, is_accepted: bool) -> Vec<GroupId> {

@@ -1,9 +1,11 @@
-//! A digest of each line of the user's code, which the build carries, so that a failure's site has one name in every
-//! profile, on every machine, and after any edit of other lines.
+//! A digest of each statement of the user's code, which the build carries, so that a failure's site has one name in every
+//! profile, on every machine, and after any edit of other statements.
 //!
 //! Cargo compiles a target again whenever a package that it depends on changes, so the lines that can run are never stale.
 
-mod lines;
+mod macros;
+mod statements;
+mod tokens;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,18 +31,25 @@ pub(crate) fn register() -> TokenStream {
     add_package(Path::new(&package), true, &mut packages);
     let remappings = &remappings(env::args_os().filter_map(|it| it.into_string().ok()));
     let root = &root;
-    let files = packages.iter().flat_map(|(folder, name)| {
-        files_in(folder, &[]).into_iter().filter_map(move |path| {
-            let inner = path.strip_prefix(folder).ok()?;
-            let title = format!("{name}/{}", inner.to_str()?);
-            let lines = Literal::byte_string(&lines::table(&title, &fs::read_to_string(&path).ok()?));
-            // Cargo spells a path as it was given, but the compiler's own folder has no links in it.
-            let spellings = BTreeSet::from([folder.canonicalize().ok()?.join(inner), path]);
-            let spellings =
-                BTreeSet::from_iter(spellings.iter().flat_map(|path| remapped(path, root, remappings)));
-            let spellings = spellings.iter().filter_map(|it| it.to_str());
-            Some(quote!(#((#spellings, #lines)),*))
-        })
+    let files = packages
+        .iter()
+        .flat_map(|(folder, name)| files_in(folder, &[]).into_iter().map(move |path| (folder, name, path)));
+    let (files, texts): (Vec<_>, Vec<_>) =
+        files.filter_map(|file| fs::read_to_string(&file.2).ok().map(|text| (file, text))).unzip();
+    let (tokens, mut macros) =
+        (Vec::from_iter(texts.iter().map(|it| tokens::of(it))), macros::Macros::default());
+    tokens.iter().for_each(|file| macros.add_file(file));
+    let macros = macros.expansions();
+    let files = files.into_iter().zip(&tokens).filter_map(|((folder, name, path), tokens)| {
+        let inner = path.strip_prefix(folder).ok()?;
+        let title = format!("{name}/{}", inner.to_str()?);
+        let table = Literal::byte_string(&statements::table(&title, tokens, &macros));
+        // Cargo spells a path as it was given, but the compiler's own folder has no links in it.
+        let spellings = BTreeSet::from([folder.canonicalize().ok()?.join(inner), path]);
+        let spellings =
+            BTreeSet::from_iter(spellings.iter().flat_map(|path| remapped(path, root, remappings)));
+        let spellings = spellings.iter().filter_map(|it| it.to_str());
+        Some(quote!(#((#spellings, #table)),*))
     });
     let root = root.to_string_lossy();
     quote! {

@@ -3,8 +3,8 @@
 //! It must tell different bugs apart, and outlive seeds and most edits. So it has the message's opening words, and no
 //! line or value. Where those words say too little, a detail follows in brackets. Release 0.2.0 had no such detail.
 //!
-//! Its group's id takes the place from its [site](sites). The function, column and number of the detail are for
-//! people, and for the ids that release 0.3.0 gave.
+//! Its group's id has its [site](sites) and its [`words`] in place of the cause. The function, column and number of the
+//! detail are for people, and for recognising the ids that release 0.3.0 gave.
 
 #[doc(hidden)]
 pub mod sites;
@@ -201,6 +201,17 @@ fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option
     Some(parts.join(", ")).filter(|detail| !detail.is_empty())
 }
 
+/// All that a panic's message says apart from its values. It tells apart the panics of one site, as in a helper.
+pub fn words(message: &str, code: &dyn Code) -> String {
+    let (line, opening) = (message.lines().next().unwrap_or_default(), opening_words(message));
+    // These quote values that may look like prose.
+    let has_quotes = ["called `", "assertion `", "byte index"].iter().any(|it| line.starts_with(it));
+    let later = if has_quotes { Vec::new() } else { later_words(line, opening.len(), code) };
+    let literal = Some(message).filter(|it| it.trim().contains('\n') && code.has_text(it));
+    let detail = detail(message, None, code).unwrap_or_default();
+    [&opening, &later.join(" "), &detail, literal.unwrap_or_default()].join("\0")
+}
+
 /// A cause with a detail, if there is one.
 pub fn with_detail(cause: String, detail: Option<String>) -> String {
     detail.map_or(cause.clone(), |detail| format!("{cause}{DETAIL}{detail}]"))
@@ -303,6 +314,69 @@ mod tests {
             causes
         });
         assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
+    }
+
+    #[test]
+    fn no_words_of_a_user_are_lost_from_an_id_whatever_they_resemble() {
+        struct Literals;
+        impl Code for Literals {
+            fn has_text(&self, _: &str) -> bool {
+                true
+            }
+        }
+        let parts = [
+            "number of peers",
+            "number 1 of 2",
+            "at column 3",
+            "in `f`",
+            "in src/",
+            "attempt to",
+            "internal error",
+            "7 keys",
+        ];
+        let at = Location { file: "/registry/src/index/a-1.0.0/src/lib.rs".into(), line: 1, column: 1 };
+        let mut ids = BTreeSet::new();
+        for (one, other) in parts.iter().flat_map(|one| parts.map(|other| (one, other))) {
+            let message = format!("{one}{}{other}", [": ", ", ", " [", "\n", " "][ids.len() % 5]);
+            assert!(ids.insert(id(&message, &at, &Literals)), "{message}");
+        }
+    }
+
+    fn id(message: &str, at: &Location, code: &dyn Code) -> seedbed_format::GroupId {
+        let mut failure = Failure {
+            check: Failure::NO_PANIC.into(),
+            cause: of_node(message, Some(at), code),
+            circumstances: Vec::new(),
+            subject: None,
+            message: message.into(),
+            nodes: Vec::new(),
+            location: None,
+        };
+        sites::add_saying(&mut failure, Some(at), &words(message, code));
+        failure.signature().group()
+    }
+
+    #[test]
+    fn a_downloaded_line_has_an_id_for_each_package_version_and_file_wherever_cargo_keeps_it() {
+        let files = [
+            "registry/src/$/a-1.0.0/src/lib.rs",
+            "registry/src/$/a-1.0.1/src/lib.rs",
+            "registry/src/$/b-1.0.0/src/lib.rs",
+            "registry/src/$/b-1.0.0/src/x/lib.rs",
+            "git/checkouts/a-$/0123abc/src/lib.rs",
+            "git/checkouts/a-$/4567def/src/lib.rs",
+            "git/checkouts/a-$/4567def/b/src/lib.rs",
+        ];
+        let ids = |machine: &str| {
+            let at = |file: &str| Location {
+                file: format!("/$/.cargo/{file}").replace('$', machine),
+                line: 2,
+                column: 5,
+            };
+            files.map(|file| id("explicit panic", &at(file), &Unknown))
+        };
+        assert_eq!(ids("here"), ids("there"));
+        assert_eq!(BTreeSet::from(ids("here")).len(), files.len());
     }
 
     #[test]

@@ -104,6 +104,7 @@ impl Stage<'_> {
             let location = reader.or(location);
             let code = code.as_deref().unwrap_or(&panics::Unknown);
             let origin = location.as_ref().and_then(|at| code.origin(at));
+            let words = panics::words(text, code);
             let mut failure = Failure {
                 check: "scenario-completes".into(),
                 cause: panics::of_scenario(text, location.as_ref(), code),
@@ -113,7 +114,7 @@ impl Stage<'_> {
                 nodes: Vec::new(),
                 location: location.map(|at| code.own_line(at)),
             };
-            panics::sites::add_to(&mut failure, origin.as_ref());
+            panics::sites::add_saying(&mut failure, origin.as_ref(), &words);
             let former = panics::former(&failure);
             sim.world.fail_for_good(failure, former);
         }

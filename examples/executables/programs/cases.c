@@ -308,6 +308,8 @@ static void count_resumptions(void) { handle(SIGCONT, on_interruption, SA_RESTAR
 static void show_counter(void) { printf("%ld\n", counter); }
 static void quit(void) { exit(atoi(argument)); }
 static void crash(void) { *(volatile int *)8 = 0; }
+static void load_peers(void) { fclose(fopen("/missing/peers", "r")), puts("loaded"); }
+static void save_state(void) { fclose(fopen("/missing/state", "w")), puts("saved"); }
 static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
 static void shared_map(void) { SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("own", O_RDWR | O_CREAT, 0600), 0)); }
@@ -427,6 +429,7 @@ static void poll_for_signals(void) {
 static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
   CASE(compute), CASE(watch_clock), CASE(date), CASE(variable), CASE(graceful), CASE(quit), CASE(crash), CASE(child),
+  CASE(load_peers), CASE(save_state),
   CASE(unknown), CASE(shared_map), CASE(hog), CASE(close_all), CASE(append), CASE(sync), CASE(show), CASE(create),
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),

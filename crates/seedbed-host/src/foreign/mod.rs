@@ -133,6 +133,28 @@ impl Proxy {
     /// Fails `no-escape`. `action` completes "a node …". Without the `function` that is to blame, the failure cannot be told
     /// from others of its kind.
     pub fn refuse(&self, action: &str, detail: &str, function: Option<&str>) -> ! {
+        self.fail(action, detail, function, |failure| {
+            if function.is_none() {
+                panics::sites::add_to(failure, None);
+            }
+        })
+    }
+
+    /// The same for a crash, which only its `site` tells from others.
+    pub fn crash(&self, action: &str, detail: &str, function: Option<&str>, site: Option<&str>) -> ! {
+        self.fail(action, detail, function, |failure| match site {
+            Some(site) => panics::sites::add_named(failure, site, action),
+            None => panics::sites::add_to(failure, None),
+        })
+    }
+
+    fn fail(
+        &self,
+        action: &str,
+        detail: &str,
+        function: Option<&str>,
+        add_site: impl FnOnce(&mut Failure),
+    ) -> ! {
         fault::fail(outside(|| {
             let mut failure = Failure {
                 check: Failure::NO_ESCAPE.into(),
@@ -146,9 +168,7 @@ impl Proxy {
                 nodes: Vec::new(),
                 location: None,
             };
-            if function.is_none() {
-                panics::sites::add_to(&mut failure, None);
-            }
+            add_site(&mut failure);
             failure
         }))
     }

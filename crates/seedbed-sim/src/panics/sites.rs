@@ -1,9 +1,9 @@
 //! The site of a panic or of an unnamed wait, which tells it from every other in its group's id.
 //!
 //! What the optimiser keeps differs between profiles, and a line's number moves with most edits. So a site is named by a
-//! digest of its line's text, from a table that the scenario's attribute puts in the build.
+//! digest of its statement's tokens, from a table that the scenario's attribute puts in the build.
 
-use seedbed_format::{Failure, Location};
+use seedbed_format::{Digest, Failure, Location};
 use std::path::{Component, Path, PathBuf};
 
 /// A table from each crate of the executable that has scenarios.
@@ -16,7 +16,9 @@ pub struct Sources {
     pub root: &'static str,
     /// Whether it is the test target's, which is compiled last and so is up to date.
     pub is_test: bool,
-    /// Each file's path, and for each of its lines the indentation and four bytes of digest.
+    /// Each file's path and table. A row is for some tokens of one statement on one line, and is little-endian. It has four
+    /// bytes each for the line, the digest (0 for an unknown site) and the first token's number, one for the count of tokens,
+    /// and two for the column of each.
     pub files: &'static [(&'static str, &'static [u8])],
 }
 
@@ -28,27 +30,51 @@ impl Sources {
         }
         // Remapping can give two files one path.
         let mut files = self.files.iter().filter(|(file, _)| Path::new(file) == path).map(|(_, lines)| lines);
-        let lines = files.next().filter(|&lines| files.all(|other| other == lines))?;
-        let &[indentation, digest @ ..] = lines.as_chunks::<5>().0.get(at.line.checked_sub(1)? as usize)?;
-        Some(format!("{:08x}:{}", u32::from_be_bytes(digest), at.column.saturating_sub(indentation.into())))
+        let mut table = *files.next().filter(|&table| files.all(|other| other == table))?;
+        let (wanted, mut site) = (u16::try_from(at.column).ok().filter(|&it| it < u16::MAX)?, None);
+        while let Some((&[ref fields @ .., count], rest)) = table.split_first_chunk::<13>() {
+            let [line, digest, first] = [0, 1, 2].map(|it| u32::from_le_bytes(fields.as_chunks().0[it]));
+            let columns;
+            (columns, table) = rest.split_at(2 * usize::from(count));
+            let reached = columns.as_chunks().0.iter().filter(|&&it| u16::from_le_bytes(it) <= wanted);
+            if line == at.line {
+                site = (first..).zip(reached).last().map(|(number, _)| (digest, number)).or(site);
+            }
+        }
+        site.filter(|it| it.0 != 0).map(|(digest, number)| format!("{digest:08x}:{number}"))
     }
 }
 
-/// Adds a failure's site to its circumstances, given the line that it surely came from.
+/// The name of a place in the code.
 ///
-/// Downloaded code never changes, so its line's number serves. In any other file that the tables lack, a new line could
-/// take that number, so the site is [unknown](Failure::AT_UNKNOWN_SITE).
+/// One version of a downloaded file never changes, so its line's number serves. In any other file that the tables lack, a
+/// new line could take that number, so the site is [unknown](Failure::AT_UNKNOWN_SITE).
+pub fn name_of(at: &Location) -> Option<String> {
+    let mut tables = SOURCES.iter().filter(|it| it.is_test).chain(SOURCES.iter().filter(|it| !it.is_test));
+    let downloaded = || Some(format!("{}:{}:{}", at.downloaded_file()?, at.line, at.column));
+    tables.find_map(|table| table.site(at)).or_else(downloaded)
+}
+
+/// Adds the site of a failure that is no panic to its circumstances, given the line that it surely came from.
 pub fn add_to(failure: &mut Failure, origin: Option<&Location>) {
-    let numbered = |at: &Location| format!("{}:{}:{}", super::short_path(&at.file).1, at.line, at.column);
-    let site = origin.and_then(|at| {
-        let mut tables =
-            SOURCES.iter().filter(|it| it.is_test).chain(SOURCES.iter().filter(|it| !it.is_test));
-        tables.find_map(|table| table.site(at)).or_else(|| at.dependency().map(|_| numbered(at)))
-    });
-    let circumstance = match (site, origin.or(failure.location.as_ref())) {
-        (Some(site), _) => format!("{}{site}", Failure::AT_SITE),
-        (None, Some(near)) => format!("{}, near {}", Failure::AT_UNKNOWN_SITE, numbered(near)),
-        (None, None) => Failure::AT_UNKNOWN_SITE.into(),
+    add_saying(failure, origin, &failure.cause.clone());
+}
+
+/// The same, for a failure whose id has these `words` in place of its cause.
+pub fn add_saying(failure: &mut Failure, origin: Option<&Location>, words: &str) {
+    let unknown = &Failure::AT_UNKNOWN_SITE[Failure::AT_SITE.len()..];
+    let site = match (origin.and_then(name_of), origin.or(failure.location.as_ref())) {
+        (Some(site), _) => site,
+        (None, Some(at)) => {
+            format!("{unknown}, near {}:{}:{}", super::short_path(&at.file).1, at.line, at.column)
+        }
+        (None, None) => unknown.into(),
     };
-    failure.circumstances.insert(0, circumstance);
+    add_named(failure, &site, words);
+}
+
+/// The same, for a site that has this name.
+pub fn add_named(failure: &mut Failure, site: &str, words: &str) {
+    let words = Digest::of(words.as_bytes());
+    failure.circumstances.insert(0, format!("{}{site}{}{words:.8}", Failure::AT_SITE, Failure::BEFORE_WORDS));
 }

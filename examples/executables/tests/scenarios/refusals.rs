@@ -29,6 +29,17 @@ fn each_escape_is_named() {
 }
 
 #[test]
+fn crashes_inside_one_function_of_a_library_have_the_ids_of_their_callers() {
+    let mut runner = runner();
+    let mut crash =
+        |image, case| runner.run(&lines(image, case)).unwrap().verdict.failures[0].covering_groups();
+    let [load, save] = ["load_peers", "save_state"].map(|case| crash("c", case));
+    assert!(load.len() == 1 && save.len() == 1 && load != save, "{load:?} {save:?}");
+    assert_eq!(crash("c", "date,load_peers"), load);
+    assert_eq!(crash("static-c", "load_peers"), [], "it is stripped");
+}
+
+#[test]
 fn a_call_from_the_stubs_own_instruction_reaches_no_real_file_or_socket() {
     let (directory, socket) =
         (tempfile::tempdir_in("/tmp").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());

@@ -82,7 +82,7 @@ fn each_site_has_an_id_of_its_own_which_is_the_same_in_every_profile() {
     let project = Project::new();
     let groups = Vec::from_iter((1..=8).map(|bug| group_of(&project, bug)));
     assert_eq!(BTreeSet::from_iter(&groups).len(), groups.len(), "{groups:?}");
-    assert_eq!(groups[..2], ["2ca9599880", "9d9e996412"]);
+    assert_eq!(groups[..2], ["507adf9057", "3b984dc110"]);
 }
 
 #[test]
@@ -95,13 +95,14 @@ fn a_listed_panic_hides_no_other_in_the_same_words_even_later_in_its_run() {
 }
 
 #[test]
-fn an_id_of_release_0_3_0_still_counts_and_its_successor_is_named() {
+fn an_id_of_release_0_3_0_excuses_nothing_and_its_successor_is_named() {
     let project = Project::new();
     let (check, cause) = ("no-panic".into(), "a node panicked in sites.rs: it is there".into());
     let old = seedbed_format::Signature { check, cause, circumstances: Vec::new() }.group();
     run_knowing(&project, &old.to_string(), "3")
-        .exits(0)
-        .says(&format!("list {} instead", group_of(&project, 3)));
+        .exits(100)
+        .says(&format!("the listed {old} no longer covers it"))
+        .says(&group_of(&project, 3));
 }
 
 /// An optimised build of this package has no line tables.

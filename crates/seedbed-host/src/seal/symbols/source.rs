@@ -428,29 +428,46 @@ impl Source {
             "seedbed_kernel",
             "seedbed_sim",
         ];
-        const FOLDERS: [&str; 9] = [
-            "/rustc/",
-            "/rust/deps/",
-            "/rustlib/",
-            "/tokio-1.",
-            "/mio-1.",
-            "/seedbed-exec",
-            "/seedbed-host",
-            "/seedbed-kernel",
-            "/seedbed-sim",
-        ];
         match self {
             Self::Function(name) if CRATES.contains(&executable::crate_of(name)) => Owner::Plumbing,
-            Self::Line(at) if FOLDERS.iter().any(|folder| at.file.contains(folder)) => Owner::Plumbing,
+            Self::Line(at) if is_file_of_plumbing(&at.file) => Owner::Plumbing,
             Self::Line(at) => at.dependency().map_or(Owner::User, |name| Owner::Dependency(name.into())),
             Self::Function(_) => Owner::User,
         }
     }
 }
 
+/// Only a package's own folder counts, and none above it.
+fn is_file_of_plumbing(path: &str) -> bool {
+    const PACKAGES: [&str; 4] = ["seedbed-exec", "seedbed-host", "seedbed-kernel", "seedbed-sim"];
+    let folder = path.rsplit_once("/src/").and_then(|it| it.0.rsplit('/').next()).unwrap_or_default();
+    let versioned =
+        folder.rsplit_once('-').filter(|it| it.1.starts_with(char::is_numeric) && it.1.contains('.'));
+    ["/rustc/", "/rust/deps/"].iter().any(|it| path.starts_with(it))
+        || path.contains("/lib/rustlib/")
+        || ["tokio-1.", "mio-1."].iter().any(|it| folder.starts_with(it))
+        || PACKAGES.contains(&versioned.map_or(folder, |it| it.0))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_folders_above_a_users_package_do_not_make_it_plumbing() {
+        for folder in ["seedbed-sims", "seedbed-sim/node", "seedbed-host/src/node", "rustc", "tokio-1.x/node"]
+        {
+            assert!(!is_file_of_plumbing(&format!("/home/{folder}/src/lib.rs")), "{folder}");
+        }
+        for folder in [
+            "/rustc/1a/library/core",
+            "crates/seedbed-sim",
+            "/src/a/seedbed-host-0.5.0",
+            "/src/a/tokio-1.2.3",
+        ] {
+            assert!(is_file_of_plumbing(&format!("{folder}/src/a/b.rs")), "{folder}");
+        }
+    }
 
     #[test]
     fn a_refusal_names_each_dependency_on_the_way_once() {

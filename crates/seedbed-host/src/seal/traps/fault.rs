@@ -142,7 +142,7 @@ pub(crate) fn abandon() -> ! {
 impl Fault {
     #[cold]
     fn explain(self) -> Failure {
-        // The line that it came from, as far as that is known, if its id has a site.
+        // The line that it came from, as far as that is known, and its words, if its id has a site.
         let origin;
         let (check, cause, message, location) = match self {
             Self::Found(failure) => return failure,
@@ -151,7 +151,10 @@ impl Fault {
                     location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
                 let code = Panicked(backtrace);
                 let cause = panics::of_node(&message, location.as_ref(), &code);
-                origin = Some(location.as_ref().and_then(|at| panics::Code::origin(&code, at)));
+                origin = Some((
+                    location.as_ref().and_then(|at| panics::Code::origin(&code, at)),
+                    panics::words(&message, &code),
+                ));
                 (Failure::NO_PANIC, cause, message, location.map(|at| panics::Code::own_line(&code, at)))
             }
             Self::Escape { action, detail, backtrace } => {
@@ -173,9 +176,11 @@ impl Fault {
                     _ if CRASHES.contains(&action) => backtrace.function_at(location.as_ref()?),
                     _ => None,
                 });
-                // Only its function tells one crash from another.
+                // Where a stack overflows is chance, and C code has no sites. Only their functions tell those apart.
                 let is_crash = action == OVERFLOW || CRASHES.contains(&action);
-                origin = (is_crash && function.is_none()).then_some(None);
+                let is_placed = |at: &Location| action != OVERFLOW && panics::sites::name_of(at).is_some();
+                let line = location.clone().filter(|at| function.is_some() && is_placed(at));
+                origin = (is_crash && (function.is_none() || line.is_some())).then(|| (line, action.into()));
                 let cause = panics::with_detail(
                     format!("a node {action}"),
                     function.map(|name| format!("in `{name}`")),
@@ -192,8 +197,8 @@ impl Fault {
             nodes: Vec::new(),
             location,
         };
-        if let Some(origin) = origin {
-            panics::sites::add_to(&mut failure, origin.as_ref());
+        if let Some((origin, words)) = origin {
+            panics::sites::add_saying(&mut failure, origin.as_ref(), &words);
         }
         failure
     }

@@ -141,10 +141,10 @@ fn each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values() {
 }
 
 #[test]
-fn the_id_that_release_0_3_0_printed_still_covers_a_panic() {
+fn the_id_that_release_0_3_0_printed_is_recognised_and_refused() {
     let verdict = runner().run(&run("buggy", &[("bug", "10")])).unwrap().verdict;
     let (failure, old) = (&verdict.failures[0], "57bdb8da71".parse().unwrap());
-    assert!(failure.group() != old && failure.covering_groups().contains(&old));
+    assert!(failure.refused_groups().contains(&old) && !failure.covering_groups().contains(&old));
 }
 
 /// Each wait but the one that is `missed` is skipped in odd seeds.

@@ -1,0 +1,79 @@
+//! A file's tokens with their places, without comments, attributes, or what a formatter adds and removes.
+//!
+//! The compiler gives a macro no places in text that the macro has read, so this uses the compiler's lexer as a library.
+
+use rustc_lexer::TokenKind;
+
+#[derive(Clone, Copy)]
+pub(super) struct Token<'a> {
+    pub text: &'a str,
+    /// From 1.
+    pub line: u32,
+    /// From 1, in characters.
+    pub column: u32,
+    /// If it opens a bracket, how many tokens later that is closed. Otherwise 0.
+    pub reach: usize,
+}
+
+impl Token<'_> {
+    pub fn is_word(&self) -> bool {
+        self.text.starts_with(|it: char| it.is_alphanumeric() || it == '_')
+    }
+}
+
+pub(super) fn of(text: &str) -> Vec<Token<'_>> {
+    let tokens = with_reaches(lex(text.trim_start_matches('\u{feff}')));
+    let text = |at: usize| tokens.get(at).map_or("", |it| it.text);
+    let mut is_kept = vec![true; tokens.len()];
+    for (at, token) in tokens.iter().enumerate() {
+        match (token.text, text(at + 1)) {
+            (",", ")" | "]" | "}" | ">" | "{") | (";", "}") => is_kept[at] = false,
+            ("#", "[") => is_kept[at..=at + 1 + tokens[at + 1].reach].fill(false),
+            ("|", "{") => {
+                let end = at + 1 + tokens[at + 1].reach;
+                if outermost(&tokens, at + 2..end).all(|inner| text(inner) != ";") {
+                    (is_kept[at + 1], is_kept[end]) = (false, false);
+                }
+            }
+            _ => {}
+        }
+    }
+    with_reaches(tokens.iter().zip(is_kept).filter(|it| it.1).map(|it| *it.0).collect())
+}
+
+/// The places in a range that are not inside a bracket, and do not close one.
+pub(super) fn outermost(tokens: &[Token<'_>], range: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
+    let inside = move |at: usize| Some(at).filter(|&at| at < range.end);
+    std::iter::successors(inside(range.start), move |&at| inside(at + 1 + tokens[at].reach))
+}
+
+fn lex(mut rest: &str) -> Vec<Token<'_>> {
+    let (mut tokens, mut line, mut column) = (Vec::new(), 1, 1);
+    for token in rustc_lexer::tokenize(rest) {
+        let text;
+        (text, rest) = rest.split_at(token.len);
+        if !matches!(
+            token.kind,
+            TokenKind::Whitespace | TokenKind::LineComment | TokenKind::BlockComment { .. }
+        ) {
+            tokens.push(Token { text, line, column, reach: 0 });
+        }
+        for each in text.chars() {
+            (line, column) = if each == '\n' { (line + 1, 1) } else { (line, column + 1) };
+        }
+    }
+    tokens
+}
+
+fn with_reaches(mut tokens: Vec<Token<'_>>) -> Vec<Token<'_>> {
+    let mut open = Vec::new();
+    for at in 0..tokens.len() {
+        tokens[at].reach = 0;
+        match tokens[at].text {
+            "(" | "[" | "{" => open.push(at),
+            ")" | "]" | "}" => open.pop().into_iter().for_each(|start| tokens[start].reach = at - start),
+            _ => {}
+        }
+    }
+    tokens
+}

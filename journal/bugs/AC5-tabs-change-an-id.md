@@ -1,0 +1,13 @@
+# AC5. With tabs, indenting a function changed the id of its panic
+
+Status: fixed
+
+**Found by** a tester of a team's first week.
+
+**How it showed.** A listed panic was new after one more tab.
+
+**Cause.** The table counted a tab as four columns, and the compiler as one.
+
+**Fix.** A site has a token's number in place of a column. See [the design](../sites-from-tokens.md).
+
+**Test.** `a_formatter_changes_no_site`.

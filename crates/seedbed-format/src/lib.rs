@@ -66,7 +66,7 @@ pub use ids::{EventId, NodeId};
 pub use log_summary::{Checkpoint, LogSummary};
 pub use measurement::{Measurement, Unit};
 pub use plan::{Plan, Series, TooManyRuns};
-pub use provenance::{Provenance, Recipe};
+pub use provenance::{CompilerFlags, Provenance, Recipe};
 pub use rate::{Acceptance, Rate};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;

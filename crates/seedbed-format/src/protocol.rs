@@ -160,6 +160,9 @@ pub struct BuildOrigin {
     /// Cargo's flags that chose its features, if one of seedbed's commands compiled it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub features: Option<Vec<String>>,
+    /// What the compiler was told.
+    #[serde(default, skip_serializing_if = "crate::CompilerFlags::is_unknown")]
+    pub flags: crate::CompilerFlags,
 }
 
 /// A part of the seal that needs the kernel's consent. It displays as a sentence for the user.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exposure::Exposure;
 use crate::group::GroupId;
+use crate::provenance::CompilerFlags;
 
 /// How often fresh runs had a failure, on a build that has its bug.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +76,9 @@ pub struct Acceptance {
     /// What fresh runs lacked of [`Rate::judged`] and [`Rate::outputs`]. It is recorded with the hiders.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lacking: BTreeSet<String>,
+    /// The flags of each build that has been accepted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub flags: BTreeSet<CompilerFlags>,
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use crate::group::GroupId;
 use crate::log::Executed;
 use crate::log_summary::LogSummary;
 use crate::protocol::Limits;
-use crate::provenance::Recipe;
+use crate::provenance::{CompilerFlags, Recipe};
 use crate::run::{Run, Strategy};
 use crate::schedule::Schedule;
 use crate::verdict::{FailureSummary, RunOutcome, Verdict};
@@ -48,6 +48,9 @@ pub struct Trace {
     /// How the build of a failure was compiled, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recipe: Option<Recipe>,
+    /// What the compiler was told for the build of a failure.
+    #[serde(default, skip_serializing_if = "CompilerFlags::is_unknown")]
+    pub flags: CompilerFlags,
     /// What an audit compares besides the logs of the evidence, for a failure or a search. Releases before 0.4.0 did not
     /// record it, and a run that died behind its failures has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -111,6 +114,7 @@ impl Trace {
             extent: Extent::Unknown,
             limits: RaisedLimits::default(),
             recipe: None,
+            flags: CompilerFlags::default(),
             executed: None,
             has_places: false,
             known: BTreeSet::new(),
@@ -173,6 +177,7 @@ impl Trace {
         Self {
             limits: self.limits,
             recipe: self.recipe.clone(),
+            flags: self.flags.clone(),
             has_places: self.has_places,
             known: self.known.clone(),
             ..Self::new(self.build, self.run.clone(), evidence)

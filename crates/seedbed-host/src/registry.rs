@@ -35,12 +35,14 @@ impl Registered {
     fn listing(&self) -> ScenarioListing {
         let Scenario { name, parameters, .. } = (self.scenario)();
         let target = self.module.split("::").next().unwrap_or_default().into();
+        let sources = seedbed_sim::panics::sites::SOURCES.iter();
         let origin = BuildOrigin {
             package: self.package.map(Into::into),
             target,
             debug: self.has_assertions && !self.is_optimised,
             release: !self.has_assertions && !self.is_optimised,
             features: self.features.map(|flags| flags.split_whitespace().map(Into::into).collect()),
+            flags: sources.flat_map(|it| it.flags).map(|&it| it.into()).collect(),
         };
         ScenarioListing {
             name: name.into(),

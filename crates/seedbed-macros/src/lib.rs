@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod flags;
 mod helpers;
 mod modules;
 mod options;

@@ -29,7 +29,9 @@ pub(crate) fn register() -> TokenStream {
     }
     let mut packages = BTreeMap::new();
     add_package(Path::new(&package), true, &mut packages);
-    let remappings = &remappings(env::args_os().filter_map(|it| it.into_string().ok()));
+    let arguments = crate::flags::arguments();
+    let flags = crate::flags::meaningful(&arguments);
+    let remappings = &remappings(arguments.into_iter());
     let root = &root;
     let files = packages
         .iter()
@@ -56,8 +58,12 @@ pub(crate) fn register() -> TokenStream {
         const _: () = {
             #[::seedbed::harness::linkme::distributed_slice(::seedbed::harness::SOURCES)]
             #[linkme(crate = ::seedbed::harness::linkme)]
-            static REGISTERED: ::seedbed::harness::Sources =
-                ::seedbed::harness::Sources { root: #root, is_test: ::core::cfg!(test), files: &[#(#files),*] };
+            static REGISTERED: ::seedbed::harness::Sources = ::seedbed::harness::Sources {
+                root: #root,
+                is_test: ::core::cfg!(test),
+                files: &[#(#files),*],
+                flags: &[#(#flags),*],
+            };
         };
     }
 }

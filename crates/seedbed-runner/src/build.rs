@@ -36,6 +36,8 @@ pub struct Build {
     modified: SystemTime,
     libraries: Arc<Libraries>,
     pub(crate) provenance: Provenance,
+    /// How cargo has just compiled it.
+    pub(crate) compilation: Option<Box<crate::fix::Compilation>>,
     /// The copy that was last found whole, with its time of modification. Hashing it takes longer than a short run.
     whole_copy: Arc<Mutex<Option<(PathBuf, SystemTime)>>>,
 }
@@ -59,6 +61,7 @@ impl Build {
                 modified,
                 libraries,
                 provenance: Provenance::default(),
+                compilation: None,
                 whole_copy: Arc::default(),
             })
         };

@@ -202,7 +202,8 @@ impl Runner {
         let features = origin.and_then(|listing| listing.origin.features.clone());
         let recipe = features.map(|features| Recipe { features, ..Recipe::default() });
         let has_places = origin.is_some() && self.has_places();
-        Trace { limits, recipe, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
+        let flags = origin.map(|it| self.build.flags(&it.origin)).unwrap_or_default();
+        Trace { limits, recipe, flags, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
     /// Confirms or counts the failures of `attempt`'s run. `failed` ended at the first of them, or else at the run's end.

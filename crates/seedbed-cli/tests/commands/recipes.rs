@@ -6,6 +6,7 @@ use seedbed_format::{Recipe, Trace};
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
+use crate::trials::{RED, adapt, keep, set_in};
 
 /// A project whose `./cargo` stands in for the compiler. It notes its arguments in `asked`, and gives `./build`.
 fn project() -> Project {
@@ -93,4 +94,45 @@ fn a_pass_confirms_nothing_while_the_features_of_the_failure_are_unknown() {
     replay("--adapt --shrunk").exits(0);
     // Once for cargo, and once for the build to report.
     assert_eq!(fs::read_to_string(project.path("asked")).unwrap().matches("--features=strict").count(), 2);
+}
+
+#[test]
+fn a_regression_that_passes_in_another_kind_of_build_is_tried_in_its_own() {
+    let project = project();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    fs::write(
+        project.path("test"),
+        "./build --nocapture planted::kept_regressions_of_duplicate --exact; exit",
+    )
+    .unwrap();
+    project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
+    let usual = Recipe { profile: Some("test".into()), ..Recipe::default() };
+    for (recipe, flag) in [
+        (usual.clone(), None),
+        (Recipe { profile: Some("release".into()), ..usual.clone() }, Some("--profile=release")),
+        (Recipe { features: vec!["--features=strict".into()], ..usual.clone() }, Some("--features=strict")),
+        (Recipe { packages: Some(vec!["--workspace".into()]), ..usual }, Some("--workspace")),
+    ] {
+        fs::write(&kept, Trace { recipe: Some(recipe), ..trace.clone() }.encode()).unwrap();
+        project.sh("rm -f asked; CARGO=./cargo bin/cargo test").exits(0);
+        let asked = fs::read_to_string(project.path("asked")).unwrap_or_default();
+        assert!(flag.map_or(asked.is_empty(), |flag| asked.contains(flag)), "{flag:?}: {asked}");
+    }
+    project.sh("CARGO=false bin/cargo test").exits(RED).says("cannot be compiled here");
+}
+
+#[test]
+fn a_build_with_other_flags_confirms_no_fix_until_a_user_accepts_them() {
+    let project = Project::new();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    assert!(!trace.flags.is_unknown());
+    fs::write(&kept, Trace { flags: trace.flags.and(&["--cfg fast_path".into()]), ..trace }.encode())
+        .unwrap();
+    adapt(&project, &kept, "fixed=true").exits(106).says("its build had `--cfg fast_path`");
+    project.sh(&format!("seedbed replay {kept} --bisect --build ./build")).exits(125);
+    let test = || project.test("", "kept_regressions_of_duplicate");
+    project.sh(&format!("{} --build ./build", test().exits(RED).offered("confirm"))).exits(0);
+    test().exits(0);
 }

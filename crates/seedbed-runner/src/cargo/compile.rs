@@ -11,6 +11,7 @@ use super::command::cargo;
 use super::package::Package;
 use super::target::{Features, Target, USUAL_TARGET};
 use super::{invocation, profile, tuning};
+use crate::fix::Compilation;
 use crate::{Build, Error, Options, Runner};
 
 impl Target {
@@ -74,7 +75,12 @@ impl Target {
         let mut builds = package.compile_builds(&mut command)?;
         builds.sort_by(|(one, _), (other, _)| one.cmp(other));
         match &builds[..] {
-            [(_, build)] => Ok(build.clone()),
+            [(_, build)] => {
+                let mut build = build.clone();
+                build.compilation =
+                    Some(Compilation { recipe: recipe.clone(), configuration: Vec::new() }.into());
+                Ok(build)
+            }
             [] => Err(Error::Input(format!(
                 "found no `#[seedbed::test]` in `{}`; `seedbed init` adds one, and --test chooses a target",
                 package.name

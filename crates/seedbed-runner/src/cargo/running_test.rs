@@ -8,6 +8,7 @@ use super::image_sources;
 use super::invocation::Invocation;
 use super::output::Directories;
 use super::package::Package;
+use crate::fix::Compilation;
 use crate::libraries::SEARCH_PATH;
 use crate::{Build, Error};
 
@@ -26,7 +27,15 @@ impl Build {
         // Cargo tells a test where its shared libraries are.
         let libraries = env::var_os(SEARCH_PATH).unwrap_or_default();
         let compiled = env::split_paths(&libraries).filter(|directory| directories.hold(directory));
-        Ok((Self::open_compiled(&executable, compiled)?, directories.target_directory))
+        let mut build = Self::open_compiled(&executable, compiled)?;
+        build.compilation =
+            Invocation::of_this_test().map(|Invocation { recipe, mut configuration, .. }| {
+                let keys = ["debug-assertions", "overflow-checks"];
+                configuration
+                    .retain(|it| it.contains(".package.") && keys.iter().any(|key| it.contains(key)));
+                Compilation { recipe, configuration }.into()
+            });
+        Ok((build, directories.target_directory))
     }
 }
 

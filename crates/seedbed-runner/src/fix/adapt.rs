@@ -102,7 +102,11 @@ impl Runner {
             (Finding::Absent(ruled_out), Adapted::Pass(..)) => Adapted::Pass(ending, ruled_out),
             (Finding::Unknown(why), Adapted::Pass(..)) => outside(ending, why),
             (Finding::Unknown(why), Adapted::Stale(_, Staleness::Unmatched(..)))
-                if why.shows_bug() || matches!(why, Staleness::Weakened(_) | Staleness::Silenced(_)) =>
+                if why.shows_bug()
+                    || matches!(
+                        why,
+                        Staleness::Weakened(_) | Staleness::Silenced(_) | Staleness::OtherBuild(_)
+                    ) =>
             {
                 Adapted::Stale(ending, why)
             }
@@ -125,8 +129,17 @@ impl Runner {
         let (tracker, ending) = self.track(&wanted, wanted.whole())?;
         let mut exposure = tracker.exposure(&ending, self.defaults(&run)?);
         exposure.is_counted &= judged_in(&ending).any(|it| it == wanted.stored.failure.check);
-        let acceptance =
-            Acceptance { exposure, unmatched: ending.unmatched, hiders: None, lacking: BTreeSet::new() };
+        let origin = &self.scenario(&run.scenario)?.origin;
+        let mut flags = wanted.artifact.acceptance.as_ref().map(|it| it.flags.clone()).unwrap_or_default();
+        flags.insert(self.build.flags(origin));
+        trace.recipe = self.build.recipe(origin).or(trace.recipe.take());
+        let acceptance = Acceptance {
+            exposure,
+            unmatched: ending.unmatched,
+            hiders: None,
+            lacking: BTreeSet::new(),
+            flags,
+        };
         trace.artifact_mut().expect("only a failure has a changed run").acceptance = Some(acceptance);
         Ok(())
     }

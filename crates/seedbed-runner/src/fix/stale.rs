@@ -30,6 +30,9 @@ pub enum Staleness {
     /// Fresh runs had too little occasion to fail, as this clause says.
     #[error("{0}")]
     Silenced(String),
+    /// The build is of another kind than the failure's, as this clause says.
+    #[error("{0}")]
+    OtherBuild(String),
     /// An attempt hung, died or stopped early, for this reason.
     #[error("an attempt did not finish: {0}")]
     Unfinished(String),
@@ -74,6 +77,9 @@ impl Staleness {
             }
             Self::Weakened(_) => {
                 "Try the fix with the scenario as it was, or see that the edited one still fails without the fix."
+            }
+            Self::OtherBuild(_) => {
+                "Compile the code as it was then. If that makes no difference to the bug, use `seedbed keep --confirm`."
             }
             Self::Hidden(_) => "Mend that failure first.",
             Self::Silenced(_) => "If a correct node no longer does that, use `seedbed keep --confirm`.",

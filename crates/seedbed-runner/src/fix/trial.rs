@@ -97,7 +97,11 @@ impl Runner {
         lookalikes.retain(|it| !wanted.is_another_bug(it));
         wanted.lookalikes = lookalikes;
         let finding = self.past_other_sites(&mut wanted, |runner, wanted| runner.rediscover(wanted));
-        self.settle(&wanted, finding)
+        Ok(match (self.settle(&wanted, finding)?, self.doubt_about_build(trace)?) {
+            (Finding::Absent(_), Some(why)) => Finding::Unknown(why),
+            (Finding::Unknown(other), Some(why)) if !other.shows_bug() => Finding::Unknown(why),
+            (finding, _) => finding,
+        })
     }
 
     /// The finding, unless the failure was not found and something keeps its schedule from it.

@@ -20,6 +20,8 @@ pub struct Sources {
     /// bytes each for the line, the digest (0 for an unknown site) and the first token's number, one for the count of tokens,
     /// and two for the column of each.
     pub files: &'static [(&'static str, &'static [u8])],
+    /// The compiler's flags that decide what they mean.
+    pub flags: &'static [&'static str],
 }
 
 impl Sources {

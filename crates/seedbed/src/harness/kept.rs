@@ -161,7 +161,7 @@ pub(super) fn untried(file: &Path, why: &str) -> String {
 pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
 
 /// The present code with the features of the failure's build, if those are others than this executable's and compile.
-pub(super) fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
+fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
     // At a workspace's root, cargo chooses packages without a flag.
     let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
     let ours = choices(&recipe_of_this_test().unwrap_or_default());

@@ -9,7 +9,6 @@ use seedbed_report::shell_word;
 use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
 
 use super::environment::Environment;
-use super::kept::build_with_own_features;
 use super::kept::{self, Kept};
 use super::red::{Red, warn};
 use super::test::Test;
@@ -59,22 +58,33 @@ impl Test {
 }
 
 impl Regression<'_> {
-    /// Why it turns its test red, if it does.
+    /// Why it turns its test red, if it does. Only a build of its own kind can show that its bug is gone.
     fn find_fault(&self) -> Result<Option<Red>, Error> {
-        let found = self.find_fault_in(&self.build()?);
-        // Other features can give the nodes another conversation, in which the schedule never meant anything.
-        let may_be_of_features = match &found {
-            Err(Error::Undecided(why)) => !why.shows_bug(),
-            Err(error) => matches!(error, Error::Input(_)),
-            Ok(_) => false,
+        let (here, origin) = (self.build()?, &self.environment.origins[self.test.scenario]);
+        let found = self.find_fault_in(&here);
+        let (Some(own), ours) = (&self.trace.recipe, here.recipe(origin)) else { return found };
+        // Where either profile will do, cargo has little or nothing to compile for this executable's.
+        let profile = ours.as_ref().filter(|it| it.has_profile_like(own)).unwrap_or(own).profile.clone();
+        let own = Recipe { profile, ..own.clone() };
+        let is_other = ours.as_ref().map(|ours| *ours != own);
+        let needs_own = match &found {
+            Ok(None) => is_other == Some(true),
+            Err(Error::Undecided(Staleness::OtherBuild(_))) => is_other != Some(false),
+            Err(Error::Undecided(why)) if why.shows_bug() => false,
+            // Other features can give the nodes another conversation, in which the schedule never meant anything.
+            Err(Error::Undecided(_) | Error::Input(_)) => is_other.unwrap_or(!own.features.is_empty()),
+            Ok(Some(_)) | Err(_) => false,
         };
-        if may_be_of_features
-            && let Some(own) =
-                build_with_own_features(self.trace, &self.environment.origins[self.test.scenario])
-        {
-            return self.find_fault_in(&own);
+        if !needs_own {
+            return found;
         }
-        found
+        match Target::from(origin.clone()).compile_as(&own) {
+            Ok(own) if own.digest() == here.digest() && found.is_ok() => found,
+            Ok(own) => self.find_fault_in(&own),
+            Err(error) => Err(Error::Undecided(Staleness::OtherBuild(format!(
+                "it needs the features and the profile of its own build, which cannot be compiled here ({error})"
+            )))),
+        }
     }
 
     fn find_fault_in(&self, build: &Build) -> Result<Option<Red>, Error> {

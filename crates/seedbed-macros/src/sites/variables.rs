@@ -51,7 +51,7 @@ fn copy_condition<'a>(mut text: &'a str, result: &mut String) -> &'a str {
             *binds &= token != "if" && !text.starts_with("=>");
             if *binds && is_variable {
                 variables.push(token);
-                result.extend(is_field.then(|| format!("{token}: ")));
+                result.extend(is_field.then(|| format!("{token}:")));
             }
             variables.iter().position(|&name| is_variable && name == token)
         });

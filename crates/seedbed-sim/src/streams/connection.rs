@@ -1,6 +1,7 @@
 //! The state of one end of a connection, and how it sends and ends.
 
-use super::segment::{ConnectionId, Ends, Output, Owner, Segment, SegmentKind, Wake};
+use super::segment::{ConnectionId, Ends, FRAME, Output, Owner, Segment, SegmentKind, Wake};
+use super::slow_start::SlowStart;
 use seedbed_format::VirtualTime;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,8 +12,6 @@ const BUFFER: usize = 128 << 10;
 const INTERNAL_SEND_BUFFER: usize = 2560 << 10;
 /// The least that Linux allows for sending and for receiving.
 const SMALL_BUFFERS: (usize, usize) = (4608, 2304);
-/// The bytes in one Ethernet frame.
-pub(super) const FRAME: usize = 1448;
 /// The most bytes in one segment: 45 Ethernet frames, which Linux also passes on as one.
 const SEGMENT_MAX: usize = 45 * FRAME;
 
@@ -117,6 +116,7 @@ pub(super) struct Connection {
     pub sent: u64,
     /// The first number that the peer is not known to have room for.
     pub send_limit: u64,
+    pub slow_start: SlowStart,
     pub unsent: VecDeque<u8>,
     /// How many of the last of those are from calls that the world has yet to come to.
     pub withheld: usize,
@@ -166,6 +166,7 @@ impl Connection {
             acknowledged: first,
             sent: first + 1,
             send_limit: 0,
+            slow_start: SlowStart::new(first + 1),
             unsent: VecDeque::new(),
             withheld: 0,
             finish: Finish::NotAsked,
@@ -254,7 +255,16 @@ impl Connection {
     }
 
     /// How many bytes the next segment may have.
-    fn sendable(&self) -> usize {
+    fn sendable(&mut self, now: VirtualTime) -> usize {
+        if self.ends.is_internal {
+            return self.acceptable();
+        }
+        self.slow_start.advance(now, self.timeout());
+        self.acceptable().min(self.slow_start.limit().saturating_sub(self.sent) as usize)
+    }
+
+    /// The same, as far as the peer is concerned.
+    fn acceptable(&self) -> usize {
         if self.is_backing_off() {
             return 0;
         }
@@ -264,13 +274,14 @@ impl Connection {
     fn send_bytes(&mut self, payload: Vec<u8>, out: &mut Output) {
         let segment = Segment { payload, ..Segment::new(self.ends, SegmentKind::Data, self.sent, None) };
         self.sent = segment.end();
+        self.slow_start.note_send(self.sent, out.now);
         self.emit(segment, out);
     }
 
     /// Takes the bytes of a write, and returns how many of them have to wait.
     pub fn write(&mut self, bytes: Vec<u8>, out: &mut Output) -> usize {
         let (length, is_behind_others) = (bytes.len(), !self.unsent.is_empty());
-        if !is_behind_others && length <= self.sendable() {
+        if !is_behind_others && length <= self.sendable(out.now) {
             self.send_bytes(bytes, out);
             return 0;
         }
@@ -286,7 +297,7 @@ impl Connection {
         if self.phase != Phase::Open {
             return;
         }
-        while let length @ 1.. = self.sendable().min(self.unsent.len() - self.withheld) {
+        while let length @ 1.. = self.sendable(out.now).min(self.unsent.len() - self.withheld) {
             let payload = self.unsent.make_contiguous()[..length].to_vec();
             self.unsent.drain(..length);
             self.send_bytes(payload, out);
@@ -302,7 +313,7 @@ impl Connection {
 
     /// Whether it has bytes to send, and only news of room can let it go on.
     pub fn is_blocked(&self) -> bool {
-        !self.unsent.is_empty() && self.acknowledged == self.sent && self.sendable() == 0
+        !self.unsent.is_empty() && self.acknowledged == self.sent && self.acceptable() == 0
     }
 
     /// Drops bytes that have been read. A peer that may be short of room is told once half the buffer is free.

@@ -5,9 +5,9 @@
 //! a call sends is *staged*, and leaves only when the world comes to that effect of the turn. A connection within the
 //! machine needs no world, and makes progress during the call, as on Linux.
 //!
-//! It has TCP's states, sequence numbers and windows, but no congestion control and no timer for a segment that is under
+//! It has TCP's states, sequence numbers, windows and slow start, but no other congestion control and no timer for a segment that is under
 //! way. Whoever carries a segment [hands it back](Stack::landed) when its flight has ended, and it is sent again if it
-//! stays unacknowledged. So a connection that loses nothing sets no timers, and a held segment is not overtaken by its
+//! stays unacknowledged. So a connection that loses nothing sets timers only in a slow start, and a held segment is not overtaken by its
 //! own repetition.
 //!
 //! The kernel's `tests/linux/tcp/` compares all this with Linux.
@@ -18,6 +18,7 @@ mod cookies;
 mod listener;
 mod receiving;
 mod segment;
+mod slow_start;
 mod stack;
 mod table;
 mod timers;

@@ -151,6 +151,12 @@ impl Connection {
         let was_writable = self.status().is_writable;
         self.acknowledged = acknowledged;
         self.note_progress(out.now);
+        if !self.ends.is_internal {
+            // A receipt has had no flight.
+            let way_back =
+                self.round_trip.filter(|_| segment.kind == SegmentKind::Receipt).unwrap_or_default() / 2;
+            self.slow_start.note_acknowledgement(acknowledged, out.now + way_back);
+        }
         if self.has_finished() {
             self.wake(Wake::All, out);
         } else if !was_writable && self.status().is_writable {

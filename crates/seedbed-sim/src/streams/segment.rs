@@ -5,6 +5,9 @@ use seedbed_format::{EventId, Kind, VirtualTime};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+/// The bytes in one Ethernet frame.
+pub(super) const FRAME: usize = 1448;
+
 /// Names a connection of one machine. A later one has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId {

@@ -1,7 +1,7 @@
 //! When a connection sends something again, probes its peer or gives up. The times are Linux's defaults.
 
-use super::connection::{Connection, FRAME, Failure, Phase, Retries, Settings};
-use super::segment::{Output, Segment, SegmentKind};
+use super::connection::{Connection, Failure, Phase, Retries, Settings};
+use super::segment::{FRAME, Output, Segment, SegmentKind};
 use seedbed_format::VirtualTime;
 use seedbed_node::{millis, secs};
 use std::time::Duration;
@@ -90,9 +90,14 @@ impl Connection {
         self.retries.is_some_and(|retries| retries.count > 1) && self.acknowledged < self.sent
     }
 
+    /// How long it waits before it takes a segment for lost.
+    pub(super) fn timeout(&self) -> Duration {
+        FIRST_INTERVAL + self.round_trip.unwrap_or_default()
+    }
+
     fn interval(&self, count: u32) -> Duration {
         let round_trip = self.round_trip.unwrap_or_default();
-        let timeout = FIRST_INTERVAL + round_trip;
+        let timeout = self.timeout();
         let (first, doublings) = match self.phase {
             Phase::SynSent if self.is_hurried && count == 0 => (HURRIED_INTERVAL, 0),
             Phase::SynSent => (HANDSHAKE_INTERVAL, count.saturating_sub(LINEAR_RETRIES)),
@@ -156,12 +161,22 @@ impl Connection {
         Some((time, if is_over { Duty::GiveUp } else { Duty::Probe }))
     }
 
+    /// When its slow start lets it go on, if bytes are waiting for that.
+    fn next_sending(&self) -> Option<VirtualTime> {
+        let is_waiting =
+            self.phase == Phase::Open && !self.unsent.is_empty() && self.sent >= self.slow_start.limit();
+        self.slow_start.next_rise().filter(|_| is_waiting)
+    }
+
     pub(super) fn deadline(&self) -> Option<VirtualTime> {
-        self.next_duty().map(|(time, _)| time)
+        self.next_duty().map(|(time, _)| time).into_iter().chain(self.next_sending()).min()
     }
 
     /// Does what is due, if anything is.
     pub(super) fn ring(&mut self, out: &mut Output) {
+        if self.next_sending().is_some_and(|time| time <= out.now) {
+            self.transmit(out);
+        }
         let Some((_, duty)) = self.next_duty().filter(|&(time, _)| time <= out.now) else { return };
         if let Some(retries) = &mut self.retries {
             (retries.count, retries.latest) = (retries.count + 1, out.now);

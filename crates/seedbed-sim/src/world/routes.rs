@@ -65,6 +65,9 @@ pub(crate) struct Routes {
     reused: BTreeMap<Ipv4Addr, NodeId>,
     /// For each home, public port of its NAT and whether that is of TCP, the last node to send through that.
     forwarded: BTreeMap<(u8, u16, bool), NodeId>,
+    /// For each node and port of UDP whose latest datagram has left through a NAT, the source that it got.
+    public_sources: BTreeMap<(NodeId, u16), SocketAddr>,
+    name_server: Option<NodeId>,
     /// A port of a shared NAT that has just got a new mapping, until the world has dealt with that.
     pub taken_port: Option<TakenPort>,
 }
@@ -93,6 +96,7 @@ impl Routes {
     /// Undoes that, once the name server has been declared, and gives it the port of DNS.
     pub fn restore(&mut self, server: NodeId, usual: (Place, Families)) {
         self.sites[server.index()].address.set_port(53);
+        self.name_server = Some(server);
         (self.place, self.families) = usual;
     }
 
@@ -302,6 +306,19 @@ impl Routes {
         self.sites[node.index()].is_mapped = self.families(node) != Families::V6;
     }
 
+    /// Notes how a datagram has left that its node sent from `local`.
+    #[inline]
+    pub fn note_source(&mut self, local: SocketAddr, &Datagram { from, to, source, .. }: &Datagram) {
+        if source != local {
+            self.public_sources.insert((from, local.port()), source);
+        } else if !self.public_sources.is_empty()
+            && source.is_ipv4()
+            && to.is_some_and(|to| !self.are_inside(from, to))
+        {
+            self.public_sources.remove(&(from, local.port()));
+        }
+    }
+
     /// Notes that a node has got a mapping at this port of its NAT.
     pub fn note_mapping(&mut self, member: NodeId, public_port: u16, is_tcp: bool) {
         let Some(home) = self.home(member) else { return };
@@ -371,6 +388,33 @@ impl Routes {
     /// Whether any node that the forgery names has been declared.
     pub fn can_forge(&self, forgery: Forgery) -> bool {
         forgery.node().is_none_or(|node| node.index() < self.sites.len())
+    }
+
+    /// Where `viewer` finds the service of a declared node that `owner` has at `address`. One node's own port stands
+    /// for another's, and any other port for itself.
+    pub fn same_service(
+        &self,
+        node: NodeId,
+        (owner, address): (Option<NodeId>, SocketAddr),
+        viewer: Option<NodeId>,
+    ) -> SocketAddr {
+        let mut found = self.address_like(node, address);
+        let port = match self.is_of_a_nat(address) {
+            true => self
+                .public_sources
+                .iter()
+                .find(|(_, public)| **public == address::unmapped(address))
+                .map(|(local, _)| local.1),
+            false => Some(address.port()),
+        };
+        let owner = owner
+            .filter(|&owner| Some(owner) != self.name_server)
+            .and_then(|owner| self.sites.get(owner.index()));
+        if let Some(port) = port.filter(|&port| owner.is_none_or(|owner| owner.address.port() != port)) {
+            found.set_port(port);
+        }
+        let is_outside = found.is_ipv4() && viewer.is_none_or(|viewer| !self.are_inside(node, viewer));
+        self.public_sources.get(&(node, found.port())).copied().filter(|_| is_outside).unwrap_or(found)
     }
 
     /// Where the node is, or will be when it boots, in the form in which it knows that. It need not have been declared.

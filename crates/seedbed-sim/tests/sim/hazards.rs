@@ -67,6 +67,52 @@ fn a_misdelivered_request_is_answered_by_the_wrong_node() {
     });
 }
 
+/// The source and destination of each datagram that a script sends, and then of each that it forges.
+fn forged(script: Script) -> [Vec<(SocketAddr, SocketAddr)>; 2] {
+    let mut ends = [Vec::new(), Vec::new()];
+    for entry in log_of(script) {
+        match entry.what {
+            What::Send(datagram, _) => ends[0].push((datagram.source, datagram.destination)),
+            What::Forge(datagram, _) => ends[1].push((datagram.source, datagram.destination)),
+            _ => {}
+        }
+    }
+    ends
+}
+
+#[test]
+fn a_forged_copy_is_for_the_same_service_as_its_original() {
+    let [_, copies] = forged(|sim| {
+        sim.set_address(NodeId(2), ([20, 0, 0, 1], 7000));
+        let ((ada, bob), cy) = (pair(sim), sim.start("cy", ()));
+        sim.forge(packet!(Answer), Forgery::To(cy));
+        for port in [30303, 9000] {
+            sim.command(ada, Command::Send((sim.view().address(bob).ip(), port).into(), 1));
+        }
+        sim.run_for(secs(1))
+    });
+    assert_eq!(
+        Vec::from_iter(copies.iter().map(|(_, to)| to.to_string())),
+        ["20.0.0.1:30303", "20.0.0.1:7000"]
+    );
+}
+
+#[test]
+fn a_forgery_names_a_node_behind_a_nat_by_its_public_address() {
+    let [sent, copies] = forged(|sim| {
+        let ((ada, bob), cy) = (pair(sim), sim.start("cy", ()));
+        for node in [ada, cy] {
+            sim.impair(node, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: secs(30) }));
+        }
+        sim.command(cy, Command::Send(sim.view().address(bob), 1));
+        sim.forge(packet!(Answer).from(ada), Forgery::From(cy));
+        sim.forge(packet!(Answer).from(ada), Forgery::To(cy));
+        sim.command(ada, Command::Send(sim.view().address(bob), 1));
+        sim.wait(event!(Event::Got(1)).on(cy)).within(secs(1)).map(drop)
+    });
+    assert_eq!([copies[0].0, copies[1].1], [sent[0].0; 2]);
+}
+
 #[test]
 fn a_path_loses_only_what_exceeds_its_mtu_in_either_direction() {
     // A request has five bytes and an answer one.

@@ -10,6 +10,7 @@ use crate::record::RecordKind;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
 use seedbed_format::schedule::{Damage, Forgery};
+use std::net::SocketAddr;
 
 impl Network {
     /// Makes the forged copy with this number, from 1, and returns its slot. It is not yet on its way.
@@ -26,10 +27,15 @@ impl Network {
         let (id, mut datagram, mut payload) = (original.id, original.datagram, original.payload.clone());
         match forgery {
             Forgery::Damaged(damage) => damage.apply(&mut payload),
-            Forgery::From(node) => datagram.source = routes.address_like(node, datagram.source),
+            Forgery::From(node) => {
+                datagram.source =
+                    routes.same_service(node, (Some(datagram.from), datagram.source), datagram.to);
+            }
             Forgery::To(node) => {
+                let like =
+                    routes.same_service(node, (datagram.to, datagram.destination), Some(datagram.from));
                 // It keeps its family, and has the form in which that node knows its address.
-                let (known, like) = (routes.address(node), routes.address_like(node, datagram.source));
+                let known = SocketAddr::new(routes.address(node).ip(), like.port());
                 datagram.destination = if crate::address::unmapped(known) == like { known } else { like };
                 datagram.to = Some(node);
             }

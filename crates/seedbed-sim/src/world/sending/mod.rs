@@ -44,6 +44,7 @@ impl World {
         } else {
             None
         };
+        routes.note_source(source, &datagram);
         let slot = network.start_flight(id, cause, datagram, receiver, payload, timeline);
         if wants_errors {
             network.report_errors(slot, source.port());

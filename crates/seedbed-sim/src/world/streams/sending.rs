@@ -88,6 +88,9 @@ impl World {
         if segment.kind == SegmentKind::Data {
             self.timeline.log.occurrences.allow(self.scheduler.allowance.faults & Faults::SPLIT);
         }
+        // The node answers for its dials and writes, and not for what its machine sends in reply or sends again.
+        let is_nodes_doing =
+            matches!(segment.kind, SegmentKind::Syn | SegmentKind::Data) && segment.repeats.is_none();
         let slot =
             self.network.start_flight(id, cause, datagram, receiver, &segment.payload, &mut self.timeline);
         self.network.segments.load(slot, segment, false);
@@ -104,6 +107,9 @@ impl World {
             }
         }
         self.follow_taken_port();
+        if is_nodes_doing {
+            self.count_datagram(node, datagram.length as usize);
+        }
         true
     }
 

@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Impairment, Link, Links, Nat, NatKind, tcp};
+use seedbed::{Blocking, BlockingNode, Bounds, Impairment, Link, Links, Nat, NatKind, tcp};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
@@ -191,7 +191,7 @@ fn writes_that_travel_together_are_read_together(sim: &mut Stage) -> Outcome {
 #[seedbed::test(seeds = 1)]
 fn a_writer_blocks_while_both_buffers_are_full(sim: &mut Stage) -> Outcome {
     let (ada, bob) = connected(sim)?;
-    ask(sim, ada, Send(vec![200_000]), "200000", millis(10) + Duration::from_nanos(1))?;
+    ask(sim, ada, Send(vec![200_000]), "200000", millis(50))?;
     sim.command(ada, Send(vec![1 << 20]));
     sim.never("the write ends", event!(Done(_))).over(secs(1)..secs(30));
     sim.run_for(secs(30))?;
@@ -464,4 +464,51 @@ fn a_nat_has_separate_ports_for_tcp_and_udp(sim: &mut Stage) -> Outcome {
     ask(sim, talker, SendDatagram(outside), "1", AT_ONCE)?;
     ask(sim, ada, Send(vec![5]), "5", AT_ONCE)?;
     ask(sim, dialler, Receive, "5", millis(10))
+}
+
+fn bounded(sim: &mut Stage) -> Outcome<(NodeId, NodeId)> {
+    sim.set_bounds(Bounds { datagrams_per_second: 100, ..Bounds::DEFAULT });
+    connected(sim)
+}
+
+#[seedbed::test(seeds = 1, fails = "no-runaway")]
+fn a_flood_of_writes_is_a_runaway(sim: &mut Stage) -> Outcome {
+    let (ada, _) = bounded(sim)?;
+    sim.command(ada, Send(vec![1; 101]));
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 1, fails = "no-runaway")]
+fn a_flood_of_dials_is_a_runaway(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = bounded(sim)?;
+    sim.command(ada, Crowd(sim.view().address(bob), 101));
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 1)]
+fn what_a_machine_sends_again_is_no_runaway(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = bounded(sim)?;
+    sim.partition(&[ada], &[bob]);
+    sim.command(ada, Send(vec![1; 90]));
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_reset_cuts_off_what_a_slow_start_has_yet_to_send(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    ask(sim, bob, Receive, "1000", millis(10))?;
+    ask(sim, bob, Send(vec![1]), "1", AT_ONCE)?;
+    ask(sim, bob, ReceiveAll, "ConnectionReset", millis(30))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_start_doubles_with_each_round_trip_and_is_slow_again_after_a_rest(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;
+    sim.run_for(secs(5))?;
+    ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    ask(sim, bob, ReceiveAll, "120000", millis(50) + Duration::from_nanos(1))
 }

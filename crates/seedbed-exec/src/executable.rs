@@ -13,6 +13,7 @@ use seedbed_kernel::{HOME, Stream, USER_NAME};
 use seedbed_sim::disk;
 use serde::{Deserialize, Serialize};
 
+use crate::crashes::Crashes;
 use crate::images::Image;
 use crate::process::Process;
 use crate::{loader, threads};
@@ -29,6 +30,7 @@ pub struct Executable {
     program: String,
     arguments: Vec<String>,
     environment: Vec<(String, String)>,
+    meant_statuses: Vec<u8>,
 }
 
 impl Executable {
@@ -46,6 +48,7 @@ impl Executable {
             program: program.into(),
             arguments: Vec::new(),
             environment: Vec::new(),
+            meant_statuses: Vec::new(),
         };
         bare.env("HOME", HOME).env("USER", USER_NAME).env("LD_LIBRARY_PATH", LIBRARIES)
     }
@@ -73,6 +76,16 @@ impl Executable {
         let is_valid = !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0');
         assert!(is_valid, "a variable cannot be {name:?} with the value {value:?}");
         self.environment.push((name.into(), value));
+        self
+    }
+
+    /// Says that the program exits with this status on purpose. The scenario must still let the node exit.
+    ///
+    /// Runtimes end an uncaught error or a panic with 1, 2 or 101, and wrappers a crash with 128 and its signal's number.
+    /// Without this call, those statuses fail `no-escape`. With it, such a crash passes for an exit.
+    #[must_use]
+    pub fn may_exit_with(mut self, status: u8) -> Self {
+        self.meant_statuses.push(status);
         self
     }
 
@@ -139,7 +152,8 @@ impl Executable {
         drop(input);
         proxy.with_kernel(|kernel, _| kernel.number_descriptors_from_zero());
         let now = proxy.with_kernel(|kernel, _| kernel.monotonic());
-        let process = Process::start(image, address.port(), now, Box::new(hear));
+        let crashes = Crashes::new(self.meant_statuses.clone());
+        let process = Process::start(image, address.port(), now, crashes, Box::new(hear));
         process.on_listening.set(Some(Box::new(on_listening)));
         // Signals are for the program's threads.
         proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));

@@ -21,6 +21,7 @@
 
 mod address_space;
 mod crash_site;
+mod crashes;
 #[cfg(feature = "discv5")]
 pub mod discv5;
 mod executable;

@@ -9,6 +9,7 @@ use seedbed_host::foreign::give_up;
 use seedbed_kernel::{Stream, Sysno};
 
 use crate::address_space::AddressSpace;
+use crate::crashes::Crashes;
 use crate::images::{Image, Place};
 use crate::stub::{Call, SCRATCH, Stub};
 
@@ -29,6 +30,7 @@ pub(crate) struct Process {
     pub started_at: Duration,
     /// How many of the program's threads have not ended.
     pub threads: Cell<u32>,
+    pub crashes: Crashes,
     /// The thread whose vector registers the stub holds, and those of the others, by their ids.
     occupant: Cell<Option<u64>>,
     saved: RefCell<std::collections::BTreeMap<u64, Vec<u8>>>,
@@ -39,7 +41,13 @@ pub(crate) struct Process {
 
 impl Process {
     /// It lasts as long as the boot's heap.
-    pub fn start(image: Image, port: u16, started_at: Duration, hear: Hear) -> &'static Self {
+    pub fn start(
+        image: Image,
+        port: u16,
+        started_at: Duration,
+        crashes: Crashes,
+        hear: Hear,
+    ) -> &'static Self {
         let stub = Stub::start().unwrap_or_else(|error| {
             give_up(&format!("this machine cannot start a process for an executable: {error}"))
         });
@@ -50,6 +58,7 @@ impl Process {
             started_at,
             on_listening: Cell::default(),
             threads: 1.into(),
+            crashes,
             occupant: Cell::default(),
             saved: RefCell::default(),
             hear,

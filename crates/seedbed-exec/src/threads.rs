@@ -11,6 +11,7 @@ use seedbed_kernel::{Delivery, Errno, Sysno};
 use seedbed_sim::Bounds;
 
 use crate::address_space::{AddressSpace, Failed};
+use crate::crashes::Fault;
 use crate::process::Process;
 use crate::registers::Registers;
 use crate::signals::{self, HandlerStack};
@@ -67,6 +68,8 @@ struct Thread {
     process: &'static Process,
     id: u64,
     context: Context,
+    /// Where the frame of the handler of its fault is, until it returns through that.
+    fault_frame: Option<u64>,
 }
 
 /// Starts a thread of the node.
@@ -96,7 +99,7 @@ pub(crate) fn run_main(proxy: Proxy, process: &'static Process, registers: Regis
 impl Thread {
     fn new(proxy: Proxy, process: &'static Process, context: Context) -> Self {
         let id = proxy.with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread()));
-        Self { proxy, process, id, context }
+        Self { proxy, process, id, context, fault_frame: None }
     }
 
     /// Returns when the thread has ended.
@@ -108,6 +111,10 @@ impl Thread {
                 if !self.deliver(&delivery, info) {
                     self.end_process(Exit::Signal(delivery.signal as u8));
                 }
+            }
+            // Only now is a fault over, since a signal that its handler has raised again comes after the return.
+            if self.fault_frame.is_none() {
+                self.process.crashes.leave_handler(self.id);
             }
             match self.run(&mut spun_for) {
                 None => self.proxy.wait_in_spin(),
@@ -356,14 +363,13 @@ impl Thread {
         {
             return;
         }
+        let at = self.context.registers;
         let delivery = self.proxy.with_kernel(|kernel, _| kernel.take_fault(stop.signal));
         if !self.deliver(&delivery, Stop::new(stop.signal, stop.code, stop.address)) {
-            match stop.signal {
-                libc::SIGFPE => self.crash("raised an arithmetic fault", ""),
-                libc::SIGILL | libc::SIGTRAP => self.crash("ran an illegal instruction", ""),
-                _ => self.crash(INVALID_MEMORY, &format!("address {:#x}", stop.address)),
-            }
+            self.crash_of((stop, at));
         }
+        self.fault_frame = Some(self.context.registers.rsp);
+        self.process.crashes.enter_handler(self.id, (stop, at));
     }
 
     /// Makes the thread go on in the signal's handler, and says whether there is one.
@@ -378,6 +384,7 @@ impl Thread {
     }
 
     fn leave_handler(&mut self) {
+        self.fault_frame.take_if(|frame| *frame == self.context.registers.rsp.wrapping_sub(8));
         match signals::leave_handler(&self.process.space, &mut self.context.registers) {
             Ok(mask) => self.proxy.with_kernel(|kernel, _| kernel.block_signals(mask)),
             Err(_) => self.crash(INVALID_MEMORY, "no frame to return from a signal's handler with"),
@@ -385,24 +392,40 @@ impl Thread {
     }
 
     /// The detail of a failure, with where the thread is. The program's last words come before the failure.
-    fn last_words(&self, detail: &str) -> String {
+    fn last_words(&self, detail: &str, at: u64) -> String {
         self.process.end_lines();
-        let place = self.process.describe(self.context.registers.rip);
+        let place = self.process.describe(at);
         if detail.is_empty() { place } else { format!("{detail}, {place}") }
     }
 
     fn end_process(&self, exit: Exit) -> ! {
+        let crashes = &self.process.crashes;
+        if let Some(fault) = crashes.fault_behind(exit) {
+            self.crash_of(fault);
+        }
         self.process.end_lines();
-        self.proxy.exit(exit)
+        self.proxy.exit(exit, crashes.may_be_one(exit))
     }
 
     fn refuse(&self, action: &str, detail: &str) -> ! {
-        self.proxy.refuse(action, &self.last_words(detail), None)
+        self.proxy.refuse(action, &self.last_words(detail, self.context.registers.rip), None)
     }
 
     fn crash(&self, action: &str, detail: &str) -> ! {
-        let function = self.process.place(self.context.registers.rip).and_then(|place| place.function);
-        let site = crate::crash_site::of(self.process, self.context.registers);
-        self.proxy.crash(action, &self.last_words(detail), function, site.as_deref())
+        self.crash_at(self.context.registers, action, detail)
+    }
+
+    fn crash_of(&self, (stop, at): Fault) -> ! {
+        match stop.signal {
+            libc::SIGFPE => self.crash_at(at, "raised an arithmetic fault", ""),
+            libc::SIGILL | libc::SIGTRAP => self.crash_at(at, "ran an illegal instruction", ""),
+            _ => self.crash_at(at, INVALID_MEMORY, &format!("address {:#x}", stop.address)),
+        }
+    }
+
+    fn crash_at(&self, at: Registers, action: &str, detail: &str) -> ! {
+        let function = self.process.place(at.rip).and_then(|place| place.function);
+        let site = crate::crash_site::of(self.process, at);
+        self.proxy.crash(action, &self.last_words(detail, at.rip), function, site.as_deref())
     }
 }

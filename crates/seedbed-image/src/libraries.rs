@@ -49,8 +49,10 @@ pub(crate) fn of(path: &Path) -> Result<Vec<(String, PathBuf)>, Error> {
     }
     let loader = own_loader.as_deref().unwrap_or(USUAL_LOADER);
     let missing = |name: &str| Error::MissingLibrary(path.into(), name.into());
-    // The loader would search for a name that has no slash.
-    let exact = Path::new(".").join(path);
+    // A program's `$ORIGIN` is where its file is, and a library's where it was found. The loader would search for a name
+    // that has no slash.
+    let exact = if own_loader.is_some() { path.canonicalize() } else { std::path::absolute(path) };
+    let exact = exact.map_err(Error::at(path))?;
     let listing = Command::new(loader).arg("--list").arg(exact).env_remove("LD_PRELOAD").output();
     let listing = listing.map_err(|_| missing(loader))?;
     if !listing.status.success() {

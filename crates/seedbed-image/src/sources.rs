@@ -27,6 +27,10 @@ pub(crate) fn watch(sources: &Sources, out: &Path) -> io::Result<()> {
             entries.extend([state.as_bytes(), b" ", path.as_os_str().as_bytes(), b"\0"].concat());
         }
     }
+    // Naming any path turns off cargo's own watch over the package, which may hold the source of what the script compiles.
+    for path in package_entries(Path::new("."), &made)? {
+        println!("cargo::rerun-if-changed={}", path.display());
+    }
     let path = out.join("seedbed-image-sources");
     println!("cargo::rustc-env=_SEEDBED_IMAGE_SOURCES={}", path.display());
     // Whoever finds a difference makes the list new.
@@ -34,4 +38,19 @@ pub(crate) fn watch(sources: &Sources, out: &Path) -> io::Result<()> {
     let mut list = File::create(path)?;
     list.write_all(&entries)?;
     list.set_modified(SystemTime::UNIX_EPOCH)
+}
+
+/// Paths that together cover a package's directory, apart from its hidden entries and the builds that are in it.
+pub(crate) fn package_entries(directory: &Path, out: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        let is_source = fs::canonicalize(&path).is_ok_and(|real| !out.starts_with(real));
+        let is_build = name == "target" || path.join("CACHEDIR.TAG").exists();
+        if is_source && !is_build && !name.as_bytes().starts_with(b".") {
+            paths.push(path);
+        }
+    }
+    paths.sort();
+    Ok(paths)
 }

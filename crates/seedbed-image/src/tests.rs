@@ -43,6 +43,18 @@ fn a_program_brings_its_libraries_and_a_missing_one_is_named() {
 }
 
 #[test]
+fn a_program_behind_a_link_brings_the_libraries_beside_its_file() {
+    let [home, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let library = compile(home.path(), "libown.so", "int own(void) { return 0; }", &["-shared"]);
+    compile(elsewhere.path(), "libown.so", "int own(void) { return 1; }", &["-shared"]);
+    let flags = ["-L.", "-lown", "-Wl,-rpath,$ORIGIN"];
+    let program = compile(home.path(), "node", "int own(void); int main(void) { return own(); }", &flags);
+    let link = elsewhere.path().join("node");
+    std::os::unix::fs::symlink(program, &link).unwrap();
+    assert!(packed(image_of(&link), "/lib/libown.so") == fs::read(library).unwrap());
+}
+
+#[test]
 fn no_program_gets_anothers_library_of_the_same_name() {
     let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let [old, copy, new] = [(0, 1), (1, 1), (2, 2)].map(|(index, version)| {
@@ -132,4 +144,16 @@ fn a_program_in_the_packages_own_directory_brings_its_libraries() {
     let needed = crate::libraries::of("program".as_ref());
     std::env::set_current_dir(env!("CARGO_MANIFEST_DIR")).unwrap();
     assert_eq!(needed.unwrap(), crate::libraries::of("/bin/sh".as_ref()).unwrap());
+}
+
+#[test]
+fn the_whole_package_is_watched_but_not_what_cargo_builds_in_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let package = directory.path().canonicalize().unwrap();
+    for file in ["node.c", "src/wire.c", ".git/index", "target/out/node", "other-target/CACHEDIR.TAG"] {
+        fs::create_dir_all(package.join(file).parent().unwrap()).unwrap();
+        fs::write(package.join(file), "").unwrap();
+    }
+    let watched = crate::sources::package_entries(&package, &package.join("target/out")).unwrap();
+    assert_eq!(watched, ["node.c", "src"].map(|name| package.join(name)));
 }

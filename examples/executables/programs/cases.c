@@ -310,6 +310,12 @@ static void quit(void) { exit(atoi(argument)); }
 static void crash(void) { *(volatile int *)8 = 0; }
 static void load_peers(void) { fclose(fopen("/missing/peers", "r")), puts("loaded"); }
 static void save_state(void) { fclose(fopen("/missing/state", "w")), puts("saved"); }
+static void report(int number, siginfo_t *info, void *context) {
+  if (*argument != '-') _exit(atoi(argument));
+  signal(number, SIG_DFL), raise(number);
+}
+static void reported_crash(void) { handle(SIGSEGV, report, 0), crash(); }
+static void raise_own(void) { raise(atoi(argument)); }
 static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
 static void shared_map(void) { SHOW(mmap(0, PAGE, PROT_WRITE, MAP_SHARED, open("own", O_RDWR | O_CREAT, 0600), 0)); }
@@ -435,7 +441,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
   CASE(count_resumptions), CASE(show_counter), CASE(advice), CASE(advice_when_locked), CASE(poll_for_signals),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
-  CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors),
+  CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors), CASE(reported_crash), CASE(raise_own),
 };
 
 int main(void) {

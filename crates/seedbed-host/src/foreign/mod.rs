@@ -120,10 +120,17 @@ impl Proxy {
         profile::saved_states()
     }
 
-    /// Ends the node's process. Unless the scenario lets it end, that is a failure.
-    pub fn exit(&self, exit: Exit) -> ! {
+    /// Ends the node's process. That is a failure unless the scenario lets it end, and always if it `may_be_a_crash`.
+    pub fn exit(&self, exit: Exit, may_be_a_crash: bool) -> ! {
+        let is_allowed = entry::exit::is_allowed();
         let (action, detail) = match exit {
-            _ if entry::exit::is_allowed() => entry::exit::end_process(exit),
+            _ if is_allowed && !may_be_a_crash => entry::exit::end_process(exit),
+            Exit::Status(status) if is_allowed => (
+                "exited the process",
+                format!(
+                    "status {status}, as a crash does; if it means to, give its `Executable` `.may_exit_with({status})`"
+                ),
+            ),
             Exit::Status(status) => ("exited the process", format!("status {status}")),
             Exit::Signal(number) => ("was ended by a signal of its own", format!("number {number}")),
         };

@@ -171,3 +171,46 @@ fn watching_the_clock_for_ever_fails_a_short_scenario(sim: &mut Sim<Lines>) -> O
     sim.command(ada, "stare".into());
     sim.run_for(millis(300))
 }
+
+/// The node is given a line, and may exit, even with the `status`.
+#[seedbed::scenario(params(line = "", status = 3))]
+fn supervised(sim: &mut Sim<Lines>) -> Outcome {
+    let (line, status) = (sim.param("line")?, sim.param("status")?);
+    sim.allow_exits(Some(secs(1)));
+    let ada = sim.start("ada", program("c").may_exit_with(status));
+    sim.command(ada, line);
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn a_crash_is_no_allowed_exit() {
+    let mut runner = runner();
+    for (line, status, message) in [
+        ("reported_crash -", "3", Some("touched invalid memory (address 0x8")),
+        ("reported_crash 0", "3", Some("touched invalid memory (address 0x8")),
+        ("reported_crash 3", "3", Some("touched invalid memory (address 0x8")),
+        ("raise_own 11", "3", Some("was ended by a signal of its own")),
+        ("quit 1", "3", Some("may_exit_with(1)")),
+        ("quit 2", "3", Some("may_exit_with(2)")),
+        ("quit 101", "3", Some("may_exit_with(101)")),
+        ("quit 139", "3", Some("may_exit_with(139)")),
+        ("quit 1", "1", None),
+        ("quit 0", "3", None),
+        ("quit 143", "3", None),
+        ("raise_own 15", "3", None),
+    ] {
+        let failures =
+            runner.run(&run("supervised", &[("line", line), ("status", status)])).unwrap().verdict.failures;
+        assert_eq!(failures.len(), usize::from(message.is_some()), "{line}: {failures:?}");
+        assert!(message.is_none_or(|message| failures[0].message.contains(message)), "{line}: {failures:?}");
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_program_that_has_recovered_from_a_fault_may_exit(sim: &mut Sim<Lines>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, "signals")?;
+    sim.command(ada, "quit 0".into());
+    sim.wait(exited(ada)).within(secs(1)).map(drop)
+}

@@ -310,6 +310,7 @@ impl fmt::Display for ComparedGroup {
         if let Some(HiddenBug { only_on_new: new, only_on_old: old, .. }) = self.findings.bug() {
             let what = match self.findings.hidden_bug {
                 Some(_) => "shares this group",
+                None if old.count == 0 => "may share this group, or an edit has moved its races",
                 None => "may have taken an old one's place in this group, or an edit has moved its races",
             };
             writeln!(
@@ -464,6 +465,30 @@ mod tests {
             });
             assert_eq!(comparison.status(), status, "{comparison}");
             assert_eq!(comparison.to_string().contains("an old one's place"), status != Status::Passed);
+        }
+    }
+
+    #[test]
+    fn one_example_that_fails_only_on_the_new_build_is_no_pass() {
+        let trial = |file: PathBuf, _, _| if file.ends_with("new/7") { Trial::Passes } else { Trial::Fails };
+        assert_eq!(Comparison::new(&sweep("old"), &sweep("new"), trial).status(), Status::Inconclusive);
+    }
+
+    #[test]
+    fn the_seeds_that_have_begun_to_fail_are_tried_however_large_their_group_is() {
+        let night = |build, runs: u64| {
+            let mut night = sweep(build);
+            let group = &mut night.record.groups[0];
+            group.example_runs = (0..runs).map(|run| run.to_string()).collect();
+            group.examples = group.example_runs.iter().map(PathBuf::from).collect();
+            night
+        };
+        for (added, status) in [(0, Status::Passed), (1, Status::Inconclusive), (38, Status::Failed)] {
+            let comparison = Comparison::new(&night("old", 500), &night("new", 500 + added), |file, _, _| {
+                let run: u64 = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
+                if run < 500 { Trial::Fails } else { Trial::Passes }
+            });
+            assert_eq!(comparison.status(), status, "{comparison}");
         }
     }
 

@@ -126,6 +126,9 @@ pub struct GroupRecord {
     /// The names of the files of a sample of its runs. Version 1 has its first runs.
     #[serde(default)]
     pub examples: Vec<PathBuf>,
+    /// For each of those, a hash of its run, which another sweep with that run shares. Release 0.4.0 and earlier ones have none.
+    #[serde(default)]
+    pub example_runs: Vec<String>,
 }
 
 impl SweepRecord {
@@ -140,7 +143,8 @@ impl SweepRecord {
             departures: tally.groups.departures.get(&group.id).cloned().unwrap_or_default(),
             known: group.known.clone(),
             artifact: name(&group.smallest.artifact),
-            examples: group.sample.values().filter_map(|file| file.file_name()).map(PathBuf::from).collect(),
+            examples: group.sample.values().map(|file| file.file_name().unwrap_or_default().into()).collect(),
+            example_runs: group.sample.keys().map(|run| format!("{run:.16}")).collect(),
         });
         let runs = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.totals.pass + of.totals.fail));
         let cut_short = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.shortfalls));

@@ -151,7 +151,7 @@ fn the_examples_of_a_group_are_a_sample_of_all_its_runs() {
     let record = SweepRecord::read(&project.path("out")).unwrap();
     let seed = |name| Trace::read(&project.path("out").join(name)).unwrap().run.seed;
     let seeds = Vec::from_iter(record.groups[0].examples.iter().map(seed));
-    assert!(seeds.len() == 20 && seeds.iter().filter(|&&seed| seed >= 20).count() >= 10, "{seeds:?}");
+    assert!(seeds.len() > 20 && seeds[..20].iter().filter(|&&seed| seed >= 20).count() >= 10, "{seeds:?}");
 }
 
 #[test]

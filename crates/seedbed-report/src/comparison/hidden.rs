@@ -6,13 +6,28 @@
 
 use super::share::Share;
 use super::{Search, SweepFolder, Trial};
+use crate::record::GroupRecord;
 use seedbed_format::GroupId;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 /// One share is above another by this many standard errors at most once in a hundred comparisons by chance. That is
 /// far rarer when few schedules miss, as after most edits, since even the smallest excess takes five misses.
 const STANDARD_ERRORS: f64 = 2.33;
+
+/// How many of a group's examples are tried, whatever their runs.
+const SAMPLED_MAX: usize = 20;
+/// How many more are tried, of runs that lack the group in the other sweep. With the same seeds, a new bug's runs are those.
+const UNSHARED_MAX: usize = 40;
+
+/// The examples of a group that are tried on the build of the sweep that has it as `other`.
+fn chosen<'a>(own: &'a GroupRecord, other: &GroupRecord) -> Vec<&'a PathBuf> {
+    let shared = BTreeSet::from_iter(&other.example_runs);
+    let rest = own.examples.iter().zip(&own.example_runs).skip(SAMPLED_MAX);
+    let unshared = rest.filter(|(_, run)| !shared.contains(run)).map(|(file, _)| file);
+    own.examples.iter().take(SAMPLED_MAX).chain(unshared.take(UNSHARED_MAX)).collect()
+}
 
 /// The evidence that a group has a bug which the old build lacks.
 #[derive(Debug, Serialize)]
@@ -30,8 +45,8 @@ pub(super) struct HiddenBug {
 #[derive(Debug, Default, Serialize)]
 pub(super) struct Findings {
     pub hidden_bug: Option<HiddenBug>,
-    /// As many misses as a new bug would have, and about as many the other way. A large edit does that, but so does a
-    /// new bug that came as an old one was fixed.
+    /// A few misses and none the other way, or many in both. An edit that moves races does that, but so does a rare new
+    /// bug, or one that came as an old one was fixed.
     pub possible_bug: Option<HiddenBug>,
     pub untried: Option<Untried>,
 }
@@ -75,12 +90,13 @@ impl Findings {
         [old, new]: [&'a SweepFolder; 2],
         try_example: &mut impl FnMut(PathBuf, &'a SweepFolder, Search) -> Trial,
     ) -> Self {
-        let examples = [old, new].map(|sweep| Some(&sweep.record.group(group)?.examples));
-        let [Some(old_examples), Some(new_examples)] = examples else { return Self::default() };
+        let [Some(before), Some(after)] = [old, new].map(|sweep| sweep.record.group(group)) else {
+            return Self::default();
+        };
         if old.record.subject.build == new.record.subject.build {
             return Self::default();
         }
-        let mut try_all = |examples: &[PathBuf], own: &SweepFolder, other: &'a SweepFolder| {
+        let mut try_all = |examples: Vec<&PathBuf>, own: &SweepFolder, other: &'a SweepFolder| {
             let mut tried = Tried { total: examples.len() as u64, ..Tried::default() };
             for file in examples.iter().map(|name| own.path.join(name)) {
                 match try_example(file.clone(), other, Search::Close) {
@@ -93,11 +109,11 @@ impl Findings {
             }
             tried
         };
-        let of_new = try_all(new_examples, new, old);
+        let of_new = try_all(chosen(after, before), new, old);
         if of_new.missed.is_empty() && of_new.untried.is_empty() {
             return Self::default();
         }
-        let of_old = try_all(old_examples, old, new);
+        let of_old = try_all(chosen(before, after), old, new);
         let (only_on_new, only_on_old) = (of_new.misses(), of_old.misses());
         let bug =
             of_new.missed.first().cloned().map(|example| HiddenBug { only_on_new, only_on_old, example });
@@ -108,7 +124,7 @@ impl Findings {
             misses.count * 3 >= misses.total
                 && misses.exceeds(Share { count: 0, total: of_old.total }, STANDARD_ERRORS)
         };
-        let possible_bug = bug.filter(|_| could_be_a_bug(only_on_new));
+        let possible_bug = bug.filter(|_| only_on_old.count == 0 || could_be_a_bug(only_on_new));
         // At worst, every untried example of the new sweep would have missed, and none of the old one's.
         let worst = Share { count: only_on_new.count + of_new.untried.len() as u64, total: of_new.total };
         let may_hide_bug = could_be_a_bug(worst)

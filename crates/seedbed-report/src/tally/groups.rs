@@ -5,6 +5,7 @@
 use super::saved::Saved;
 use crate::status::Status;
 use crate::text::{clipped, command, counted, grouped, shell_word, within};
+use seedbed_format::encoding::tagged;
 use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +16,10 @@ use std::time::Duration;
 pub(super) const MESSAGE_MAX: usize = 2000;
 /// The most groups that are kept. Without a limit, a cause that includes a name or a time would make one for each run.
 const GROUPS_MAX: usize = 1000;
-/// How many of a group's runs are kept for its list, and for its sample.
+/// How many of a group's runs are kept for its list.
 const LISTED_MAX: usize = 20;
+/// How many are kept for its sample.
+const SAMPLED_MAX: usize = 1000;
 
 /// A run that did not pass.
 #[derive(Clone, Debug)]
@@ -136,7 +139,7 @@ pub(crate) struct FailureGroup {
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
-    /// The files of a sample of its runs, by a hash of the run's number. A suite's first runs are all of one table.
+    /// The files of a sample of its runs, by a hash of the run, so that two nights with the same seeds sample the same runs.
     pub sample: BTreeMap<Digest, PathBuf>,
 }
 
@@ -263,9 +266,9 @@ impl FailureGroups {
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
         if let Some(path) = saved.artifact {
-            group.sample.insert(Digest::of(&saved.number.to_le_bytes()), Trace::failure_path(path, index));
+            group.sample.insert(Digest::of(&tagged::encode(saved.run)), Trace::failure_path(path, index));
         }
-        if group.sample.len() > LISTED_MAX {
+        if group.sample.len() > SAMPLED_MAX {
             group.sample.pop_last();
         }
         if reason.is_some() && group.known.is_none() {

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! runner → build   Terms, Attempt                                                          (send_attempt)
-//! build → runner   (Entries | Failure | Progress)…, Uncalled?, Unshared…, Ending?, Report  (receive_result)
+//! build → runner   (Entries | Sighted | Progress)…, Uncalled?, Unshared…, Ending?, Report  (receive_result)
 //! ```
 //!
 //! Each message is a frame: the bytes `seed`, [`VERSION`] and the body's length as little-endian
@@ -27,6 +27,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::attempt::Attempt;
+use crate::digest::Digest;
 use crate::encoding::{Malformed, tagged};
 use crate::ending::Ending;
 use crate::failure::Failure;
@@ -237,7 +238,9 @@ pub enum Reply {
     Report(ProcessReport),
     /// The build cannot read the request, for this reason, and has executed nothing.
     Refused(String),
-    /// A failure that has just happened, if the attempt goes on until [`Until::End`](crate::Until::End).
+    /// A failure that has just happened, unless the attempt stops at its first.
+    Sighted(Box<SentFailure>),
+    /// What version 2 sends in its place, and only if the attempt goes on until [`Until::End`](crate::Until::End).
     Failure(Box<Failure>),
     /// The virtual time that the attempt has reached. A long one says so about once a second.
     Progress(VirtualTime),
@@ -247,6 +250,24 @@ pub enum Reply {
     Unshared(SharedFunction),
     /// The machine cannot be the processor that the run asks for, as the text explains. Nothing has been executed.
     Unfit(String),
+}
+
+/// A failure that is sent as it happens, so that it is known even if its attempt never ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentFailure {
+    /// The failure.
+    pub failure: Failure,
+    /// The hash of an attempt that stops at it. Version 2 does not say.
+    pub log_hash: Option<Digest>,
+}
+
+/// What an attempt tells while it executes.
+#[derive(Clone, Debug)]
+pub enum News {
+    /// As in [`Reply::Progress`].
+    Progress(VirtualTime),
+    /// As in [`Reply::Sighted`].
+    Failure(Box<SentFailure>),
 }
 
 /// How an attempt's process ended.
@@ -294,8 +315,6 @@ pub enum Unfinished {
 pub struct AttemptResult {
     /// The ending, or why there is none.
     pub ending: Result<Ending, Unfinished>,
-    /// The failures that were sent as they happened. They are known even if there is no ending.
-    pub failures: Vec<Failure>,
     /// As in [`Reply::Uncalled`].
     pub uncalled: Vec<String>,
     /// As in [`Reply::Unshared`].
@@ -378,14 +397,14 @@ pub fn send_attempt(
     Ok(to.flush()?)
 }
 
-/// Waits for the answer to [`send_attempt`], passing on log entries and progress as they arrive.
+/// Waits for the answer to [`send_attempt`], passing on log entries and news as they arrive.
 pub fn receive_result(
     from: &mut impl Read,
     mut on_entry: impl FnMut(Entry),
-    mut on_progress: impl FnMut(VirtualTime),
+    mut on_news: impl FnMut(News),
 ) -> Result<AttemptResult, ProtocolError> {
     let mut ending = Err(Unfinished::Died("its process exited without an ending".into()));
-    let (mut failures, mut uncalled, mut unshared) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut uncalled, mut unshared) = (Vec::new(), Vec::new());
     loop {
         let reply = match receive_frame(from)? {
             (Version::First, body) => v1::reply(&body)?,
@@ -393,14 +412,17 @@ pub fn receive_result(
         };
         match reply {
             Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
-            Reply::Failure(failure) => failures.push(*failure),
-            Reply::Progress(time) => on_progress(time),
+            Reply::Sighted(sent) => on_news(News::Failure(sent)),
+            Reply::Failure(failure) => {
+                on_news(News::Failure(SentFailure { failure: *failure, log_hash: None }.into()))
+            }
+            Reply::Progress(time) => on_news(News::Progress(time)),
             Reply::Uncalled(names) => uncalled = names,
             Reply::Unshared(function) => unshared.push(function),
             Reply::Ending(sent) => ending = Ok(*sent),
             Reply::Report(ProcessReport { usage, unfinished, output }) => {
                 let ending = unfinished.map_or(ending, Err);
-                return Ok(AttemptResult { ending, failures, uncalled, unshared, usage, output });
+                return Ok(AttemptResult { ending, uncalled, unshared, usage, output });
             }
             Reply::Unfit(why) => return Err(ProtocolError::Unfit(why)),
             Reply::Refused(why) => return Err(ProtocolError::Refused(why)),

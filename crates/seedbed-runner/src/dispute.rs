@@ -16,15 +16,18 @@ use std::time::Duration;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Executed, Filter};
+use seedbed_format::protocol::SentFailure;
 use seedbed_format::{
     Attempt, Choices, Digest, Divergence, Extent, LogSummary, Run, Schedule, Strategy, Trace, Until,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::alarms::contradicts;
 use crate::divergence::{Execution, keep_first_difference};
 use crate::error::Error;
 use crate::later_failures::{digest_of, may_be_green};
-use crate::runner::{On, Runner};
+use crate::runner::{On, Runner, decided};
+use crate::tries::FailureAlarm;
 
 /// How many log entries are hashed together. For a run of 15 million events, the hashes of a window then take
 /// 250 KB, and the entries of one block about 100 KB.
@@ -90,7 +93,23 @@ impl Runner {
 
     /// The same, but a long pass, or all of a long run that failed, is repeated with sharing off too if `even_if_long`.
     pub fn audit_unshared(&mut self, trace: &Trace, even_if_long: bool) -> Result<Option<Dispute>, Error> {
+        self.audit_with_alarm(trace, even_if_long, |_| {})
+    }
+
+    /// The same, and calls `on_alarm` as soon as a check fails that did not in the run, since the audit may never end.
+    pub fn audit_with_alarm(
+        &mut self,
+        trace: &Trace,
+        even_if_long: bool,
+        on_alarm: impl FnOnce(&FailureAlarm),
+    ) -> Result<Option<Dispute>, Error> {
         self.adopt(trace)?;
+        let (verdict, mut on_alarm) = (trace.verdict().0, Some(on_alarm));
+        let on_failure = &mut |sent: &SentFailure| {
+            if let Some(on_alarm) = on_alarm.take_if(|_| contradicts(sent, trace, &verdict)) {
+                on_alarm(&FailureAlarm { check: None, log_hash: sent.log_hash.unwrap_or_default() });
+            }
+        };
         let last = trace.artifacts().last().map(|artifact| &artifact.original);
         let until = last.map(|last| last.until.clone()).unwrap_or_default();
         let log = last
@@ -100,7 +119,8 @@ impl Runner {
         let schedule = last.and_then(|last| trace.searched_schedule(last)).cloned();
         let attempt = repeat(&trace.run, &schedule, &until);
         let (run, cpu) = (Execution::new("the run", &attempt, log.clone()), self.usage.cpu);
-        let audit = Execution::new("its audit", &attempt, &self.attempt(&attempt, drop)?);
+        let ending = decided(self.execute_listening(On::First, &attempt, on_failure)?)?;
+        let audit = Execution::new("its audit", &attempt, &ending);
         let (divergence, next) = match run.divergence_from(&audit) {
             Some(divergence) => (Some(divergence), Some(DisputeStep::HashBlocks)),
             // A failure was repeated without sharing before it was saved. This machine can find such a difference alone.
@@ -112,13 +132,18 @@ impl Runner {
         };
         let dispute = match divergence {
             Some(divergence) => Some(Dispute { divergence, until, schedule, next }),
-            None => self.audit_the_rest(trace, even_if_long)?,
+            None => self.audit_the_rest(trace, even_if_long, on_failure)?,
         };
         Ok(dispute.inspect(|dispute| self.other_log = Some(dispute.divergence.second.log.hash)))
     }
 
     /// Compares what the logs of a trace's evidence do not cover.
-    fn audit_the_rest(&mut self, trace: &Trace, unshared: bool) -> Result<Option<Dispute>, Error> {
+    fn audit_the_rest(
+        &mut self,
+        trace: &Trace,
+        unshared: bool,
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Option<Dispute>, Error> {
         let is_plain_pass = trace.artifact().is_none() && trace.run.strategy != Strategy::Exhaustive;
         let (divergence, next) = match &trace.executed {
             None if is_plain_pass => return Ok(None),
@@ -129,10 +154,10 @@ impl Runner {
                 return Err(Error::Unfinished(why.into()));
             }
             Some(Executed::ToFirstFailure) => return Ok(None),
-            Some(Executed::Searched { .. }) => (self.search_again(trace)?, None),
+            Some(Executed::Searched { .. }) => (self.search_again(trace, on_failure)?, None),
             Some(Executed::Continued { digest, log }) => {
                 let attempt = repeat(&trace.run, &None, &Until::End);
-                let again = self.execute(On::First, &attempt, &mut drop)?;
+                let again = self.execute_listening(On::First, &attempt, on_failure)?;
                 let side = |description, hash| {
                     Execution::new(description, &attempt, LogSummary { hash, ..log.clone() })
                 };

@@ -13,6 +13,7 @@ use seedbed_format::{
     Verdict,
 };
 
+use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::error::Error;
@@ -54,12 +55,12 @@ impl Runner {
                 later.extend(seen);
             });
             tries.alarm = tries.alarm.or_else(|| raised.clone());
+            tries.later.extend(later);
             let admitted = tried.and_then(|judged| {
                 tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
                 tries.admit_failures(&judged.verdict).map_err(Error::Unfinished)?;
                 Ok(judged)
             });
-            tries.later.extend(later);
             match admitted {
                 Ok(judged) => {
                     let verdict = Verdict { attempts: tries.reasons.len() as u32 + 1, ..judged.verdict };
@@ -100,37 +101,33 @@ impl Runner {
     ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
+        let alarms = &mut Alarms::new(&mut on_alarm);
         if run.strategy == Strategy::Exhaustive {
-            return self.try_search(run, on_alarm);
+            return self.try_search(run, alarms);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
-        let (whole, has_failed) = self.execute_to_the_end(&attempt)?;
-        let ending = whole.map_or_else(|| self.execute(On::First, &attempt, &mut drop), Ok)?;
-        if has_failed && ending.conclusion.failure().is_none() {
-            let alarm = FailureAlarm::of_repeat(&ending);
-            on_alarm(&alarm, Vec::new());
-            return Err(Error::Unfinished(alarm.to_string()));
+        let whole = self.execute_to_the_end(&attempt, alarms)?;
+        let ending =
+            whole.map_or_else(|| self.execute_listening(On::First, &attempt, &mut alarms.hear_each()), Ok)?;
+        let log_hash = ending.sightings.first().map_or(ending.log_hash, |first| first.log.hash);
+        if let Some(first) = alarms.first().filter(|first| first.log_hash != log_hash).cloned() {
+            return Err(Error::Unfinished(format!("{first}, but {}", alarms.raise_difference(log_hash))));
         }
         let cpu = self.usage.cpu;
         let ending = decided(ending)?;
 
-        let evidence = match ending.conclusion.failure() {
-            None => match self.repeat_if_suspect(&attempt, &ending, || {
-                on_alarm(&FailureAlarm::of_repeat(&ending), Vec::new())
-            })? {
-                Some(divergence) => Evidence::Diverged(divergence),
-                None => Evidence::Passed((&ending).into()),
-            },
-            Some(last) => {
-                let first = ending.conclusion.earlier_failures().first().unwrap_or(last);
-                let log_hash = ending.sightings.first().map_or(ending.log_hash, |first| first.log.hash);
-                let alarm = FailureAlarm { check: Some(first.check.clone()), log_hash };
-                on_alarm(&alarm, Vec::new());
-                let (confirmed, other_log) = self.noting_differences(|runner| {
-                    runner.confirm_all(&attempt, ending, |later| on_alarm(&alarm, later))
-                });
+        let evidence = match alarms.first().cloned() {
+            None => {
+                match self.repeat_if_suspect(&attempt, &ending, || _ = alarms.raise_difference(log_hash))? {
+                    Some(divergence) => Evidence::Diverged(divergence),
+                    None => Evidence::Passed((&ending).into()),
+                }
+            }
+            Some(alarm) => {
+                let (confirmed, other_log) =
+                    self.noting_differences(|runner| runner.confirm_all(&attempt, ending, alarms));
                 if confirmed.is_err() && other_log.is_some() {
-                    on_alarm(&FailureAlarm { check: None, ..alarm }, Vec::new());
+                    alarms.raise_difference(log_hash);
                 }
                 self.extra_cpu = Duration::ZERO;
                 return confirmed.map_err(|error| match error {
@@ -144,19 +141,21 @@ impl Runner {
         Ok(self.judged(self.trace(run, evidence), ending, cpu))
     }
 
-    /// If there are known failures, executes `attempt` past them, and says whether a check failed. It gives no ending if
-    /// it did not finish behind its failures, or if its build does not say where they were.
-    fn execute_to_the_end(&mut self, attempt: &Attempt) -> Result<(Option<Ending>, bool), Error> {
-        if self.known.is_empty() || self.version() == Version::First {
-            return Ok((None, false));
+    /// If there are known failures, executes `attempt` past them. It gives no ending if it did not finish behind its
+    /// failures, or if its build cannot give an alarm its hash.
+    fn execute_to_the_end(
+        &mut self,
+        attempt: &Attempt,
+        alarms: &mut Alarms<'_>,
+    ) -> Result<Option<Ending>, Error> {
+        if self.known.is_empty() || self.version() != Version::Current {
+            return Ok(None);
         }
-        self.sent_failures.clear();
-        let ending = self.execute(On::First, &Attempt { until: Until::End, ..attempt.clone() }, &mut drop);
-        let has_failed = !self.sent_failures.is_empty();
+        let whole = Attempt { until: Until::End, ..attempt.clone() };
+        let ending = self.execute_listening(On::First, &whole, &mut alarms.hear_each());
         match ending {
-            Ok(ending) => Ok((Some(ending).filter(|it| !has_failed || !it.sightings.is_empty()), has_failed)),
-            Err(Error::Unfinished(_)) if has_failed => Ok((None, true)),
-            Err(error) => Err(error),
+            Err(Error::Unfinished(_)) if alarms.first().is_some() => Ok(None),
+            other => other.map(Some),
         }
     }
 
@@ -211,19 +210,16 @@ impl Runner {
         &mut self,
         attempt: &Attempt,
         failed: Ending,
-        on_later: impl FnOnce(Vec<LaterFailure>),
+        alarms: &mut Alarms<'_>,
     ) -> Result<JudgedRun, Error> {
         let run = &attempt.run;
         self.extend_time_limit(&run.scenario);
         let (stopped, continuation) = match failed.sightings.is_empty() {
             false => (None, Some(Continuation::of_whole(run, failed))),
-            true if failed.could_go_on => (Some(failed), Some(self.go_on(run)?)),
+            true if failed.could_go_on => (Some(failed), Some(self.go_on(run, &mut alarms.hear_each())?)),
             true => (Some(failed), None),
         };
-        if let Some(later) = continuation.as_ref().map(Continuation::later).filter(|later| !later.is_empty())
-        {
-            on_later(later);
-        }
+        alarms.raise_new(continuation.iter().flat_map(Continuation::later));
         let cpu = self.usage.cpu;
         self.extend_time_limit(&run.scenario);
         let budget = self.leading_budget(continuation.as_ref());

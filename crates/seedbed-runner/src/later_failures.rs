@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::Executed;
+use seedbed_format::protocol::SentFailure;
 use seedbed_format::{
     Artifact, Attempt, Checkpoint, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure,
     Reproduction, Run, StoredSchedule, Until, Vec1,
@@ -74,9 +75,13 @@ fn to_the_end(run: &Run) -> Attempt {
 
 impl Runner {
     /// Executes a run that has failed, and goes on for as long as it can.
-    pub(crate) fn go_on(&mut self, run: &Run) -> Result<Continuation, Error> {
+    pub(crate) fn go_on(
+        &mut self,
+        run: &Run,
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Continuation, Error> {
         let attempt = to_the_end(run);
-        let ending = self.execute(On::First, &attempt, &mut drop);
+        let ending = self.execute_listening(On::First, &attempt, on_failure);
         let ending = self.or_why_hopeless(ending)?;
         Ok(Continuation { attempt, ending, failures: std::mem::take(&mut self.sent_failures) })
     }
@@ -150,7 +155,7 @@ impl Runner {
 
     /// Replays and shrinks a failure that was only counted, exactly as its run would have without a list.
     pub(crate) fn confirm_counted(&mut self, run: &Run, counted: &Reproduction) -> Result<Confirmed, Error> {
-        let continuation = self.go_on(run)?;
+        let continuation = self.go_on(run, &mut |_| {})?;
         let whole = continuation.ending.as_ref().map_err(|why| Error::Unfinished(why.clone()))?;
         let position = whole.sightings.iter().position(|sighting| sighting.log.hash == counted.log.hash);
         let position =

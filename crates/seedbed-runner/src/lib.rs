@@ -18,6 +18,7 @@
 #![forbid(unsafe_code)]
 
 mod activity;
+mod alarms;
 mod build;
 mod cargo;
 mod confirm;

@@ -11,12 +11,13 @@ use std::time::Duration;
 use seedbed_format::log::Executed;
 use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOutcome, Until, Verdict};
 
+use crate::alarms::contradicts;
 use crate::counting::is_listed;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::judge::JudgedRun;
-use crate::runner::{On, Runner};
-use crate::tries::Tries;
+use crate::runner::{On, Runner, decided};
+use crate::tries::{FailureAlarm, Tries};
 use crate::unshared::{SHORT_EVENTS, is_short};
 
 /// The first run, and one in this many after it, is repeated whatever that costs.
@@ -152,8 +153,14 @@ impl Runner {
         let on = if is_unshared { On::SecondUnshared } else { On::Second };
         repeat = repeat.filter(|_| !is_unshared);
         let mut tries = Tries::default();
-        while repeat.is_none() && !tries.exhausted() {
-            match self.attempt_on(on, &attempt, &mut drop) {
+        while repeat.is_none() && tries.alarm.is_none() && !tries.exhausted() {
+            let ending = self.execute_listening(on, &attempt, &mut |sent| {
+                if contradicts(sent, &judged.trace, &judged.verdict) {
+                    let check = Some(sent.failure.check.clone());
+                    tries.alarm.get_or_insert(FailureAlarm { check, log_hash: log.hash });
+                }
+            });
+            match ending.and_then(decided) {
                 Ok(ending) => repeat = Some(ending),
                 Err(Error::Unfinished(why)) => {
                     tries.reasons.push(format!("it passed, but its repeat did not finish: {why}"))

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{
-    Guard, Hello, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
+    Guard, Hello, News, ProtocolError, ScenarioListing, SentFailure, SharedFunction, Terms, Usage, Version,
 };
 use seedbed_format::{
     Attempt, Conclusion, Digest, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace,
+    Until,
 };
 
 use crate::build::Build;
@@ -208,6 +209,21 @@ impl Runner {
         self.execute_printing(None, on, attempt, on_entry)
     }
 
+    /// Like [`execute`](Self::execute), and passes on each failure as it happens.
+    pub(crate) fn execute_listening(
+        &mut self,
+        on: On,
+        attempt: &Attempt,
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Ending, Error> {
+        let ending = self.execute_with(None, on, attempt, &mut drop, on_failure)?;
+        // An attempt that stops at its first failure sends only its ending.
+        if let Some(failure) = ending.conclusion.failure().filter(|_| attempt.until == Until::FirstFailure) {
+            on_failure(&SentFailure { failure: failure.clone(), log_hash: Some(ending.log_hash) });
+        }
+        Ok(ending)
+    }
+
     /// Like [`execute`](Self::execute), and prints the `tracing` events that `log_filter` selects.
     pub(crate) fn execute_printing(
         &mut self,
@@ -216,6 +232,18 @@ impl Runner {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
+        self.execute_with(log_filter, on, attempt, on_entry, &mut |_| {})
+    }
+
+    fn execute_with(
+        &mut self,
+        log_filter: Option<String>,
+        on: On,
+        attempt: &Attempt,
+        on_entry: &mut dyn FnMut(Entry),
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Ending, Error> {
+        self.sent_failures.clear();
         let unshared = matches!(on, On::SecondUnshared) && self.hello.shared.is_some();
         let mut terms = Terms { limits: self.limits(attempt), log_filter, unshared };
         if unshared {
@@ -227,10 +255,16 @@ impl Runner {
             None => Server::start(&self.build, &self.options)?.0,
         };
         let mut progress = Progress::new(self.options.shortest_hang);
-        let result = server.execute(&terms, attempt, on_entry, |time| {
-            progress.report(time);
-            // Whoever has stopped listening no longer wants to know.
-            _ = self.options.progress.as_ref().map(|listener| listener.send((attempt.run.seed, time)));
+        let result = server.execute(&terms, attempt, on_entry, |news| match news {
+            News::Progress(time) => {
+                progress.report(time);
+                // Whoever has stopped listening no longer wants to know.
+                _ = self.options.progress.as_ref().map(|listener| listener.send((attempt.run.seed, time)));
+            }
+            News::Failure(sent) => {
+                on_failure(&sent);
+                self.sent_failures.push(sent.failure);
+            }
         });
         // An attempt that had ended before it was cancelled may have failed, and that must be heard.
         if !result.as_ref().is_ok_and(|result| result.ending.is_ok()) {
@@ -253,7 +287,6 @@ impl Runner {
             self.options.uncalled.record(result.uncalled, result.unshared);
         }
         self.output = result.output;
-        self.sent_failures = result.failures;
         result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_line_clause(&self.output))))
     }
 

@@ -8,9 +8,9 @@ use std::process::{Child, Command};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
+use seedbed_format::Attempt;
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms, Version};
-use seedbed_format::{Attempt, VirtualTime};
 
 use self::channel::Channel;
 use crate::build::Build;
@@ -133,13 +133,13 @@ impl Server {
         terms: &Terms,
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
-        on_progress: impl FnMut(VirtualTime),
+        on_news: impl FnMut(protocol::News),
     ) -> Result<AttemptResult, ProtocolError> {
         let computing = terms.limits.cpu.saturating_mul(SHARERS_OF_A_CORE);
         let patience = computing.saturating_add(terms.limits.stuck).saturating_add(SILENCE_MARGIN);
         (self.requests.patience, self.replies.get_mut().patience) = (patience, patience);
         protocol::send_attempt(&mut self.requests, self.version, terms, attempt)?;
-        protocol::receive_result(&mut self.replies, on_entry, on_progress)
+        protocol::receive_result(&mut self.replies, on_entry, on_news)
     }
 }
 

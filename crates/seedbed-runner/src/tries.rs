@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use seedbed_format::{Digest, Ending, Evidence, Failure, RunOutcome, Verdict};
+use seedbed_format::{Digest, Evidence, Failure, RunOutcome, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -21,11 +21,6 @@ pub struct FailureAlarm {
 }
 
 impl FailureAlarm {
-    /// The alarm for a pass whose repeat had another event log.
-    pub(crate) fn of_repeat(pass: &Ending) -> Self {
-        Self { check: None, log_hash: pass.log_hash }
-    }
-
     /// Whether a try that did not finish, for this reason, had raised an alarm or seen two logs differ. Only the text of a
     /// reason is stored.
     pub fn is_named_in(reason: &str) -> bool {

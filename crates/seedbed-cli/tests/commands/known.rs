@@ -1,5 +1,6 @@
 //! Known failures, in suites, in `seedbed run` and in `cargo test`.
 
+mod alarms;
 mod counted;
 mod evidence;
 mod needs;

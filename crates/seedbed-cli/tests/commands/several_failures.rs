@@ -249,10 +249,11 @@ fn alarmed(scenario: &str, strategy: Strategy) -> (JudgedRun, LaterFailure, Runn
 
     let judged = runner.try_run_with_alarms(&run, |_, later| alarms.push(later)).unwrap();
 
-    let [first, later] = &alarms[..] else { panic!("{alarms:?}") };
-    assert!(first.is_empty() && later.len() == 1);
-    assert!(!later[0].is_hidden_by(&judged.verdict));
-    (judged, later[0].clone(), runner)
+    // A run raises it as it happens, and again with the digest of its whole attempt.
+    let expected: &[usize] = if strategy == Strategy::Exhaustive { &[0, 1] } else { &[0, 1, 1] };
+    assert_eq!(Vec::from_iter(alarms.iter().map(Vec::len)), expected);
+    assert!(alarms.iter().flatten().all(|later| !later.is_hidden_by(&judged.verdict)));
+    (judged, alarms.concat().pop().unwrap(), runner)
 }
 
 /// The trace of a machine on which only the first check fails.

@@ -219,8 +219,9 @@ fn audit(
     alarm: impl Fn(Alarm),
 ) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
-    let dispute =
-        raising_any_difference(runner, lease, alarm, |runner| runner.audit_unshared(&saved, lease.unshared))?;
+    let dispute = raising_any_difference(runner, lease, &alarm, |runner| {
+        runner.audit_with_alarm(&saved, lease.unshared, |seen| alarm(Alarm::new(lease.job, seen.clone())))
+    })?;
     Ok(dispute.map_or(JobResult::matched(), |dispute| JobResult::Disputed(dispute.into())))
 }
 

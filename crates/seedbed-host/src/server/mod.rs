@@ -49,9 +49,9 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
             Err(refusal) => return Ok(protocol::send(&mut replies, &refusal)?),
         };
         let (mut cpu, mut executions) = (Duration::ZERO, 0);
-        let (mut frames, report) = loop {
+        let report = loop {
             let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
-            let (frames, mut report) = watch::watch(child, &terms, &mut replies)?;
+            let mut report = watch::watch(child, &terms, &mut replies)?;
             (cpu, executions) = (cpu + report.usage.cpu, executions + 1);
             report.usage.cpu = cpu;
             if hindsight::has_missed() {
@@ -59,10 +59,11 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
                     Some(Unfinished::Died("its threads wait for other locks in each execution".into()));
             }
             if !hindsight::is_another_due(executions < EXECUTIONS_MAX) {
-                break (frames, report);
+                break report;
             }
-            replies.write_all(&frames)?;
         };
+        // One write wakes the runner once.
+        let mut frames = Vec::new();
         seal::coverage::save()?;
         protocol::send(&mut frames, &Reply::Report(report))?;
         replies.write_all(&frames)?;

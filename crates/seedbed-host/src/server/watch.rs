@@ -20,12 +20,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const OUTPUT_TAIL: usize = 16 << 10;
 const CHUNK: usize = 64 << 10;
 
-/// Passes the child's whole frames on to `replies`. Returns the last few, unsent, and the report.
-pub(super) fn watch(
-    mut child: Child,
-    terms: &Terms,
-    replies: &mut File,
-) -> io::Result<(Vec<u8>, ProcessReport)> {
+/// Passes the child's whole frames on to `replies`, and returns the report.
+pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::Result<ProcessReport> {
     let (mut frames, mut output, mut unshown) = (Vec::new(), Vec::new(), Vec::<u8>::new());
     let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
     let (mut reported, mut childrens_peak) = (Instant::now(), 0);
@@ -48,9 +44,8 @@ pub(super) fn watch(
             return Err(io::Error::other("the runner has gone"));
         }
         read_ready(frame_wait, &mut child.frames, &mut frames)?;
-        if frames.len() > CHUNK {
-            replies.write_all(frames.drain(..whole_frames(&frames)).as_slice())?;
-        }
+        // None may wait for more, since it may be a failure, and this process may not live to the attempt's end.
+        replies.write_all(frames.drain(..whole_frames(&frames)).as_slice())?;
         let printed = read_ready(output_wait, &mut child.output, &mut output)?;
         if terms.log_filter.is_some() {
             unshown.extend(printed);
@@ -77,7 +72,6 @@ pub(super) fn watch(
         }
     }
 
-    frames.truncate(whole_frames(&frames));
     let (status, mut usage) = wait(child.pid)?;
     // An attempt that was killed has not waited for its nodes' processes.
     usage.cpu = usage.cpu.max(meter.reading);
@@ -97,7 +91,7 @@ pub(super) fn watch(
             _ => Unfinished::Died(format!("its process ended with {status}")),
         })),
     };
-    Ok((frames, ProcessReport { usage, unfinished, output }))
+    Ok(ProcessReport { usage, unfinished, output })
 }
 
 /// Copies whole lines of the child's output to stderr.

@@ -2,28 +2,29 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
 use seedbed_format::log::Executed;
-use seedbed_format::protocol::Usage;
+use seedbed_format::protocol::{SentFailure, Usage};
 use seedbed_format::{
     Artifact, Attempt, Choices, Conclusion, Coverage, Digest, Divergence, Ending, Evidence, Extent, Failure,
     LogSummary, Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
 };
 
 use super::Search;
-use super::alarms::Alarms;
 use super::attempt_log::{AttemptLog, RELEASE};
+use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::later_failures::{extent_of, may_be_green};
 use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
 use crate::shrink::Separation;
-use crate::{Error, FailureAlarm, JudgedRun, LaterFailure, Runner};
+use crate::{Error, JudgedRun, Runner};
 
 /// How many distinct failures of one search are shrunk and reported.
 const REPORTED_MAX: usize = 32;
@@ -186,12 +187,8 @@ impl TimeAllowance {
 
 impl Runner {
     /// Searches `run`, and replays and shrinks one example of each distinct failure.
-    pub(crate) fn try_search(
-        &mut self,
-        run: &Run,
-        mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
-    ) -> Result<JudgedRun, Error> {
-        let (mut allowance, mut alarms) = (TimeAllowance::new(self), Alarms::default());
+    pub(crate) fn try_search(&mut self, run: &Run, alarms: &mut Alarms<'_>) -> Result<JudgedRun, Error> {
+        let mut allowance = TimeAllowance::new(self);
         let (mut search, mut findings, mut helpers) = (
             Search::new(run.clone()).with_memory_limit(self.options.memory_limit),
             Findings::default(),
@@ -201,13 +198,13 @@ impl Runner {
         while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
-            let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
+            let endings =
+                self.execute_batch(&batch, &mut helpers, &allowance, &mut |sent| alarms.hear(sent))?;
             for ((attempt, ending), index) in batch.iter().zip(&endings).zip(&mut indices) {
                 attempts.add(ending.as_ref().ok());
                 let Ok(ending) = ending else { continue };
                 findings.add(attempt, ending);
-                alarms.raise_for(ending, &mut on_alarm);
-                let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
+                let raise = || _ = alarms.raise_difference(ending.log_hash);
                 let (before, can_afford) = (self.usage.cpu, allowance.can_afford_repeat(self));
                 if may_be_green(ending)
                     && let Some(divergence) =
@@ -255,7 +252,7 @@ impl Runner {
         };
         let judged =
             JudgedRun::from(Trace { extent, executed: Some(attempts.into()), ..self.trace(run, evidence) });
-        alarms.raise_new(LaterFailure::listed_in(&judged.verdict), &mut on_alarm);
+        alarms.raise_new(crate::LaterFailure::listed_in(&judged.verdict));
         let verdict = Verdict {
             cpu,
             shrink_cpu: self.usage.cpu - cpu,
@@ -270,7 +267,11 @@ impl Runner {
     ///
     /// If they do and another release searched, nothing tells whether the machine or the release is the cause, and this
     /// is [`Error::Unfinished`].
-    pub(crate) fn search_again(&mut self, trace: &Trace) -> Result<Option<Divergence>, Error> {
+    pub(crate) fn search_again(
+        &mut self,
+        trace: &Trace,
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Option<Divergence>, Error> {
         let Some(Executed::Searched { attempts: saved, release }) = &trace.executed else { return Ok(None) };
         self.adopt(trace)?;
         self.extra_cpu = Duration::ZERO;
@@ -280,7 +281,7 @@ impl Runner {
         while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
-            let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
+            let endings = self.execute_batch(&batch, &mut helpers, &allowance, on_failure)?;
             for ending in &endings {
                 match (ending, &trace.evidence) {
                     // Every attempt of a pass has finished once, so this shows no other log, but only a lower limit.
@@ -305,7 +306,7 @@ impl Runner {
     pub(crate) fn replay_search(&mut self, trace: &Trace) -> Result<Option<Box<Divergence>>, Error> {
         match (&trace.evidence, &trace.executed) {
             (Evidence::Passed(_), Some(Executed::Searched { release, .. })) if release == RELEASE => {
-                Ok(self.search_again(trace)?.map(Box::new))
+                Ok(self.search_again(trace, &mut |_| {})?.map(Box::new))
             }
             _ => Ok(None),
         }
@@ -313,11 +314,15 @@ impl Runner {
 
     /// Executes the attempts on as many cores as the options allow, and returns their endings in order. `helpers` are
     /// the runners for the other cores, which are started as they are needed.
+    ///
+    /// `on_failure` gets every failure, even if the batch does not finish. Every try must hear them in one order, so with
+    /// several cores it gets them when the batch ends, and otherwise as they happen.
     fn execute_batch(
         &mut self,
         batch: &[Attempt],
         helpers: &mut Vec<Runner>,
         allowance: &TimeAllowance,
+        on_failure: &mut dyn FnMut(&SentFailure),
     ) -> Result<Vec<Finished>, Error> {
         while helpers.len() + 1 < self.options.cores.get().min(batch.len()) {
             let mut helper = Runner::start(&self.build, self.options.clone())?;
@@ -325,24 +330,31 @@ impl Runner {
             helpers.push(helper);
         }
         let (next, left) = (&AtomicUsize::new(0), allowance.left(self.usage.cpu));
-        let work = |runner: &mut Runner| {
+        let work = |runner: &mut Runner, on_failure: &mut dyn FnMut(usize, &SentFailure)| {
             let indices = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let attempts = indices.map_while(|index| Some((index, batch.get(index)?)));
             let before = runner.usage.cpu;
-            let mut execute = |attempt| match runner.usage.cpu - before > left {
+            let mut execute = |index, attempt| match runner.usage.cpu - before > left {
                 true => Err(allowance.error()),
-                false => runner.execute_for_search(attempt),
+                false => runner.execute_for_search(attempt, &mut |sent| on_failure(index, sent)),
             };
-            attempts.map(|(index, attempt)| (index, execute(attempt))).collect::<Vec<_>>()
+            attempts.map(|(index, attempt)| (index, execute(index, attempt))).collect::<Vec<_>>()
         };
+        let (is_alone, (hold, held)) = (helpers.is_empty(), mpsc::channel());
+        let mut hold = |index, sent: &SentFailure| _ = hold.send((index, sent.clone()));
         let mut results = thread::scope(|scope| {
-            let threads: Vec<_> = helpers.iter_mut().map(|helper| scope.spawn(|| work(helper))).collect();
-            let mut results = work(self);
+            let threads: Vec<_> =
+                helpers.iter_mut().map(|helper| scope.spawn(move || work(helper, &mut hold))).collect();
+            let mut results =
+                if is_alone { work(self, &mut |_, sent| on_failure(sent)) } else { work(self, &mut hold) };
             results.extend(
                 threads.into_iter().flat_map(|thread| thread.join().expect("an attempt does not panic")),
             );
             results
         });
+        let mut held = Vec::from_iter(held.try_iter());
+        held.sort_by_key(|(index, _)| *index);
+        held.iter().for_each(|(_, sent)| on_failure(sent));
         for Usage { cpu, peak_memory, .. } in
             helpers.iter_mut().map(|helper| std::mem::take(&mut helper.usage))
         {
@@ -353,8 +365,12 @@ impl Runner {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
-    fn execute_for_search(&mut self, attempt: &Attempt) -> Result<Finished, Error> {
-        match self.execute(On::First, attempt, &mut drop) {
+    fn execute_for_search(
+        &mut self,
+        attempt: &Attempt,
+        on_failure: &mut dyn FnMut(&SentFailure),
+    ) -> Result<Finished, Error> {
+        match self.execute_listening(On::First, attempt, on_failure) {
             Ok(Ending { conclusion: Conclusion::Rejected(why), .. }) => Err(Error::Input(why)),
             // An attempt that dies after checks have failed is made again, and stops at the last of those failures.
             Err(Error::Unfinished(why))
@@ -362,7 +378,7 @@ impl Runner {
             {
                 let last = self.sent_failures.len() - 1;
                 let until = Until::reaching(&self.sent_failures[last], last > 0);
-                let again = self.execute_for_search(&Attempt { until, ..attempt.clone() })?;
+                let again = self.execute_for_search(&Attempt { until, ..attempt.clone() }, on_failure)?;
                 Ok(again.map(|ending| Ending { extent: Extent::CutShort(why), ..ending }))
             }
             Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),

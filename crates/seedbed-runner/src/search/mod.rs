@@ -14,7 +14,6 @@
 //! [`Search`] does no I/O. It asks for attempts in batches whose size does not depend on the machine, and reads their
 //! endings in order, so its result is the same on any number of cores.
 
-mod alarms;
 mod attempt_log;
 mod doubts;
 mod judge;

@@ -132,9 +132,10 @@ impl World {
         self.timeline.record(self.timeline.root(), cause, NO_NODE, false, RecordKind::CheckFailed(name));
         if self.failures.until != Until::FirstFailure {
             self.failures.checkpoints.push(self.log().hash.checkpoint());
+            let (log_hash, _) = self.log().hash.finish();
+            self.host.failed(&failure, log_hash);
         }
         if self.failures.until == Until::End {
-            self.host.failed(&failure);
             self.failures.sightings.push(Sighting { log: self.log_summary(), former: former.clone() });
         }
         self.failures.distinct.push(Distinct { failure, signature, former, instances: 1 });

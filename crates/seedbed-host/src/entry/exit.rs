@@ -10,7 +10,7 @@ use crate::hosted::locals;
 use crate::seal::current::NODE;
 use crate::seal::interruptibility::uninterrupted;
 use crate::seal::libc::interpose::interpose;
-use crate::seal::memory::mapped_files;
+use crate::seal::memory::{libraries, mapped_files};
 use crate::seal::outside::is_outside;
 use crate::seal::symbols::executable;
 use crate::seal::traps::fault::{abandon, refuse};
@@ -51,9 +51,9 @@ interpose! {
         end_process(Exit::Status(status as u8))
     }
 
-    // What a shared library registers would destroy statics that all nodes use.
+    // What the runtime of C or C++ registers would destroy statics that all nodes use.
     fn __cxa_atexit(handler: unsafe extern "C" fn(*mut c_void), argument: usize, library: usize) -> c_int {
-        if NODE.get().is_some() && !is_outside() && (library == 0 || executable::contains(library)) {
+        if NODE.get().is_some() && !is_outside() && (library == 0 || executable::contains(library) || libraries::is_private(library)) {
             with_handlers(|handlers| handlers.push((handler, argument)));
         }
         0

@@ -5,7 +5,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_ulong};
 use std::sync::OnceLock;
-use std::{ptr, slice};
+use std::{iter, ptr, slice};
 
 use seedbed_sim::Setup;
 
@@ -13,26 +13,36 @@ use super::interpose::interpose;
 use super::libc_state;
 use crate::entry::with_kernel;
 use crate::seal::current::{self, IN_CONSTRUCTORS};
+use crate::seal::memory::libraries::{self, Constructor};
 use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
 
 /// The program's name, which is every process's first argument.
 pub(crate) const PROGRAM: &CStr = c"seedbed-build";
 
-/// Starts the process whose statics are live: the scenario's, or a boot's.
+/// Starts a process whose statics are live, and all fresh.
 pub(crate) fn run(setup: &Setup) {
+    start(setup, libraries::constructors());
+}
+
+/// Starts the scenario's process, which has the server's statics of shared libraries.
+pub(crate) fn run_for_scenario() {
+    start(&Setup::default(), iter::empty());
+}
+
+fn start(setup: &Setup, of_libraries: impl Iterator<Item = Constructor>) {
     if setup.may_bind_low_ports() {
         with_kernel(|kernel, _| kernel.allow_low_ports());
     }
     let environment = c_list(setup.environment());
     libc_state::set_environment(environment);
     logging::start();
-    construct(setup, environment);
+    construct(setup, environment, of_libraries);
 }
 
 /// Runs the constructors of a process that has no arguments and no environment.
 pub(crate) fn run_constructors() {
-    construct(&Setup::default(), c_list([]));
+    construct(&Setup::default(), c_list([]), iter::empty());
 }
 
 /// Copies strings to the running process's heap, in a list that ends with null.
@@ -41,9 +51,8 @@ fn c_list<'a>(strings: impl IntoIterator<Item = &'a CStr>) -> *mut *mut c_char {
     Vec::from_iter(copies.chain([ptr::null_mut()])).leak().as_mut_ptr()
 }
 
-/// Runs the executable's constructors, as the C library would before `main`. One of them gives `std` the arguments.
-fn construct(setup: &Setup, environment: *mut *mut c_char) {
-    type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
+/// Runs these constructors and then the executable's, as before `main`. One of them gives `std` the arguments.
+fn construct(setup: &Setup, environment: *mut *mut c_char, of_libraries: impl Iterator<Item = Constructor>) {
     unsafe extern "C" {
         static __init_array_start: [Constructor; 0];
         static __init_array_end: [Constructor; 0];
@@ -54,9 +63,8 @@ fn construct(setup: &Setup, environment: *mut *mut c_char) {
     IN_CONSTRUCTORS.set(true);
     // SAFETY: the linker puts the constructors between these symbols, and none has run on the live statics.
     unsafe {
-        for constructor in
-            slice::from_raw_parts(ptr::with_exposed_provenance::<Constructor>(start.addr()), count)
-        {
+        let own = slice::from_raw_parts(ptr::with_exposed_provenance::<Constructor>(start.addr()), count);
+        for constructor in of_libraries.chain(own.iter().copied()) {
             constructor(1 + setup.arguments().count() as c_int, arguments, environment);
         }
     }

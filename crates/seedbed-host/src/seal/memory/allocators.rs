@@ -120,13 +120,14 @@ redirections! {
 #[used]
 #[unsafe(link_section = ".preinit_array")]
 static AT_START: unsafe extern "C" fn() = {
-    unsafe extern "C" fn redirect_if_replaced() {
+    unsafe extern "C" fn start() {
         if is_malloc_replaced() {
             // SAFETY: the process has one thread, and has run no code that could call the allocator.
             unsafe { redirect() };
         }
+        super::libraries::save();
     }
-    redirect_if_replaced
+    start
 };
 
 fn is_malloc_replaced() -> bool {

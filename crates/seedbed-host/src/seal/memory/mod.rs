@@ -5,6 +5,7 @@ pub(super) mod allocators;
 pub(crate) mod anonymous_memory;
 pub(crate) mod heap;
 pub(crate) mod layout;
+pub(crate) mod libraries;
 pub(crate) mod malloc;
 pub(crate) mod map_keys;
 pub(crate) mod mapped_files;

@@ -158,13 +158,18 @@ pub(crate) fn robust_list() -> Range<usize> {
 /// The addresses of home's thread-locals of shared libraries other than the C library. Each boot needs its own.
 /// A library that replaces `malloc` is left out, since its caches must agree with its heap, which all boots share.
 pub(crate) fn libraries_thread_locals() -> impl Iterator<Item = Range<usize>> {
+    let allocator = allocators_base();
+    home().blocks[1..].iter().filter(move |block| block.base != allocator).map(Block::addresses)
+}
+
+/// Where the library is loaded whose `malloc` the other libraries call.
+pub(super) fn allocators_base() -> usize {
     // SAFETY: zero is a valid description, and the name is a C string.
-    let allocator = unsafe {
+    unsafe {
         let mut found: libc::Dl_info = mem::zeroed();
         libc::dladdr(libc::dlsym(libc::RTLD_NEXT, c"malloc".as_ptr()), &mut found);
         found.dli_fbase.addr()
-    };
-    home().blocks[1..].iter().filter(move |block| block.base != allocator).map(Block::addresses)
+    }
 }
 
 interpose! {

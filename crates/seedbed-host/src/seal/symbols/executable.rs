@@ -28,7 +28,7 @@ pub(crate) struct LargeStatics {
     pub(crate) backtrace_cache: Option<Range<usize>>,
 }
 
-/// The running executable, as the loader describes it to this thread.
+/// The running executable or one of its libraries, as the loader describes it to this thread.
 pub(crate) struct Executable(libc::dl_phdr_info);
 
 impl Executable {
@@ -37,12 +37,24 @@ impl Executable {
         Self(crate::seal::libc::loader::object(0).expect("the loader lists the executable first"))
     }
 
+    /// Every other object, in the order of loading.
+    pub(crate) fn libraries() -> impl Iterator<Item = Self> {
+        (1..).map_while(crate::seal::libc::loader::object).map(Self)
+    }
+
+    /// Where the loader found it.
+    pub(crate) fn path(&self) -> &std::ffi::CStr {
+        // SAFETY: the loader keeps the name.
+        unsafe { std::ffi::CStr::from_ptr(self.0.dlpi_name) }
+    }
+
     /// What was added to the file's addresses. It is zero for a build linked without PIE.
     pub(crate) fn bias(&self) -> usize {
         self.0.dlpi_addr as usize
     }
 
-    fn segments(&self, kind: u32) -> impl Iterator<Item = (u32, Range<usize>)> {
+    /// The flags and the addresses of each segment of a kind.
+    pub(crate) fn segments(&self, kind: u32) -> impl Iterator<Item = (u32, Range<usize>)> {
         // SAFETY: the loader keeps the program headers mapped.
         let headers = unsafe { std::slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) };
         headers.iter().filter(move |header| header.p_type == kind).map(|header| {

@@ -1,18 +1,21 @@
-# BC5. After a restore, a resumed sweep abandons its audits at once if its second machine joins a few seconds late
+# BC5. A resumed sweep abandoned its audits if its second machine joined a few seconds late
 
-Status: open
+Status: fixed
 
-Found by a tester of the fleet, a model.
+Found by a tester of the fleet.
 
-**Promise.** An audit "goes to another machine, judged by host name, and waits up to 65 s for one that is missing or benched" (`docs/internals/sweeps.md`).
+## How it showed
 
-**How it showed** (`resume-waits-for-no-machine.py`). Two machines work on 40 passing runs with `--audit 100`. The cluster is backed up and restored. One worker starts, `seedbed resume` is called, and the other worker starts 15 s later.
-Every worker needs a new file after a restore, so they seldom start together. 26 to 30 audits are abandoned, and the sweep of correct code exits 106 for good. 3 of 3.
+After a restore, one of two workers started 15 s after `seedbed resume`. Most audits were abandoned, and correct code exited 106.
 
-**Control.** If the old cluster restarts instead, with the same delay, no audit is abandoned and the sweep exits 0 (3 of 3).
+## Cause
 
-**Cause,** by reading. `take_match` in `crates/seedbed-fleet/src/coordinator/leader/own_machine.rs` learns from the ledger that the sweep has had another machine, and asks `Dispatcher::expect_missing_machine` (`dispatch/mod.rs`) whether to wait.
-That counts from `departed_at`, which is `None`: `resume_sweeps` in `leader/sweeps.rs` calls `hold_until` only if the leader takes over an open sweep, and a paused one is not open.
-AG3 comes from the same condition. Calling `hold_until` at every takeover would mend this case only within 65 s of the election, so the wait should count from the `resume`.
+The wait for a machine that a sweep has had counted from a departure or a takeover, and a resumed sweep has seen neither.
 
-Class: wrong failure. Trigger: plain use: a restore, with workers that start one after another.
+## Fix
+
+It counts from the sweep's opening too. It costs nothing.
+
+## Test
+
+`a_resumed_sweep_waits_for_the_machines_that_it_has_had`.

@@ -94,7 +94,7 @@ impl Cache {
         fs::create_dir_all(&self.directory)?;
         self.evict_down_to(SUFFIX, self.budget.saturating_sub(pack.manifest().size))?;
         let build = match self.write(pack) {
-            Err(PackError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+            Err(PackError::Io(error)) if lacks_room(&error) => {
                 self.evict_down_to(SUFFIX, 0)?;
                 self.evict_down_to(CHUNK_SUFFIX, 0)?;
                 self.write(pack)
@@ -149,6 +149,17 @@ impl Cache {
     fn path_of(&self, digest: Digest) -> PathBuf {
         self.directory.join(format!("{digest}{SUFFIX}"))
     }
+}
+
+fn lacks_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+#[test]
+fn a_quota_is_a_lack_of_room_like_a_full_disk() {
+    let answers =
+        [libc::ENOSPC, libc::EDQUOT, libc::EIO].map(|code| lacks_room(&io::Error::from_raw_os_error(code)));
+    assert_eq!(answers, [true, true, false]);
 }
 
 #[cfg(test)]

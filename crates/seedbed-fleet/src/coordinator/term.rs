@@ -18,7 +18,7 @@ use super::leader::{
 use super::packs::Packs;
 use crate::builds::{Glibc, Sources};
 use crate::dispatch::{FleetLoad, RECONNECT_TIME, TICK};
-use crate::ledger::{Command, Ledger, LedgerError, LedgerView};
+use crate::ledger::{Command, Expected, Ledger, LedgerError, LedgerView};
 use crate::protocol::work::ToWorker;
 
 /// Results waiting for the ledger may take this many bytes, encoded, and about ten times as much memory.
@@ -49,6 +49,8 @@ pub(super) struct Term {
     /// Every report that had arrived by then has been handled.
     heard_until: Mutex<Instant>,
     began: Instant,
+    /// The last leader's workers.
+    expected: Expected,
     ended: CancellationToken,
     writes: TaskTracker,
 }
@@ -69,17 +71,20 @@ impl Term {
         packs: Packs,
         coordinators: usize,
     ) -> (Arc<Term>, impl Future<Output = ()>) {
-        let leader = loop {
+        let (leader, expected) = loop {
             let read = async {
                 // A leader that regains its quorum wins no election, so its last term's writes may still be uncommitted.
                 let (_, behind_them) = ledger.write(Vec::new()).await?;
                 let begin = |ledger: &LedgerView| {
-                    Ok(Leader::new(fastrand::Rng::new(), Context { ledger, now: Instant::now() })?)
+                    Ok((
+                        Leader::new(fastrand::Rng::new(), Context { ledger, now: Instant::now() })?,
+                        ledger.expected()?,
+                    ))
                 };
                 ledger.read(behind_them, begin).await
             };
             match read.await {
-                Ok((leader, _)) => break leader,
+                Ok((read, _)) => break read,
                 Err(error) => tracing::info!("cannot read the open sweeps yet: {error}"),
             }
             sleep(TICK).await;
@@ -99,6 +104,7 @@ impl Term {
             ticked: Notify::new(),
             heard_until: Mutex::new(Instant::now()),
             began: Instant::now(),
+            expected,
             ended: CancellationToken::new(),
             writes: TaskTracker::new(),
         });
@@ -181,7 +187,8 @@ impl Term {
     /// Makes a `check` of the workers. It fails only once those of the last term have had time to join.
     pub(super) async fn check_workers<E>(&self, mut check: impl FnMut() -> Result<(), E>) -> Result<(), E> {
         while self.began.elapsed() < RECONNECT_TIME {
-            if check().is_ok() {
+            // A check passes if there is no worker to ask.
+            if check().is_ok() && (self.expected == Expected::Nobody || self.load().workers > 0) {
                 return Ok(());
             }
             sleep(TICK).await;
@@ -324,4 +331,13 @@ async fn a_term_begins_behind_every_write_that_is_in_the_log() {
         drop(Term::begin(number, ledger.clone(), Packs::new(ledger.clone()), 1).await);
         assert!(*ledger.changes().borrow() > before, "a read shows only the writes that are committed");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_waits_for_its_workers_before_it_finds_them_fit() {
+    let cluster = crate::ledger::tests::cluster::Cluster::new(1).await;
+    cluster.write(vec![Command::Expect(Expected::OneMachine)]).await;
+    let (term, _work) = Term::begin(1, cluster.ledger(1), Packs::new(cluster.ledger(1)), 1).await;
+
+    assert!(futures_util::poll!(pin!(term.check_workers(|| Ok::<_, ()>(())))).is_pending());
 }

@@ -135,9 +135,11 @@ pub struct Backlog {
     /// For how long in all a machine has been expected back, or a worker benched. Audits and large runs time their waits by
     /// this clock, so that running, or queueing for a sound machine, uses up none of their patience.
     pub(super) time_short_of_workers: Duration,
-    /// Whether the sweep's build has started on some worker, or may have on one that can no longer say.
+    /// Whether the sweep's build has started on some worker.
     pub(super) has_started: bool,
-    /// Until then, the workers on which it did not.
+    /// Until then a worker is expected back on which it may have.
+    pub(super) may_have_started_until: Option<Instant>,
+    /// The workers on which it did not start.
     pub(super) not_started_on: HashSet<WorkerKey>,
 }
 
@@ -185,6 +187,7 @@ impl Backlog {
             waiting_since: None,
             time_short_of_workers: Duration::ZERO,
             has_started: false,
+            may_have_started_until: None,
             not_started_on: HashSet::new(),
         };
         // A new leader opens every sweep before it saves anything, and one with much left has time to get its order right.

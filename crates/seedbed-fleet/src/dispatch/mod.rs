@@ -63,6 +63,8 @@ const SLOTS_PER_ADMISSION: usize = 32;
 
 /// A build that has started nowhere is blamed once it has failed on this many workers, or on all.
 const WORKERS_TO_BLAME_A_BUILD: usize = 16;
+/// A worker on which it may have started has this long to come back.
+const BLAME_DELAY: Duration = Duration::from_secs(60);
 
 /// What one worker is to be told. Cancellations go first.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -131,7 +133,7 @@ pub struct Dispatcher {
     expects_machines_until: Option<Instant>,
     /// The same, after a leader that had several machines, until this one has too.
     expects_second_machine_until: Option<Instant>,
-    /// When a worker last left or began to drain, or else when this leader took over.
+    /// When a worker last left or began to drain, a sweep was opened, or this leader took over.
     departed_at: Option<Instant>,
     ticked_at: Option<Instant>,
     /// When runs were last stopped to make way, and for how many sweeps.
@@ -149,7 +151,9 @@ impl Dispatcher {
         self.held_until = Some(time);
         self.expect(Expected::OneMachine, time);
         // A new leader cannot know where the builds of open sweeps have started.
-        self.backlogs.values_mut().for_each(|backlog| backlog.has_started = true);
+        self.backlogs
+            .values_mut()
+            .for_each(|backlog| backlog.may_have_started_until = Some(time + BLAME_DELAY));
     }
 
     /// Has audits wait for the last leader's workers, as if those had left at `time`.
@@ -217,6 +221,8 @@ impl Dispatcher {
     pub fn open(&mut self, mut backlog: Backlog, now: Instant) {
         self.close(backlog.sweep, now);
         (backlog.waiting_since, backlog.idle_since) = (Some(now), Some(now));
+        // It may have been resumed, and have had a machine that is not back yet.
+        self.departed_at = self.departed_at.max(Some(now));
         self.last_turn += 1;
         backlog.turn = self.last_turn;
         let sweep = backlog.sweep;
@@ -270,7 +276,9 @@ impl Dispatcher {
         let started = self.running(worker);
         for job in &started {
             let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
-            backlog.has_started |= !backlog.not_started_on.contains(&worker);
+            if !backlog.not_started_on.contains(&worker) {
+                backlog.may_have_started_until = Some(now + BLAME_DELAY);
+            }
             backlog.touch(*job).into_iter().for_each(|progress| progress.note_loss(holder.location, now));
         }
         for job in holder.jobs().collect::<Vec<_>>() {
@@ -410,6 +418,9 @@ impl Dispatcher {
             return false;
         };
         backlog.not_started_on.insert(worker);
+        if self.ticked_at < backlog.may_have_started_until {
+            return false;
+        }
         let has_enough = backlog.not_started_on.len() >= WORKERS_TO_BLAME_A_BUILD;
         let cost = backlog.class(run).map(|class| self.costs.estimate(class));
         let is_left = |other: &LeaseHolder| !other.is_draining && cost.is_none_or(|cost| other.may_try(cost));

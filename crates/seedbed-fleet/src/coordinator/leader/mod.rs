@@ -30,6 +30,7 @@ mod submission;
 mod sweeps;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 mod validation;
 mod witnesses;
 mod workers;

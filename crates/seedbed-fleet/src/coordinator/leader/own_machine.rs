@@ -7,8 +7,8 @@
 use super::audits::finding_of_match;
 use super::effects::{Context, found};
 use super::pending::{OpenReport, Write};
-use super::runs::Unfinished;
 use super::state::Leader;
+use super::unfinished::Unfinished;
 use crate::dispatch::WorkerLocation;
 use crate::ledger::{AuditFinding, LedgerView, StoreError};
 use crate::protocol::work::Job;

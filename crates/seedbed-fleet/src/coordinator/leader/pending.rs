@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use seedbed_format::RunOutcome;
+use seedbed_format::{Digest, RunOutcome};
 use seedbed_runner::Dispute;
 
 use super::effects::{Reservation, SessionId};
 use super::submission::Submission;
+use super::unfinished::Unfinished;
 use super::validation::InspectedReport;
 use super::workers::WorkerName;
 use crate::dispatch::WorkerKey;
@@ -42,6 +43,7 @@ pub(super) struct Saving {
     /// The id with which the attempt is listed, if the ledger refuses its pass.
     pub(super) attempt: u64,
     pub(super) outcome: RunOutcome,
+    pub(super) log_hash: Option<Digest>,
     pub(super) commands: Vec<Command>,
     /// The command that is under way.
     pub(super) step: usize,
@@ -62,6 +64,8 @@ pub(super) enum Write {
     Expected(Expected),
     /// It lists an attempt that did not finish.
     Unfinished(OpenReport),
+    /// It notes a pass that cannot be the verdict. Its attempt is then listed, if it is given.
+    UnsavedPass(OpenReport, Option<Unfinished>),
     /// It lists a pass that the ledger refused, because an earlier attempt had failed.
     RefusedPass(OpenReport),
     /// It saves a verdict, or uploads its trace.

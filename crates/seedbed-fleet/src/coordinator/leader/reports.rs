@@ -12,10 +12,11 @@ use seedbed_format::RunOutcome;
 
 use super::effects::{Context, LeaderEffect, Reservation, SessionId};
 use super::pending::{OpenReport, Write};
-use super::runs::Unfinished;
+use super::runs::note_of_pass;
 use super::state::Leader;
+use super::unfinished::Unfinished;
 use super::validation::InspectedReport;
-use crate::ledger::{Command, CommandResult, EarlyResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
+use crate::ledger::{Command, CommandResult, PackedVerdict, RaisedAlarm, Refusal, StoreError};
 use crate::protocol::work::{Alarm, JobKind, JobResult, ToWorker};
 
 impl Leader {
@@ -25,10 +26,7 @@ impl Leader {
         let Some(session) = self.sessions.get_mut(id) else { return };
         session.unsaved_alarms += 1;
         if is_pass {
-            let (log_hash, worker) = (Some(alarm.log_hash), session.worker.name.to_string());
-            let result =
-                EarlyResult { outcome: RunOutcome::Pass, log_hash, checksum: None, continued: None, worker };
-            let command = Command::EarlyAudit { sweep: job.sweep, run: job.run, result };
+            let command = note_of_pass(job, Some(alarm.log_hash), &session.worker);
             return self.commit(command, Write::Alarm(id, alarm_id));
         }
         self.dispatcher.alarm(session.worker.location.worker, job, now);
@@ -104,10 +102,14 @@ impl Leader {
         let (worker, job, now) = (report.worker_key(), report.job, context.now);
         // Saving a pass would cancel another worker's attempt, which is about to show that the run is not
         // deterministic.
-        if matches!(&result, JobResult::Verdict { verdict, .. } if verdict.outcome == RunOutcome::Pass)
+        if let JobResult::Verdict { verdict, .. } = &result
+            && verdict.outcome == RunOutcome::Pass
             && self.dispatcher.discard_contradicted_pass(worker, job, now)
         {
-            self.confirm(report);
+            self.commit(
+                note_of_pass(job, verdict.log_hash, &report.worker),
+                Write::UnsavedPass(report, None),
+            );
             return Ok(());
         }
         match (job.kind, result) {

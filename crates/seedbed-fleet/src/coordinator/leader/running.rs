@@ -6,8 +6,8 @@
 use std::time::Instant;
 
 use super::pending::Write;
-use super::runs::Unfinished;
 use super::state::Leader;
+use super::unfinished::Unfinished;
 use super::workers::WorkerName;
 use crate::ledger::{Command, RunningJobs};
 

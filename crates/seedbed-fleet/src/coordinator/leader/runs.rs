@@ -1,55 +1,23 @@
 //! Writes a run's verdict to the ledger. An attempt that gave none is *listed* there instead, with its reason.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use metrics::counter;
-use seedbed_format::{Trace, Verdict};
+use seedbed_format::{Digest, RunOutcome, Trace, Verdict};
 use seedbed_runner::{TRIES, Tries};
 
 use super::effects::{Context, REASONS_MAX, found};
 use super::pending::{OpenReport, Saving, Write};
 use super::state::Leader;
+use super::unfinished::Unfinished;
 use super::workers::WorkerName;
 use crate::ledger::{
-    Command, CommandEffect, CommandResult, INLINE_BYTES_MAX, LedgerView, PackedVerdict, QueryError, Refusal,
-    StoreError, UnfinishedAttempt,
+    Command, CommandEffect, CommandResult, EarlyResult, INLINE_BYTES_MAX, LedgerView, PackedVerdict,
+    QueryError, Refusal, StoreError,
 };
 use crate::protocol::work::Job;
 
 /// How often a trace's upload begins again, before its run is repeated instead.
 const UPLOADS_MAX: u32 = 3;
-
-/// An attempt that gave no verdict, as in [`UnfinishedAttempt`].
-pub(super) struct Unfinished {
-    pub id: u64,
-    pub reason: String,
-    pub uses_try: bool,
-    pub cpu: Duration,
-}
-
-impl Unfinished {
-    /// One for which its run is not to blame, and whose cost is unknown.
-    pub fn blameless(id: u64, reason: String) -> Unfinished {
-        Unfinished { id, reason, uses_try: false, cpu: Duration::ZERO }
-    }
-
-    /// The command that lists it.
-    pub fn into_command(self, job: Job, worker: &WorkerName) -> Command {
-        counter!("seedbed_unfinished_attempts_total").increment(1);
-        let Unfinished { id, reason, uses_try, cpu } = self;
-        let attempt = UnfinishedAttempt {
-            run: job.run,
-            id,
-            worker: worker.name.to_string(),
-            reason,
-            uses_try,
-            by_audit: job.is_audit(),
-            cpu,
-        };
-        Command::Unfinished { sweep: job.sweep, attempt }
-    }
-}
 
 impl Leader {
     /// Saves a verdict. A large trace is uploaded first.
@@ -59,9 +27,9 @@ impl Leader {
             false => (Command::upload(file).collect(), None),
         };
         let Job { sweep, run, .. } = report.job;
-        let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
+        let (outcome, log_hash, worker) = (verdict.outcome, verdict.log_hash, report.worker.name.to_string());
         commands.push(Command::Save { sweep, run, verdict, worker, trace });
-        self.take_step(Saving { report, attempt, outcome, commands, step: 0, uploads: 1 });
+        self.take_step(Saving { report, attempt, outcome, log_hash, commands, step: 0, uploads: 1 });
     }
 
     fn take_step(&mut self, saving: Saving) {
@@ -92,7 +60,7 @@ impl Leader {
 
     fn verdict_saved(
         &mut self,
-        Saving { report, attempt, outcome, .. }: Saving,
+        Saving { report, attempt, outcome, log_hash, .. }: Saving,
         answer: CommandResult,
         context: Context,
     ) -> Result<(), StoreError> {
@@ -102,7 +70,10 @@ impl Leader {
                 found(tries(context.ledger, report.job))?.and_then(|tries| tries.admit(outcome).err());
             let reason = objection.unwrap_or(refusal.to_string());
             let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu: report.cpu };
-            self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report));
+            self.commit(
+                note_of_pass(report.job, log_hash, &report.worker),
+                Write::UnsavedPass(report, Some(attempt)),
+            );
             return Ok(());
         }
         let (audit, is_new) = (Job::audit(sweep, run), answer == Ok(CommandEffect::New));
@@ -162,6 +133,13 @@ impl Leader {
         }
         self.attempt_listed(report, answer, context)
     }
+}
+
+/// Keeps a pass that is neither a verdict nor a whole audit, for the ledger to compare with the run's verdict.
+pub(super) fn note_of_pass(job: Job, log_hash: Option<Digest>, worker: &WorkerName) -> Command {
+    let worker = worker.name.to_string();
+    let result = EarlyResult { outcome: RunOutcome::Pass, log_hash, checksum: None, continued: None, worker };
+    Command::EarlyAudit { sweep: job.sweep, run: job.run, result }
 }
 
 /// What the ledger knows of a run's earlier attempts.

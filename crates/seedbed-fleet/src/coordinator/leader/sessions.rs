@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use super::effects::{Context, LeaderEffect, SessionId};
 use super::pending::Write;
-use super::runs::Unfinished;
 use super::state::Leader;
+use super::unfinished::Unfinished;
 use super::workers::{Session, WorkerName};
 use crate::dispatch::Grant;
 use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec, is_repeatable};

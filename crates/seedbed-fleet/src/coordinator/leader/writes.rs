@@ -21,6 +21,7 @@ impl Leader {
             Write::Admission(id) => *id == sweep,
             Write::EarlyMatch(job) => job.sweep == sweep,
             Write::Unfinished(report)
+            | Write::UnsavedPass(report, _)
             | Write::RefusedPass(report)
             | Write::Save(Saving { report, .. })
             | Write::EarlyResult(report)
@@ -46,6 +47,10 @@ impl Leader {
             Write::Expected(expected) => self.stored_expected = Some(expected),
             Write::Admission(sweep) => self.admission_saved(sweep, context)?,
             Write::Unfinished(report) => self.attempt_listed(report, answer, context)?,
+            Write::UnsavedPass(report, None) => self.confirm(report),
+            Write::UnsavedPass(report, Some(attempt)) => {
+                self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report))
+            }
             Write::RefusedPass(report) => self.refused_pass_listed(report, answer, context)?,
             Write::Save(saving) => self.continue_saving(saving, answer, context)?,
             Write::EarlyResult(report) => self.early_result_saved(report, answer, context)?,

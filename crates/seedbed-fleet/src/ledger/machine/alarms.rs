@@ -3,7 +3,7 @@
 //! An alarm may be all that is ever heard of its attempt. So it is compared with the run's verdict, whichever of the
 //! two comes first, and a verdict that it contradicts gets a mismatch.
 
-use seedbed_format::{RunOutcome, Strategy, Until};
+use seedbed_format::{Evidence, RunOutcome, Strategy, Trace, Until};
 use seedbed_runner::FailureAlarm;
 
 use super::schema::RunRow;
@@ -46,8 +46,21 @@ impl StateMachine<'_> {
                 }
                 Ok(CommandEffect::Repeat)
             }
+            RunOutcome::Inconclusive if self.format >= 5 && self.omits(id, run, &raised.alarm)? => {
+                self.audit(id, mismatch(run, raised, false))
+            }
             RunOutcome::Diverged | RunOutcome::Inconclusive => Ok(CommandEffect::Repeat),
         }
+    }
+
+    /// Whether an alarm names a check, and the reasons of an inconclusive verdict do not.
+    fn omits(&self, id: SweepId, run: u64, alarm: &FailureAlarm) -> Result<bool, QueryError> {
+        let Ok(Trace { evidence: Evidence::Inconclusive(reasons), .. }) =
+            Trace::decode(&self.view().trace(id, run)?)
+        else {
+            return Ok(alarm.check.is_some());
+        };
+        Ok(alarm.check.is_some() && !reasons.iter().any(|reason| reason.contains(&alarm.to_string())))
     }
 
     /// The first alarm stands, except that one from the run's own attempt goes before an audit's.

@@ -9,7 +9,7 @@ use seedbed_runner::FailureAlarm;
 use super::missing_machine::{FAIL, OTHER, PASS, SWEEP, ended_like};
 use super::{Fixture, LeaderEvent, SESSION, SessionId};
 use crate::dispatch::TICK;
-use crate::ledger::{Sweep, SweepSpec};
+use crate::ledger::{Command, Sweep, SweepSpec};
 use crate::protocol::work::{Alarm, JobResult, Join, Lease, ToWorker};
 
 impl Fixture {
@@ -177,4 +177,75 @@ fn a_match_that_beat_its_cancellation_does_not_use_up_the_wait_for_another_machi
     it.report_as(OTHER, &audit, JobResult::matched());
     it.commit_all();
     assert_eq!(it.sweep().totals.audit_matches, 1);
+}
+
+#[test]
+fn a_pass_between_an_alarm_and_its_failure_is_a_mismatch() {
+    for passer in [SESSION, OTHER] {
+        let mut it = Fixture::new(1);
+        let run = it.submit(SWEEP.0, "seeds = 1").remove(0);
+        it.join(OTHER, "b", 1);
+        let seen = FailureAlarm {
+            check: Some("c".into()),
+            log_hash: Trace::decode(FAIL).unwrap().log().unwrap().hash,
+        };
+        it.handle(LeaderEvent::Alarm(SESSION, Alarm::new(run.job, seen)));
+        for (session, sample) in [(passer, PASS), (SESSION, FAIL)] {
+            it.commit_all();
+            it.report_as(session, &run, ended_like(sample, &run));
+        }
+        it.commit_all();
+        assert_eq!((it.sweep().totals.fail, it.sweep().totals.audit_mismatches), (1, 1), "{passer:?}");
+    }
+}
+
+#[test]
+fn a_failure_is_named_by_an_inconclusive_verdict_or_beside_it() {
+    for after_tries in 0..=3 {
+        let mut it = Fixture::new(1);
+        let run = it.submit(SWEEP.0, "seeds = 1").remove(0);
+        for step in 0..=3 {
+            let seen = FailureAlarm { check: Some("c".into()), log_hash: Digest::default() };
+            match step == after_tries {
+                true => it.handle(LeaderEvent::Alarm(SESSION, Alarm::new(run.job, seen))),
+                false => {
+                    let (lease, _) = it.next_lease();
+                    it.report(lease.job, JobResult::unfinished("it hung", true))
+                }
+            }
+            it.commit_all();
+        }
+        let totals = it.sweep().totals;
+        assert_eq!((totals.inconclusive, totals.audit_mismatches), (1, (after_tries == 3).into()));
+    }
+}
+
+#[test]
+fn a_resumed_sweep_waits_for_the_machines_that_it_has_had() {
+    let (mut it, [run, _]) = Fixture::with_early_audit();
+    it.report(run.job, ended_like(PASS, &run));
+    it.commit_all();
+    it.ledger.execute(Command::Pause(SWEEP)).unwrap();
+    it.fail_over();
+    it.tick_after(Duration::from_secs(100));
+    it.ledger.execute(Command::Resume(SWEEP)).unwrap();
+    it.handle(LeaderEvent::SweepChanged(SWEEP));
+
+    it.match_until_abandoned();
+}
+
+#[test]
+fn a_build_that_starts_nowhere_is_blamed_once_no_worker_is_expected_back() {
+    let mut it = Fixture::new(1);
+    it.submit(SWEEP.0, "seeds = 1");
+    it.commit_all();
+    it.fail_over();
+    let began = it.now;
+    while it.sweep().totals.inconclusive == 0 {
+        assert!(it.now - began < Duration::from_secs(100), "the sweep does not end");
+        let (lease, _) = it.next_lease();
+        it.report(lease.job, JobResult::NotStarted { id: fastrand::u64(..), reason: "no library".into() });
+        it.commit_all();
+    }
+    assert!(it.now - began > Duration::from_secs(60));
 }

@@ -1,4 +1,5 @@
-//! Installs `@chainsafe/discv5` with npm, and packs it with Node.js. Where that cannot be done, the tests are ignored.
+//! Installs `@chainsafe/discv5` with npm, and packs it with Node.js. Where that cannot be done, the tests are ignored,
+//! unless `CI_NEEDS_NPM` is set.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -25,6 +26,7 @@ const CORRECTIONS: [[&str; 3]; 4] = [
 
 fn main() {
     println!("cargo::rerun-if-changed=driver\ncargo::rustc-check-cfg=cfg(has_image)");
+    println!("cargo::rerun-if-env-changed=CI_NEEDS_NPM");
     let out = PathBuf::from(env::var_os("OUT_DIR").unwrap());
     let run = |program: &str, arguments: &[&str]| {
         let output = Command::new(program).args(arguments).current_dir(&out).output().ok()?;
@@ -36,6 +38,7 @@ fn main() {
     let Some(node) =
         run("npm", &["ci", "--ignore-scripts", "--no-audit"]).and(run("node", &["-p", "process.execPath"]))
     else {
+        assert!(env::var_os("CI_NEEDS_NPM").is_none(), "`npm ci` failed, or Node.js is not installed");
         return println!(
             "cargo::warning=`npm ci` failed, or Node.js is not installed, so `interop` has no image"
         );

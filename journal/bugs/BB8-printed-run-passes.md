@@ -1,18 +1,21 @@
-# BB8. The command that `verdicts` prints for a failure passes, since it lacks the features of the suite
+# BB8. The command that `verdicts` printed for a failure passed
 
-Status: open
+Status: fixed
 
-A tester of the clients and connectors, a model, found it, from another tester's reading.
+Found by a tester of the clients and connectors.
 
-**Promise.** The brief demands that failures "show up on demand and replay exactly". This command is the only one that `verdicts` offers for the failure.
+## How it showed
 
-**How it shows.** `printed-run-passes.sh`. Sweep a suite that has `no-default-features = true`, and whose node fails only without a default feature. `seedbed verdicts` prints
-`seedbed run parses --seed 0 --strategy guided` under the failure. In the same project, that exits 0.
+A suite had `no-default-features`. The printed `seedbed run` lacked that, and exited 0.
 
-**How often.** 2 of 2.
+## Cause
 
-**Control.** With `--no-default-features` the same run exits 100.
+For a failure whose file is not on this machine, the report offered to run the seed on whatever the project compiles to.
 
-**Cause.** For an example with no file on this machine, `command_in` (`seedbed-report/src/tally/groups.rs`) prints only the scenario, seed, strategy and parameters. It neither names the build nor offers `fetch`.
+## Fix
 
-Class: wrong pass, of the printed command. The trigger is plain use.
+It offers to fetch the file with its build, and to replay that. The reader fills in the sweep and the cluster's file.
+
+## Test
+
+`a_failure_whose_file_is_elsewhere_is_not_offered_to_another_build`.

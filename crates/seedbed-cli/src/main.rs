@@ -8,6 +8,7 @@
 mod args;
 mod build;
 mod changed;
+mod claim;
 mod compare;
 mod debug;
 mod diff;
@@ -83,12 +84,22 @@ enum Command {
 
 fn main() -> ExitCode {
     keep_exit_statuses();
+    // The standard library and tokio panic if they get no thread or descriptor, and a panic's own status means that the
+    // build did not compile.
+    std::panic::catch_unwind(execute)
+        .unwrap_or_else(|_| if is_bisecting() { replay::ABORT.into() } else { ExitCode::FAILURE })
+}
+
+/// Git takes the usual statuses of an error for a bad commit.
+fn is_bisecting() -> bool {
+    std::env::args_os().any(|it| it == "--bisect")
+}
+
+fn execute() -> ExitCode {
     let Cli { command, json } = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() {
-            let arguments = Vec::from_iter(std::env::args_os());
-            out::remove_reports_named_in(&arguments);
-            // Git would take the usual status for a bad commit.
-            if arguments.iter().any(|it| it == "--bisect") {
+            out::remove_reports_named_in(&Vec::from_iter(std::env::args_os()));
+            if is_bisecting() {
                 _ = error.print();
                 std::process::exit(replay::ABORT.into());
             }

@@ -5,11 +5,10 @@
 //! artifacts, so artifacts and builds are removed only if the folder's list says that a command wrote them.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use seedbed_fleet::local::remove_abandoned_clusters;
@@ -18,19 +17,18 @@ use seedbed_report::Reporter;
 use seedbed_runner::{Build, JudgedRun};
 
 use crate::args::OUT_DEFAULT;
+use crate::claim::Claim;
 use crate::exit::BadInput;
 
 /// Names the artifacts and builds that commands wrote, one on each line.
 const LIST: &str = ".seedbed-files";
 
-const LOCK_WAIT_MAX: Duration = Duration::from_secs(2);
-
 /// `--out`, or the default folder. The default gets no reports, and is never emptied.
 pub struct OutFolder {
     path: PathBuf,
-    /// Present for `--out`. Its shared lock tells other commands that the listed files are in use.
-    claimed: Option<File>,
-    /// Whether no other command was using the folder when this one started.
+    /// Present for `--out`.
+    claimed: Option<Claim>,
+    /// Whether no other command can be using the folder. Otherwise listed files stay.
     is_alone: bool,
 }
 
@@ -57,21 +55,13 @@ impl OutFolder {
         Ok(folder)
     }
 
-    fn claim(&mut self) -> io::Result<()> {
+    fn claim(&mut self) -> anyhow::Result<()> {
         fs::create_dir_all(&self.path)?;
+        let claim = Claim::take(&self.path)?;
+        self.is_alone = claim.is_locked();
+        self.claimed = Some(claim);
         Reporter::remove_reports(&self.path)?;
-        let directory = File::open(&self.path)?;
-        self.is_alone = directory.try_lock().is_ok();
         self.remove_listed(is_artifact)?;
-        // Another command holds the lock only while it removes files. Anything else, such as `flock`, may be waiting
-        // for this one. Without the lock, as on some network file systems, listed files just stay.
-        let asked_at = Instant::now();
-        while matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock))
-            && asked_at.elapsed() < LOCK_WAIT_MAX
-        {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        self.claimed = Some(directory);
         Ok(())
     }
 

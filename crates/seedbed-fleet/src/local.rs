@@ -37,6 +37,8 @@ const KEYS_PREFIX: &str = ".seedbed-keys-";
 /// A temporary cluster has no operator, so it is given up once it has been unable to work for this long.
 const STALL_LIMIT: Duration = Duration::from_secs(45);
 const STALL_POLL: Duration = Duration::from_secs(1);
+/// A poll takes longer only if this process was paused, and its cluster perhaps with it.
+const STALL_POLL_MAX: Duration = Duration::from_secs(5);
 
 const READY_POLL: Duration = Duration::from_millis(10);
 const READY_LIMIT: Duration = Duration::from_secs(120);
@@ -240,15 +242,12 @@ impl LocalCluster {
         let (endpoint, root) = (self.for_status.clone(), self.root.clone());
         let logs = Vec::from_iter(self.processes.iter().map(|process| process.log.clone()));
         async move {
-            // Benched workers are tried again now and then, so one good moment does not clear the count.
-            let mut stall = Duration::ZERO;
-            while stall < STALL_LIMIT {
-                tokio::time::sleep(STALL_POLL).await;
+            let works = || async {
                 let statuses = client::status(&endpoint).await;
                 let mut loads = statuses.iter().filter_map(|(_, status)| status.as_ref().ok()?.load);
-                let works = loads.any(|load| load.workers > load.workers_benched);
-                stall = if works { stall.saturating_sub(STALL_POLL) } else { stall + STALL_POLL };
-            }
+                loads.any(|load| load.workers > load.workers_benched)
+            };
+            until_stalled(works).await;
             let free = rustix::fs::statvfs(&root).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
             let warnings = logs.iter().filter_map(|log| {
                 let text = fs::read_to_string(log).ok()?;
@@ -333,4 +332,26 @@ fn two_launchers_that_try_the_same_ports_choose_different_ones() {
     let held = [(); 2].map(|()| reserve_ports(candidates.iter().copied(), 3).unwrap());
     let addresses = held.iter().flatten().map(|socket| socket.local_addr().unwrap());
     assert_eq!(std::collections::BTreeSet::from_iter(addresses).len(), 6);
+}
+
+/// Benched workers are tried again now and then, so one good moment does not clear the count.
+async fn until_stalled<F: Future<Output = bool>>(works: impl Fn() -> F) {
+    let mut stall = Duration::ZERO;
+    while stall < STALL_LIMIT {
+        let began = tokio::time::Instant::now();
+        tokio::time::sleep(STALL_POLL).await;
+        let (works, took) = (works().await, began.elapsed().min(STALL_POLL_MAX));
+        stall = if works { stall.saturating_sub(took) } else { stall + took };
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_is_timed_with_the_waits_for_coordinators_that_do_not_answer() {
+    let began = tokio::time::Instant::now();
+    until_stalled(|| async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        false
+    })
+    .await;
+    assert_eq!(began.elapsed().as_secs(), 48);
 }

@@ -332,7 +332,9 @@ pub enum ProtocolError {
     #[error("the other process closed the connection")]
     Closed,
     /// The bytes are not a frame.
-    #[error("the program did not answer as a seedbed build; does it contain a `#[seedbed::test]`?")]
+    #[error(
+        "the program did not answer as a seedbed build; does it contain a `#[seedbed::test]`? If so, check the limits on processes and open files"
+    )]
     NotABuild,
     /// The two sides come from different releases.
     #[error("the other process speaks protocol {0} and this one {VERSION}; use one seedbed release for both")]

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::clip::clipped_to;
+use crate::clip::{clipped, clipped_to};
 use crate::digest::Digest;
 use crate::encoding::{compact, tagged};
 use crate::log::{Entry, What};
@@ -89,7 +89,8 @@ pub(crate) fn shortened(mut entry: Entry) -> Entry {
     if let What::Publish(_, bytes, _) = &mut entry.what {
         bytes.clear();
     }
-    if let What::Command(text) | What::Event(text) | What::Publish(_, _, text) = &mut entry.what
+    entry.what.names().into_iter().for_each(|name| *name = clipped(name));
+    if let Some(text) = entry.what.text()
         && text.len() > BYTES_MAX
     {
         text.replace_range(text.floor_char_boundary(BYTES_MAX).., "…");
@@ -109,13 +110,44 @@ impl Entry {
             let Digest(digest) = Digest::of(bytes);
             bytes.splice(BYTES_MAX.., digest);
         }
-        if let What::Command(text) | What::Event(text) | What::Publish(_, _, text) = &mut self.what
-            && text.len() > BYTES_MAX
-        {
-            *text =
-                format!("{}, with the hash {:.16}", clipped_to(text, BYTES_MAX), Digest::of(text.as_bytes()));
-        }
+        let abridge = |text: &mut String| {
+            if text.len() > BYTES_MAX {
+                *text = format!(
+                    "{}, with the hash {:.16}",
+                    clipped_to(text, BYTES_MAX),
+                    Digest::of(text.as_bytes())
+                );
+            }
+        };
+        self.what.text().into_iter().for_each(abridge);
+        self.what.names().into_iter().for_each(abridge);
         self
+    }
+}
+
+impl What {
+    /// What it quotes of a node's value.
+    fn text(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Command(text) | Self::Event(text) | Self::Publish(_, _, text) => Some(text),
+            _ => None,
+        }
+    }
+
+    /// Its other strings that come from the user's code.
+    fn names(&mut self) -> Vec<&mut String> {
+        match self {
+            Self::Publish(name, ..)
+            | Self::WindowOpen(name)
+            | Self::CheckHeld(name)
+            | Self::CheckFailed(name)
+            | Self::Stall { thread: name, .. }
+            | Self::EndOfStall(name)
+            | Self::Choice(name)
+            | Self::Output(name) => vec![name],
+            Self::Kept { kept, lost } => kept.iter_mut().chain(lost).collect(),
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -154,7 +154,7 @@ impl SweepRecord {
             objections: Some(tally.objections()),
             cut_short: cut_short.filter(|&(_, runs)| runs > 0).collect(),
             unfinished: tally.pending() + tally.totals.inconclusive + tally.totals.diverged,
-            not_started: tally.left_out.not_started,
+            not_started: tally.left_out.not_started + subject.plan.len().saturating_sub(tally.planned),
             tables_not_run: tally.tables_not_run(),
             unreached_ends: Some(tally.unreached_ends().map(|end| end.title()).collect()),
             unfinished_audits: tally.audits.pending + tally.audits.abandoned,

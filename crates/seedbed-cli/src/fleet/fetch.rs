@@ -1,6 +1,6 @@
 //! `seedbed fetch`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use seedbed_fleet::client::{Client, ClientError, Follower, ReadUntil, SweepUpdate};
-use seedbed_fleet::ledger::{Refusal, SavedVerdict, SweepId, SweepSpec};
+use seedbed_fleet::ledger::{Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::Rejection;
 use seedbed_format::{Trace, write_whole};
 use seedbed_report::{Status, say, shell_word};
@@ -82,7 +82,12 @@ impl Args {
     async fn fetch_one(&self, client: &mut Client, run: u64) -> anyhow::Result<ExitCode> {
         let file = match client.traces(self.target.sweep, vec![run]).await {
             Err(ClientError::Rejected(Rejection::Refused(pending @ Refusal::NoVerdict(_)))) => {
-                say(&pending.to_string());
+                let (sweep, _) = client.open(self.target.sweep).await?;
+                say(&match Absence::of(&sweep, run) {
+                    Absence::Pending => pending.to_string(),
+                    Absence::NotStarted => format!("run {run} had not started when its sweep's time was up"),
+                    Absence::CutOff => format!("run {run} has no verdict, and its sweep has ended"),
+                });
                 return Ok(Status::Inconclusive.into());
             }
             files => files?.swap_remove(0),
@@ -99,7 +104,7 @@ impl Args {
 
     async fn fetch_several(&self, client: &mut Client, runs: &Range<u64>) -> anyhow::Result<ExitCode> {
         let mut follower = Follower::new(self.target.sweep, ReadUntil::CaughtUp);
-        let mut missing = runs.end - runs.start;
+        let (mut saved, mut last) = (HashSet::new(), None);
         while let Some(SweepUpdate { sweep, verdicts, .. }) = follower.next(client).await? {
             ensure!(
                 runs.end <= sweep.totals.planned,
@@ -109,14 +114,43 @@ impl Args {
             let name = |saved: &SavedVerdict, _: &Trace| {
                 Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)))
             };
-            missing -= save_traces(client, sweep.id, &wanted, name).await?.len() as u64;
+            saved.extend(save_traces(client, sweep.id, &wanted, name).await?.into_keys());
+            last = Some(sweep);
         }
-        let saved = runs.end - runs.start - missing;
-        say(&format!(
-            "{saved} runs are in {}; {missing} have no verdict yet",
+        let sweep = last.context("the cluster said nothing of the sweep")?;
+        let mut counts = [0; 3];
+        runs.clone()
+            .filter(|run| !saved.contains(run))
+            .for_each(|run| counts[Absence::of(&sweep, run) as usize] += 1);
+        let [pending, not_started, cut_off] = counts;
+        let mut text = format!(
+            "{} runs are in {}; {pending} have no verdict yet",
+            saved.len(),
             shell_word(&self.out.to_string_lossy())
-        ));
-        Ok(if missing == 0 { ExitCode::SUCCESS } else { Status::Inconclusive.into() })
+        );
+        text.extend(
+            (not_started > 0).then(|| format!("; {not_started} had not started when the time was up")),
+        );
+        text.extend((cut_off > 0).then(|| format!("; {cut_off} get none, since the sweep has ended")));
+        say(&text);
+        Ok(if pending + cut_off == 0 { ExitCode::SUCCESS } else { Status::Inconclusive.into() })
+    }
+}
+
+/// Why a run has no verdict.
+enum Absence {
+    Pending,
+    NotStarted,
+    CutOff,
+}
+
+impl Absence {
+    fn of(sweep: &Sweep, run: u64) -> Self {
+        match sweep.state {
+            _ if sweep.is_out_of_time() && !sweep.admits(run) => Self::NotStarted,
+            SweepState::Open | SweepState::Paused => Self::Pending,
+            _ => Self::CutOff,
+        }
     }
 }
 
@@ -151,9 +185,10 @@ pub async fn keep_build(client: &mut Client, spec: &SweepSpec, directory: &Path)
 
 /// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.
 fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
-    // The later failures of the run that had this name would pass for this one's.
+    // The later failures of the run that had this name would pass for this one's. Equal runs may be written at once.
     if path.is_file()
         && let Ok(replaced) = Trace::read(path)
+        && replaced != *trace
     {
         for (later, its_file) in replaced.later_files(path) {
             if fs::read(&later).is_ok_and(|found| found == its_file) {
@@ -168,4 +203,26 @@ fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
 pub fn write_file(path: &Path, mode: u32, contents: &[u8]) -> anyhow::Result<()> {
     write_whole(path, mode, |file| file.write_all(contents))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[test]
+fn equal_runs_can_be_written_at_once() {
+    let mut trace =
+        Trace::decode(include_bytes!("../../../seedbed-format/tests/samples/fail.seedbed")).unwrap();
+    let seedbed_format::Evidence::Failed(artifacts) = &mut trace.evidence else { unreachable!() };
+    (0..8).for_each(|_| artifacts.push(artifacts.first().clone()));
+    let (folder, file, start) =
+        (tempfile::tempdir().unwrap(), trace.encode(), std::sync::Barrier::new(WRITES_AT_ONCE));
+    let path = folder.path().join("run.seedbed");
+    for _ in 0..5 {
+        std::thread::scope(|scope| {
+            for _ in 0..WRITES_AT_ONCE {
+                scope.spawn(|| {
+                    start.wait();
+                    write_run(&path, &file, &trace).unwrap();
+                    assert!(trace.later_files(&path).all(|(later, _)| later.exists()));
+                });
+            }
+        });
+    }
 }

@@ -18,7 +18,8 @@ fn a_red_test_prints_commands_that_show_its_failure_again() {
 
     let (seed, cargo) = said.offered("rerun").split_once(' ').unwrap();
     assert!(
-        cargo.starts_with("cargo test") && cargo.ends_with("--package seedbed-cli -- --exact planted::red")
+        cargo.starts_with("cargo test")
+            && cargo.ends_with("--package seedbed-cli -- --include-ignored --exact planted::red")
     );
     assert_eq!(project.test(seed, "red").exits(RED).offered("replay"), said.offered("replay"));
 }

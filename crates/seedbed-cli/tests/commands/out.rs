@@ -270,3 +270,23 @@ fn a_damaged_copy_of_the_build_is_replaced() {
         project.sh(&format!("seedbed replay {artifact}")).exits(100);
     }
 }
+
+#[test]
+fn a_folder_that_another_command_is_using_is_refused() {
+    let project = Project::new();
+    interrupted(&project, LONG_RUN, |first| {
+        let second = project.run("duplicate --seeds 1 --set fixed=true --out out");
+        kill_process(first, Signal::TERM).unwrap();
+        second.exits(2).says("another command is using it");
+    });
+}
+
+#[test]
+fn a_lack_of_descriptors_is_not_taken_for_a_build_that_does_not_compile() {
+    let project = Project::new();
+    for files in 4..16 {
+        let run = "seedbed run duplicate --build ./build --seeds 1 --jobs 1 --set fixed=true --out out";
+        let said = project.sh(&format!("ulimit -n {files} && exec {run}"));
+        assert_ne!(said.status, 101, "{files}: {}", said.stderr);
+    }
+}

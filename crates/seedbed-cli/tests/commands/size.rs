@@ -171,3 +171,18 @@ fn the_stock_scenario_has_time_for_a_large_run_without_asking() {
     let limits = ["stock_sized", "many_situations"].map(|name| runner.scenario(name).unwrap().wall_limit);
     assert_eq!(limits, [Some(seedbed::secs(300)), None]);
 }
+
+#[seedbed::scenario]
+fn long_names(sim: &mut Sim<crate::planted::Asker>) -> Outcome {
+    sim.check(&"held ".repeat(1 << 20), true)?;
+    sim.check(&"failed ".repeat(1 << 20), false)
+}
+
+#[test]
+fn long_names_of_checks_do_not_make_an_artifact_large() {
+    let project = Project::new();
+    let verdict = project.run("long_names --seeds 1").exits(100).last("verdict");
+    let file = verdict["artifact"].as_str().unwrap();
+    assert!(std::fs::metadata(project.path(file)).unwrap().len() < 1 << 20);
+    project.sh(&format!("seedbed replay {file} --shrunk")).exits(100);
+}

@@ -356,3 +356,16 @@ fn a_refused_value_in_a_matrix_is_blamed_on_its_own_table() {
     let runs = "scenario = 'duplicate'\nseeds = 1\nmatrix = { size = [1, 2, 4294967296] }";
     sweep_locally(&Project::new(), runs, "").exits(2).says("table 1, with size=4294967296");
 }
+
+#[test]
+fn fetch_does_not_wait_for_runs_that_had_no_time_to_start() {
+    let cluster = Fleet::start(1);
+    let runs = "scenario = 'duplicate'\nseeds = 1_000_000\nset = { fixed = true }";
+    let sweep = cluster.submit(runs, "--audit 0 --for 1s");
+    cluster.seedbed(&format!("wait {sweep}"));
+    cluster
+        .seedbed(&format!("fetch {sweep} 999990..1000000 --out traces"))
+        .exits(0)
+        .says("10 had not started");
+    cluster.seedbed(&format!("fetch {sweep} 999999 --out last")).exits(106).says("had not started");
+}

@@ -46,6 +46,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     totals.fail -= known;
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
     let known = (known > 0).then(|| ("known".into(), known));
+    let not_started = Some(("not started".into(), tally.left_out.not_started)).filter(|(_, runs)| *runs > 0);
     let finding = |example: &Example, title, subtitle| Finding {
         status: example.status(),
         known: None,
@@ -85,9 +86,19 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         style: concat!(include_str!("../../web/page.css"), include_str!("../../web/report.css")),
         sweep,
         tally,
-        totals: totals.into_iter().chain(known).chain([("pending".into(), tally.pending())]).collect(),
+        totals: totals
+            .into_iter()
+            .chain(known)
+            .chain([("pending".into(), tally.pending())])
+            .chain(not_started)
+            .collect(),
         findings,
         plots: sweep.plots.draw(tally.planned, sweep.elapsed),
     };
     report.render().expect("writing to memory does not fail")
+}
+
+/// What to say of an empty list of things that no run reached.
+fn nothing_missed(tally: &Tally) -> &'static str {
+    if tally.totals.pass + tally.totals.fail == 0 { "No run was judged." } else { "None." }
 }

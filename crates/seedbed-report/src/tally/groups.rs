@@ -4,8 +4,8 @@
 
 use super::saved::Saved;
 use crate::status::Status;
-use crate::text::{clipped, command, counted, grouped, shell_word, within};
 use seedbed_format::encoding::tagged;
+use crate::text::{clipped, command, counted, grouped, within};
 use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// The most characters kept of one message.
 pub(super) const MESSAGE_MAX: usize = 2000;
-/// The most groups that are kept. Without a limit, a cause that includes a name or a time would make one for each run.
+/// The most new groups that are kept, and the most known ones. Without a limit, a cause that includes a name or a time would make one for each run.
 const GROUPS_MAX: usize = 1000;
 /// How many of a group's runs are kept for its list.
 const LISTED_MAX: usize = 20;
@@ -99,7 +99,7 @@ impl Example {
         self.failure.as_ref().map_or("", |failure| &failure.message)
     }
 
-    /// The command that shows it again: a replay if the artifact is here, otherwise the run itself.
+    /// The command that shows it again: a replay, of a file that must first be fetched if it is not here.
     pub fn command(&self) -> String {
         self.command_in(Path::new(""))
     }
@@ -109,12 +109,10 @@ impl Example {
         match self.artifact.as_deref().map(|path| within(folder, path)) {
             Some(path) if self.outcome == RunOutcome::Fail => format!("{} --shrunk", command("replay", path)),
             Some(path) => command("replay", path),
-            None => {
-                let Run { scenario, parameters, strategy, seed } = &self.run;
-                let set = |(key, value)| format!(" --set {}", shell_word(&format!("{key}={value}")));
-                let sets: String = parameters.iter().map(set).collect();
-                format!("seedbed run {} --seed {seed} --strategy {strategy}{sets}", shell_word(scenario))
-            }
+            None => format!(
+                "seedbed fetch SWEEP {0} --cluster FILE --with-build --out {0}.seedbed && seedbed replay {0}.seedbed",
+                self.number
+            ),
         }
     }
 }
@@ -201,6 +199,9 @@ impl FailureGroup {
 #[derive(Debug, Default)]
 pub(crate) struct FailureGroups {
     pub(super) by_id: BTreeMap<GroupId, FailureGroup>,
+    /// How many groups began with a known failure, and how many with a new one.
+    known_made: usize,
+    new_made: usize,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
     /// How many runs of each scenario had a failure with this id only until it was shrunk.
@@ -234,9 +235,13 @@ impl FailureGroups {
     ) -> Option<&mut FailureGroup> {
         let failure = &saved.verdict.failures[index];
         let id = failure.group();
-        if self.by_id.len() >= GROUPS_MAX && !self.by_id.contains_key(&id) {
-            self.ungrouped += u64::from(reason.is_none() && !is_counted);
-            return None;
+        if !self.by_id.contains_key(&id) {
+            let made = if reason.is_some() { &mut self.known_made } else { &mut self.new_made };
+            if *made >= GROUPS_MAX {
+                self.ungrouped += u64::from(reason.is_none() && !is_counted);
+                return None;
+            }
+            *made += 1;
         }
         let group = self.by_id.entry(id).or_insert_with(|| FailureGroup {
             id,

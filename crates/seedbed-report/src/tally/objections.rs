@@ -27,6 +27,8 @@ pub enum ObjectionKind {
     Mismatch,
     /// A `sometimes` held in no run.
     UnmetSometimes,
+    /// It held in none of the runs that had time to start.
+    SometimesOutOfTime,
     /// Known failures ended every run of a scenario.
     UnreachedEnd,
     /// Runs have no verdict yet.
@@ -128,6 +130,13 @@ impl Tally {
                     .of(scenario)
                     .with(waiver_of(name)),
             );
+        }
+        for (scenario, name) in self.unmet_in_time() {
+            let message = format!(
+                "the time was up before sometimes {name:?} had held (id {})",
+                GroupId::of_sometimes(name)
+            );
+            all.push(Objection::new(SometimesOutOfTime, format!("sometimes: {name}"), message).of(scenario));
         }
         for end in self.ends_hidden_by_known() {
             let objection =

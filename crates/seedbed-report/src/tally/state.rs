@@ -254,7 +254,10 @@ impl Tally {
     }
 
     pub(crate) fn left_out_clause(&self) -> String {
-        self.left_out.clause(self.pending())
+        let unmet = self.unmet_in_time().into_iter().map(|(scenario, name)| {
+            format!("; sometimes {name:?} held in no run of {scenario} that had time")
+        });
+        self.left_out.clause(self.pending()) + &clipped(&String::from_iter(unmet), MESSAGE_MAX)
     }
 
     /// Replaces the counts of audits.
@@ -315,9 +318,19 @@ impl Tally {
     /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
     /// It is empty while a run is pending, since that run may yet meet them, and leaves out those that are known.
     pub fn unmet(&self) -> Vec<(&str, &str)> {
-        // A run that was cut short might have met them. It keeps the status from being green by itself.
+        if self.left_out.not_started == 0 { self.unmet_so_far() } else { Vec::new() }
+    }
+
+    /// Those that would be [`unmet`](Self::unmet), but that the time was up before every run had started.
+    pub(super) fn unmet_in_time(&self) -> Vec<(&str, &str)> {
+        if self.left_out.not_started > 0 { self.unmet_so_far() } else { Vec::new() }
+    }
+
+    fn unmet_so_far(&self) -> Vec<(&str, &str)> {
+        // A run that did not reach its end might have met them. It keeps the status from being green by itself.
         let is_unmet = |&(scenario, name): &(&str, &str)| {
-            self.known_sometimes(scenario, name).is_none() && self.scenarios[scenario].cut_short_runs == 0
+            let of = &self.scenarios[scenario];
+            self.known_sometimes(scenario, name).is_none() && of.cut_short_runs + of.totals.inconclusive == 0
         };
         self.never_held().into_iter().filter(is_unmet).collect()
     }

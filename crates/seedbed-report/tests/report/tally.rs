@@ -3,9 +3,11 @@
 use crate::fixture::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seedbed_format::{Digest, Evidence, Extent, FailureSummary, RunOutcome, Shrunk, Verdict};
+use seedbed_format::{
+    Digest, Evidence, Extent, FailureSummary, KnownFailure, KnownFailures, RunOutcome, Shrunk, Verdict,
+};
 use seedbed_report::json::{ReplayLine, SummaryLine, VerdictLine};
-use seedbed_report::{Audits, Saved, Status, Tally};
+use seedbed_report::{Audits, Output, Reporter, Saved, Status, Tally};
 use serde_json::{json, to_value};
 use std::path::Path;
 
@@ -215,4 +217,47 @@ proptest! {
         prop_assert_eq!(arrivals.iter().map(arrive).filter(|&counted| counted).count(), 100);
         prop_assert_eq!(tally.to_string(), tally_of(100, &verdicts).to_string());
     }
+}
+
+#[test]
+fn a_sometimes_that_a_missing_run_might_have_met_is_neither_a_failure_nor_green() {
+    let unfinished = tally_of(2, &[sometimes(false), verdict(RunOutcome::Inconclusive)]);
+    assert_eq!(unfinished.status(), Status::Inconclusive);
+    for (held, status) in [(false, Status::Inconclusive), (true, Status::Passed)] {
+        let mut out_of_time = tally_of(2, &[sometimes(held)]);
+        out_of_time.not_started(1);
+        assert_eq!((out_of_time.status(), out_of_time.to_string().contains("retried")), (status, !held));
+    }
+}
+
+#[test]
+fn known_groups_leave_room_for_a_new_one() {
+    let verdicts = Vec::from_iter((0..1100).map(|index| failure(&format!("cause {index}"), 2)));
+    let listed = verdicts[..1099].iter().map(|it| KnownFailure {
+        group: it.failures[0].group(),
+        reason: "later".into(),
+        scenario: None,
+        ends_run: false,
+    });
+    let mut tally = Tally::new(1100).with_known(KnownFailures(listed.collect()));
+    verdicts.iter().zip(0..).for_each(|(verdict, number)| _ = record(&mut tally, number, "network", verdict));
+    assert!(tally.to_string().contains(&verdicts[1099].failures[0].group().to_string()));
+}
+
+#[test]
+fn a_failure_whose_file_is_elsewhere_is_not_offered_to_another_build() {
+    let said = tally_of(1, &[failure("cause", 2)]).to_string();
+    assert!(said.contains("seedbed fetch SWEEP 0 ") && !said.contains("seedbed run"), "{said}");
+}
+
+#[test]
+fn the_page_claims_nothing_for_runs_that_did_not_start_or_finish() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = Output { folder: Some(folder.path().into()), ..Output::default() };
+    let mut reporter = Reporter::start(tally_of(2000, &[verdict(RunOutcome::Inconclusive)]), output);
+    reporter.not_started(1999);
+    reporter.finish().unwrap();
+    let page = std::fs::read_to_string(folder.path().join("report.html")).unwrap();
+    assert!(page.contains(" 1 run</h1>") && page.contains("<dt>not started</dt><dd>1,999</dd>"), "{page}");
+    assert_eq!(page.matches("No run was judged.").count(), 2);
 }

@@ -231,7 +231,7 @@ impl Test {
         let flags = profile.into_iter().chain(packages.unwrap_or_else(own)).chain(features);
         let flags = String::from_iter(flags.map(|flag| format!(" {}", shell_word(&flag))));
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);
-        format!("SEEDBED_SEED={seed} cargo test{flags} -- --exact {}", shell_word(test))
+        format!("SEEDBED_SEED={seed} cargo test{flags} -- --include-ignored --exact {}", shell_word(test))
     }
 }
 

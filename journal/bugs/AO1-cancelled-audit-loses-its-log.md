@@ -21,6 +21,10 @@ never counts as a match. A difference that any audit has seen raises an alarm ev
 that failed is no longer repeated without sharing, since a late one follows anyway. Each early audit costs one more sync and one
 more command.
 
+The first fix told of the log only before the repeat without sharing, and the case stayed wrong. A try also repeats a pass that is
+suspect, and held the log back meanwhile. The runner now tells of it at once. A copy of a run that is cancelled in that repeat tells
+of its log too.
+
 ## Test
 
 `an_early_audit_tells_its_log_before_it_repeats_the_run_without_sharing` and

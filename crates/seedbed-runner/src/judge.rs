@@ -9,12 +9,13 @@ use std::time::Duration;
 use seedbed_format::log::Executed;
 use seedbed_format::protocol::{Usage, Version};
 use seedbed_format::{
-    Attempt, Choices, Coverage, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Until,
-    Verdict,
+    Attempt, Choices, Coverage, Digest, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace,
+    Until, Verdict,
 };
 
 use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
+use crate::counting::is_listed;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::later_failures::Continuation;
@@ -50,15 +51,19 @@ impl Runner {
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
             let (mut raised, mut later) = (None, Vec::new());
-            let tried = self.try_run_with_alarms(run, |alarm, seen| {
+            let on_alarm = |alarm: &FailureAlarm, seen| {
                 raised = Some(alarm.clone());
                 later.extend(seen);
-            });
+            };
+            let tried = self.try_run_with_notices(run, on_alarm, |log_hash| tries.passes.push(log_hash));
             tries.alarm = tries.alarm.or_else(|| raised.clone());
             tries.later.extend(later);
             let admitted = tried.and_then(|judged| {
                 tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
                 tries.admit_failures(&judged.verdict).map_err(Error::Unfinished)?;
+                tries
+                    .admit_after_passes(&judged.verdict, |it| is_listed(&self.known, it))
+                    .map_err(Error::Unfinished)?;
                 Ok(judged)
             });
             match admitted {
@@ -97,13 +102,27 @@ impl Runner {
     pub fn try_run_with_alarms(
         &mut self,
         run: &Run,
+        on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
+    ) -> Result<JudgedRun, Error> {
+        self.try_run_with_notices(run, on_alarm, drop)
+    }
+
+    /// Like [`try_run_with_alarms`](Self::try_run_with_alarms), and gives `on_pass` the hash of a pass before any repeat.
+    pub fn try_run_with_notices(
+        &mut self,
+        run: &Run,
         mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
+        on_pass: impl FnOnce(Digest),
     ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
         let alarms = &mut Alarms::new(&mut on_alarm);
         if run.strategy == Strategy::Exhaustive {
-            return self.try_search(run, alarms);
+            let judged = self.try_search(run, alarms)?;
+            if let Evidence::Passed(log) = &judged.trace.evidence {
+                on_pass(log.hash);
+            }
+            return Ok(judged);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let whole = self.execute_to_the_end(&attempt, alarms)?;
@@ -118,6 +137,7 @@ impl Runner {
 
         let evidence = match alarms.first().cloned() {
             None => {
+                on_pass(log_hash);
                 match self.repeat_if_suspect(&attempt, &ending, || _ = alarms.raise_difference(log_hash))? {
                     Some(divergence) => Evidence::Diverged(divergence),
                     None => Evidence::Passed((&ending).into()),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use seedbed_format::{Digest, Evidence, Failure, RunOutcome, Verdict};
+use seedbed_format::{Digest, Evidence, Failure, FailureSummary, RunOutcome, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -110,12 +110,14 @@ pub struct Tries {
     pub alarm: Option<FailureAlarm>,
     /// The later failures that any of them saw.
     pub(crate) later: Vec<LaterFailure>,
+    /// The hash of each that passed.
+    pub(crate) passes: Vec<Digest>,
 }
 
 impl Tries {
     /// The tries that ended for these reasons.
     pub fn new(reasons: Vec<String>, alarm: Option<FailureAlarm>) -> Self {
-        Self { reasons, alarm, later: Vec::new() }
+        Self { reasons, alarm, ..Self::default() }
     }
 
     /// Whether the run may not be tried again.
@@ -157,6 +159,20 @@ impl Tries {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Checks that a verdict which would be green has the log of every try that passed.
+    pub(crate) fn admit_after_passes(
+        &self,
+        verdict: &Verdict,
+        is_known: impl Fn(&FailureSummary) -> bool,
+    ) -> Result<(), String> {
+        let is_green = matches!(verdict.outcome, RunOutcome::Pass | RunOutcome::Fail)
+            && verdict.failures.iter().all(is_known);
+        if is_green && self.passes.iter().any(|&hash| Some(hash) != verdict.log_hash) {
+            return Err(format!("an earlier try passed, but {DIFFERED}, so the run is not deterministic"));
+        }
+        Ok(())
     }
 
     /// The evidence of a run whose tries are exhausted. It names the check that failed, if one did.
@@ -204,6 +220,16 @@ mod tests {
         };
         assert!(!is_hidden("old", None) && !is_hidden("old", Some(b"all")));
         assert!(is_hidden("new", None) && is_hidden("old", Some(b"other")));
+    }
+
+    #[test]
+    fn no_known_failure_is_admitted_after_a_pass() {
+        let sample = include_bytes!("../../seedbed-format/tests/samples/fail.seedbed");
+        let verdict = seedbed_format::Trace::decode(sample).unwrap().verdict().0;
+        let passed = Tries { passes: vec![Digest::default()], ..Tries::default() };
+        assert_eq!(Tries::default().admit_after_passes(&verdict, |_| true), Ok(()));
+        assert_eq!(passed.admit_after_passes(&verdict, |_| false), Ok(()));
+        assert!(passed.admit_after_passes(&verdict, |_| true).is_err());
     }
 
     #[test]

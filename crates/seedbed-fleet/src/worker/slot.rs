@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use seedbed_format::protocol::{ProtocolError, Usage};
-use seedbed_format::{Evidence, Trace};
+use seedbed_format::{RunOutcome, Trace};
 use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 
 use super::disk_watch::Disk;
@@ -190,13 +190,16 @@ fn not_started(build: &Path, error: ProtocolError) -> JobResult {
 
 fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(Alarm)) -> Result<JobResult, Error> {
     let raise = |seen: &FailureAlarm, later| alarm(Alarm { later, ..Alarm::new(lease.job, seen.clone()) });
-    let mut judged = runner.try_run_with_alarms(&lease.run, raise)?;
+    let tell_pass = |log_hash| {
+        alarm(Alarm { is_pass: true, ..Alarm::new(lease.job, FailureAlarm { check: None, log_hash }) })
+    };
+    // An audit is made only for its log. That of a run is told apart from its verdict only if it gets none.
+    let mut untold = None;
+    let on_pass = |log_hash| if lease.job.is_audit() { tell_pass(log_hash) } else { untold = Some(log_hash) };
+    let judged = runner.try_run_with_notices(&lease.run, raise, on_pass);
+    let mut judged = judged.inspect_err(|_| untold.into_iter().for_each(tell_pass))?;
     // A failure is audited again once it has its verdict.
-    if lease.job.is_audit()
-        && let Evidence::Passed(log) = &judged.trace.evidence
-    {
-        let seen = FailureAlarm { check: None, log_hash: log.hash };
-        alarm(Alarm { is_pass: true, ..Alarm::new(lease.job, seen) });
+    if lease.job.is_audit() && judged.verdict.outcome == RunOutcome::Pass {
         judged = raising_any_difference(runner, lease, alarm, |runner| {
             runner.check_unshared(judged, lease.unshared)
         })?;

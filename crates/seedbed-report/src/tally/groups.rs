@@ -4,8 +4,8 @@
 
 use super::saved::Saved;
 use crate::status::Status;
-use seedbed_format::encoding::tagged;
 use crate::text::{clipped, command, counted, grouped, within};
+use seedbed_format::encoding::tagged;
 use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -102,7 +102,12 @@ fn all_agree(reasons: &[(ObjectionKind, Status)], has_known: bool) {
     // A pending run may yet do what no other has.
     let is_premature =
         |kind| kinds.contains(&PendingRuns) && [UnmetSometimes, UnreachedEnd, TableNotRun].contains(kind);
-    let reasons = Vec::from_iter(reasons.iter().filter(|(kind, _)| !is_premature(kind)));
+    // So might one that had no time to start.
+    let or_out_of_time = |&reason: &(ObjectionKind, Status)| match reason {
+        (UnmetSometimes, _) if kinds.contains(&TableNotRun) => (SometimesOutOfTime, Status::Inconclusive),
+        other => other,
+    };
+    let reasons = Vec::from_iter(reasons.iter().filter(|(kind, _)| !is_premature(kind)).map(or_out_of_time));
     assert_eq!(
         status,
         reasons.iter().map(|(_, status)| *status).max().unwrap_or(Status::Passed),

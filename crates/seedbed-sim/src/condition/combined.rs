@@ -247,6 +247,10 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
         self.0.held_alternatives()
     }
 
+    fn sort_held(&self, alternative: u64, names: &[&str]) -> Vec<String> {
+        self.0.sort_held(alternative, names)
+    }
+
     fn interests(&self) -> Vec<Interest> {
         self.0.interests()
     }

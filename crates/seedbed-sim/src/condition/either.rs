@@ -111,6 +111,15 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
         first.map(on_side(0)).chain(second.map(on_side(1))).collect()
     }
 
+    fn sort_held(&self, alternative: u64, names: &[&str]) -> Vec<String> {
+        let inner = alternative >> 1;
+        let (outline, sort) = match alternative & 1 {
+            0 => (self.first.outline(), self.first.sort_held(inner, names)),
+            _ => (self.second.outline(), self.second.sort_held(inner, names)),
+        };
+        (inner == 1).then_some(outline).into_iter().chain(sort).collect()
+    }
+
     /// A mistake in either half counts, since the other half would hide it.
     fn flaw(&self, view: View<'_>) -> Option<Flaw> {
         self.first.flaw(view).into_iter().chain(self.second.flaw(view)).min()

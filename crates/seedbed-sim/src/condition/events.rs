@@ -164,6 +164,18 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
         if self.is_source { super::outline::outline(&self.description) } else { self.describe() }
     }
 
+    /// A pattern that names each of the variants, and has no alternative, matches no other sort.
+    fn sort_held(&self, _: u64, names: &[&str]) -> Vec<String> {
+        let mut pattern = self
+            .description
+            .split(|c: char| !c.is_alphanumeric() && c != '_')
+            .take_while(|&word| word != "if");
+        let is_only_sort = self.is_source
+            && !self.description.contains('|')
+            && names.iter().all(|&name| pattern.any(|word| word == name));
+        names.iter().filter(|_| !is_only_sort).map(|&name| name.into()).collect()
+    }
+
     fn needs_traffic(&self) -> bool {
         false
     }

@@ -102,6 +102,13 @@ pub trait Condition<E>: 'static {
         vec![(1, self.culprits())]
     }
 
+    /// What sets one of those alternatives apart from the other ways in which the condition can hold. `names` are the
+    /// variants of the present event, or the kind of its datagram. It is part of a failure's id.
+    #[doc(hidden)]
+    fn sort_held(&self, _alternative: u64, _names: &[&str]) -> Vec<String> {
+        Vec::new()
+    }
+
     /// A mistake in the scenario, if there is one, that has kept the condition from checking anything so far.
     fn flaw(&self, _view: View<'_>) -> Option<Flaw> {
         None

@@ -16,5 +16,6 @@ mod scope_in_run;
 pub(crate) mod snapshots;
 pub(crate) mod state;
 pub(crate) mod times;
+pub(crate) mod variants;
 
 pub use snapshots::state;

@@ -128,6 +128,14 @@ impl<E> Condition<E> for Traffic {
         format!("{}{fields} {}", self.packets.kind_name(), self.verb())
     }
 
+    fn sort_held(&self, _: u64, names: &[&str]) -> Vec<String> {
+        names
+            .iter()
+            .filter(|&&kind| !kind.is_empty() && kind != self.packets.kind_name())
+            .map(|&kind| kind.into())
+            .collect()
+    }
+
     fn interests(&self) -> Vec<Interest> {
         self.packets.interests()
     }

@@ -69,6 +69,10 @@ impl<E: Clone + Debug + 'static, T: 'static> Condition<E> for Picked<E, T> {
         self.events.outline()
     }
 
+    fn sort_held(&self, alternative: u64, names: &[&str]) -> Vec<String> {
+        self.events.sort_held(alternative, names)
+    }
+
     fn needs_traffic(&self) -> bool {
         false
     }

@@ -7,12 +7,13 @@ use crate::condition::combined::Unit;
 use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
 use crate::condition::state::State;
+use crate::condition::variants::variants_of;
 use crate::interest::Interest;
 use crate::monitor::{Happening, Monitor, Review, Seen, unseen};
 use crate::process::Launch;
 use crate::record::RecordKind;
 use crate::view::View;
-use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
+use seedbed_format::{Coverage, Failure, Former, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 use std::time::Duration;
@@ -186,6 +187,9 @@ impl<L: Launch> Window<'_, L> {
     }
 }
 
+/// The cause of a violation, which goes on to name its sort if the window forbids several.
+const HAPPENED: &str = "it happened";
+
 /// The monitor of one window.
 struct Guard<E> {
     name: String,
@@ -252,7 +256,7 @@ impl<E: Message> Guard<E> {
                 .iter()
                 .any(|(old, known)| old == number && nodes.iter().all(|it| known.contains(it)))
         };
-        if let Some((_, nodes)) = held.into_iter().find(is_new) {
+        for (alternative, nodes) in held.into_iter().filter(is_new) {
             let nodes = Self::culprits(nodes, seen, review.view);
             let mut message = match seen {
                 Some(Seen { what: Happening::Event(event), time, .. }) => format!("{event:?} at {time}"),
@@ -262,11 +266,29 @@ impl<E: Message> Guard<E> {
                 let names: Vec<_> = nodes.iter().map(|&node| review.view.name(node)).collect();
                 message += &format!(" ({})", names.join(", "));
             }
-            self.fail("it happened", message, nodes, review);
+            let sort = self.violation.inner.sort_held(alternative, &Self::names_of(seen));
+            let cause =
+                if sort.is_empty() { HAPPENED.into() } else { format!("{HAPPENED}: {}", sort.join(", ")) };
+            let former = (!sort.is_empty()).then(|| Former {
+                check: self.name.clone(),
+                cause: HAPPENED.into(),
+                is_accepted: false,
+            });
+            review.fail_as(self.failure(&cause, message, nodes), former);
             self.has_failed = true;
         }
         if self.has_failed {
             self.standing = self.held(None, review);
+        }
+    }
+
+    /// The variants of an event, or the kind of a datagram.
+    fn names_of<'a>(seen: Option<&Seen<'a, E>>) -> Vec<&'a str> {
+        match seen.map(|seen| &seen.what) {
+            Some(&Happening::Event(event)) => variants_of(event),
+            other => {
+                Vec::from_iter(other.and_then(Happening::datagram).map(|datagram| datagram.label.kind.name()))
+            }
         }
     }
 
@@ -297,7 +319,9 @@ impl<E: Message> Guard<E> {
         self.is_unjudged = review.view.0.failures.has_ended_scenario;
         match self.complaint(review.view) {
             Some(_) if self.is_unjudged => {}
-            Some((cause, reason)) => self.fail(cause, format!("in the window, {reason}"), Vec::new(), review),
+            Some((cause, reason)) => {
+                review.fail_with(self.failure(cause, format!("in the window, {reason}"), Vec::new()))
+            }
             None => review.log(&self.name, RecordKind::CheckHeld),
         }
         review.retire();
@@ -315,9 +339,9 @@ impl<E: Message> Guard<E> {
         missing.or_else(|| self.violation.inner.vacuity()).map(|reason| (NO_WITNESS, reason))
     }
 
-    fn fail(&self, cause: &str, message: String, nodes: Vec<NodeId>, review: &mut Review<'_>) {
+    fn failure(&self, cause: &str, message: String, nodes: Vec<NodeId>) -> Failure {
         let (check, location) = (self.name.clone(), Some(self.location.clone()));
-        review.fail_with(Failure {
+        Failure {
             check,
             cause: cause.into(),
             circumstances: Vec::new(),
@@ -325,7 +349,7 @@ impl<E: Message> Guard<E> {
             message,
             nodes,
             location,
-        });
+        }
     }
 }
 
@@ -373,17 +397,16 @@ impl<E: Message> Monitor<E> for Guard<E> {
     fn finish(&mut self, review: &mut Review<'_>) {
         match &self.phase {
             Phase::Open(start) if *start == review.view.now() && !self.has_failed => {
-                self.fail(
+                review.fail_with(self.failure(
                     Flaw::CAUSE,
                     "the run ended as soon as the window opened".into(),
                     Vec::new(),
-                    review,
-                );
+                ));
             }
             Phase::Open(_) => self.close(review),
             Phase::Awaiting(opener) if is_excused(opener, review.view) => {}
             Phase::Awaiting(_) | Phase::Scheduled(_) => {
-                self.fail(NEVER_OPENED, "nothing was checked".into(), Vec::new(), review);
+                review.fail_with(self.failure(NEVER_OPENED, "nothing was checked".into(), Vec::new()));
             }
             Phase::Closed => {}
         }

@@ -51,11 +51,7 @@ impl World {
     }
 
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
-    pub fn fail_and_go_on(&mut self, failure: Failure) {
-        self.fail_and_go_on_as(failure, None);
-    }
-
-    /// Like [`fail_and_go_on`](Self::fail_and_go_on), for a failure that earlier releases may have called something else.
+    /// Earlier releases may have called it something else.
     pub fn fail_and_go_on_as(&mut self, mut failure: Failure, former: Option<Former>) {
         if self.conclusion.is_some() {
             return;

@@ -181,3 +181,26 @@ fn causes_that_quote_the_time_end_the_run_at_the_limit_of_distinct_failures() {
     assert_eq!(failed_checks(&ending).len(), Until::FAILURES_MAX);
     assert!(matches!(ending.extent, Extent::CutShort(_)));
 }
+
+#[test]
+fn a_window_tells_apart_each_sort_of_violation_that_it_forbids() {
+    use seedbed_sim::{Condition, event};
+    let (ending, _) = play_until(Until::End, |sim| {
+        let (ada, _) = pair(sim);
+        sim.run_for(secs(1))?;
+        sim.never("one", event!(Event::Synced)).over(..secs(5));
+        sim.never("pattern", event!(Event::Synced | Event::Alarm(_))).over(..secs(5));
+        sim.never("guard", event!(it if !matches!(it, Event::Booted { .. }))).over(..secs(5));
+        sim.never("or", event!(Event::Alarm(_)).or(event!(Event::Alarm(true)))).over(..secs(5));
+        sim.command(ada, Command::Store(1, true));
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Set(secs(1), vec![true]));
+        Ok(())
+    });
+    let Conclusion::Failed(failures) = &ending.conclusion else { panic!("{:?}", ending.conclusion) };
+    let causes = |check| Vec::from_iter(failures.iter().filter(|it| it.check == check).map(|it| &*it.cause));
+    assert_eq!(causes("one"), ["it happened"]);
+    assert_eq!(causes("pattern"), ["it happened: Synced", "it happened: Alarm"]);
+    assert_eq!(causes("guard"), causes("pattern"));
+    assert_eq!(causes("or").len(), 2, "{failures:?}");
+}

@@ -52,7 +52,7 @@ fn or_gives_whichever_holds_first_and_a_window_forbids_both() {
         sim.check("answered", matches!(first, Either::Second(datagram) if datagram.label.part == 1))?;
         sim.never("either", raised().or(event!(Event::TimedOut))).during(secs(1))
     });
-    assert_eq!((&*failure.check, &*failure.cause), ("either", "it happened"));
+    assert_eq!((&*failure.check, &*failure.cause), ("either", "it happened: Event::TimedOut"));
 }
 
 #[test]

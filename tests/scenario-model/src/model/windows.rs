@@ -205,7 +205,9 @@ impl Model<'_> {
             }
         }
         if matches!(guard.phase, Phase::Failed(..)) && guard.end() != Some(self.present().1) {
-            self.fail_and_go_on(guard.failure(None))?;
+            for _ in 0..alternatives(&guard.violation()) {
+                self.fail_and_go_on(guard.failure(None))?;
+            }
         }
         Ok(Some(guard))
     }
@@ -349,4 +351,12 @@ fn scopes(condition: &Condition) -> Vec<Scope> {
 /// Whether a simple condition can hold at this node.
 fn looks_at(condition: &Condition, node: Node) -> bool {
     scopes(condition).last().is_some_and(|scope| in_scope(scope, node))
+}
+
+/// How many failures one event can give a window that forbids this. Each side of an `or` has a cause of its own.
+fn alternatives(condition: &Condition) -> usize {
+    match condition {
+        Condition::Or(one, other) => alternatives(one) + alternatives(other),
+        _ => 1,
+    }
 }

@@ -22,6 +22,6 @@ The first form broke the adapters that call a blocking `main` from a `TokioNode`
 Nodes that only spawn tasks and return must now wait at their end, as two canaries do. A node that gives up and leaves nothing running is
 still only silent: a wait for it fails, and says that its `main` has returned.
 
-[TD1](TD1-pool-thread-as-main.md) has the rule for handing over as it is now.
+[TD1](TD1-pool-thread-as-main.md) has since removed the hand-over.
 
 **Test.** `returns::` in the canaries. Its first three tests failed before the fix.

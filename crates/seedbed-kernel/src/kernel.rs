@@ -44,7 +44,6 @@ pub struct Kernel {
     pub(crate) traffic: VecDeque<Traffic>,
     /// Whether the traffic includes what the node reads.
     pub(crate) reports_reads: bool,
-    pub(crate) has_main_opened_socket: bool,
     pub(crate) link: Link,
     pub(crate) files: Files,
     pub(crate) limits: Limits,
@@ -69,7 +68,6 @@ impl Kernel {
             forwarded: Default::default(),
             traffic: VecDeque::new(),
             reports_reads: false,
-            has_main_opened_socket: false,
             link: Link::default(),
             files: Files::default(),
             limits: Limits::default(),

@@ -93,7 +93,9 @@ impl<C: Client> TokioNode for Adapter<C> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
             runtime.worker_threads(setup.workers).enable_all().build().expect("a runtime can be built");
-        std::thread::spawn(move || runtime.block_on(Self::serve(setup, link, reporter, unannounced)));
+        let main =
+            std::thread::spawn(move || runtime.block_on(Self::serve(setup, link, reporter, unannounced)));
+        main.join().expect("a panic ends the node");
     }
 }
 

@@ -22,7 +22,6 @@ use crate::seal::memory::map_keys;
 use crate::seal::memory::private::{self, FloatMode};
 use crate::seal::memory::stack::Continuation;
 use crate::seal::memory::thread_record::Record;
-use crate::seal::outside::is_outside;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
 use frames::Frames;
@@ -79,12 +78,10 @@ pub(crate) struct Coroutines {
     pub(crate) has_main_thread_ended: bool,
     /// Whether a tokio node's `run` has returned. Its main thread then only idles in the runtime.
     pub(crate) has_run_returned: bool,
-    /// The thread that the main thread has started last, unless it has ended.
-    pub(crate) latest_of_main: Option<ThreadId>,
-    /// The thread that `run` has left as the node's `main`, if it has.
-    pub(crate) heir: Option<ThreadId>,
     /// Whether the node's `main` has returned, which on Linux ends the process.
     pub(crate) has_returned: bool,
+    /// Whether what it left running has been allowed to run since.
+    pub(crate) is_main_outlived: bool,
 }
 
 /// Lends out the coroutines of the node that is running, if one is. `code` runs on the simulator's heap.
@@ -97,14 +94,6 @@ pub(crate) fn with_coroutines<R>(code: impl FnOnce(&mut Coroutines) -> R) -> Opt
 /// Lends out the coroutine that is running, if one is.
 pub(crate) fn with_running<R>(code: impl FnOnce(&mut Coroutine) -> R) -> Option<R> {
     with_coroutines(|all| Some(code(all.get(all.running?))))?
-}
-
-/// Notes that the running thread learns something from the disk. If it is the main one and now returns, that is its reason,
-/// so it is not handing over to a thread that it has started.
-pub(crate) fn note_look_at_disk() {
-    if !is_outside() {
-        with_coroutines(|all| all.latest_of_main.take_if(|_| all.running == Some(ThreadId::MAIN)));
-    }
 }
 
 impl Coroutines {

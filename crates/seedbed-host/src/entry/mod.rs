@@ -20,7 +20,6 @@ use seedbed_format::Exit;
 use seedbed_format::schedule::Point;
 use seedbed_kernel::{Answer, Errno, Host, Kernel, Sysno, Traffic};
 
-use crate::coroutines::{self};
 use crate::hosted::classifier;
 use crate::seal::current;
 use crate::seal::memory::heap::Lent;
@@ -109,7 +108,7 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
         return as_register(result);
     }
     loop {
-        let (answer, has_traffic, has_looked_at_disk, signal) = with_kernel(|kernel, seal| {
+        let (answer, has_traffic, signal) = with_kernel(|kernel, seal| {
             tell_time(kernel);
             // SAFETY: the caller's promise.
             let answer = kernel.call(number, arguments, &mut unsafe { OwnMemory::new() }, seal);
@@ -118,11 +117,8 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             } else {
                 kernel.take_signal()
             };
-            (answer, kernel.has_traffic(), kernel.take_look_at_disk(), signal)
+            (answer, kernel.has_traffic(), signal)
         });
-        if has_looked_at_disk {
-            coroutines::note_look_at_disk();
-        }
         if let count @ 1.. = mapped_files::CALL_STORES.replace(0) {
             exit::refuse_unless_stores_fit(count);
         }

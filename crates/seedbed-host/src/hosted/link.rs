@@ -135,7 +135,6 @@ impl<T: Linked> Link<T> {
 
     /// The value last written to the simulated disk under `name`.
     pub fn read(self, name: &str) -> Option<Vec<u8>> {
-        crate::coroutines::note_look_at_disk();
         with_port(|_, port| port.read(name).map(<[u8]>::to_vec)).map(|value| Lent::new(value).to_vec())
     }
 

@@ -62,10 +62,6 @@ pub(super) fn first_frame() -> ! {
 /// Ends the running thread. The main thread only stops, since the boot needs it.
 fn exit(result: *mut c_void) -> ! {
     let thread = with_kernel(|kernel, _| kernel.running_thread());
-    with_threads(|all| all.latest_of_main.take_if(|latest| *latest == thread));
-    if with_threads(|all| all.heir.take_if(|heir| *heir == thread)).is_some() {
-        super::scheduler::return_from_main();
-    }
     if thread == ThreadId::MAIN {
         with_threads(|all| all.has_main_thread_ended = true);
         loop {
@@ -136,9 +132,7 @@ interpose! {
         let (stack_size, is_detached) = read_attributes(attributes);
         let Ok(id) = with_kernel(|kernel, _| kernel.start_thread()) else { return libc::EAGAIN };
         with_kernel(|kernel, _| *kernel.thread_name(id) = UNNAMED.into());
-        let is_main = with_kernel(|kernel, _| kernel.running_thread()) == ThreadId::MAIN;
         with_threads(|all| {
-            all.latest_of_main = is_main.then_some(id).or(all.latest_of_main);
             let thread = all.add(id, (routine, argument), stack_size);
             thread.is_detached = is_detached;
  thread.scopes = super::scopes::kept_by(argument as u64);

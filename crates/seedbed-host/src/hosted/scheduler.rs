@@ -71,7 +71,17 @@ impl Scheduler {
             while let Some(thread) = with_kernel(|kernel, seal| kernel.next_thread(seal)) {
                 has_run = true;
                 let slice = || coroutines::resume(thread, pthread::first_frame);
-                if hindsight::is_watching() { holders::watch(thread, slice) } else { slice() }
+                if hindsight::is_watching() {
+                    holders::watch(thread, slice)
+                } else {
+                    slice()
+                }
+                if !had_returned
+                    && with_threads(|all| all.has_returned)
+                    && !with_port(|_, port| port.may_exit())
+                {
+                    break;
+                }
             }
             with_threads(|all| all.save_frames());
         });
@@ -96,25 +106,40 @@ impl Process for Scheduler {
 }
 
 /// On Linux the other threads race with the exit. Here they take no time, so the seed says whether they finish the turn.
-pub(super) fn return_from_main() {
+fn return_from_main() {
     entry::exit::prepare();
-    if entry::exit::is_allowed()
-        && with_kernel(|kernel, _| kernel.threads_started()) > 1
-        && current::random().is_multiple_of(2)
-    {
-        entry::exit::end_process(Exit::Status(0));
+    match (
+        with_kernel(|kernel, _| kernel.threads_started() > 1 || kernel.has_tcp_peers()),
+        entry::exit::is_allowed(),
+    ) {
+        (true, true) if current::random().is_multiple_of(2) => entry::exit::end_process(Exit::Status(0)),
+        (true, false) => outlive_main(),
+        _ => with_threads(|all| all.has_returned = true),
     }
+}
+
+/// Ends the turn in which `main` returns although no exit is allowed. What it leaves running gets another, at once.
+pub(super) fn outlive_main() {
     with_threads(|all| all.has_returned = true);
+    std::thread::sleep(std::time::Duration::from_nanos(1));
+    with_threads(|all| all.is_main_outlived = true);
 }
 
 /// Ends a turn of a node whose `main` has returned, and says whether its process has ended too.
 ///
 /// Where exits are allowed, this is one. Elsewhere the node may simply have done its work, and stays up. It then fails
-/// as soon as that makes a difference: when something that it left running has an effect in a later turn.
+/// as soon as that makes a difference: when something that it left running has an effect in a later turn, or keeps a TCP
+/// socket open, for which its machine would go on answering.
 #[cold]
 fn end_after_return(is_later_turn: bool) -> bool {
     if is_later_turn && with_port(|_, port| port.has_had_effect()) {
         fault::refuse("went on after its `main` had returned", String::new);
+    }
+    // A thread that is stalled may be about to close it.
+    if with_threads(|all| all.is_main_outlived)
+        && with_kernel(|kernel, _| kernel.has_tcp_peers() && kernel.owed_inputs().is_empty())
+    {
+        fault::refuse("returned from `main` with a TCP socket open", String::new);
     }
     with_port(|_, port| port.exit(Exit::Status(0)))
 }

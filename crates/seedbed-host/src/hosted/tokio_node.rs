@@ -4,9 +4,7 @@ use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::task::Context;
-use std::time::Duration;
 
-use seedbed_kernel::ThreadId;
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program, decode};
 use serde::Serialize;
@@ -58,8 +56,7 @@ pub trait TokioNode: Sized + 'static {
 
     /// The node's `main`. Its return ends the process, so it must outlast the tasks and threads that serve.
     ///
-    /// A `main` that blocks cannot be called inside a runtime. So if this opens no socket, starts a thread, and returns
-    /// without waiting or reading the disk again, that thread is the node's `main`.
+    /// A `main` that blocks cannot be called inside a runtime. Give it a thread, and join that.
     fn run(config: Self::Config, link: Link<Self>) -> impl Future<Output = ()>;
 }
 
@@ -96,39 +93,21 @@ fn main<T: TokioNode>(config: &[u8]) {
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
             let mut run = pin!(T::run(decode(config), Link::new()));
-            // A thread that was started before `run` last waited is a helper, such as one of the blocking pool.
+            let (threads, mut before) = (|| with_kernel(|kernel, _| kernel.threads_started()), 0);
             let poll = |context: &mut Context<'_>| {
-                with_threads(|all| all.latest_of_main = None);
+                before = threads();
                 run.as_mut().poll(context)
             };
             poll_fn(poll).await;
-            let (may_exit, has_served) =
-                (exit::is_allowed(), with_kernel(|kernel, _| kernel.has_main_opened_socket()));
-            let must_tell_pool = may_exit || Handle::current().metrics().num_alive_tasks() > 0;
-            if must_tell_pool && !has_served && with_threads(|all| all.latest_of_main).is_some() {
-                // A thread names itself once it runs.
-                std::thread::sleep(Duration::from_nanos(1));
-            }
-            // A stall can let a thread of the pool finish before `run` has had to wait for it.
-            let latest = with_threads(|all| all.latest_of_main).filter(|_| !has_served);
-            let heir = latest.filter(|&thread| !(must_tell_pool && is_of_pool(thread)));
-            // Dropping the runtime ends its tasks, and waits for the pool's jobs.
-            let drops_runtime = heir.is_none() && (may_exit || latest.is_some());
-            with_threads(|all| {
-                all.heir = heir;
-                (all.has_run_returned, all.has_returned) = (true, heir.is_none() && !drops_runtime);
-            });
-            if !drops_runtime {
+            with_threads(|all| all.has_run_returned = true);
+            // Dropping the runtime ends its tasks in silence, and waits for any job that its pool has just been given.
+            // Where no exit is allowed the tasks are rather kept, so that they fail the run if they were meant to serve.
+            if !exit::is_allowed() && threads() == before && Handle::current().metrics().num_alive_tasks() > 0
+            {
+                scheduler::outlive_main();
                 std::future::pending().await
             }
         })
     }
     runtime().block_on(task::<T>(config))
-}
-
-/// Whether the thread has the name that some release of tokio gives its own, as far as Linux keeps it.
-fn is_of_pool(thread: ThreadId) -> bool {
-    with_kernel(|kernel, _| {
-        ["tokio-rt-worker", "tokio-runtime-w"].contains(&kernel.thread_name(thread).as_str())
-    })
 }

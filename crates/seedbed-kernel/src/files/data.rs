@@ -85,7 +85,6 @@ fn read_from(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer], offse
     if let Content::Device(_) = disk[inode].content {
         return Ok(call.memory.scatter_valid(buffers, &vec![0; room])? as u64);
     }
-    kernel.files.has_been_read |= !kernel.files.system_files.values().any(|&fixed| fixed == inode);
     if start < pages(&disk, inode)?.length() {
         check_alignment(kernel.descriptors[id].flags, start, buffers)?;
     }

@@ -120,13 +120,6 @@ fn unsupported(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
 }
 
 impl Kernel {
-    /// Whether a call has looked for one of the node's own files, or read one, since this was last asked.
-    /// Devices and the facts about the machine are not its own.
-    #[inline]
-    pub fn take_look_at_disk(&mut self) -> bool {
-        std::mem::take(&mut self.files.has_been_read)
-    }
-
     /// Whether the code that makes the calls can use files.
     fn has_disk(&self, host: &dyn Host) -> bool {
         self.setup.role != Role::Scenario && host.guards_files()

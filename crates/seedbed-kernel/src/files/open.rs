@@ -61,7 +61,6 @@ pub(super) fn open(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         let mut disk = kernel.disk(call.host, MAPS)?;
         kernel.set_system_file(&mut disk, MAPS, maps.as_bytes());
     }
-    kernel.note_look_at(&path);
     let object = match device(&path.text) {
         Some(device) => device,
         None => open_on_disk(kernel, call, &path, flags, mode)?,

@@ -109,13 +109,6 @@ impl Call<'_> {
 }
 
 impl Kernel {
-    /// Notes that a call asks what is at this path, for [`take_look_at_disk`](Self::take_look_at_disk).
-    pub(super) fn note_look_at(&mut self, path: &Path) {
-        let is_of_machine =
-            path.is_probed() || path.text.starts_with(b"/dev/") || self.system_file(&path.text).is_some();
-        self.files.has_been_read |= !path.text.is_empty() && !is_of_machine;
-    }
-
     /// Follows a path, and returns the disk with where the path ends.
     pub(super) fn locate<'a>(
         &mut self,

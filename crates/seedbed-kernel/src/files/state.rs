@@ -22,8 +22,6 @@ pub(crate) struct Files {
     pub(super) unheld: Vec<InodeId>,
     /// The inodes that have been made for the machine's fixed files, by path.
     pub(super) system_files: BTreeMap<Vec<u8>, InodeId>,
-    /// Whether the latest call has learnt something from the node's own files.
-    pub(super) has_been_read: bool,
     /// Whether the process is an executable from an image.
     pub runs_image: bool,
     /// The files that such a process has mapped shared. It would see no change to them.
@@ -42,7 +40,6 @@ impl Default for Files {
             holds: BTreeMap::new(),
             unheld: Vec::new(),
             system_files: BTreeMap::new(),
-            has_been_read: false,
             runs_image: false,
             shared: Vec::new(),
             private: PrivateMappings::default(),

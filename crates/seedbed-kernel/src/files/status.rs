@@ -188,7 +188,6 @@ impl Subject {
     }
 
     fn status(&self, kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome<Status> {
-        kernel.note_look_at(&self.path);
         match self.find(kernel, call)? {
             Some((disk, inode)) => Ok(Status::of_inode(&disk, inode)),
             None => Ok(Status::of_descriptor(kernel, self.path.start)?),
@@ -284,7 +283,6 @@ pub(super) fn access(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if wanted & !(libc::R_OK | libc::W_OK | libc::X_OK) != 0 {
         return Err(Errno::EINVAL.into());
     }
-    kernel.note_look_at(&subject.path);
     if let Some((disk, inode)) = subject.find(kernel, call)? {
         check_permission(&disk, inode, (wanted as u32) << 6)?;
     }

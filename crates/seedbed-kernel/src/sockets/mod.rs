@@ -106,8 +106,6 @@ fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if matches!(&object, Object::Inet(socket) if socket.is_tcp()) && kernel.stack.is_none() {
         kernel.stack = Some(call.host.stack().ok_or_else(|| refuse("opened a real socket", ""))?);
     }
-    kernel.has_main_opened_socket |=
-        matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::threads::table::ThreadId::MAIN;
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
 }
 

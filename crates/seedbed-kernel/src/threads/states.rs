@@ -40,11 +40,6 @@ impl Kernel {
         self.threads.started
     }
 
-    /// Whether the main thread has ever opened a UDP or TCP socket.
-    pub fn has_main_opened_socket(&self) -> bool {
-        self.has_main_opened_socket
-    }
-
     /// Whether some thread waits for another, and no input or timer can wake any thread.
     pub fn is_stuck(&self) -> bool {
         let mut threads = self.threads.all.iter().map(|(_, thread)| thread);

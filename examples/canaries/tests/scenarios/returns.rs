@@ -1,7 +1,6 @@
 //! A process ends when its `main` returns, so what the node has left running may do nothing more.
 
 use std::fs::File;
-use std::io::{Read, Write};
 use std::net::UdpSocket;
 use std::thread;
 
@@ -113,7 +112,7 @@ impl TokioNode for Adapter {
     type Event = ();
 
     async fn run((): (), link: Link<Self>) {
-        thread::spawn(move || {
+        let main = thread::spawn(move || {
             let _socket = UdpSocket::bind(link.address());
             thread::spawn(move || {
                 loop {
@@ -124,11 +123,12 @@ impl TokioNode for Adapter {
             link.blocking_command();
         });
         link.publish("started", &true);
+        main.join().unwrap();
     }
 }
 
 #[seedbed::test(seeds = 1)]
-fn a_thread_to_which_run_hands_over_is_the_main(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
+fn a_thread_that_run_joins_can_be_the_main(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
     sim.allow_exits(None);
     let ada = sim.start("ada", ());
     sim.wait(event!(()).times(2)).within(secs(3))?;
@@ -137,7 +137,7 @@ fn a_thread_to_which_run_hands_over_is_the_main(sim: &mut Sim<Tokio<Adapter>>) -
 }
 
 #[seedbed::test(seeds = 60, faults = [preempt, restart])]
-fn no_stall_undoes_the_hand_over(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
+fn no_stall_ends_a_run_that_joins(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
     let ada = sim.start("ada", ());
     sim.keep_restarting(&[ada], millis(1100)..millis(1500), secs(20));
     sim.run_for(secs(20))
@@ -226,12 +226,6 @@ fn a_job_of_the_pool_outlives_run_but_keeps_no_task_alive() {
     }
 }
 
-#[seedbed::test(seeds = 1)]
-fn a_thread_is_the_main_even_if_its_name_is_like_tokios(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
-    sim.start("ada", "thread".into());
-    sim.wait(event!(()).times(2)).within(secs(2)).map(drop)
-}
-
 /// Starts a thread that emits, and gives up because it finds no key in the place that its configuration names.
 struct Quitter;
 
@@ -257,34 +251,53 @@ fn quits(sim: &mut Sim<Tokio<Quitter>>) -> Outcome {
 }
 
 #[test]
-fn a_run_that_gives_up_after_reading_the_disk_has_not_handed_over() {
+fn a_run_that_gives_up_after_reading_the_disk_has_ended() {
     for place in ["file", "value"] {
         let conclusion = attempt(&mut runner(), &run("quits", &[("place", place)])).conclusion;
         assert_eq!(conclusion.failure().expect(place).cause, "a node went on after its `main` had returned");
     }
 }
 
-/// Hands over to a thread that emits, and then reads things that are not its own files.
-struct Prober;
+#[test]
+fn a_writer_that_is_not_joined_fails_where_no_exit_is_allowed() {
+    let conclusion = attempt(&mut runner(), &run("left_running", &[("deed", "write-at-once")])).conclusion;
+    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
+}
 
-impl TokioNode for Prober {
-    type Config = ();
+/// Listens for a moment and returns, with or without closing its socket.
+struct Listener;
+
+impl TokioNode for Listener {
+    type Config = bool;
     type Command = ();
     type Event = ();
 
-    async fn run((): (), link: Link<Self>) {
-        let (mut reader, mut writer) = std::io::pipe().unwrap();
-        thread::spawn(move || (writer.write(b"x"), thread::sleep(millis(5)), link.emit(&())));
-        reader.read_exact(&mut [0]).unwrap();
-        for path in ["/dev/urandom", "/dev/zero", "/etc/hostname", "/proc/cpuinfo"] {
-            File::open(path).unwrap().read_exact(&mut [0]).unwrap();
+    async fn run(closes: bool, link: Link<Self>) {
+        let listener = tokio::net::TcpListener::bind(link.address()).await.unwrap();
+        let task = tokio::spawn(async move { listener.accept().await });
+        tokio::time::sleep(millis(5)).await;
+        if closes {
+            task.abort();
         }
-        thread::available_parallelism().unwrap();
     }
 }
 
-#[seedbed::test(seeds = 1)]
-fn pipes_devices_and_facts_about_the_machine_undo_no_hand_over(sim: &mut Sim<Tokio<Prober>>) -> Outcome {
-    sim.start("ada", ());
-    sim.wait(event!(())).within(secs(1)).map(drop)
+#[seedbed::test(seeds = 40, faults = [preempt], params(closes = true))]
+fn a_server_may_return_once_it_has_closed_its_sockets(sim: &mut Sim<Tokio<Listener>>) -> Outcome {
+    let closes = sim.param("closes")?;
+    sim.start("ada", closes);
+    sim.run_for(secs(5))
+}
+
+#[test]
+fn no_tcp_socket_outlives_the_return() {
+    let run = run("a_server_may_return_once_it_has_closed_its_sockets", &[("closes", "false")]);
+    let conclusion = attempt(&mut runner(), &run).conclusion;
+    assert_eq!(conclusion.failure().unwrap().cause, "a node returned from `main` with a TCP socket open");
+}
+
+#[test]
+fn a_run_that_starts_a_thread_and_gives_up_at_once_has_ended() {
+    let conclusion = attempt(&mut runner(), &run("forgets", &[("way", "thread")])).conclusion;
+    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
 }

@@ -10,7 +10,7 @@ pub(super) fn advice(action: &str) -> Option<&'static str> {
         "exited the process" | "was ended by a signal of its own" => {
             "If the node may do that on purpose, call `sim.allow_exits` in the scenario."
         }
-        "went on after its `main` had returned" => {
+        "went on after its `main` had returned" | "returned from `main` with a TCP socket open" => {
             "On Linux that return ends the process. If the node is meant to go on, end `main` by joining its threads, or \
              `run` with `std::future::pending().await`. If it may end, call `sim.allow_exits` in the scenario."
         }

@@ -159,6 +159,13 @@ impl Kernel {
         self.catch_up_with_streams();
     }
 
+    /// Whether a TCP socket is listening or connected, so that peers would notice the end of the process.
+    pub fn has_tcp_peers(&self) -> bool {
+        self.descriptors.objects().any(|(_, object)| {
+            matches!(object, crate::descriptors::Object::Inet(socket) if socket.connection.is_some() || socket.options.listening)
+        })
+    }
+
     /// Takes a socket whose last descriptor has been closed.
     pub(crate) fn close_stream(&mut self, id: ObjectId, socket: &InetSocket) {
         match socket.connection {

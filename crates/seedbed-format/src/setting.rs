@@ -97,6 +97,22 @@ pub enum Setting {
 }
 
 impl Setting {
+    /// Whether `value` is its fixed text, or lies within its range.
+    pub fn includes(&self, value: &str) -> bool {
+        match self {
+            Self::Fixed(text) => text == value,
+            Self::Drawn { least, spread, unit } => {
+                let size = |text: &str| match unit.as_str() {
+                    "" => text.parse().ok(),
+                    _ => crate::parse_duration(text).ok().map(|duration| duration.as_nanos()),
+                };
+                let [low, high] = [0, *spread]
+                    .map(|above| size(&format!("{}{unit}", u128::from(*least) + u128::from(above))));
+                size(value).is_some() && (low..=high).contains(&size(value))
+            }
+        }
+    }
+
     /// The value of the parameter `name` in the run with this seed.
     pub fn value(&self, name: &str, seed: u64) -> String {
         match self {

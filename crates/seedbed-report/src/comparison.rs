@@ -46,8 +46,11 @@ pub enum Trial {
     Fails,
     /// Neither the schedule nor any near it makes that build fail in the same way.
     Passes,
-    /// It could not be tried, for this reason.
+    /// It does not fail that build, which lacks its scenario or cannot rule it out, as the text explains.
     Untried(String),
+    /// It could not be tried as it is, for this reason, which says nothing about that build's code.
+    #[serde(rename = "untried")]
+    Prevented(String),
     /// A build or one of its attempts died or hung, as the text explains.
     Unfinished(String),
     /// That build has this failure of another group, which may or may not be the same bug.
@@ -204,7 +207,11 @@ impl ComparedGroup {
         let status = match (before, after) {
             _ if findings.hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
-            _ if matches!(trial, Some(Trial::OutOfTime | Trial::Unfinished(_) | Trial::Alike(_))) => {
+            _ if matches!(
+                trial,
+                Some(Trial::OutOfTime | Trial::Prevented(_) | Trial::Unfinished(_) | Trial::Alike(_))
+            ) =>
+            {
                 Change::Undecided
             }
             (None, _) if !old.lists(group) => Change::New,
@@ -289,7 +296,7 @@ impl fmt::Display for ComparedGroup {
             Some(Trial::RuledOut(clause)) => {
                 writeln!(f, "  its example does not fail in this way on the {other} build: {clause}")?;
             }
-            Some(Trial::Untried(why)) => {
+            Some(Trial::Untried(why) | Trial::Prevented(why)) => {
                 writeln!(f, "  its example was not tried on the {other} build: {}", printable(why))?;
             }
             Some(Trial::Unfinished(why)) => {

@@ -8,10 +8,13 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
+use elf::ElfStream;
+use elf::endian::AnyEndian;
 use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
 
 use crate::error::Error;
@@ -26,6 +29,16 @@ const KEPT_MAX: usize = 20;
 fn is_executable(file: &Path) -> bool {
     file.metadata()
         .is_ok_and(|file| std::os::unix::fs::PermissionsExt::mode(&file.permissions()) & 0o100 != 0)
+}
+
+/// An executable ends with the table of its sections. It starts without that, but cannot seal its runs.
+fn check_end(executable: &Path) -> io::Result<()> {
+    let (file, mut magic) = (File::open(executable)?, [0; 4]);
+    let is_elf = file.read_exact_at(&mut magic, 0).is_ok() && magic == elf::abi::ELFMAGIC;
+    if is_elf && ElfStream::<AnyEndian, _>::open_stream(file).is_err() {
+        return Err(io::Error::other("it is damaged, since its end is missing; copy or compile it again"));
+    }
+    Ok(())
 }
 
 /// An executable that holds scenarios.
@@ -51,6 +64,7 @@ impl Build {
             if !metadata.is_file() {
                 return Err(io::Error::other("it is not a file"));
             }
+            check_end(path)?;
             let (libraries, mut hasher) = (Arc::new(Libraries::beside(path)?), blake3::Hasher::new());
             libraries.hash_into(hasher.update_reader(file)?);
             let digest = hasher.finalize().into();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use seedbed_format::protocol::ProtocolError;
-use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Trace};
+use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Series, Setting, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, Trial};
 use seedbed_runner::{Activity, Build, Error, Options, Presence, Runner, Staleness};
 
@@ -57,11 +57,16 @@ impl Trials {
                 })
             });
             let Some((purpose, questions)) = open.pop_first() else { return comparison };
-            answers.extend(self.answer(purpose, &questions));
+            answers.extend(self.answer(purpose, &questions, [old, new]));
         }
     }
 
-    fn answer(&self, purpose: Purpose, questions: &[Question<'_>]) -> Vec<((PathBuf, Search), Trial)> {
+    fn answer(
+        &self,
+        purpose: Purpose,
+        questions: &[Question<'_>],
+        [old, new]: [&SweepFolder; 2],
+    ) -> Vec<((PathBuf, Search), Trial)> {
         let what = match purpose {
             Purpose::NewGroup => "groups that only the new sweep has",
             Purpose::HiddenBug => "examples of groups that both sweeps have",
@@ -81,7 +86,8 @@ impl Trials {
                     while let Some((file, other, search)) =
                         questions.get(next.fetch_add(1, Ordering::Relaxed))
                     {
-                        let trial = match self.try_on(file, other, *search, options.clone()) {
+                        let own = if other.path == old.path { new } else { old };
+                        let trial = match self.try_on(file, [own, other], *search, options.clone()) {
                             Ok(trial) => trial,
                             Err(error) if is_out_of_time(&error) => Trial::OutOfTime,
                             Err(error) if is_unfinished(&error) => Trial::Unfinished(format!("{error:#}")),
@@ -91,7 +97,10 @@ impl Trials {
                                 Some(Error::Undecided(Staleness::Alike(other))) => {
                                     Trial::Alike(other.clone())
                                 }
-                                _ => Trial::Untried(format!("{error:#}")),
+                                Some(Error::Undecided(_) | Error::NoScenario(_) | Error::Input(_)) => {
+                                    Trial::Untried(format!("{error:#}"))
+                                }
+                                _ => Trial::Prevented(format!("{error:#}")),
                             },
                         };
                         _ = report.send(((file.clone(), *search), trial));
@@ -115,7 +124,7 @@ impl Trials {
     fn try_on(
         &self,
         file: &Path,
-        sweep: &SweepFolder,
+        [own_sweep, sweep]: [&SweepFolder; 2],
         search: Search,
         options: Options,
     ) -> anyhow::Result<Trial> {
@@ -129,6 +138,8 @@ impl Trials {
         // A schedule belongs to one network and workload, so in another its passing would say nothing about the code.
         let is_alike = differences(&trace.run.parameters, &stored.run.parameters) == 0;
         ensure!(search == Search::Wide || is_alike, "its parameters differ");
+        let is_fair =
+            is_alike || has_edited_table(&own_sweep.record.subject.plan, &subject.plan, &stored.run);
         let mut runner = Runner::start(&build, options.clone())?;
         if stored.artifact().is_some_and(|artifact| artifact.is_counted) {
             if runner.repeats_counted(&trace)? {
@@ -147,8 +158,11 @@ impl Trials {
             trace.evidence = stored.evidence;
             forget_defaults(trace);
             Ok(())
-        })?;
-        Ok(match presence {
+        });
+        if !is_fair && matches!(presence, Ok(Presence::Absent(_)) | Err(Error::Undecided(_))) {
+            return Ok(Trial::Prevented("no table of that sweep has its parameters".into()));
+        }
+        Ok(match presence? {
             Presence::Found => Trial::Fails,
             Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}")),
         })
@@ -170,8 +184,8 @@ fn is_unfinished(error: &anyhow::Error) -> bool {
 /// A failure with the parameters and the limits that another sweep would give its run.
 fn as_in(subject: &Subject, stored: &Trace) -> Trace {
     let mut trace = stored.clone();
-    if let Some(parameters) = nearest_parameters(&subject.plan, &trace.run) {
-        trace.run.parameters = parameters;
+    if let Some(series) = nearest_series(&subject.plan, &trace.run) {
+        trace.run.parameters = parameters_in(series, &trace.run);
     }
     forget_defaults(&mut trace);
     let (own, other) = (trace.limits, subject.limits);
@@ -184,13 +198,32 @@ fn forget_defaults(trace: &mut Trace) {
     trace.artifact_mut().into_iter().flat_map(|it| &mut it.exposure).for_each(|it| it.defaults.clear());
 }
 
-/// The parameters that `plan` would give to the scenario and seed of `run`. If several of its series have that
-/// scenario, the one that agrees with `run` most is taken.
-fn nearest_parameters(plan: &Plan, run: &Run) -> Option<BTreeMap<String, String>> {
-    let series = plan.series().filter(|(_, series)| series.scenario == run.scenario);
-    series
-        .map(|(_, series)| series.run(run.seed).parameters)
-        .min_by_key(|it| differences(it, &run.parameters))
+/// Of the series in `plan` that have the scenario of `run`, the one that agrees with it most.
+fn nearest_series<'a>(plan: &'a Plan, run: &Run) -> Option<&'a Series> {
+    let series = plan.series().map(|(_, series)| series).filter(|series| series.scenario == run.scenario);
+    series.min_by_key(|series| differences(&parameters_in(series, run), &run.parameters))
+}
+
+/// The parameters that `series` would give to `run`, which keeps every value that the series could have drawn.
+fn parameters_in(series: &Series, run: &Run) -> BTreeMap<String, String> {
+    let value = |(name, setting): (&String, &Setting)| {
+        let own = run.parameters.get(name).filter(|own| setting.includes(own));
+        (name.clone(), own.cloned().unwrap_or_else(|| setting.value(name, run.seed)))
+    };
+    series.settings.iter().map(value).collect()
+}
+
+/// Whether the `other` plan has fixed values in place of those of `run`, so that a trial with them speaks for it. One value
+/// of a range does not, and nor does a table that the run's `own` plan has as well.
+fn has_edited_table(own: &Plan, other: &Plan, run: &Run) -> bool {
+    let is_redrawn = |(name, setting): (&String, &Setting)| {
+        matches!(setting, Setting::Drawn { .. })
+            && !run.parameters.get(name).is_some_and(|it| setting.includes(it))
+    };
+    nearest_series(other, run).is_some_and(|Series { scenario, settings, .. }| {
+        !settings.iter().any(is_redrawn)
+            && own.series().all(|(_, it)| (&it.scenario, &it.settings) != (scenario, settings))
+    })
 }
 
 /// How far apart two runs' parameters are. Sharing changes no run, and earlier releases left it out of their files.

@@ -48,7 +48,7 @@ fn a_group_that_one_night_missed_by_luck_is_still_there() {
         assert_eq!(statuses(&said), ["taken-in-time still"]);
     }
     fs::remove_dir_all(project.path("lucky/builds")).unwrap();
-    project.sh("seedbed compare lucky busy").exits(100).says("was not tried on the old build");
+    project.sh("seedbed compare lucky busy").exits(106).says("was not tried on the old build");
 }
 
 #[test]
@@ -177,4 +177,30 @@ fn a_report_records_its_date_and_the_commit_and_features_of_its_build() {
 
     fs::write(project.path("lib.rs"), "// An edit.").unwrap();
     assert_eq!(record()["commit"], format!("{}-dirty", head.trim()));
+}
+
+#[seedbed::scenario(params(load = 0))]
+fn overloaded(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    let load: u32 = sim.param("load")?;
+    sim.check("it copes", load < 90)
+}
+
+#[test]
+fn an_example_keeps_its_parameters_if_the_other_night_could_have_drawn_them() {
+    let project = Project::new();
+    let night = |name, seeds, load| {
+        project.run(&format!("overloaded --out {name} --seeds {seeds} --set load={load}"))
+    };
+    night("found", "0..100", "1..100").exits(100);
+    night("wider", "100..104", "1..120").exits(0);
+    night("narrower", "100..104", "1..50").exits(0);
+    for (other, status, expected) in [("wider", 0, "it copes still"), ("narrower", 106, "it copes undecided")]
+    {
+        for nights in [format!("found {other}"), format!("{other} found")] {
+            assert_eq!(
+                statuses(&project.sh(&format!("seedbed compare {nights} --json")).exits(status)),
+                [expected]
+            );
+        }
+    }
 }

@@ -77,3 +77,10 @@ fn a_build_that_never_answers_is_given_up() {
     project.sh("printf '#!/bin/sh\\nread line\\n' >silent && chmod +x silent").exits(0);
     project.sh("seedbed run any --build ./silent --wall-limit 1s").exits(2).says("it was silent for 10s");
 }
+
+#[test]
+fn a_build_whose_end_is_missing_is_refused_as_damaged() {
+    let project = Project::new();
+    project.sh("head -c -100 build > cut && chmod +x cut").exits(0);
+    project.sh("seedbed run duplicate --seeds 1 --build cut").exits(2).says("it is damaged");
+}

@@ -100,7 +100,9 @@ impl Findings {
             let mut tried = Tried { total: examples.len() as u64, ..Tried::default() };
             for file in examples.iter().map(|name| own.path.join(name)) {
                 match try_example(file.clone(), other, Search::Close) {
-                    Trial::Untried(why) | Trial::Unfinished(why) => tried.untried.push(why),
+                    Trial::Untried(why) | Trial::Prevented(why) | Trial::Unfinished(why) => {
+                        tried.untried.push(why)
+                    }
                     Trial::Alike(other) => tried.untried.push(format!("it may be the same bug as {other}")),
                     Trial::OutOfTime => tried.untried.push("the time was up".into()),
                     Trial::Passes | Trial::RuledOut(_) => tried.missed.push(file),

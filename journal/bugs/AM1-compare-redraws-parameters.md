@@ -1,0 +1,14 @@
+# AM1. After a range is widened, `compare` calls a bug `GONE` or `NEW` in one and the same build
+
+Status: fixed
+
+**Found by** a tester of the clients.
+
+**How it showed.** A node failed at a load of 90 or more. A night with `load=1..100` found that, and one with `1..120` missed it. `compare` said `GONE`, and in the other order `NEW`.
+
+**Cause.** The example's value was drawn again from the other night's range, and every fresh run had that one value.
+
+**Fix.** An example keeps each value that the other night's range includes. If a range leaves it out, or its table was dropped, a trial that does not fail is `UNDECIDED`.
+Two nights with other fixed values are still compared with those. The dropped table has no test.
+
+**Test.** `compare::an_example_keeps_its_parameters_if_the_other_night_could_have_drawn_them`.

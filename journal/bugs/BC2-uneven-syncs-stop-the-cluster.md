@@ -1,12 +1,12 @@
 # BC2. If only every second sync is slow, the cluster saves nothing, though it carries on when every sync is that slow
 
-Status: open
+Status: fixed
 
 Found by a tester of the fleet, a model.
 
 **Promise.** "Some or all disks take up to 5 s for each sync: Carries on, at the pace of a majority" (`docs/internals/ledger.md`). A client waits "for 2 minutes while slow disks draw an election out" (`docs/internals/sweeps.md`).
 
-**How it showed.** A preloaded library delays every second `fsync` or `fdatasync` of three coordinators. One worker has a sweep of 20 trivial runs (`uneven-syncs.py`; `SYNC_MS` sets the delay).
+**How it showed.** A preloaded library delays every second `fsync` or `fdatasync` of three coordinators. One worker has a sweep of 20 trivial runs.
 
 | Slow syncs take | Every sync is slow (the control) | Every second one is |
 | --- | --- | --- |
@@ -27,3 +27,8 @@ Each slow one then outlasts `QUORUM_SILENCE_MAX` (2 s, `lifecycle.rs`) and the l
 `DiskPace::is_slow` looks only at the last sync, so clients are often not told to wait longer.
 
 Class: hang. Trigger: an ordinary fault: syncs that are by turns quick and 2 to 5 s long, on a disk that the majority needs.
+
+**Fix.** The allowance follows the second longest of the last 16 syncs, so one slow sync alone still adds nothing. It now outlasts a slow
+spell by up to 15 writes, during which a failover takes as long as on a slow disk.
+
+**Test.** `a_disk_that_is_slow_only_by_turns_lengthens_the_waits_too`, which failed before. An older test expected one quick sync to end the allowance, which is this bug.

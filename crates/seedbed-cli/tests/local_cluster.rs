@@ -127,3 +127,33 @@ fn a_key_can_be_issued_without_a_restart() {
     let issued = issue.current_dir(&directory).output().unwrap();
     assert!(issued.status.success(), "{issued:?}");
 }
+
+#[test]
+fn a_coordinators_file_gets_the_status_even_if_it_does_not_reach_the_leader() {
+    let directory = tempfile::tempdir().unwrap();
+    let _running = Cluster::start(directory.path(), &[]);
+    let status = |file: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        let output = command
+            .args(["cluster", "status", "--json", "--cluster", file])
+            .current_dir(&directory)
+            .output()
+            .unwrap();
+        assert_ne!(output.status.code(), Some(2), "{output:?}");
+        let lines =
+            serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
+        (Vec::from_iter(lines), String::from_utf8(output.stderr).unwrap())
+    };
+    let text = std::fs::read_to_string(directory.path().join("coordinator-1.toml")).unwrap();
+    // An election may come between the two commands.
+    let is_told = (0..100).any(|_| {
+        let (lines, _) = status("coordinator-1.toml");
+        let address = |leading: bool| {
+            Some(lines.iter().find(|line| line["leading"] == leading)?["address"].to_string())
+        };
+        let Some((leader, follower)) = address(true).zip(address(false)) else { return false };
+        std::fs::write(directory.path().join("cut.toml"), text.replace(&leader, &follower)).unwrap();
+        status("cut.toml").1.contains("others have just heard it lead")
+    });
+    assert!(is_told);
+}

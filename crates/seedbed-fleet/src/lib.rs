@@ -10,6 +10,7 @@
 
 #![forbid(unsafe_code)]
 
+mod abandoned;
 pub mod builds;
 pub mod client;
 pub mod config;

@@ -19,6 +19,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::abandoned::remove_abandoned;
 use crate::client;
 use crate::config::{self, ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
 use crate::ledger::Ledger;
@@ -279,19 +280,6 @@ impl LocalCluster {
 pub fn remove_abandoned_clusters(parent: &Path) {
     remove_abandoned(parent, TEMPORARY_PREFIX);
     remove_abandoned(&std::env::temp_dir(), KEYS_PREFIX);
-}
-
-fn remove_abandoned(parent: &Path, prefix: &str) {
-    // The next command tries again to remove what this one cannot.
-    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        // A launcher locks its directory before it puts anything there.
-        if entry.file_name().to_string_lossy().starts_with(prefix)
-            && fs::read_dir(entry.path()).is_ok_and(|mut contents| contents.next().is_some())
-            && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
-        {
-            let _ = fs::remove_dir_all(entry.path());
-        }
-    }
 }
 
 fn spawn(seedbed: &Path, role: &'static str, data: PathBuf, arguments: Vec<PathBuf>) -> Result<LocalProcess> {

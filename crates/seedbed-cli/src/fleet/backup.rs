@@ -27,7 +27,7 @@ pub struct BackupArgs {
 
 impl BackupArgs {
     pub async fn execute(self) -> anyhow::Result<ExitCode> {
-        let endpoint = ClientConfig::load(&self.cluster.cluster)?;
+        let endpoint = ClientConfig::load_for_operator(&self.cluster.cluster)?;
         let stop = stop_signal()?;
         let bytes = tokio::select! {
             () = stop => bail!("interrupted; no backup was written"),

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, Layout};
+use seedbed_fleet::ledger::LedgerPhase;
 use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_report::{json, say, shell_word};
 
@@ -93,13 +94,22 @@ pub(super) fn say_how_to_start(files: &ClusterFiles, layout: &Layout) {
 
 impl StatusArgs {
     async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        let endpoint = ClientConfig::load(&self.cluster.cluster)?;
+        let endpoint = ClientConfig::load_for_operator(&self.cluster.cluster)?;
         let statuses = seedbed_fleet::client::status(&endpoint).await;
         let accepted = seedbed_fleet::client::require_accepted(&statuses);
         let answers = statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
         let leader = answers.filter(|status| status.load.is_some()).map(|status| status.ledger.clone());
         let leader = leader.max_by_key(|ledger| ledger.term);
         let retired = leader.as_ref().and_then(|leader| leader.retired);
+        let hidden_leader =
+            statuses.iter().find_map(|(_, status)| match status.as_ref().ok()?.ledger.phase {
+                LedgerPhase::Following { leader }
+                    if statuses.iter().any(|it| it.0 == leader && it.1.is_err()) =>
+                {
+                    Some(leader)
+                }
+                _ => None,
+            });
         for (id, status) in statuses {
             let address = endpoint.address_of(id).unwrap_or_default();
             let leading = status.as_ref().is_ok_and(|status| status.load.is_some());
@@ -133,6 +143,12 @@ impl StatusArgs {
             ));
         }
         accepted?;
+        if let (None, Some(id)) = (&leader, hidden_leader) {
+            anyhow::bail!(
+                "coordinator {id} cannot be reached from here, but others have just heard it lead; if it still does, \
+                 commands reach it through them"
+            );
+        }
         ensure!(leader.is_some(), "no coordinator leads, so nothing can be saved or read");
         Ok(ExitCode::SUCCESS)
     }

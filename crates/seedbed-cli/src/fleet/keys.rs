@@ -42,7 +42,7 @@ impl IssueArgs {
     }
 }
 
-/// Withdraw a worker's or submitter's key
+/// Withdraw a key. A coordinator gets a new one
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  seedbed cluster revoke cluster cluster/client.toml")]
 pub struct RevokeArgs {
@@ -57,12 +57,23 @@ pub struct RevokeArgs {
 impl RevokeArgs {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let key = config::revoke(&ClusterFiles(self.directory.clone()), &self.key)?;
-        say(&format!(
-            "Key {key} is now under `cluster.revoked` in each coordinator-N.toml in {}.\n\
+        let (first, _) =
+            config::CoordinatorConfig::load(&ClusterFiles(self.directory.clone()).coordinator(1))?;
+        if first.cluster.revoked_coordinators.contains(&key) {
+            say(&format!(
+                "Key {key} is now under `cluster.revoked_coordinators` in each file in {}, and its coordinator's file has a \
+                 new key.\nCopy that line to every coordinator, worker and client, and restart that coordinator with its \
+                 file. A process trusts the old key until its own file has the line.",
+                self.directory.display()
+            ));
+        } else {
+            say(&format!(
+                "Key {key} is now under `cluster.revoked` in each coordinator-N.toml in {}.\n\
              Copy each to its coordinator, which needs no restart. The key works until every coordinator has its \
              file, and `seedbed cluster status` shows which have.",
-            self.directory.display()
-        ));
+                self.directory.display()
+            ));
+        }
         if json {
             json::print(&serde_json::json!({ "type": "revoked", "key": key }))?;
         }

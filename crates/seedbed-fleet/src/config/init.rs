@@ -52,6 +52,7 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
             id: id.clone(),
             coordinators: layout.coordinators.clone(),
             revoked: Default::default(),
+            revoked_coordinators: Default::default(),
             tls,
         })
     };

@@ -39,25 +39,13 @@ pub enum Holder {
 
 /// Writes a configuration file with a new key to `out`, which must not exist.
 pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, ConfigError> {
-    let path = files.authority();
-    if !path.exists() {
-        let problem = "not found; keys are issued with this file, which `seedbed cluster init` writes. A cluster from \
-                       a release that wrote none needs a backup and a restore to get one";
-        return Err(ConfigError::new(&path, problem));
-    }
-    let _lock = lock(files)?;
+    let (path, _lock) = (files.authority(), lock(files)?);
+    let (authority, mut record, cluster) = load_authority(files)?;
     replaceable(&path)?;
-    let mut record: AuthorityFile = read(&path, "authority.toml")?;
-    let (CoordinatorConfig { cluster, .. }, _) = CoordinatorConfig::load(&files.coordinator(1))?;
     let role = match holder {
         Holder::Worker => Role::Worker,
         Holder::Submitter => Role::Submitter,
     };
-    let authority = Authority::load(&cluster.id, &cluster.tls.authority, &record.key)
-        .map_err(|error| ConfigError::new(&path, error))?;
-    if !authority.has_its_key() {
-        return Err(ConfigError::new(&path, "belongs to another cluster than the files beside it"));
-    }
     let tls = authority.issue(role).map_err(|error| ConfigError::new(&path, error))?;
     // A coordinator may reach the others by routes of its own.
     let first_of_its_kind = if holder == Holder::Worker { files.worker() } else { files.client() };
@@ -76,22 +64,68 @@ pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, 
     Ok(key)
 }
 
+/// The authority, its file, and the first coordinator's `[cluster]` table.
+fn load_authority(files: &ClusterFiles) -> Result<(Authority, AuthorityFile, Membership), ConfigError> {
+    let path = files.authority();
+    if !path.exists() {
+        let problem = "not found; keys are issued with this file, which `seedbed cluster init` writes. A cluster from \
+                       a release that wrote none needs a backup and a restore to get one";
+        return Err(ConfigError::new(&path, problem));
+    }
+    let record: AuthorityFile = read(&path, "authority.toml")?;
+    let (CoordinatorConfig { cluster, .. }, _) = CoordinatorConfig::load(&files.coordinator(1))?;
+    let authority = Authority::load(&cluster.id, &cluster.tls.authority, &record.key)
+        .map_err(|error| ConfigError::new(&path, error))?;
+    if !authority.has_its_key() {
+        return Err(ConfigError::new(&path, "belongs to another cluster than the files beside it"));
+    }
+    Ok((authority, record, cluster))
+}
+
 /// Adds a key to `cluster.revoked` in every coordinator's file. `which` is the key's id, or a file that holds it.
+///
+/// A coordinator's key is added to `cluster.revoked_coordinators` instead, also in the files of workers and submitters
+/// that are in the directory. That coordinator's file gets a new key.
 pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
     let _lock = lock(files)?;
-    let key = match which.parse() {
-        Ok(key) => require_issued(files, key)?,
-        Err(_) => revocable_key_in(Path::new(which), files)?,
+    let (key, role) = match which.parse() {
+        Ok(key) => (require_issued(files, key)?, None),
+        Err(_) => holder_of(Path::new(which), files).map(|holder| (holder.key(), Some(holder.role())))?,
     };
     let (_, first) = CoordinatorConfig::load(&files.coordinator(1))?;
-    let paths = Vec::from_iter(first.coordinators().map(|id| files.coordinator(id)));
-    paths.iter().try_for_each(|path| replaceable(path).map(drop))?;
-    for path in paths {
-        let revoked: BTreeSet<KeyId> = CoordinatorConfig::load(&path)?.0.cluster.revoked;
-        let keys: toml_edit::Array = revoked.union(&[key].into()).map(KeyId::to_string).collect();
-        edit(&path, |file| file["cluster"]["revoked"] = toml_edit::value(keys))?;
+    let mut paths = Vec::from_iter(first.coordinators().map(|id| files.coordinator(id)));
+    let Some(Role::Coordinator(id)) = role else {
+        return add_to_list(&paths, "revoked", |cluster| cluster.revoked, key).map(|()| key);
+    };
+    let (authority, record, ours) = load_authority(files)?;
+    let is_ours = |path: &PathBuf| read_membership(path).is_ok_and(|cluster| cluster.id == ours.id);
+    paths.extend(record.issued.values().map(|name| files.0.join(name)).filter(is_ours));
+    add_to_list(&paths, "revoked_coordinators", |cluster| cluster.revoked_coordinators, key)?;
+    // This comes last, so that the same command can be given again if it is cut short.
+    let path = files.coordinator(id);
+    if holder_of(&path, files)?.key() == key {
+        let tls = authority.issue(Role::Coordinator(id)).map_err(|error| ConfigError::new(&path, error))?;
+        edit(&path, |file| {
+            file["cluster"]["tls"]["certificate"] = toml_edit::value(tls.certificate);
+            file["cluster"]["tls"]["key"] = toml_edit::value(tls.key);
+        })?;
     }
     Ok(key)
+}
+
+/// Adds `key` to the list with this `name` in the `[cluster]` table of each file, which `list_of` reads.
+fn add_to_list(
+    paths: &[PathBuf],
+    name: &str,
+    list_of: fn(Membership) -> BTreeSet<KeyId>,
+    key: KeyId,
+) -> Result<(), ConfigError> {
+    paths.iter().try_for_each(|path| replaceable(path).map(drop))?;
+    paths.iter().try_for_each(|path| {
+        let keys: toml_edit::Array =
+            list_of(read_membership(path)?).union(&[key].into()).map(KeyId::to_string).collect();
+        edit(path, |file| file["cluster"][name] = toml_edit::value(keys))
+    })
 }
 
 /// A mistyped id would otherwise leave the operator believing that a key had been revoked.
@@ -101,18 +135,13 @@ fn require_issued(files: &ClusterFiles, key: KeyId) -> Result<KeyId, ConfigError
     is_issued.then_some(key).ok_or_else(|| ConfigError::new(&path, format!("lists no key {key}")))
 }
 
-fn revocable_key_in(path: &Path, files: &ClusterFiles) -> Result<KeyId, ConfigError> {
+fn holder_of(path: &Path, files: &ClusterFiles) -> Result<Endpoint, ConfigError> {
     let cluster = read_membership(path)?;
     let endpoint = Endpoint::new(&cluster).map_err(|error| ConfigError::new(path, error))?;
     if cluster.id != read_membership(&files.coordinator(1))?.id {
         return Err(ConfigError::new(path, "belongs to another cluster"));
     }
-    if let Role::Coordinator(_) = endpoint.role() {
-        let problem =
-            "a coordinator's key cannot be revoked; back the cluster up, and restore it as a new one";
-        return Err(ConfigError::new(path, problem));
-    }
-    Ok(endpoint.key())
+    Ok(endpoint)
 }
 
 pub(super) fn key_of(path: &Path, membership: &Membership) -> Result<KeyId, ConfigError> {

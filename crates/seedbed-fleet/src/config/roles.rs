@@ -92,6 +92,16 @@ impl ClientConfig {
     pub fn load(path: &Path) -> Result<Endpoint, ConfigError> {
         endpoint(path, &read::<ClientConfig>(path, "client.toml")?.cluster, Role::Submitter)
     }
+
+    /// Like [`load`](Self::load), but also takes a coordinator's certificate, which may ask for statuses and backups.
+    pub fn load_for_operator(path: &Path) -> Result<Endpoint, ConfigError> {
+        if let Ok(cluster) = read_membership(path)
+            && let Ok(role @ Role::Coordinator(_)) = Endpoint::new(&cluster).map(|it| it.role())
+        {
+            return endpoint(path, &cluster, role);
+        }
+        Self::load(path)
+    }
 }
 
 /// The `[cluster]` table of any kind of file.

@@ -204,7 +204,8 @@ impl Coordinator {
         if term.is_none() && matches!(ledger.phase, LedgerPhase::Leading { .. }) {
             ledger.phase = LedgerPhase::Electing;
         }
-        Ok(CoordinatorStatus { ledger, load: term.map(|term| term.load()), revoked: self.endpoint.revoked() })
+        let revoked = [self.endpoint.revoked(), self.endpoint.revoked_coordinators()].concat();
+        Ok(CoordinatorStatus { ledger, load: term.map(|term| term.load()), revoked })
     }
 
     /// Tells a caller why this coordinator does not lead, until it does.
@@ -217,10 +218,10 @@ impl Coordinator {
                 connection.send(&LeaderStatus::Leading { term: term.number }).await?;
                 return Ok(term);
             }
-            let has_slow_disks = self.ledger.has_slow_disks();
+            let (has_slow_disks, addresses) = (self.ledger.has_slow_disks(), self.endpoint.addresses());
             let status = match &*phases.borrow_and_update() {
                 &LedgerPhase::Following { leader } => {
-                    LeaderStatus::Following { leader, addresses: self.endpoint.addresses(), has_slow_disks }
+                    LeaderStatus::Following { leader, addresses: addresses.clone(), has_slow_disks }
                 }
                 LedgerPhase::Electing | LedgerPhase::Leading { .. } if has_slow_disks => {
                     LeaderStatus::ElectingSlowly
@@ -231,6 +232,7 @@ impl Coordinator {
             tokio::select! {
                 _ = terms.changed() => {}
                 _ = phases.changed() => {}
+                () = self.endpoint.moved_from(&addresses) => {}
                 () = sleep(STATUS_INTERVAL) => {}
             }
         }

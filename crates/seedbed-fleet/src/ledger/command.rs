@@ -97,6 +97,9 @@ pub enum Command {
         /// How many ended sweeps are kept. Since data format 4 it is `usize::MAX` unless an operator has set a limit.
         keep_sweeps: usize,
     },
+    /// Makes each file that nothing holds expire within this time, unless it is uploaded again. The leader sends this
+    /// itself, while there is no room for new sweeps.
+    HastenExpiry(Duration),
     /// Notes that an attempt failed or diverged. The run can then never pass, and a verdict that says
     /// otherwise gets a mismatch.
     Alarm {

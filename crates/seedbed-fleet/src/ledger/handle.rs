@@ -110,12 +110,10 @@ impl Ledger {
             std::future::pending().await
         };
         let space = tokio::select! {
-            space = incarnation.store.ask_for_space() => space,
+            space = self.0.space_for_writes(&incarnation.store) => space,
             never = try_the_disk => never,
         };
-        let fullest =
-            space.into_iter().chain(self.0.peers.followers_space()).min_by_key(DiskSpace::roominess);
-        let Some(space) = fullest.filter(|it| !it.has_room_for_sweeps()) else {
+        let Some(space) = space.filter(|it| !it.has_room_for_sweeps()) else {
             return Ok(());
         };
         for command in commands {

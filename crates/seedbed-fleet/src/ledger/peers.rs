@@ -44,6 +44,8 @@ const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 /// A round trip is the quickest of this many calls, unless one of them shows the peer to be near.
 const TIMED_CALLS: usize = 3;
 const NEAR: Duration = Duration::from_millis(10);
+/// Every process reads its file once a second.
+const ADDRESS_WAIT: Duration = Duration::from_secs(5);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
 /// A request or reply, with its sender's boot.
@@ -380,6 +382,7 @@ impl Peers {
             Some(connection) => connection,
             None => within(CONNECT_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
         };
+        self.endpoint.require_valid_coordinator(connection.receiver.peer_key)?;
         Ok(PeerCall { connection, peers: self, to })
     }
 
@@ -445,6 +448,11 @@ impl Peers {
         true
     }
 
+    /// Whether this process may be a replacement whose address its peers have yet to read. It cannot rejoin until they have.
+    fn may_be_early(&self) -> bool {
+        !self.has_ever_rejoined.load(Ordering::SeqCst) && self.started_at.elapsed() < ADDRESS_WAIT
+    }
+
     fn peer(&self, id: CoordinatorId) -> Result<&Peer, PeerError> {
         self.peers.get(&id).ok_or(PeerError::Unexpected)
     }
@@ -503,11 +511,13 @@ impl PeerCall<'_> {
     ) -> Result<PeerReply, PeerError> {
         // What broke one connection has probably broken the idle ones too.
         let reply = reply.inspect_err(|_| self.peers.peers[&self.to].idle.lock().unwrap().clear())?;
+        self.peers.endpoint.require_valid_coordinator(self.connection.receiver.peer_key)?;
         if !self.peers.is_current(self.to, reply.boot).await? {
             return Err(PeerError::Unexpected);
         }
         *self.peers.peers[&self.to].slack.lock().unwrap() = reply.slack;
         match reply.message {
+            PeerReply::Fenced if self.peers.may_be_early() => {}
             PeerReply::Fenced => drop(self.peers.fenced_by.set(self.to)),
             // A coordinator whose disk has failed is as good as dead.
             PeerReply::Unavailable => {}

@@ -10,12 +10,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, CommandResult, Refusal, WRITE_BYTES_MAX};
 use super::config::LedgerConfig;
+use super::disk_space::DiskSpace;
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Proposal;
 use super::record::Position;
 use super::status::{Leadership, LedgerPhase};
+use super::store::Store;
 use super::stored::commands_size;
 use super::stored::storable::Storable;
 use super::survey::Attendance;
@@ -66,6 +68,16 @@ impl Replica {
             revoked: self.peers.endpoint.revoked(),
             could_lead: is_following && has_room,
         }
+    }
+
+    /// The fullest disk that a write must fit: that of this coordinator's `store`, or one that a majority needs.
+    pub async fn space_for_writes(&self, store: &Arc<Store>) -> Option<DiskSpace> {
+        store
+            .ask_for_space()
+            .await
+            .into_iter()
+            .chain(self.peers.followers_space())
+            .min_by_key(DiskSpace::roominess)
     }
 
     /// The current incarnation, if the store is open.

@@ -36,6 +36,7 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
     let mut caller = Caller { connection, from, replica };
     loop {
         let request: Stamped<PeerRequest> = caller.connection.recv_acknowledging(IDLE_LIMIT).await?;
+        replica.peers.endpoint.require_valid_coordinator(caller.connection.receiver.peer_key)?;
         let _serving = match request.message {
             PeerRequest::Append(..) | PeerRequest::Vote(_) | PeerRequest::Install(_) => {
                 Some(replica.peers.serving(from)?.read().await)

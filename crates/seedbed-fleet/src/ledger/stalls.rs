@@ -24,26 +24,32 @@ const PULSE: Duration = Duration::from_millis(50);
 /// A call may wait behind a sync at its sender, and behind two at its receiver.
 const SYNCS_TO_ALLOW: u32 = 4;
 
-/// How long the last two synced writes of the log took. Raft is silent during each, so if a majority's disks are
+/// A disk counts as slow while two of this many writes were.
+const SYNCS_REMEMBERED: usize = 16;
+
+/// How long the last few synced writes of the log took. Raft is silent during each, so if a majority's disks are
 /// slow, fixed limits would end each call and depose each leader.
 #[derive(Default)]
-pub struct DiskPace(Mutex<[Duration; 2]>);
+pub struct DiskPace(Mutex<[Duration; SYNCS_REMEMBERED]>);
 
 impl DiskPace {
     /// How much longer than usual to wait for a peer. One slow write alone adds nothing.
     pub fn slack(&self) -> Duration {
-        let [before, last] = *self.0.lock().unwrap();
-        Some(before.min(last).min(HANG)).filter(|&sync| sync >= STALL).unwrap_or_default() * SYNCS_TO_ALLOW
+        let mut times = *self.0.lock().unwrap();
+        times.sort_unstable();
+        let [.., second_longest, _] = times;
+        Some(second_longest.min(HANG)).filter(|&sync| sync >= STALL).unwrap_or_default() * SYNCS_TO_ALLOW
     }
 
-    /// Whether the latest write was slow.
+    /// Whether the latest write was slow, or the next may well be.
     pub fn is_slow(&self) -> bool {
-        self.0.lock().unwrap()[1] >= STALL
+        !self.slack().is_zero() || self.0.lock().unwrap()[0] >= STALL
     }
 
     fn note(&self, took: Duration) {
         let mut times = self.0.lock().unwrap();
-        *times = [times[1], took];
+        times.rotate_right(1);
+        times[0] = took;
     }
 }
 
@@ -143,11 +149,21 @@ impl QuorumWatch {
 }
 
 #[test]
+fn a_disk_that_is_slow_only_by_turns_lengthens_the_waits_too() {
+    let pace = DiskPace::default();
+    for (count, ms) in [3000, 5, 5].repeat(10).into_iter().enumerate() {
+        pace.note(Duration::from_millis(ms));
+        assert!(count < 3 || (pace.slack().as_secs() == 12 && pace.is_slow()));
+    }
+}
+
+#[test]
 fn only_a_disk_that_stays_slow_lengthens_the_waits_for_peers() {
     let pace = DiskPace::default();
-    let slacks = [60_000, 5, 200, 200, 2000, 3000, 60_000, 60_000, 5].map(|ms| {
+    let slack_after = |ms| {
         pace.note(Duration::from_millis(ms));
         pace.slack().as_secs()
-    });
-    assert_eq!(slacks, [0, 0, 0, 0, 0, 8, 12, 20, 0]);
+    };
+    assert_eq!([60_000, 5, 200, 200, 2000, 3000, 60_000, 5].map(slack_after), [0, 0, 0, 0, 8, 12, 20, 20]);
+    assert_eq!([5; SYNCS_REMEMBERED].map(slack_after).last(), Some(&0));
 }

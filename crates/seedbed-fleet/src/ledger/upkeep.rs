@@ -16,7 +16,7 @@ use super::raft_types::Proposal;
 use super::replica::{Replica, propose};
 use super::store::Store;
 use super::stored::Storable;
-use super::{Command, CommandEffect, Retention, StoreError};
+use super::{Command, CommandEffect, LedgerView, Retention, StoreError};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
@@ -31,6 +31,9 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 const MERGE_INTERVAL: Duration = Duration::from_millis(200);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
+/// While there is no room for new sweeps, garbage is collected this often, and an upload waits only this long to be used.
+const URGENT_INTERVAL: Duration = Duration::from_secs(5);
+const URGENT_GRACE: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
@@ -53,6 +56,7 @@ pub async fn purge_log(store: &Arc<Store>, raft: &Raft, log_bytes: u64) -> Infal
         backlog.purge(store.applied_bytes.swap(0, Ordering::Relaxed), synced);
         // These fail only when Raft has stopped, which ends this task too.
         if let Some(synced) = synced {
+            store.purge_goal.store(synced + 1, Ordering::Relaxed);
             let _ = raft.trigger().purge_log(synced).await;
         }
         let _ = raft.trigger().snapshot().await;
@@ -161,20 +165,36 @@ pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError>
 pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> Infallible {
     let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
     let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
-    let mut counted_to = Instant::now();
+    let (mut counted_to, mut hastened_at) = (Instant::now(), Instant::now());
     loop {
-        let _ = timeout(GARBAGE_INTERVAL, replica.garbage_due.notified()).await;
+        let is_asked = timeout(URGENT_INTERVAL, replica.garbage_due.notified()).await.is_ok();
+        let is_urgent = is_garbage_in_the_way(replica, &incarnation.store).await;
+        if !is_asked && !is_urgent && counted_to.elapsed() < GARBAGE_INTERVAL {
+            continue;
+        }
         // Time is counted even if the write then fails. Losing some keeps a sweep longer, which is harmless.
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
         // A longer time means that this process was paused, and so did not lead.
         let elapsed = elapsed.min(2 * GARBAGE_INTERVAL);
-        let command = Command::CollectGarbage { elapsed, keep_for, keep_sweeps };
-        if let Ok((answers, _)) = propose(replica, incarnation, vec![command]).await
-            && answers == [Ok(CommandEffect::New)]
+        let mut commands = vec![Command::CollectGarbage { elapsed, keep_for, keep_sweeps }];
+        // A deletion asks for hundreds of collections in a row, and this reads a row for every file.
+        if is_urgent && hastened_at.elapsed() >= URGENT_INTERVAL {
+            hastened_at = Instant::now();
+            commands.push(Command::HastenExpiry(URGENT_GRACE));
+        }
+        if let Ok((answers, _)) = propose(replica, incarnation, commands).await
+            && answers[0] == Ok(CommandEffect::New)
         {
             replica.garbage_due.notify_one();
         }
     }
+}
+
+/// Whether new sweeps are refused while there are files that nothing holds, such as the build of a sweep that was.
+async fn is_garbage_in_the_way(replica: &Replica, store: &Arc<Store>) -> bool {
+    let has_any = |store: &Store| LedgerView::new(store.state().view().rows()).has_unreferenced_files();
+    replica.space_for_writes(store).await.is_some_and(|space| !space.has_room_for_sweeps())
+        && store.run(has_any).await == Ok(true)
 }
 
 /// Proposes empty writes while applying is stuck, so that a leader whose disk hangs is replaced. Its heartbeats

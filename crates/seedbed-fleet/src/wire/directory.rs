@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::key_id::KeyId;
 use super::membership::Membership;
-use super::role::CoordinatorId;
+use super::role::{CoordinatorId, Role};
 
 pub(super) struct Directory {
     /// Where this process calls each coordinator, in order of their ids.
     pub(super) addresses: Vec<String>,
     pub(super) revoked: BTreeSet<KeyId>,
+    pub(super) revoked_coordinators: BTreeSet<KeyId>,
     /// The addresses in this process's own file, when it was last read.
     own_list: Vec<String>,
     /// The addresses that were left on a coordinator's word. It may only have changed its own route, to one that this
@@ -24,6 +25,7 @@ impl Directory {
         Directory {
             addresses: membership.coordinators.clone(),
             revoked: membership.revoked.clone(),
+            revoked_coordinators: membership.revoked_coordinators.clone(),
             own_list: membership.coordinators.clone(),
             earlier: BTreeSet::new(),
             lists_heard: BTreeMap::new(),
@@ -33,6 +35,7 @@ impl Directory {
     /// Takes the edits that were made to this process's own file. A revoked key stays revoked.
     pub(super) fn reload(&mut self, membership: &Membership) {
         self.revoked.extend(&membership.revoked);
+        self.revoked_coordinators.extend(&membership.revoked_coordinators);
         let before = std::mem::replace(&mut self.own_list, membership.coordinators.clone());
         for ((address, old), new) in self.addresses.iter_mut().zip(before).zip(&self.own_list) {
             if old != *new {
@@ -58,6 +61,13 @@ impl Directory {
         let others =
             self.earlier.iter().filter(|(of, it)| *of == id && *it != self.addresses[id as usize - 1]);
         others.map(|(_, address)| address.clone()).collect()
+    }
+
+    pub(super) fn refuses(&self, role: Role, key: KeyId) -> bool {
+        match role {
+            Role::Coordinator(_) => self.revoked_coordinators.contains(&key),
+            Role::Worker | Role::Submitter => self.revoked.contains(&key),
+        }
     }
 
     /// Returns whether any of the keys is new.
@@ -86,9 +96,15 @@ mod tests {
     #[test]
     fn a_move_is_followed_but_a_proxy_is_kept_and_a_stale_list_undoes_nothing() {
         let own_list = list(["a", "b", "proxy"]);
-        let (revoked, earlier, lists_heard) = Default::default();
-        let mut directory =
-            Directory { addresses: own_list.clone(), own_list, revoked, earlier, lists_heard };
+        let (revoked, revoked_coordinators, earlier, lists_heard) = Default::default();
+        let mut directory = Directory {
+            addresses: own_list.clone(),
+            own_list,
+            revoked,
+            revoked_coordinators,
+            earlier,
+            lists_heard,
+        };
         directory.hear(1, list(["a", "b", "c"]));
         directory.hear(3, list(["a", "b", "c"]));
 

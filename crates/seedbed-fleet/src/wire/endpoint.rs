@@ -1,6 +1,7 @@
 //! Making and accepting connections with one process's certificate.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -15,12 +16,12 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
 use super::directory::Directory;
 use super::frame::{Connection, WireError};
+use super::handshakes::Handshakes;
 use super::identity::{ClusterIdentity, Disagreement};
 use super::key_id::KeyId;
 use super::membership::{Membership, authority_name};
@@ -88,7 +89,10 @@ impl Endpoint {
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)
             .map_err(unusable("key"))?;
-        server.alpn_protocols = Service::ALL.map(|service| service.protocol().to_vec()).to_vec();
+        // It chooses the first of these that a caller offers, and every caller also offers `Status`.
+        let mut services = Service::ALL;
+        services.sort_by_key(|&service| service == Service::Status);
+        server.alpn_protocols = services.map(|service| service.protocol().to_vec()).to_vec();
         server.send_tls13_tickets = 0;
         (client.time_provider, server.time_provider) = (Arc::new(FixedTime), Arc::new(FixedTime));
 
@@ -127,6 +131,11 @@ impl Endpoint {
         self.directory.borrow().addresses.clone()
     }
 
+    /// Completes once its addresses are no longer those that are `known`.
+    pub(crate) async fn moved_from(&self, known: &[String]) {
+        self.until_directory(|directory| directory.addresses != known).await;
+    }
+
     /// Follows any move among the addresses that coordinator `from` says it uses.
     pub(super) fn hear_addresses(&self, from: CoordinatorId, addresses: Vec<String>) {
         self.directory.send_modify(|directory| directory.hear(from, addresses));
@@ -135,6 +144,20 @@ impl Endpoint {
     /// The keys that this process refuses.
     pub fn revoked(&self) -> Vec<KeyId> {
         self.directory.borrow().revoked.iter().copied().collect()
+    }
+
+    /// The keys of coordinators that this process's own file has revoked.
+    pub fn revoked_coordinators(&self) -> Vec<KeyId> {
+        self.directory.borrow().revoked_coordinators.iter().copied().collect()
+    }
+
+    pub(crate) fn require_valid_coordinator(&self, key: KeyId) -> Result<(), WireError> {
+        if self.directory.borrow().revoked_coordinators.contains(&key) {
+            return Err(WireError::Untrusted(format!(
+                "it answers with the revoked key {key}; restart it with its new file"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses these keys too, which a peer refuses or this process once did.
@@ -154,10 +177,10 @@ impl Endpoint {
         caller: Caller,
         serve: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
-        let revocation = self.until_directory(|directory| directory.revoked.contains(&caller.key));
+        let revocation = self.until_directory(|directory| directory.refuses(caller.role, caller.key));
         tokio::select! {
             biased;
-            () = revocation, if caller.role.is_revocable() => Err(WireError::Revoked(caller.key).into()),
+            () = revocation => Err(WireError::Revoked(caller.key).into()),
             served = serve => served,
         }
     }
@@ -205,11 +228,19 @@ impl Endpoint {
         within_handshake_limit(async {
             let began = Instant::now();
             let (socket, connected) = (tune(TcpStream::connect(address).await?)?, Instant::now());
-            let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
+            // All releases have the second in common. An end that chooses it does not have the first.
+            let offered = [service, Service::Status].map(|service| service.protocol().to_vec());
+            let connector = self.connector.with_alpn(offered.to_vec());
             let mut stream = connector.connect(name, socket).await?;
+            let session = stream.get_ref().1;
+            if session.alpn_protocol() != Some(service.protocol()) {
+                return Err(WireError::OtherRelease);
+            }
+            let (_, key) = holder_of(&session.peer_certificates().expect("a server has a certificate")[0])?;
+            self.require_valid_coordinator(key)?;
             // The first may include looking a name up, and the second a busy peer.
             stream.get_mut().0.note_round_trip((connected - began).min(connected.elapsed()));
-            greet(self, Connection::new(stream.into()), None).await
+            greet(self, Connection::new(stream.into(), key), None).await
         })
         .await
     }
@@ -219,9 +250,8 @@ impl Endpoint {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        let (socket, handshakes_max) =
-            (socket.listen(BACKLOG)?, DescriptorBudget::of_this_process().handshakes);
-        Ok(Listener { socket, endpoint: self.clone(), handshakes: JoinSet::new(), handshakes_max })
+        let handshakes = Handshakes::new(DescriptorBudget::of_this_process().handshakes);
+        Ok(Listener { socket: socket.listen(BACKLOG)?, endpoint: self.clone(), handshakes })
     }
 }
 
@@ -264,8 +294,7 @@ impl Reloader {
 pub struct Listener {
     socket: TcpListener,
     endpoint: Endpoint,
-    handshakes: JoinSet<Option<Accepted>>,
-    handshakes_max: usize,
+    handshakes: Handshakes<Accepted>,
 }
 
 /// A connection from an authenticated and authorised caller.
@@ -298,16 +327,19 @@ impl Listener {
     /// The next caller. Handshakes run side by side, and dropping the future loses none.
     pub async fn accept(&mut self) -> Accepted {
         loop {
+            let (has_place, place_due) = (self.handshakes.has_place(), self.handshakes.wait_for_place());
             tokio::select! {
-                Some(finished) = self.handshakes.join_next() => {
-                    if let Ok(Some(accepted)) = finished {
+                Some(ended) = self.handshakes.next_ended() => {
+                    if let Some(accepted) = ended {
                         return accepted;
                     }
                 }
-                incoming = self.socket.accept(), if self.handshakes.len() < self.handshakes_max => match incoming {
+                () = place_due, if !has_place => {}
+                incoming = self.socket.accept(), if has_place => match incoming {
                     Ok((socket, address)) => {
-                        let handshake = within_handshake_limit(admit(self.endpoint.clone(), socket, address));
-                        self.handshakes.spawn(async move {
+                        let endpoint = self.endpoint.clone();
+                        self.handshakes.begin(async move |has_said_hello| {
+                            let handshake = within_handshake_limit(admit(endpoint, socket, address, has_said_hello));
                             handshake.await.inspect_err(|error| tracing::info!("refused {address}: {error}")).ok()
                         });
                     }
@@ -322,9 +354,16 @@ impl Listener {
     }
 }
 
-async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
+async fn admit(
+    endpoint: Endpoint,
+    socket: TcpStream,
+    address: SocketAddr,
+    has_said_hello: Arc<AtomicBool>,
+) -> Result<Accepted, WireError> {
+    let hello = LazyConfigAcceptor::new(Default::default(), tune(socket)?).await?;
+    has_said_hello.store(true, Ordering::Relaxed);
     let began = Instant::now();
-    let mut stream = endpoint.acceptor.accept(tune(socket)?).await?;
+    let mut stream = hello.into_stream(endpoint.acceptor.config().clone()).await?;
     let (socket, session) = stream.get_mut();
     socket.note_round_trip(began.elapsed());
     let certificates = session.peer_certificates().expect("the verifier demands a certificate");
@@ -332,9 +371,8 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
     match asked {
         Some(service) if role.may_use(service) => {
-            let revoked =
-                endpoint.directory.borrow().revoked.get(&key).copied().filter(|_| role.is_revocable());
-            let connection = greet(&endpoint, Connection::new(stream.into()), revoked).await?;
+            let revoked = endpoint.directory.borrow().refuses(role, key).then_some(key);
+            let connection = greet(&endpoint, Connection::new(stream.into(), key), revoked).await?;
             Ok(Accepted { connection, caller: Caller { role, key, address }, service })
         }
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
@@ -409,4 +447,44 @@ fn a_certificate_is_judged_without_the_machines_clock() {
     for clock in [&connector.config().time_provider, &acceptor.config().time_provider] {
         assert_eq!(clock.current_time(), FixedTime.current_time());
     }
+}
+
+#[cfg(test)]
+fn lone_listener() -> (Endpoint, Listener) {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into()] };
+    let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
+    let (mut config, endpoint) = crate::config::CoordinatorConfig::load(&file).unwrap();
+    let listener = endpoint.listen(config.listen).unwrap();
+    config.cluster.coordinators = vec![listener.address().to_string()];
+    (Endpoint::new(&config.cluster).unwrap(), listener)
+}
+
+#[tokio::test]
+async fn connections_that_never_finish_their_handshakes_keep_no_caller_out() {
+    use tokio::io::AsyncWriteExt;
+
+    let (caller, mut listener) = lone_listener();
+    listener.handshakes = Handshakes::new(8);
+    let mut idle = Vec::new();
+    for number in 0..100 {
+        idle.push(TcpStream::connect(listener.address()).await.unwrap());
+        idle[number].write_all(&[22][..number % 2]).await.unwrap();
+    }
+    tokio::spawn(async move { listener.accept().await });
+
+    caller.connect(1, Service::Status).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_caller_is_told_that_a_coordinator_has_another_release() {
+    let (caller, mut listener) = lone_listener();
+    let mut old = (**listener.endpoint.acceptor.config()).clone();
+    old.alpn_protocols = vec![b"seedbed-backup/1".to_vec(), Service::Status.protocol().to_vec()];
+    listener.endpoint.acceptor = Arc::new(old).into();
+    tokio::spawn(async move { listener.accept().await });
+
+    let error = caller.connect(1, Service::Backup).await.err().unwrap();
+
+    assert!(error.to_string().contains("another release"), "{error}");
 }

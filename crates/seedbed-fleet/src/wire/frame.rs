@@ -50,12 +50,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(stream: TlsStream<PacedSocket>) -> Connection {
+    pub(super) fn new(stream: TlsStream<PacedSocket>, peer_key: KeyId) -> Connection {
         let (read, write) = tokio::io::split(stream);
         Connection {
             sender: Sender { stream: write, buffer: Vec::new(), echoes: None },
             receiver: Receiver {
                 stream: read,
+                peer_key,
                 buffer: BytesMut::new(),
                 silence_max: None,
                 silence: Silence::default(),
@@ -182,6 +183,8 @@ impl Sender {
 /// The reading half of a [`Connection`].
 pub struct Receiver {
     stream: ReadHalf<TlsStream<PacedSocket>>,
+    /// The key that the other end proved to hold.
+    pub(crate) peer_key: KeyId,
     buffer: BytesMut,
     silence_max: Option<Duration>,
     /// Outlives a cancelled `recv`, so that calling it in a `select!` loop does not restart the clock.
@@ -346,6 +349,9 @@ pub enum WireError {
     /// The other side has been told to refuse this process's key.
     #[error("the key {0} has been revoked; ask the cluster's operator for a new file")]
     Revoked(KeyId),
+    /// The other side does not have this version of the protocol.
+    #[error("it runs another release of seedbed; use the same one for coordinators, workers and clients")]
+    OtherRelease,
     /// The other side has another idea of the cluster.
     #[error(transparent)]
     Disagreement(#[from] Disagreement),

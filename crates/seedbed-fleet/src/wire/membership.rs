@@ -18,6 +18,9 @@ pub struct Membership {
     /// The keys of workers and submitters that this process refuses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<KeyId>,
+    /// The keys of coordinators that it refuses. These are never passed on, or one coordinator could shut out the others.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_coordinators: BTreeSet<KeyId>,
     /// This process's credentials.
     pub tls: Credentials,
 }

@@ -9,6 +9,7 @@ mod directory;
 mod distance;
 mod endpoint;
 mod frame;
+mod handshakes;
 mod identity;
 mod key_id;
 mod leader;

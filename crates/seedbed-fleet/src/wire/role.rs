@@ -33,11 +33,6 @@ impl Role {
         }
     }
 
-    /// Whether this role's keys can be revoked. Coordinators pass revocations on, so one could shut out the others.
-    pub fn is_revocable(self) -> bool {
-        !matches!(self, Role::Coordinator(_))
-    }
-
     /// Whether a caller in this role may use `service`.
     pub fn may_use(self, service: Service) -> bool {
         matches!(

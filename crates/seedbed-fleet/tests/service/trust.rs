@@ -4,6 +4,7 @@ use seedbed_fleet::client::{Client, ClientError};
 use seedbed_fleet::config::{
     self, ClientConfig, CoordinatorConfig, Holder, Layout, Membership, WorkerConfig,
 };
+use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_fleet::wire::{Endpoint, FRAME_BYTES_MAX, Service, WireError};
 
 use crate::fixture::{Cluster, story};
@@ -184,12 +185,11 @@ fn an_issued_key_works_at_once_and_a_revoked_one_loses_its_session_without_a_res
 }
 
 #[test]
-fn only_a_workers_or_submitters_key_of_this_cluster_can_be_revoked() {
+fn only_a_key_of_this_cluster_can_be_revoked() {
     let (ours, theirs) = (Cluster::configure(3), Cluster::configure(1));
     let refusal = |which: &str| config::revoke(&ours.files, which).unwrap_err().to_string();
     assert!(refusal("0123456789abcdef").contains("lists no key"));
     assert!(refusal(theirs.files.worker().to_str().unwrap()).contains("another cluster"));
-    assert!(refusal(ours.files.coordinator(2).to_str().unwrap()).contains("cannot be revoked"));
     assert!(
         config::issue(&ours.files, Holder::Worker, &ours.files.client()).is_err(),
         "nothing is overwritten"
@@ -317,5 +317,103 @@ fn another_cluster_refuses_a_file_but_a_proxys_error_page_and_another_release_do
         tokio::spawn(async move { listener.accept().await });
         let statuses = seedbed_fleet::client::status(&ours.submitter()).await;
         assert!(matches!(seedbed_fleet::client::require_accepted(&statuses), Err(ClientError::Refused(_))));
+    });
+}
+
+#[test]
+fn a_long_time_to_retirement_does_not_delay_a_revocation() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let key = cluster.worker_endpoint().key();
+        let (mut config, reloader) = Vec::from_iter((1..=3).map(|id| {
+            let (mut config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            config.ledger.retire_seconds = std::num::NonZeroU32::MAX;
+            let reloader = endpoint.reloader();
+            tokio::spawn(seedbed_fleet::coordinator::run(config.clone(), endpoint, std::future::pending()));
+            (config, reloader)
+        }))
+        .remove(0);
+        let until_all = async |test: &dyn Fn(&CoordinatorStatus) -> bool| {
+            let client = cluster.submitter();
+            while !seedbed_fleet::client::status(&client).await.iter().all(|it| it.1.as_ref().is_ok_and(test))
+            {
+            }
+        };
+        until_all(&|status| status.ledger.phase.has_rejoined()).await;
+
+        config.cluster.revoked.insert(key);
+        reloader.reload(&config.cluster).unwrap();
+
+        until_all(&|status| status.revoked == [key]).await;
+    });
+}
+
+#[test]
+fn a_coordinator_whose_key_is_revoked_is_neither_served_nor_called_until_it_has_its_new_one() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let leaked =
+            Endpoint::new(&CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap().0.cluster)
+                .unwrap();
+        let unedited = cluster.files.0.join("copy.toml");
+        std::fs::copy(cluster.files.client(), &unedited).unwrap();
+        let unaware = ClientConfig::load(&unedited).unwrap();
+        let has_rejoined = |it: &(_, Result<CoordinatorStatus, _>)| {
+            it.1.as_ref().is_ok_and(|it| it.ledger.phase.has_rejoined())
+        };
+        while !seedbed_fleet::client::status(&unaware).await.iter().all(has_rejoined) {}
+
+        config::revoke(&cluster.files, cluster.files.coordinator(1).to_str().unwrap()).unwrap();
+
+        for id in [2, 3] {
+            while !matches!(leaked.connect(id, Service::Backup).await, Err(WireError::Revoked(_))) {}
+        }
+        assert!(cluster.submitter().connect(1, Service::Sweeps).await.is_err());
+        // Its connections from before end too.
+        let phase = async || seedbed_fleet::client::status(&unaware).await.remove(0).1.unwrap().ledger.phase;
+        while phase().await != seedbed_fleet::ledger::LedgerPhase::Electing {}
+        cluster.client().sweeps().await.unwrap();
+        let (_, renewed) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
+        renewed.connect(2, Service::Peer).await.unwrap();
+    });
+}
+
+#[test]
+fn a_follower_tells_of_each_move_as_it_learns_of_it() {
+    use seedbed_fleet::wire::LeaderStatus;
+
+    story(async {
+        let cluster = Cluster::configure(3);
+        let coordinators = Vec::from_iter((1..=3).map(|id| {
+            let (config, _) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            let endpoint = Endpoint::new(&config.cluster).unwrap();
+            let reloader = endpoint.reloader();
+            tokio::spawn(seedbed_fleet::coordinator::run(config.clone(), endpoint, std::future::pending()));
+            (config.cluster, reloader)
+        }));
+        let follower = async |id| {
+            let mut connection = loop {
+                if let Ok(connection) = cluster.submitter().connect(id, Service::Sweeps).await {
+                    break connection;
+                }
+            };
+            loop {
+                match connection.recv().await.unwrap() {
+                    LeaderStatus::Following { .. } => break (id as usize - 1, connection),
+                    LeaderStatus::Leading { .. } => std::future::pending().await,
+                    _ => {}
+                }
+            }
+        };
+        let (index, mut connection) = tokio::select! { it = follower(2) => it, it = follower(3) => it };
+        let (mut file, reloader) = (coordinators[index].0.clone(), &coordinators[index].1);
+
+        // If each waited for a status that is due anyway, they would take an hour.
+        for number in 0..1800 {
+            file.coordinators[index] = format!("127.0.0.1:{number}");
+            reloader.reload(&file).unwrap();
+            let tells = |it| matches!(it, LeaderStatus::Following { addresses, .. } if addresses == file.coordinators);
+            while !tells(connection.recv().await.unwrap()) {}
+        }
     });
 }

@@ -29,6 +29,7 @@ use super::snapshot::receive_rows;
 use super::store::Store;
 use super::store::state::StateStore;
 use super::stored::storable::Storable;
+use crate::abandoned::remove_abandoned;
 use crate::config;
 use crate::config::cluster_files::ClusterFiles;
 use crate::config::error::ConfigError;
@@ -44,6 +45,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(25);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A backup begins again if its leader is lost, up to this many attempts in all.
 const ATTEMPTS: u32 = 5;
+const STAGING_PREFIX: &str = ".seedbed-restore-";
 const INTERRUPTED: &str = "interrupted; nothing was restored";
 
 /// Writes a backup of the cluster to `path`, which must not exist, and returns its size.
@@ -122,6 +124,9 @@ pub fn restore(
     layout: &Layout,
     stop: &AtomicBool,
 ) -> anyhow::Result<Restored> {
+    for place in [directory, parent_of(&std::path::absolute(directory)?)] {
+        remove_abandoned(place, STAGING_PREFIX);
+    }
     let is_free = match fs::read_dir(directory) {
         Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")),
         Err(error) => error.kind() == ErrorKind::NotFound,
@@ -133,7 +138,12 @@ pub fn restore(
     // One that exists may be a mount point, a link or the working directory, so it is filled and not replaced.
     let (directory, exists) = (&std::path::absolute(directory)?, directory.exists());
     create_directory(parent_of(directory))?;
-    let staging = tempfile::tempdir_in(if exists { directory } else { parent_of(directory) })?;
+    let staging = tempfile::TempDir::with_prefix_in(
+        STAGING_PREFIX,
+        if exists { directory } else { parent_of(directory) },
+    )?;
+    let in_use = fs::File::open(&staging)?;
+    in_use.lock()?;
     let files = config::init(staging.path(), layout)?;
     let incarnation = fastrand::u64(1..);
     let restore_one = |id| {

@@ -126,6 +126,17 @@ impl StateMachine<'_> {
         Ok(())
     }
 
+    pub(super) fn hasten_expiry(&mut self, grace: Duration) -> Result<CommandEffect, QueryError> {
+        for (_, (file, expiry)) in
+            self.rows().rows_from(schema::unreferenced(), 0).collect::<Result<Vec<_>, _>>()?
+        {
+            if expiry > self.globals.clock + grace {
+                self.expire_after(file, grace);
+            }
+        }
+        Ok(CommandEffect::Repeat)
+    }
+
     fn expire_after(&mut self, file: Digest, grace: Duration) {
         self.changes.put(schema::unreferenced().with(&file.0), &(file, self.globals.clock + grace));
     }

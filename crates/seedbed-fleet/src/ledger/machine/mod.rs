@@ -106,6 +106,7 @@ impl<'a> StateMachine<'a> {
                 self.globals.expected = Some(expected);
                 Ok(CommandEffect::Repeat)
             }
+            Command::HastenExpiry(grace) => self.hasten_expiry(grace),
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),

@@ -58,6 +58,10 @@ impl<'a> LedgerView<'a> {
         Ok(starts.collect::<Result<Vec<_>, _>>()?.into_iter().rev().collect())
     }
 
+    pub(in crate::ledger) fn has_unreferenced_files(&self) -> Result<bool, StoreError> {
+        Ok(self.rows.rows_from(schema::unreferenced(), 0).next().transpose()?.is_some())
+    }
+
     /// The leader's settings, unless none has led since data format 3.
     pub(in crate::ledger) fn retention(&self) -> Result<Option<Retention>, StoreError> {
         Ok(self.rows.row(&schema::globals())?.unwrap_or_default().retention)

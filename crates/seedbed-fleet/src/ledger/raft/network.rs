@@ -96,6 +96,18 @@ impl PeerClient {
         Ok(PeerRequest::Append(request, lineage))
     }
 
+    /// Ends a stream of appends that has fallen behind the purging. openraft purges nothing that a stream has yet to send, so
+    /// a slow follower would make the log grow without bound. It is sent a snapshot instead.
+    fn require_kept(&self, request: &AppendRequest) -> Result<(), RPCError<Types>> {
+        let goal = self.network.store.purge_goal.load(Ordering::Relaxed);
+        match request.entries.last() {
+            Some(last) if last.log_id.index + 1 < goal => {
+                Err(Unreachable::from_string("it is too far behind").into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn lineage_to_send(&self, ballot: Ballot) -> Result<Option<Lineage>, PeerError> {
         if let Some((_, lineage)) = self.lineage.lock().unwrap().as_ref().filter(|it| it.0 == ballot) {
             return Ok((!self.has_lineage.load(Ordering::Relaxed)).then(|| lineage.clone()));
@@ -191,6 +203,7 @@ impl RaftNetworkV2<Types> for PeerClient {
                     tokio::select! {
                         biased;
                         Some(request) = requests.next(), if pipeline.has_room() => {
+                            client.require_kept(&request)?;
                             pipeline.send(client.begin_append(request).await?).await?;
                         }
                         Some(arrival) = pipeline.arrival() => {

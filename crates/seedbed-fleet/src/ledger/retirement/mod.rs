@@ -4,6 +4,7 @@ mod rule;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
@@ -23,14 +24,16 @@ use crate::wire::CoordinatorId;
 
 /// How many roll calls fit into the silence after which a coordinator is retired.
 const ROLL_CALLS_PER_SILENCE: u32 = 40;
-/// A recall blocks restarts as a dead voter does, so it is undone after this many roll calls' time.
-const ROLL_CALLS_PER_RECALL: u32 = 10;
+/// Roll calls also spread revocations, and find a disk with room to lead.
+const INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// A recall blocks restarts as a dead voter does, so it is undone when one such part of that silence has passed.
+const RECALLS_PER_SILENCE: u32 = 4;
 
 /// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
 /// too, so that they can tell the leader whom they hear. A leader whose disk is low makes way for one that has room.
 pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) -> Infallible {
     let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
-    let interval = silence / ROLL_CALLS_PER_SILENCE;
+    let interval = INTERVAL_MAX.min(silence / ROLL_CALLS_PER_SILENCE);
     let (mut latest, mut latest_since) = (Roster::default(), Instant::now());
     loop {
         sleep(interval).await;
@@ -55,7 +58,7 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         answers.insert(peers.own_id, replica.attendance().await);
         let coordinators = peers.ids().count() + 1;
         // Every voter must store the recall, even the slowest.
-        let is_overdue = latest_since.elapsed() > interval * ROLL_CALLS_PER_RECALL + peers.slack();
+        let is_overdue = latest_since.elapsed() > silence / RECALLS_PER_SILENCE + peers.slack();
         let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };
         let Some(voters) = call.next_voters() else { continue };
         // The decision holds only for the term and the roster in which the roll call began.

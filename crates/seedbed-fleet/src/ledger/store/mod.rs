@@ -71,6 +71,8 @@ pub struct Store {
     state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
     pub applied_bytes: AtomicU64,
+    /// The log is to lose the entries before this index.
+    pub purge_goal: AtomicU64,
     /// The first error, after which the store must be closed.
     pub failure: SetOnce<StoreError>,
     pub hangs: Hangs,
@@ -126,6 +128,7 @@ impl Store {
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
+            purge_goal: AtomicU64::default(),
             failure: SetOnce::new(),
             hangs: Hangs::default(),
             copied_at: Mutex::new(None),

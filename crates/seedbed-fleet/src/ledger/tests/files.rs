@@ -272,3 +272,18 @@ async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_neve
     let (replaced, _) = lead_3_to_another_process(&cluster).await;
     assert!(matches!(first_answer_of_3(&replaced).await, PeerReply::Fenced));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_waits_for_its_peers_to_read_its_address() {
+    let cluster = Cluster::new(3).await;
+    let config =
+        LedgerConfig { cluster: "test".into(), id: 3, data: cluster.backup(3), settings: Default::default() };
+
+    // Its address still leads to the old process.
+    let replacement = Ledger::start(config, crate::wire::Endpoint::new(&cluster.membership(3)).unwrap());
+
+    let began = std::time::Instant::now();
+    let stopped = super::cluster::soon("the refusal", replacement.stopped()).await;
+    assert!(matches!(stopped, StopReason::Fenced { .. }), "{stopped}");
+    assert!(began.elapsed().as_secs() >= 2, "a file is read only once a second");
+}

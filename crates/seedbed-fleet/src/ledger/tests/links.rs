@@ -83,3 +83,30 @@ async fn a_coordinator_rejoins_although_one_entry_takes_long_to_copy() {
 
     cluster.assert_saved(3, 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_follower_does_not_keep_the_leader_from_purging_its_log() {
+    let cluster = Cluster::with_log_kib(3, 256).await;
+    let mut file = cluster.membership(1);
+    file.coordinators[2] = narrow_way_to(file.coordinators[2].clone()).await;
+    for id in [1, 2] {
+        cluster.stop(id).await;
+        let file =
+            crate::wire::Membership { coordinators: file.coordinators.clone(), ..cluster.membership(id) };
+        cluster.start_with(id, cluster.data(id), &file);
+        cluster.until(id, LedgerPhase::has_rejoined).await;
+    }
+    cluster.cut_off(&[3]);
+    cluster.save(0..1).await;
+    cluster.cut_off(&[]);
+    cluster.assert_saved(3, 1).await;
+
+    // The follower would take three minutes for the first half of these.
+    let mut positions = Vec::new();
+    for seed in 0..200 {
+        positions.push(cluster.write(Command::upload(noise(seed, 2 * BYTES_PER_SECOND)).collect()).await.1);
+    }
+
+    let leader = cluster.leader().await;
+    soon("the purge", poll_until(|| leader.status().purged > positions[100].index)).await;
+}

@@ -108,6 +108,20 @@ async fn no_number_of_sweeps_expires_one_of_a_released_cluster_or_its_backup() {
     }
 }
 
+#[test]
+fn a_restore_removes_what_a_killed_one_has_left_but_not_what_one_is_using() {
+    let parent = TempDir::new().unwrap();
+    let staged = ["new/.seedbed-restore-a", ".seedbed-restore-b", ".seedbed-restore-c"]
+        .map(|it| parent.path().join(it));
+    staged.iter().for_each(|it| fs::create_dir_all(it.join("coordinator-1")).unwrap());
+    let in_use = fs::File::open(&staged[2]).unwrap();
+    in_use.lock().unwrap();
+
+    restore(&sample("released-4.backup"), &parent.path().join("new"), &lone(), &Default::default()).unwrap();
+
+    assert_eq!(staged.map(|it| it.exists()), [false, false, true]);
+}
+
 /// The directory of a released cluster. Its keys were made for this sample, and have guarded nothing else.
 fn unpack_released_cluster(name: &str, directory: &Path) -> ClusterFiles {
     let data = directory.join("coordinator-1");

@@ -159,3 +159,19 @@ async fn a_leader_takes_only_what_a_majority_has_room_for() {
     assert_eq!(refused, Err(LedgerError::DiskFull { free_bytes: 5 << 20 }));
     assert_eq!(cluster.write(vec![Command::Delete(SWEEP)]).await.0, [Ok(CommandEffect::New)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_no_sweep_came_to_hold_soon_leaves_a_low_disk() {
+    let (cluster, upload) = (Cluster::new(1).await, noise(1, 1000));
+    let (ledger, file) = (cluster.ledger(1), Digest::of(&upload));
+    cluster.write(Command::upload(upload).collect()).await;
+    let mut changes = ledger.changes();
+
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 500 << 20);
+
+    while ledger.read_local(move |view| view.file_len(file)).await.unwrap().is_some() {
+        soon("its removal", changes.changed()).await.unwrap();
+        assert!(ledger.read_local(|view| Ok(view.clock()?)).await.unwrap().as_secs() < 55);
+    }
+    assert_eq!(ledger.read_local(|view| view.file(Digest::of(BUILD))).await.unwrap(), BUILD);
+}

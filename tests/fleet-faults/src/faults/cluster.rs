@@ -17,6 +17,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::Disk;
+use super::link::Link;
 use super::network::{Cut, Network, Party};
 use super::process::{LogReader, Process};
 use crate::history::Recorder;
@@ -39,6 +40,9 @@ pub struct ClusterOptions {
     /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
     #[arg(long, value_name = "KIB", default_value_t = 512)]
     pub log_kib: i64,
+    /// What lies between two coordinators
+    #[command(flatten)]
+    pub link: Link,
 }
 
 const POLL: Duration = Duration::from_millis(100);
@@ -110,6 +114,7 @@ impl<'a> Cluster<'a> {
             addresses,
         };
 
+        cluster.network.separate_coordinators(options.link);
         let founded = directory.join("founded");
         let names: Vec<_> = (1..=options.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
         let mut init = Command::new(&workload.seedbed);

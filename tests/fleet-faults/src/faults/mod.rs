@@ -6,6 +6,7 @@
 pub mod cluster;
 pub mod disk;
 pub mod episodes;
+pub mod link;
 pub mod network;
 pub mod operations;
 pub mod process;

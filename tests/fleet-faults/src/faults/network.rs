@@ -8,11 +8,13 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+
+use super::link::Link;
 
 /// One end of a link.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -57,6 +59,7 @@ struct Rules {
     /// How many more bytes one coordinator may get from the others.
     ration: Option<(Party, usize)>,
     resets: u64,
+    between_coordinators: Link,
 }
 
 /// One direction of one connection.
@@ -100,6 +103,11 @@ impl Network {
     /// Says where new connections to a coordinator go.
     pub fn place(&self, coordinator: Party, address: SocketAddr) {
         self.rules.send_modify(|rules| _ = rules.addresses.insert(coordinator, address));
+    }
+
+    /// Puts `link` into every new connection between coordinators.
+    pub fn separate_coordinators(&self, link: Link) {
+        self.rules.send_modify(|rules| rules.between_coordinators = link);
     }
 
     /// Starts a proxy, and gives the address at which `caller` finds `coordinator`.
@@ -162,7 +170,7 @@ async fn connect(
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
         let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
-        tokio::try_join!(pump(near_in, far_out, call, &rules), pump(far_in, near_out, answer, &rules))
+        tokio::try_join!(cross(near_in, far_out, call, &rules), cross(far_in, near_out, answer, &rules))
             .map(drop)
     };
     tokio::select! {
@@ -172,8 +180,24 @@ async fn connect(
     }
 }
 
+async fn cross(
+    from: ReadHalf<'_>,
+    to: WriteHalf<'_>,
+    flow: Flow,
+    rules: &watch::Sender<Rules>,
+) -> Result<()> {
+    let link = rules.borrow().between_coordinators;
+    if link == Link::default()
+        || !matches!((flow.from, flow.to), (Party::Coordinator(_), Party::Coordinator(_)))
+    {
+        return pump(from, to, flow, rules).await;
+    }
+    let (near, far) = tokio::io::duplex(1 << 16);
+    tokio::try_join!(async { Ok(link.carry(from, near).await?) }, pump(far, to, flow, rules)).map(drop)
+}
+
 async fn pump(
-    mut from: ReadHalf<'_>,
+    mut from: impl AsyncRead + Unpin,
     mut to: WriteHalf<'_>,
     flow: Flow,
     rules: &watch::Sender<Rules>,

@@ -2,6 +2,8 @@
 //!
 //! An operator's own sweep is no part of the history. It is judged here, and deleted before the load is read back.
 
+use std::collections::BTreeSet;
+use std::path::Path;
 use std::process::Output;
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +18,10 @@ use super::process::LogReader;
 
 /// Below the room that a coordinator needs for files, and enough for many verdicts.
 const LOW_DISK_BYTES: u64 = 64 << 20;
+
+/// Below the room for sweeps, and enough for the load's files.
+const NO_ROOM_FOR_SWEEPS_BYTES: u64 = 300 << 20;
+const ENDLESS: &str = "0..1000000";
 
 /// An operator's act or a dull fault, with its repair.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
@@ -36,6 +42,12 @@ pub enum Operation {
     LowDisk,
     /// The leader's disk answers no write. It needs --power-cuts
     HungDisk,
+    /// A sweep has a limit on its time, and the leader dies meanwhile
+    TimeLimit,
+    /// One of two builds that share chunks is deleted, and the leader dies
+    SharedChunks,
+    /// Every follower's disk has too little room for sweeps, and one is deleted. It needs --power-cuts
+    LowFollowers,
 }
 
 impl Operation {
@@ -79,6 +91,17 @@ impl Operation {
                 cluster.with_disk(leader, |disk| disk.leave_free(None))?;
                 carried_on?;
             }
+            Self::TimeLimit => limit_time(cluster).await?,
+            Self::SharedChunks => share_chunks(cluster, &mut rng).await?,
+            Self::LowFollowers => {
+                let sweep = submit(cluster, "0..1", &cluster.workload.build, &[]).await?;
+                let leave_free = |bytes| {
+                    followers.iter().try_for_each(|&it| cluster.with_disk(it, |disk| disk.leave_free(bytes)))
+                };
+                leave_free(Some(NO_ROOM_FOR_SWEEPS_BYTES))?;
+                let refused = refuse_and_delete(cluster, &sweep).await;
+                leave_free(None).and(refused)?;
+            }
             Self::HungDisk => {
                 let _hung = cluster.with_disk(leader, Disk::hang)?;
                 cluster.leader_among(&followers).await?;
@@ -110,18 +133,88 @@ async fn back_up(cluster: &Cluster<'_>) -> Result<()> {
     Ok(())
 }
 
-async fn cancel_and_delete(cluster: &Cluster<'_>) -> Result<()> {
-    let suite = cluster.directory.join("endless.toml");
+/// The arguments that submit these `seeds` of the suite's first table, as one sweep however often they are given.
+fn submission(cluster: &Cluster<'_>, seeds: &str, build: &Path, options: &[&str]) -> Result<Vec<String>> {
+    let key = format!("{:032x}", fastrand::u128(..));
+    let suite = cluster.directory.join(format!("suite-{key}.toml"));
     let mut tables: toml::Table = std::fs::read_to_string(&cluster.workload.suite)?.parse()?;
     let runs = tables["runs"].as_array_mut().context("the suite has no runs")?;
     runs.truncate(1);
-    runs[0]["seeds"] = "0..1000000".into();
+    runs[0]["seeds"] = seeds.into();
     std::fs::write(&suite, tables.to_string())?;
-    let [suite, build] = [&suite, &cluster.workload.build].map(|path| path.display().to_string());
-    let key = format!("{:032x}", fastrand::u128(..));
-    let submit = ["sweep", &suite, "--build", &build, "--detach", "--key", &key];
-    let submitted = ask(cluster, &submit, 0).await?;
-    let sweep = submitted.first().and_then(|line| line["sweep"].as_str()).context("no id came back")?;
+    let [suite, build] = [&suite, build].map(|path| path.display().to_string());
+    Ok(["sweep", &suite, "--build", &build, "--detach", "--key", &key]
+        .iter()
+        .chain(options)
+        .map(|it| it.to_string())
+        .collect())
+}
+
+async fn submit(cluster: &Cluster<'_>, seeds: &str, build: &Path, options: &[&str]) -> Result<String> {
+    id_in(&ask(cluster, &submission(cluster, seeds, build, options)?, 0).await?)
+}
+
+fn id_in(submitted: &[Value]) -> Result<String> {
+    Ok(submitted.first().and_then(|line| line["sweep"].as_str()).context("no id came back")?.into())
+}
+
+async fn limit_time(cluster: &Cluster<'_>) -> Result<()> {
+    let sweep = submit(cluster, ENDLESS, &cluster.workload.build, &["--for=10s"]).await?;
+    replace_leader(cluster).await?;
+    let lines = ask(cluster, &["wait", &sweep], 0).await?;
+    let summary = lines.last().context("no summary came back")?;
+    let runs = Vec::from_iter(
+        lines.iter().filter(|line| line["type"] == "verdict").map(|line| line["run"].as_u64()),
+    );
+    let started =
+        summary["planned"].as_u64().zip(summary["not_started"].as_u64()).map(|(all, rest)| all - rest);
+    ensure!(
+        BTreeSet::from_iter(&runs).len() == runs.len() && started == Some(runs.len() as u64),
+        "{} verdicts are not one for each run that started: {summary}",
+        runs.len()
+    );
+    ask(cluster, &["delete", &sweep], 0).await.map(drop)
+}
+
+async fn share_chunks(cluster: &Cluster<'_>, rng: &mut Rng) -> Result<()> {
+    let directory = tempfile::tempdir_in(cluster.directory)?;
+    let mut noise = || Vec::from_iter(std::iter::repeat_with(|| rng.u8(..)).take(2 << 20));
+    let shared = [std::fs::read(&cluster.workload.build)?, noise()].concat();
+    let (file, mut sweeps) = (directory.path().join("build"), Vec::new());
+    std::fs::copy(&cluster.workload.build, &file)?;
+    for _ in 0..2 {
+        std::fs::write(&file, [&shared[..], &noise()].concat())?;
+        sweeps.push(submit(cluster, "0..1", &file, &[]).await?);
+    }
+    ask(cluster, &["delete", &sweeps[0]], 0).await?;
+    replace_leader(cluster).await?;
+    ask(cluster, &["wait", &sweeps[1]], 0).await?;
+    let trace = directory.path().join("0.seedbed").display().to_string();
+    ask(cluster, &["fetch", &sweeps[1], "0", "--with-build", "--out", &trace], 0).await?;
+    let fetched =
+        std::fs::read_dir(directory.path().join("builds"))?.next().context("no build came back")??;
+    ensure!(std::fs::read(fetched.path())? == std::fs::read(&file)?, "a build has changed");
+    ask(cluster, &["delete", &sweeps[1]], 0).await.map(drop)
+}
+
+async fn refuse_and_delete(cluster: &Cluster<'_>, sweep: &str) -> Result<()> {
+    // The deletion's answers also tell the leader what room there is.
+    ask(cluster, &["delete", sweep], 0).await?;
+    let refused = async {
+        loop {
+            let output = call(cluster, &submission(cluster, "0..1", &cluster.workload.build, &[])?).await?;
+            ensure!(!output.status.success(), "a sweep was accepted that no majority has room for");
+            if String::from_utf8_lossy(&output.stderr).contains("MiB free") {
+                return Ok(());
+            }
+        }
+    };
+    cluster.patiently("a refusal", refused).await
+}
+
+async fn cancel_and_delete(cluster: &Cluster<'_>) -> Result<()> {
+    let submit = submission(cluster, ENDLESS, &cluster.workload.build, &[])?;
+    let sweep = &*id_in(&ask(cluster, &submit, 0).await?)?;
     let verdicts = async || {
         anyhow::Ok(
             ask(cluster, &["verdicts", sweep], 106)
@@ -151,12 +244,11 @@ async fn cancel_and_delete(cluster: &Cluster<'_>) -> Result<()> {
 }
 
 /// Runs a command until it has an answer, which must be this exit status. Gives the lines that it printed.
-async fn ask(cluster: &Cluster<'_>, arguments: &[&str], expected: i32) -> Result<Vec<Value>> {
+async fn ask(cluster: &Cluster<'_>, arguments: &[impl AsRef<str>], expected: i32) -> Result<Vec<Value>> {
+    let arguments = &Vec::from_iter(arguments.iter().map(AsRef::as_ref));
     let answered = async {
         loop {
-            let mut command = Command::new(&cluster.workload.seedbed);
-            command.args(arguments).args(["--json", "--cluster"]).arg(cluster.config(Party::Clients));
-            let output = command.kill_on_drop(true).output().await?;
+            let output = call(cluster, arguments).await?;
             // Status 1 promises nothing, as when there is no leader.
             if output.status.code() != Some(1) {
                 return Ok(output);
@@ -170,4 +262,13 @@ async fn ask(cluster: &Cluster<'_>, arguments: &[&str], expected: i32) -> Result
         String::from_utf8_lossy(&stderr)
     );
     Ok(serde_json::Deserializer::from_slice(&stdout).into_iter().collect::<Result<_, _>>()?)
+}
+
+async fn call(cluster: &Cluster<'_>, arguments: &[impl AsRef<str>]) -> Result<Output> {
+    let mut command = Command::new(&cluster.workload.seedbed);
+    command
+        .args(arguments.iter().map(AsRef::as_ref))
+        .args(["--json", "--cluster"])
+        .arg(cluster.config(Party::Clients));
+    Ok(command.kill_on_drop(true).output().await?)
 }

@@ -1,19 +1,15 @@
-# BB2. Pointing a scenario at another type of node is confirmed as a fix, and its kept regression turns green
+# BB2. Pointing a scenario at another type of node was confirmed as a fix
 
-Status: open
+Status: fixed
 
-A tester of the clients and connectors, a model, found it, from another tester's reading.
+**Found by** a tester of the clients and connectors.
 
-**Promise.** "Only the scenario that failed confirms a fix". Its source, which is "its function, and the helpers…", must be as it was (`docs/failures.md`).
+**How it showed.** `Sim<Tokio<Broken>>` became `Sim<Tokio<Stub>>`. `--adapt` passed, and the kept regression was green.
 
-**How it shows.** `another-node-is-a-fix.sh`. Keep a failure of `fn echoes(sim: &mut Sim<Tokio<Broken>>)`. Change that line to `Sim<Tokio<Stub>>`, and leave the broken node as it is.
-`replay --adapt` says "PASS … the failure was not found in 822 runs; the old build failed 5 of 5". `cargo test` is green, though the regression now guards nothing.
-It needs two types that take the same configuration, such as two versions of a node.
+**Cause.** The hash of the source left out the function's signature.
 
-**How often.** 3 of 3, in two projects.
+**Fix.** The signature counts. The simulator also notes the full names of the types that it starts, since an import or a parameter can change them too. Files of 0.4.0 are compared by their former hash.
 
-**Control.** The same change of type in the function's body, with `start_as`, is `STALE`.
+**Cost.** Renaming or moving a node's type makes its regressions stale.
 
-**Cause.** `source_hash` (`seedbed-macros/src/helpers/source.rs`) hashes `scenario.block`, and not the signature. The recorded calls do not tell the types apart either. Unlike XA2, the edit is in the scenario's own function.
-
-Class: wrong pass. The trigger is plain use.
+**Test.** `the_signature_and_every_mark_that_means_something_count` and `false_fixes::neither_a_weaker_check_nor_another_type_of_node_is_a_fix`.

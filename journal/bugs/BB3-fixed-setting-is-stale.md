@@ -1,20 +1,13 @@
-# BB3. With the ready adapter, a fix of the client's settings counts as an edit of the scenario, so it is never confirmed
+# BB3. With the ready adapter, a fix of the client's settings counted as an edit of the scenario
 
-Status: open
+Status: fixed
 
-A tester of the clients and connectors, a model, found it.
+**Found by** a tester of the clients and connectors.
 
-**Promise.** A scenario's source is "its function, and the helpers, constants and monitors of its crate that it uses and no node does" (`docs/failures.md`).
+**How it showed.** Raising `request_retries` in `Client::config` mended the bug, and `--adapt` exited 106.
 
-**How it shows.** `fixed-setting-is-stale.sh`. The client is laid out as in `docs/tutorial-discv5.md`, with its settings in `Client::config`, which each node calls at each boot. A ping fails after one loss.
-Raise `request_retries` there from 1 to 2, which mends it. `replay --adapt` exits 106: "its scenario's source has been edited. Try the fix with the scenario as it was". That cannot be done, since the edit is the fix.
-By reading, any change to `config`, `adjust` or `record` likewise turns all of the scenario's kept regressions red.
+**Cause.** A node was known only by an `impl` of a node's trait in the test's crate.
 
-**How often.** 2 of 2.
+**Fix.** An `impl Client` is a node's code too, unless the crate has a trait of that name. Files of 0.4.0 are compared by their former hash.
 
-**Control.** The same setting, changed through a constant of the library, gives `PASS`.
-
-**Cause.** `OF_NODES` (`seedbed-macros/src/helpers/source.rs`) knows a node only by an implementation of `Node`, `TokioNode`, `BlockingNode` or `Launch` in the test's crate. The ready adapter's is in
-`seedbed-sigp`, so `source_hash` takes the user's `impl Client` for helpers of the scenario.
-
-Class: wrong failure. The trigger is plain use.
+**Test.** `an_item_that_a_node_uses_in_any_way_does_not_count`.

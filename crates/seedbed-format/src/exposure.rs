@@ -18,13 +18,23 @@ pub struct Exposure {
     pub is_counted: bool,
     /// The values of the parameters that its run did not set.
     pub defaults: BTreeMap<String, String>,
+    /// For the last moments up to the failure, a digest of what had happened at the nodes, and when the next thing happened.
+    /// It is recorded when the failure is measured.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub conduct: BTreeMap<String, crate::VirtualTime>,
 }
 
 /// A scenario's own part in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Script {
-    /// A hash of its source code, without that of its nodes.
+    /// A hash of its source code as release 0.4.0 made it. It counts only if one of two scripts lacks [`Self::OWN_PART`].
     pub source: u64,
+    /// Hashes of its source code without that of its nodes, of its items in libraries, and of its nodes' types.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub parts: BTreeMap<String, u64>,
+    /// Whether it read something of a node that the log does not show: its files, its memory or its timers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reads_nodes: bool,
     /// Its first calls of the simulator.
     pub calls: Vec<ScriptCall>,
     /// How many calls it made in all.
@@ -48,6 +58,8 @@ pub struct ScriptCall {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredScript {
     source: u64,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    parts: BTreeMap<String, u64>,
     count: u64,
     /// One for each way of reading the moments.
     digests: [Digest; 2],
@@ -60,6 +72,8 @@ pub struct StoredScript {
 impl Script {
     /// Later calls are only digested.
     pub const CALLS_MAX: usize = 50_000;
+    /// The name of the part that is in the scenario's own crate.
+    pub const OWN_PART: &str = "its scenario's source";
     const MARKED_MAX: usize = 64;
 
     /// Adds the scenario's next call.
@@ -85,6 +99,7 @@ impl Script {
         let marks = self.calls.iter().take(Self::MARKED_MAX).map(ScriptCall::mark).collect();
         StoredScript {
             source: self.source,
+            parts: self.parts.clone(),
             count: self.count,
             digests: digests(&self.calls),
             marks,
@@ -94,7 +109,16 @@ impl Script {
 
     /// Whether the scenario's source is as it was.
     pub fn has_source_of(&self, old: &StoredScript) -> bool {
-        self.source == old.source
+        self.edited_part(old).is_none()
+    }
+
+    /// A part that only one of them has is no longer the scenario's alone, or was not reached.
+    fn edited_part(&self, old: &StoredScript) -> Option<&str> {
+        if ![&self.parts, &old.parts].iter().all(|it| it.contains_key(Self::OWN_PART)) {
+            return (self.source != old.source).then_some(Self::OWN_PART);
+        }
+        let is_edited = |name: &&str| old.parts.get(*name).is_some_and(|was| *was != self.parts[*name]);
+        [Self::OWN_PART].into_iter().chain(self.parts.keys().map(String::as_str)).find(is_edited)
     }
 
     /// A clause that says how it differs from `old`, unless it has the same source and begins with the same calls.
@@ -106,7 +130,7 @@ impl Script {
                 && (is_listed || self.rest.zip(old.rest).is_some_and(|(is, was)| is[reading] == was[reading]))
         };
         if (0..2).any(is_same) {
-            return (!self.has_source_of(old)).then(|| "its scenario's source has been edited".into());
+            return self.edited_part(old).map(|it| format!("{it} has been edited"));
         }
         let mut marked = calls.iter().zip(old.marks.as_bytes().chunks(2));
         Some(match marked.find(|(call, mark)| call.mark().as_bytes() != *mark) {
@@ -144,7 +168,7 @@ mod tests {
 
     fn script(count: u64) -> Script {
         let calls = (0..count).map(|it| ScriptCall { text: format!("crash({it})"), moment: [it, 1] });
-        Script { source: 1, calls: calls.collect(), count, rest: None }
+        Script { source: 1, calls: calls.collect(), count, ..Script::default() }
     }
 
     #[test]
@@ -165,6 +189,23 @@ mod tests {
             assert!(script(place as u64).departure_from(&old).is_some());
         }
         assert!(Script { source: 2, ..script(100) }.departure_from(&old).is_some());
+    }
+
+    #[test]
+    fn a_part_counts_if_both_scripts_have_it_and_a_file_without_parts_has_its_former_hash() {
+        let with = |source, parts: &[(&str, u64)]| Script {
+            source,
+            parts: parts.iter().map(|it| (it.0.into(), it.1)).collect(),
+            ..script(1)
+        };
+        let own = (Script::OWN_PART, 1);
+        let old = with(1, &[own, ("`BOUND`", 1)]).stored();
+        assert_eq!(with(1, &[own, ("`BOUND`", 2)]).departure_from(&old).unwrap(), "`BOUND` has been edited");
+        assert!(with(2, &[own]).has_source_of(&old));
+        assert_eq!(
+            [1, 2].map(|source| with(source, &[own]).has_source_of(&script(1).stored())),
+            [true, false]
+        );
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! it. A method counts only if the scenario comes upon its type. That can demand a check too many, which is red and which the
 //! attribute can waive.
 
+mod hashes;
 mod items;
 mod source;
 
@@ -25,8 +26,7 @@ use source::Aim;
 pub(crate) struct Reading {
     /// An element of an array for each name, under the `cfg`s on the way to it.
     pub sometimes: Vec<TokenStream>,
-    /// The hash of its source.
-    pub source: u64,
+    pub source: source::Hashed,
 }
 
 /// What some code may use.

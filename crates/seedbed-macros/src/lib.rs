@@ -5,6 +5,7 @@
 
 mod flags;
 mod helpers;
+mod libraries;
 mod modules;
 mod options;
 mod sites;
@@ -151,13 +152,20 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     } = options;
     let ident = &function.sig.ident;
     let helpers::Reading { sometimes: found, source } = helpers::read(function);
+    let (former, hash) = (source.former, source.hash);
+    let (parts, hashes): (Vec<_>, Vec<_>) =
+        libraries::parts(&source.names, &source.names_of_nodes).into_iter().unzip();
+    let sim = syn::Ident::new("sim", proc_macro2::Span::mixed_site());
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
-        |stage| stage.with_source(#source).with_waits(&[#(#waits),*]).play_declaring(
+        |stage| stage.with_source(#former).with_waits(&[#(#waits),*]).play_declaring(
             &[#(#declared,)* #(#found),*],
             &[#(#waived),*],
             ::seedbed::harness::is_literal,
-            #ident,
+            |#sim| {
+                #sim.note_source(#hash, &[#((#parts, #hashes)),*]);
+                #ident(#sim)
+            },
         )
     };
     let (names, defaults): (Vec<_>, Vec<_>) =

@@ -4,8 +4,8 @@
 //! Cargo compiles a target again whenever a package that it depends on changes, so the lines that can run are never stale.
 
 mod macros;
-mod statements;
-mod tokens;
+pub(crate) mod statements;
+pub(crate) mod tokens;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,7 +88,7 @@ fn remapped(path: &Path, root: &Path, remappings: &[(PathBuf, PathBuf)]) -> Vec<
 }
 
 /// Adds a package's folder and name, and those of its dependencies.
-fn add_package(folder: &Path, is_tested: bool, found: &mut BTreeMap<PathBuf, String>) {
+pub(crate) fn add_package(folder: &Path, is_tested: bool, found: &mut BTreeMap<PathBuf, String>) {
     let text = |folder: &Path| fs::read_to_string(folder.join("Cargo.toml")).unwrap_or_default();
     let own = text(folder);
     let Ok(manifest) = DeTable::parse(&own).map(|table| DeValue::Table(table.into_inner())) else { return };
@@ -135,7 +135,7 @@ fn entries<'v, 'a>(value: Option<&'v DeValue<'a>>) -> impl Iterator<Item = (&'v 
 
 /// The Rust files of a package, apart from those in hidden folders, caches and other packages. Links are followed, unless
 /// they lead back to one of the `outer` folders, or above it.
-fn files_in(folder: &Path, outer: &[PathBuf]) -> BTreeSet<PathBuf> {
+pub(crate) fn files_in(folder: &Path, outer: &[PathBuf]) -> BTreeSet<PathBuf> {
     let mut files = BTreeSet::new();
     let Some(real) = folder.canonicalize().ok().filter(|real| outer.iter().all(|it| !it.starts_with(real)))
     else {

@@ -142,6 +142,7 @@ impl<'a> View<'a> {
 
     /// Tells a search that something is being read which any turn of a node can change, with no entry to show for it.
     fn note_reading(self) {
+        self.0.has_read_nodes.set(true);
         if let Some(recorder) = &self.0.recorder {
             recorder.has_read_a_node.set(true);
         }

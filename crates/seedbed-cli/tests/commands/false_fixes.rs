@@ -7,7 +7,7 @@ use seedbed::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
-use crate::trials::{adapt, bisect, keep, set_in};
+use crate::trials::{adapt, bisect, failure, keep, set_in};
 
 kinds! { Ask, Part }
 
@@ -211,4 +211,54 @@ fn an_old_bug_that_seldom_needs_a_restart_is_not_a_new_one_that_always_does() {
     let new = groups.iter().find(|it| it["circumstances"].to_string().contains("restart")).unwrap();
     let file = new["artifact"].as_str().unwrap();
     assert_eq!(["old", "old,new", "new", ""].map(|code| bisect(&project, file, code)), [125, 1, 1, 0]);
+}
+
+/// Answers rightly.
+struct Stub;
+
+impl Node for Stub {
+    type Config = String;
+    type Command = ();
+    type Event = Event;
+
+    fn boot(_: &String, _: &mut Context<Event>) -> Self {
+        Self
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, (): ()) {
+        [Event::Asked, Event::Answered(3)].iter().for_each(|it| cx.emit(it));
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
+}
+
+/// With `lax`, its checks accept more. With `stub`, it has another node.
+#[seedbed::scenario(params(code = "", check = "never"))]
+fn bounds_answers(sim: &mut Sim<Clerk>) -> Outcome {
+    let (code, check): (String, String) = (sim.param("code")?, sim.param("check")?);
+    let most = if code.contains("lax") { 4 } else { 3 };
+    let ada = if code.contains("stub") { sim.start_as::<Stub>("ada", code) } else { sim.start("ada", code) };
+    if check == "never" {
+        sim.never("a wrong answer", event!(Event::Answered(sum) if *sum > most)).over(..);
+    }
+    sim.command(ada, ());
+    if check == "wait" {
+        sim.wait(event!(Event::Answered(sum) if *sum <= most)).within(secs(1))?;
+    } else if check == "check" {
+        let sum = sim.wait(event!(Event::Answered(sum) => sum)).within(secs(1))?;
+        sim.check("the answer is right", sum <= most)?;
+    }
+    sim.restart(ada);
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn neither_a_weaker_check_nor_another_type_of_node_is_a_fix() {
+    for check in ["never", "wait", "check"] {
+        let project = Project::new();
+        let file = failure(&project, &format!("bounds_answers --set code=errs --set check={check}"));
+        adapt(&project, &file, "code=errs,lax").exits(106).says("itself has changed");
+        adapt(&project, &file, "code=errs,stub").exits(106).says("the type of ada");
+        adapt(&project, &file, "code=").exits(0);
+    }
 }

@@ -24,6 +24,8 @@ pub(super) struct Helper {
     pub owner: Option<String>,
     /// That of its code, unless it only leads to another item.
     pub hash: Option<u64>,
+    /// The same, as release 0.4.0 made it.
+    pub former_hash: Option<u64>,
 }
 
 #[derive(PartialEq)]
@@ -93,7 +95,8 @@ impl Crate {
                         has_cfg: !own.is_empty(),
                         kind,
                         owner: owner.clone(),
-                        hash: text.map(super::source::hash),
+                        hash: text.clone().map(super::hashes::exact),
+                        former_hash: text.map(super::hashes::former),
                         scan: Scan::of(quote!(#outer #own { #code }), &parameters),
                     }
                 };

@@ -3,19 +3,33 @@
 //! An item that both use counts as the nodes', since a fix may change it. What that does to the scenario shows in its calls.
 //! A doubt must make a fix stale, so an item is the nodes' only if a name in their code plainly means it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
 use fnv::FnvHasher;
-use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::ItemFn;
 
-use super::items::{Crate, Helper, Kind};
-use crate::sometimes::{Form, Scan, is};
+use super::hashes;
+use super::items::{Crate, Helper, Kind, function};
+use crate::sometimes::{Form, Scan};
 
 /// The traits that make a type a node.
 const OF_NODES: [&str; 4] = ["Node", "TokioNode", "BlockingNode", "Launch"];
+
+/// That of the ready adapter, whose node is in another crate.
+const CLIENT: &str = "Client";
+
+/// A scenario's source.
+pub(crate) struct Hashed {
+    pub hash: u64,
+    /// The hash that files of release 0.4.0 have.
+    pub former: u64,
+    /// The names in it.
+    pub names: BTreeSet<String>,
+    /// The names in the code of the crate's nodes.
+    pub names_of_nodes: BTreeSet<String>,
+}
 
 /// What names are followed for.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,8 +44,52 @@ pub(super) enum Aim<'a> {
 
 impl Crate {
     /// `roots` are the scenario's code in each module that it may be in.
-    pub(super) fn source_hash(&self, scenario: &ItemFn, roots: &[(&Scan, &[String])]) -> u64 {
-        let is_node = |all: &[(String, Helper)]| all.iter().any(|it| OF_NODES.contains(&it.0.as_str()));
+    pub(super) fn source_hash(&self, scenario: &ItemFn, roots: &[(&Scan, &[String])]) -> Hashed {
+        let [own, _] = self.items_of(roots, &OF_NODES);
+        let is_globbed = self.globbed_by(roots, &own);
+        let former = own.iter().filter_map(|it| Some(it.former_hash? ^ u64::from(is_globbed(it))));
+        let former = combined(hashes::former(scenario.block.to_token_stream()), former);
+
+        let client = (!self.traits.contains(CLIENT)).then_some(CLIENT);
+        let [own, of_nodes] = self.items_of(roots, &[&OF_NODES, client.as_slice()].concat());
+        let is_globbed = self.globbed_by(roots, &own);
+        let namesakes =
+            self.helpers.values().flat_map(|all| all.iter().map(move |it| (std::ptr::from_ref(it), all)));
+        let namesakes = BTreeMap::from_iter(namesakes);
+        // A `*` chooses between namesakes without a word in the code that uses them, and one may be another crate's.
+        let may_be_passed_over = |item: &Helper| {
+            let all = namesakes.get(&std::ptr::from_ref(item)).copied().into_iter().flatten();
+            let is_only = all.clone().filter(|it| it.hash.is_some() && it.owner.is_none()).count() == 1;
+            let is_named = is_only && all.clone().any(|it| it.hash.is_none() && it.kind == Kind::Free);
+            let is_beside = roots.iter().any(|it| it.1 == item.module);
+            !(item.is_private || item.owner.is_some() || is_named || is_beside || is_globbed(item))
+        };
+        let items = own.iter().filter_map(|it| Some(it.hash? ^ u64::from(may_be_passed_over(it))));
+        let names = |scan: &Scan| Vec::from_iter(scan.mentions.iter().map(|it| it.0.clone()));
+        Hashed {
+            hash: combined(hashes::exact(function(&scenario.sig, &scenario.block).0), items),
+            former,
+            names: own.iter().map(|it| &it.scan).chain(roots.iter().map(|it| it.0)).flat_map(names).collect(),
+            names_of_nodes: of_nodes.iter().flat_map(|it| names(&it.scan)).collect(),
+        }
+    }
+
+    /// Tells whether a scenario or one of its items imports an item's module by `*`.
+    fn globbed_by<'a>(
+        &'a self,
+        roots: &[(&Scan, &[String])],
+        own: &[&Helper],
+    ) -> impl Fn(&Helper) -> bool + use<'a> {
+        let users =
+            BTreeSet::from_iter(roots.iter().map(|it| it.1).chain(own.iter().map(|it| &it.module[..])));
+        let globbed =
+            BTreeSet::from_iter(self.globs.iter().filter(|it| users.contains(&it.0[..])).map(|it| &it.1));
+        move |it| it.module.last().is_some_and(|it| globbed.contains(it))
+    }
+
+    /// The scenario's own items and those of the nodes, which are the types with one of these traits.
+    fn items_of(&self, roots: &[(&Scan, &[String])], traits: &[&str]) -> [Vec<&Helper>; 2] {
+        let is_node = |all: &[(String, Helper)]| all.iter().any(|it| traits.contains(&it.0.as_str()));
         let implementations = self.implementations.iter().filter(|(_, all)| is_node(all));
         let nodes = &BTreeSet::from_iter(implementations.clone().map(|it| it.0.clone()));
         let methods = implementations.flat_map(|it| it.1).filter(|it| !self.traits.contains(&it.0));
@@ -45,20 +103,10 @@ impl Crate {
         let configs = &configs.filter(|it| of_nodes.types.contains(it)).collect();
         let types = &of_nodes.types | &self.given_to_macros;
         let mut own = self.reach(roots, types, Aim::Scenario { nodes, configs }).helpers;
-        let shared = BTreeSet::from_iter(of_nodes.helpers.iter().chain(&parts).map(|it| it.hash));
-        own.retain(|it| !shared.contains(&it.hash));
-
-        // A `*` chooses between namesakes without a word in the code that uses them.
-        let users =
-            BTreeSet::from_iter(roots.iter().map(|it| it.1).chain(own.iter().map(|it| &it.module[..])));
-        let globbed =
-            BTreeSet::from_iter(self.globs.iter().filter(|it| users.contains(&it.0[..])).map(|it| &it.1));
-        let is_globbed = |it: &Helper| it.module.last().is_some_and(|it| globbed.contains(it));
-        let hashes =
-            BTreeSet::from_iter(own.iter().filter_map(|it| Some(it.hash? ^ u64::from(is_globbed(it)))));
-        let mut hasher = FnvHasher::with_key(hash(scenario.block.to_token_stream()));
-        hashes.into_iter().for_each(|it| hasher.write_u64(it));
-        hasher.finish()
+        let of_nodes = [of_nodes.helpers, parts].concat();
+        let shared = BTreeSet::from_iter(of_nodes.iter().map(|it| it.former_hash));
+        own.retain(|it| !shared.contains(&it.former_hash));
+        [own, of_nodes]
     }
 
     /// Fits what a name in `scan` can mean to the aim.
@@ -112,46 +160,22 @@ impl Crate {
     }
 }
 
-fn is_of(item: &Helper, types: &BTreeSet<String>) -> bool {
-    item.owner.as_ref().is_some_and(|it| types.contains(it))
-}
-
-/// A hash of some code, without the commas, semicolons and braces that a formatter adds and removes.
-pub(super) fn hash(code: TokenStream) -> u64 {
-    let mut hasher = FnvHasher::default();
-    add(code, &mut hasher);
+/// The hash of a function with its items, in any order.
+fn combined(function: u64, items: impl Iterator<Item = u64>) -> u64 {
+    let mut hasher = FnvHasher::with_key(function);
+    BTreeSet::from_iter(items).into_iter().for_each(|it| hasher.write_u64(it));
     hasher.finish()
 }
 
-fn add(code: TokenStream, hasher: &mut FnvHasher) {
-    let mut previous = String::new();
-    let mut tokens = code.into_iter().peekable();
-    let is_doc = |it: &TokenTree| matches!(it, TokenTree::Group(it) if it.stream().into_iter().next().is_some_and(|it| is(&it, "doc")));
-    while let Some(token) = tokens.next() {
-        match token {
-            _ if is(&token, "#") && tokens.next_if(is_doc).is_some() => {}
-            TokenTree::Group(group) => {
-                let is_body = group.delimiter() == Delimiter::Brace && ["|", ">"].contains(&&*previous);
-                let edge: &[u8] = if is_body || group.delimiter() == Delimiter::None { b"" } else { b"()" };
-                hasher.write(&edge[..edge.len() / 2]);
-                add(group.stream(), hasher);
-                hasher.write(&edge[edge.len() / 2..]);
-                previous.clear();
-            }
-            other => {
-                previous = other.to_string();
-                if ![",", ";"].contains(&&*previous) {
-                    hasher.write(previous.as_bytes());
-                    hasher.write_u8(0);
-                }
-            }
-        }
-    }
+fn is_of(item: &Helper, types: &BTreeSet<String>) -> bool {
+    item.owner.as_ref().is_some_and(|it| types.contains(it))
 }
 
 #[cfg(test)]
 mod tests {
     use std::path::Path;
+
+    use proc_macro2::TokenStream;
 
     use super::*;
     use crate::modules::Source;
@@ -179,7 +203,7 @@ mod tests {
             let Some(syn::Item::Fn(scenario)) = code.items.last().cloned() else { unreachable!() };
             let source =
                 Source { path: "0".into(), module: Vec::new(), conditions: TokenStream::new(), code };
-            Crate::new(vec![source]).read(&scenario, Path::new("0")).source
+            Crate::new(vec![source]).read(&scenario, Path::new("0")).source.hash
         });
         old != new
     }
@@ -189,6 +213,50 @@ mod tests {
         for (from, to) in [("== 9", "!= 9"), ("= 1", "= 0"), ("LENGTH + RETRY", "RETRY"), ("judge(6)", "")] {
             assert!(is_edit(from, to), "{from}");
         }
+    }
+
+    #[test]
+    fn the_signature_and_every_mark_that_means_something_count() {
+        assert!(is_edit("Sim<Peer>", "Sim<Stub>"));
+        let forms = [
+            "vec![0; 8]",
+            "vec![0, 8]",
+            "f(a, -b)",
+            "f(a - b)",
+            "f(a, (b))",
+            "f(a(b))",
+            "f(a[b])",
+            "f(a, b)",
+            "f([a, b])",
+            "a; *b",
+            "a * b",
+            "match a { A => b, -1 => c }",
+            "match a { A => { b; d } -1 => c }",
+            "let f = || { a; b }; c",
+            "let f = || a; b; c",
+        ];
+        for (one, other) in forms.iter().flat_map(|one| forms.map(|other| (one, other))) {
+            assert_eq!(
+                is_edit_of(&format!("fn scenario() {{ {one} }}"), one, other),
+                *one != other,
+                "{one} and {other}"
+            );
+        }
+    }
+
+    #[test]
+    fn tidying_is_no_edit_but_another_crates_namesake_is() {
+        let moved = "mod checks { pub fn g() { 1 } } use checks::*;";
+        for (code, from, to) in [
+            ("fn f() { $ g() }", "use a::{B, C}; use d::E;", "use d::E; use a::{C, B};"),
+            ("fn f() { $ }", "let a = 1;", "#[allow(unused)] let a = 1;"),
+            ("fn f() { match a { $ } }", "A => b(), B => c(),", "A => { b() } B => { c() }"),
+            ("$ fn f() { g() }", "fn g() { 1 }", moved),
+            ("$ fn f() { g() }", "fn g() { 1 }", &moved.replace('*', "g")),
+        ] {
+            assert!(!is_edit_of(&code.replace('$', from), from, to), "{to}");
+        }
+        assert!(is_edit_of(&format!("{moved} fn f() {{ g() }}"), "use checks", "use library"));
     }
 
     /// Whether changing `OLD` among the items counts, beside a node and a scenario with these bodies.
@@ -240,6 +308,7 @@ mod tests {
             ("fn decode() { OLD }", "all.map(decode)", ""),
             ("fn decode() { OLD }", "decode()", "decode()"),
             ("mod wire { pub fn decode() { OLD } } use wire::decode;", "decode()", "decode()"),
+            ("struct Ours; impl Client for Ours { fn config() { OLD } }", "", "sim.start(Ours)"),
             ("kinds! { Ask, OLD }", "cx.send(Ask)", "packet!(Ask)"),
         ] {
             assert!(!counts(items, node, scenario), "{items}");

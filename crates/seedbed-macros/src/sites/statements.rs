@@ -181,7 +181,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-pub(super) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> u64 {
+pub(crate) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> u64 {
     let mut hasher = FnvHasher::default();
     hasher.write(&key.to_le_bytes());
     // A string may span lines, whose ends and indentation are layout too.

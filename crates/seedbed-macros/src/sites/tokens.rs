@@ -5,7 +5,7 @@
 use rustc_lexer::TokenKind;
 
 #[derive(Clone, Copy)]
-pub(super) struct Token<'a> {
+pub(crate) struct Token<'a> {
     pub text: &'a str,
     /// From 1.
     pub line: u32,
@@ -21,7 +21,7 @@ impl Token<'_> {
     }
 }
 
-pub(super) fn of(text: &str) -> Vec<Token<'_>> {
+pub(crate) fn of(text: &str) -> Vec<Token<'_>> {
     let tokens = with_reaches(lex(text.trim_start_matches('\u{feff}')));
     let text = |at: usize| tokens.get(at).map_or("", |it| it.text);
     let mut is_kept = vec![true; tokens.len()];
@@ -42,7 +42,7 @@ pub(super) fn of(text: &str) -> Vec<Token<'_>> {
 }
 
 /// The places in a range that are not inside a bracket, and do not close one.
-pub(super) fn outermost(tokens: &[Token<'_>], range: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
+pub(crate) fn outermost(tokens: &[Token<'_>], range: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
     let inside = move |at: usize| Some(at).filter(|&at| at < range.end);
     std::iter::successors(inside(range.start), move |&at| inside(at + 1 + tokens[at].reach))
 }

@@ -61,7 +61,14 @@ impl Runner {
             let unchecked =
                 (old.is_counted && !is_reached).then(|| format!("`{check}` is no longer checked"));
             doubt = match (unchecked.or(departure), ending.conclusion.failure()) {
-                (None, _) => self.former_defaults(wanted, old)?.map(Staleness::Weakened),
+                (None, _) => match self.former_defaults(wanted, old)? {
+                    None if fresh.is_some() && self.has_same_conduct(wanted, old)? => {
+                        Some(Staleness::Weakened(format!(
+                            "the nodes do just what they did, so `{check}` itself has changed"
+                        )))
+                    }
+                    why => why.map(Staleness::Weakened),
+                },
                 (Some(_), Some(other)) if ending.time < wanted.stored.log.time => {
                     Some(Staleness::Hidden(other.signature().to_string()))
                 }

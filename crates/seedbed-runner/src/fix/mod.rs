@@ -6,13 +6,14 @@
 //! - [`rediscovery`]: the failure's own build shows how often fresh runs have it, and the changed build passes many
 //!   more runs than that takes;
 //! - [`occasions`] and [`siblings`]: those runs had occasion to fail, and none failed the same check for the same cause;
-//! - [`exposure`] and [`compilation`]: the scenario is still the same test, in the same kind of build.
+//! - [`exposure`], [`conduct`] and [`compilation`]: the scenario is still the same test, in the same kind of build.
 //!
 //! The stored schedule and the search [`nearby`] can only find the failure. They come first because they are quick, and
 //! find a race that an edit has made rarer. [`trial`] puts these together, and [`adapt`] adds what a user sees.
 
 mod adapt;
 mod compilation;
+mod conduct;
 mod excuse;
 mod exposure;
 mod lookalikes;

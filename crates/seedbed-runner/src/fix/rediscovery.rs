@@ -98,7 +98,8 @@ impl Runner {
         if wanted.failure_in(&ending).is_none() {
             return Ok(());
         }
-        let exposure = tracker.exposure(&ending, self.defaults(&run)?);
+        let mut exposure = tracker.exposure(&ending, self.defaults(&run)?);
+        exposure.conduct = self.conduct(&wanted)?;
         let rate = self.rate(&wanted, effort)?;
         artifact.exposure = Some(exposure);
         artifact.rate = Some(rate);

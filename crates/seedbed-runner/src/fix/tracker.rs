@@ -30,6 +30,7 @@ impl Tracker {
             holds: self.holds,
             is_counted,
             defaults,
+            conduct: BTreeMap::new(),
         }
     }
 }

@@ -21,11 +21,13 @@ impl<L: Launch> Sim<L> {
     /// What the node would read from this file after its latest turn, synced or not. The node may be down.
     /// Symbolic links are not followed.
     pub fn read_file(&self, node: NodeId, path: &str) -> Option<Vec<u8>> {
+        self.world.has_read_nodes.set(true);
         self.world.turns.processes.disk(node).read_file(path)
     }
 
     /// The path of every regular file on the node's disk.
     pub fn files(&self, node: NodeId) -> Vec<String> {
+        self.world.has_read_nodes.set(true);
         self.world.turns.processes.disk(node).file_paths()
     }
 

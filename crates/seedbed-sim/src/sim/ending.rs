@@ -225,7 +225,10 @@ impl<L: Launch> Sim<L> {
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             is_calm_again: world.scheduler.is_calm_again(),
             path,
-            script: is_logged.then(|| std::mem::take(&mut self.script)),
+            script: is_logged.then(|| seedbed_format::Script {
+                reads_nodes: world.has_read_nodes.get(),
+                ..std::mem::take(&mut self.script)
+            }),
             rules: RULES,
             unheard,
             could_go_on: world.failures.could_go_on,

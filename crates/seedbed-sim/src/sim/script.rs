@@ -3,7 +3,7 @@
 //! Every method that acts on the world, lets time pass or adds a check notes itself. Kept regressions hold digests of
 //! these notes, so other words make them stale.
 
-use seedbed_format::{ScriptCall, VirtualTime};
+use seedbed_format::{Script, ScriptCall, VirtualTime};
 
 use super::handle::Sim;
 use crate::Launch;
@@ -15,6 +15,28 @@ macro_rules! note {
 }
 
 impl<L: Launch> Sim<L> {
+    /// Notes the hashes of the scenario's source, and of its items in libraries. The scenario's attribute calls it.
+    #[doc(hidden)]
+    pub fn note_source(&mut self, own: u64, items: &[(&str, u64)]) {
+        self.note_part(|| (Script::OWN_PART.into(), own));
+        for &(name, hash) in items {
+            self.note_part(|| (format!("`{name}`, which only its scenario uses,"), hash));
+        }
+        self.note_type::<L>(&"its nodes");
+    }
+
+    /// Notes the type of some nodes, which an import or a parameter may choose.
+    pub(crate) fn note_type<M>(&mut self, nodes: &dyn std::fmt::Display) {
+        let hash = || twox_hash::XxHash3_64::oneshot(std::any::type_name::<M>().as_bytes());
+        self.note_part(|| (format!("the type of {nodes}"), hash()));
+    }
+
+    fn note_part(&mut self, part: impl FnOnce() -> (String, u64)) {
+        if self.entries.is_some() {
+            self.inside(|sim| sim.script.parts.extend([part()]));
+        }
+    }
+
     #[inline]
     pub(crate) fn note_call(&mut self, moment: Option<VirtualTime>, text: impl FnOnce() -> String) {
         // The simulator's own calls are made on its own heap.

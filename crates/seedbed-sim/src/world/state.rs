@@ -47,6 +47,8 @@ pub(crate) struct World {
     pub usage: Usage,
     /// Present if an exhaustive search wants the attempt described.
     pub recorder: Option<Box<Recorder>>,
+    /// See [`Script::reads_nodes`](seedbed_format::Script::reads_nodes).
+    pub has_read_nodes: std::cell::Cell<bool>,
     /// The scenario's line that has read a value as another type, while the panic for that unwinds.
     pub misreader: Cell<Option<&'static Location<'static>>>,
     pub clock_readers: ClockReaders,
@@ -73,6 +75,7 @@ impl World {
             failures: Failures::default(),
             usage: Usage::default(),
             recorder: None,
+            has_read_nodes: false.into(),
             misreader: Cell::new(None),
             clock_readers: ClockReaders::default(),
             conclusion: None,

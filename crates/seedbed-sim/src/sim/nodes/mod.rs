@@ -23,6 +23,7 @@ impl<L: Launch> Sim<L> {
     where
         M: Launch<Command = L::Command, Event = L::Event>,
     {
+        self.note_type::<M>(&name);
         self.start_program(name, M::program(config))
     }
 
@@ -89,6 +90,7 @@ impl<L: Launch> Sim<L> {
         let present = self.absent.binary_search(&self.next_node()).is_err();
         let node = self.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
+            self.note_type::<M>(&name);
             let id = self.world.nodes[node.index()].boot_id;
             self.inside(|Self { world, .. }| world.nodes.boot_at(start, node, id, &mut world.timeline));
             node

@@ -38,3 +38,5 @@ an edit had changed the nodes' random draws, that took the comparison from 94 co
 
 Five searches that all failed demanded 15 that pass, in every `cargo test`. Now measuring goes on while every search fails, and after twelve only three must pass. Whatever share *p* of the seeds has the bug,
 *p*¹²(1 − *p*)³ is under 1 in 1,800. The price is a bug that an edit confines to half of the seeds: it passes once in eight times, if the searches are too long for the further runs.
+
+**Later.** Three searches let a bug that was left in half of the seeds pass once in eight, so that saving is undone ([AB5](bugs/AB5-three-searches.md)).

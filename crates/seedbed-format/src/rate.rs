@@ -18,9 +18,6 @@ pub struct Rate {
     /// For each other failure that may have kept a run from it, how many had that one in its place.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hiders: BTreeMap<GroupId, u32>,
-    /// Whether each run was an exhaustive search.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_of_searches: bool,
     /// The checks, rules and `sometimes` that had occasion to judge in every failing run, and in how many runs each had.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub judged: BTreeMap<String, u32>,
@@ -31,19 +28,11 @@ pub struct Rate {
 
 /// Measuring ends after this many failures.
 const FAILURES_WANTED: u32 = 5;
-/// If this many searches have all failed, a fix must pass only a few.
-const SURE_SEARCHES: u32 = 12;
-const SURE_SEARCHES_DUE: u32 = 3;
 
 impl Rate {
-    /// Whether measuring can end. A search that fails ends early and is measured once, while one that passes is paid for
-    /// in every test. So searches go on for longer while all fail.
+    /// Whether measuring can end.
     pub fn is_enough(&self) -> bool {
-        self.failures >= if self.have_all_searches_failed() { SURE_SEARCHES } else { FAILURES_WANTED }
-    }
-
-    fn have_all_searches_failed(&self) -> bool {
-        self.is_of_searches && self.failures == self.runs
+        self.failures >= FAILURES_WANTED
     }
 
     /// How many runs a fix must pass. There is no such number if the failure was seen fewer than three times.
@@ -54,7 +43,6 @@ impl Rate {
     pub fn runs_due(&self) -> Option<u32> {
         let margin = match self.failures {
             0..=2 => return None,
-            SURE_SEARCHES.. if self.have_all_searches_failed() => return Some(SURE_SEARCHES_DUE),
             3 => 9,
             4 => 5,
             _ => 3,
@@ -97,21 +85,9 @@ mod tests {
     }
 
     #[test]
-    fn a_bug_that_most_searches_find_passes_at_most_once_in_a_thousand_times() {
-        /// The exact chance of a pass, once measuring has got this far.
-        fn chance(rate: f64, so_far: Rate) -> f64 {
-            if so_far.is_enough() {
-                return (1.0 - rate).powi(so_far.runs_due().unwrap() as i32);
-            } else if so_far.runs > SURE_SEARCHES {
-                return (1.0 - rate).powi(3 * so_far.runs as i32);
-            }
-            let next =
-                |more| Rate { failures: so_far.failures + more, runs: so_far.runs + 1, ..so_far.clone() };
-            rate * chance(rate, next(1)) + (1.0 - rate) * chance(rate, next(0))
-        }
-        for percent in 20..100 {
-            let searches = Rate { is_of_searches: true, ..Rate::default() };
-            assert!(chance(f64::from(percent) / 100.0, searches) <= 0.001, "{percent}");
+    fn a_bug_that_every_search_found_needs_as_many_passes_as_any_other() {
+        for runs in 3..20 {
+            assert!(Rate { failures: runs, runs, ..Rate::default() }.runs_due() >= Some(15));
         }
     }
 

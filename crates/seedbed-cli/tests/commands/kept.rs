@@ -52,3 +52,18 @@ fn an_executable_that_cannot_find_its_package_is_red_unless_told_that_nothing_is
     project.sh(project.test("", "red").offered("keep")).exits(0);
     test("SEEDBED_REGRESSIONS=none").exits(RED).says("is back");
 }
+
+#[test]
+fn a_kept_failure_of_another_target_is_red_unless_cargo_shows_that_it_is_tried() {
+    let project = Project::new();
+    let trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    Regressions::of(&project.path(""), "other").keep(&trace).unwrap();
+    project.test("CARGO=./missing", "lucky").exits(RED).says("only cargo can tell");
+
+    let needy = r#"\n[features]\nsim = []\n[[test]]\nname = "other"\nrequired-features = ["sim"]\n"#;
+    project.sh(&format!("mkdir tests && touch tests/other.rs && printf '{needy}' >> Cargo.toml")).exits(0);
+    project
+        .test(&format!("CARGO='{}'", env!("CARGO")), "lucky")
+        .exits(RED)
+        .says("leave out the target `other`");
+}

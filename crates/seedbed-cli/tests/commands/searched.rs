@@ -397,9 +397,9 @@ fn a_search_reports_a_failure_that_needs_a_restart_beside_a_like_one_that_does_n
 }
 
 #[test]
-fn a_failure_that_every_search_finds_needs_three_to_confirm_its_fix() {
+fn a_failure_that_every_search_finds_needs_fifteen_to_confirm_its_fix() {
     let project = Project::new();
     let said = project.run("greets --strategy exhaustive").exits(100);
     let kept = project.sh(&format!("seedbed keep {}", said.last("verdict")["artifact"])).exits(0);
-    kept.says("fails 12 of 12").says("will pass at least 3.");
+    kept.says("fails 5 of 5").says("will pass at least 15.");
 }

@@ -427,6 +427,8 @@ fn a_failure_that_is_too_rare_to_measure_is_red_until_its_fix_is_confirmed() {
     let [(kept, _)] = &Regressions::of(&project.path(""), "commands").load().unwrap()[..] else { panic!() };
     set_in(kept.to_str().unwrap(), "code", "mishandles-small-id,draws-more");
     test().exits(RED).says("is back");
+    set_in(kept.to_str().unwrap(), "code", "mishandles-small-id,draws-more,panics-at-small-id");
+    test().exits(RED).says("may hide its own");
 }
 
 #[test]

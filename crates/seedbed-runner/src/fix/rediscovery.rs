@@ -107,8 +107,7 @@ impl Runner {
     }
 
     fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
-        let is_of_searches = wanted.run.strategy == Strategy::Exhaustive;
-        let (mut rate, mut time) = (Rate { is_of_searches, ..Rate::default() }, Duration::ZERO);
+        let (mut rate, mut time) = (Rate::default(), Duration::ZERO);
         let (activity, mut passing) = (self.options.activity.clone(), Vec::new());
         let mut always_judged = None::<BTreeSet<_>>;
         // The failure's own seed was chosen for failing, so it is no sample.
@@ -209,7 +208,7 @@ impl Runner {
             });
         }
         let doubt = match old.filter(|_| due.is_some()) {
-            None if acceptance.is_some() => None,
+            None if acceptance.is_some() => hiders.keys().next().map(|it| Staleness::Hidden(it.to_string())),
             None => Some(Staleness::Unmeasured(old.cloned())),
             Some(old) => hider(old, &hiders, ruled_out.runs).map(|it| Staleness::Hidden(it.to_string())),
         };

@@ -10,7 +10,6 @@ use seedbed_format::{KnownFailures, Recipe, Trace};
 use seedbed_runner::{Build, Error, Options, Package, Regressions, Runner, Target, recipe_of_this_test};
 
 use super::red::warn;
-use super::siblings::has_no_scenario;
 
 #[derive(Default)]
 pub(super) struct Kept {
@@ -20,8 +19,8 @@ pub(super) struct Kept {
     pub untried: Vec<String>,
     /// Every entry names its scenario.
     pub known: KnownFailures,
-    /// Whether each of the other targets that has files is known to have no scenario.
-    is_bare: BTreeMap<String, bool>,
+    /// Whether each of the other targets that has files has no scenario, or why it cannot be compiled.
+    is_bare: BTreeMap<String, Result<bool, String>>,
 }
 
 impl Kept {
@@ -59,9 +58,10 @@ impl Kept {
                 Ok(package) => foreign
                     .iter()
                     .for_each(|(file, target)| kept.check_foreign(runner, &package, file, target)),
-                Err(error) => warn(&format!(
-                    "warning: cannot tell whether another test target tries {}: {error}",
-                    foreign[0].0.display()
+                Err(error) => kept.complain(&foreign[0].0, &format!(
+                    "only cargo can tell whether the test target `{}` tries it ({error}). Where there is no cargo, give each \
+                     executable only its own target's directory",
+                    foreign[0].1
                 )),
             }
         }
@@ -72,7 +72,7 @@ impl Kept {
         let name = &trace.run.scenario;
         if runner.scenario(name).is_ok() {
             self.regressions.push((file, trace));
-        } else if !has_scenario_with_own_features(runner, &trace) {
+        } else if !is_left_to_own_features(runner, None, &file, &trace) {
             let why = format!(
                 "there is no scenario `{name}`. If it was renamed, add `name = \"{name}\"` to its attribute; if it \
                  is now in another test target, move the file to that target's directory"
@@ -110,9 +110,24 @@ impl Kept {
             self.complain(file, &Package::why_skipped(target));
             return;
         }
-        let Ok(Trace { run, .. }) = Trace::read(file) else { return };
+        let trace = match Trace::read(file) {
+            Ok(trace) => trace,
+            Err(error) => return self.complain(file, &error.to_string()),
+        };
+        let run = &trace.run;
+        let ask = || package.is_without_scenarios(target).map_err(|error| error.to_string());
+        let is_bare = match self.is_bare.entry(target.into()).or_insert_with(ask).clone() {
+            Ok(is_bare) => is_bare,
+            Err(_) if is_left_to_own_features(runner, Some(target), file, &trace) => return,
+            Err(error) => {
+                let why = format!(
+                    "these tests leave out the target `{target}` ({error}). Give them the features that it needs"
+                );
+                return self.complain(file, &why);
+            }
+        };
         // A target that has lost its last scenario has no test left to complain.
-        if *self.is_bare.entry(target.into()).or_insert_with(|| has_no_scenario(package, target)) {
+        if is_bare {
             let why = format!(
                 "the test target `{target}` has no scenario. If `{}` has moved, move the file to its target's directory",
                 run.scenario
@@ -133,11 +148,22 @@ impl Kept {
     }
 }
 
-/// Whether the failure's scenario exists with its own features. It is then left to the tests that have them.
-fn has_scenario_with_own_features(runner: &Runner, trace: &Trace) -> bool {
-    let own = runner.scenarios().first().and_then(|any| build_with_own_features(trace, &any.origin));
+/// Whether the failure's scenario exists with its own features, in this target or another. It is then left to the tests
+/// that have them, as the scenario is.
+fn is_left_to_own_features(runner: &Runner, target: Option<&str>, file: &Path, trace: &Trace) -> bool {
+    let own = runner.scenarios().first().and_then(|any| {
+        let target = target.unwrap_or(&any.origin.target).into();
+        build_with_own_features(trace, &BuildOrigin { target, ..any.origin.clone() })
+    });
     let runner = own.and_then(|own| Runner::start(&own, Options::default()).ok());
-    runner.is_some_and(|runner| runner.scenario(&trace.run.scenario).is_ok())
+    let exists = runner.is_some_and(|runner| runner.scenario(&trace.run.scenario).is_ok());
+    if exists {
+        warn(&format!(
+            "note: the kept regression {} is left to tests whose features give them its scenario",
+            file.display()
+        ));
+    }
+    exists
 }
 
 /// Where the package is. Cargo and nextest say so. An executable that is started by itself looks where it was compiled,

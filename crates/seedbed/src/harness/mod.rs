@@ -9,7 +9,6 @@ mod examples;
 mod kept;
 mod red;
 mod regressions;
-mod siblings;
 mod test;
 
 use std::ops::Range;

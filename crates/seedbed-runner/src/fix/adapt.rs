@@ -114,7 +114,7 @@ impl Runner {
                 let is_measured = ruled_out.old.as_ref().is_some_and(|rate| rate.runs_due().is_some());
                 Adapted::Stale(
                     ending,
-                    Staleness::Unmatched(count, (is_measured || is_accepted).then_some(ruled_out)),
+                    Staleness::Unmatched(count, (is_measured || is_accepted).then(|| ruled_out.into())),
                 )
             }
             (_, applied) => applied,

@@ -11,8 +11,8 @@ pub enum Staleness {
     #[error("{}", unmeasured(.0.as_ref()))]
     Unmeasured(Option<Rate>),
     /// This many decisions found no event. If nothing else is in doubt, fresh runs have ruled this much out.
-    #[error("{}", unmatched(*.0, .1.as_ref()))]
-    Unmatched(u32, Option<RuledOut>),
+    #[error("{}", unmatched(*.0, .1.as_deref()))]
+    Unmatched(u32, Option<Box<RuledOut>>),
     /// The scenario may test less than it did, as this clause says.
     #[error("{0}")]
     Weakened(String),

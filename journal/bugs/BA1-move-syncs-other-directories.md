@@ -1,6 +1,6 @@
 # BA1. A synced move between two directories makes unsynced names in other directories durable, so a missing sync passes
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -21,3 +21,9 @@ earlier rename of a directory on the whole disk. Through `is_above_a_move`, it n
 H17 calls that lawful, as it is for one crash. But `DiskLog::take` in `disk/log.rs` uses the same closure for a sync, so no crash can lose those names any more.
 
 Class: wrong pass. Trigger: plain use, with a loss of power.
+
+**Fix.** The disk works out what each move between directories needs, from its own trees, in place of a range of inodes and "every move". It needs the creation of the nameless directories
+above its target. A moved directory also needs the earlier moves of those directories above its target that some crash could leave inside it. No cycle is left, because the last move of one would have pinned all its other steps.
+A move of a directory now reads the unsynced operations once.
+
+**Test.** `a_synced_move_saves_no_name_in_an_unrelated_directory`, seen to fail. `no_crash_leaves_a_durable_directory_out_of_reach_or_inside_itself` guards the other side, with 3,000 histories of moves and exchanges.

@@ -1,6 +1,6 @@
 # BA10. A complete search never lets a datagram that is spared `delay` overtake a delayed one
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -16,3 +16,8 @@ Gaps of 55 ms and 1 s pass too. With 1 or 30 ms the search finds it.
 So the order is ruled out, and the attempts at other times keep that constraint too.
 
 Class: wrong pass. Trigger: plain use of `spare(…, Faults::DELAY)` in a search that allows `delay` and not `reorder`.
+
+**Fix.** The recorder gives a datagram the place that the network does: while a delay holds its link up, one that is spared delays follows only its like, and the next ordinary one follows both kinds.
+Whether the link is held up depends on an arrival at another node, so such a send is ordered with every other event.
+
+**Test.** `a_datagram_that_is_spared_delays_overtakes_what_a_delay_holds_up`.

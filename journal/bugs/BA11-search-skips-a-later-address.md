@@ -1,6 +1,6 @@
 # BA11. A complete search does not vary a datagram whose address is given out while it travels
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -16,3 +16,8 @@ order.md: "A datagram belongs to the node that has, had or will have its address
 `describe_arrival` in `world/search/sends.rs` then takes its time for fixed, and notes a gap only if it has a receiver. By reading, no strategy can drop, copy or delay such a datagram either.
 
 Class: wrong pass. Trigger: rare. A node with `set_address` starts while a datagram is on its way to it.
+
+**Fix.** A search is not complete if an address to which a searched datagram left in vain comes to lead to a node. It says so, and calling `set_address` or `set_place` before the send makes it complete.
+Varying such a datagram was not possible: a decision names its receiver, and at the send nothing tells it from one that goes nowhere. The manual now says that.
+
+**Test.** `a_datagram_whose_address_is_given_out_while_it_could_travel_is_a_gap`.

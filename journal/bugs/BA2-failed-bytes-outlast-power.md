@@ -1,6 +1,6 @@
 # BA2. The bytes of a failed sync outlast a loss of power if the process has ended first
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -15,3 +15,7 @@ So a test of recovery from that loss passes without having met it. `sim.kill` in
 so nothing resets the visible tree. By reading, `relocate` and `upgrade` of a node that is down have this too.
 
 Class: wrong pass, or wrong failure. Trigger: a failed sync, an exit or a kill, and a scripted loss of power.
+
+**Fix.** A crash always cuts the disk's power, whether or not the node is up.
+
+**Test.** `power_takes_the_bytes_of_a_failed_sync_from_a_node_that_is_down`.

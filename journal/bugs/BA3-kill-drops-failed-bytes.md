@@ -1,6 +1,6 @@
 # BA3. A kill at an event takes away the bytes of a failed sync, so a node that trusts them passes
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -16,3 +16,8 @@ and lose it with the power. But if the node would have written a log line after 
 Those that any earlier failed sync gave up on are in neither.
 
 Class: wrong pass. Trigger: a failed sync, and a scripted kill at an event that a write follows in the same turn.
+
+**Fix.** From its first failed sync on, the disk keeps a copy of a file as the node saw it, and moves that forward as operations are settled (`disk/unwritten.rs`). Applying the failed writes again would not do, since
+later writes to the same bytes may be durable already. Only such files cost more memory.
+
+**Test.** `a_kill_takes_back_exactly_the_rest_of_the_turn_whatever_syncs_have_failed`, with 300 histories, seen to fail.

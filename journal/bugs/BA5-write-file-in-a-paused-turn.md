@@ -1,6 +1,6 @@
 # BA5. After `write_file` on a node that is paused at an event, a crash changes a file that was synced
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -16,3 +16,7 @@ The file then reads as the scenario's, so the node's later write is lost. After 
 and then calls `install_file`, which needs that no operation is unsynced. So the two trees get the two writes in opposite orders. By reading, `set_up` with a file has this too.
 
 Class: wrong failure, or wrong pass. Trigger: rare. A scripted pause at an event, and `write_file` of a file that the rest of that turn changes.
+
+**Fix.** The disk takes the rest of the turn back, installs the file, and applies that rest again. A directory that both make is one directory. Before, a file of the scenario's in such a directory was not durable either.
+
+**Test.** `the_rest_of_a_paused_turn_comes_after_a_file_of_the_scenario`, seen to fail.

@@ -1,6 +1,6 @@
 # BA6. A panic cuts the node's power, so a known panic turns its correct TCP peer red
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model, from an earlier tester's lead.
 
@@ -14,3 +14,7 @@ so the scenario's wait fails in 10 of 10 runs, and the command exits 100. The re
 **Cause.** `World::fail_in_turn` in `seedbed-sim/src/world/failures.rs` calls `crash`, where a node that is not ours gets `exit`. By reading, the panic also loses unsynced writes that Linux would keep.
 
 Class: wrong failure. Trigger: plain use, with a known panic in a node that uses TCP.
+
+**Fix.** A panic ends only the process, as a kill does. Its sockets are closed, and its unsynced writes stay visible.
+
+**Test.** `a_panic_ends_only_the_process`.

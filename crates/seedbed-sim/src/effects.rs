@@ -26,6 +26,8 @@ pub(crate) enum Effect {
     Write {
         name: Span,
         reach: Reach,
+        /// What it needs of earlier operations, encoded.
+        needs: Span,
     },
     Sync {
         token: u64,

@@ -1,7 +1,7 @@
 //! Nodes that run in the simulator's own process and thread.
 
 use crate::dice::mix;
-use crate::disk::{Disk, DiskUpdate};
+use crate::disk::{Disk, DiskUpdate, is_in_memory};
 use crate::effects::{Effects, Offer};
 use crate::host::{Activation, Host, HostedBoot};
 use crate::memo::Memo;
@@ -33,11 +33,12 @@ struct LocalNode {
 }
 
 impl LocalNode {
-    /// Puts the files of its setup on its disk, which is new.
-    fn install_files(&mut self) {
-        for (path, bytes) in self.program.iter().flat_map(|program| program.setup.files()) {
-            self.disk.install_file(path, bytes);
-        }
+    /// Puts on its disk those files of its setup that are missing.
+    fn install_files(&mut self, is_missing: fn(&str) -> bool) {
+        let files = self.program.iter().flat_map(|program| program.setup.files());
+        files
+            .filter(|(path, _)| is_missing(path))
+            .for_each(|(path, bytes)| self.disk.install_file(path, bytes));
     }
 }
 
@@ -61,7 +62,7 @@ impl Nodes for LocalNodes {
             timers: 0,
             spinning: None,
         };
-        node.install_files();
+        node.install_files(|_| true);
         self.nodes.push(node);
     }
 
@@ -186,11 +187,13 @@ impl Nodes for LocalNodes {
     }
 
     fn update_disk(&mut self, node: NodeId, update: DiskUpdate) {
-        let (node, is_new) = (&mut self.nodes[node.index()], matches!(update, DiskUpdate::Wiped));
-        node.disk.update(update);
-        if is_new {
-            node.install_files();
-        }
+        let is_lost: fn(&str) -> bool = match update {
+            DiskUpdate::Wiped => |_| true,
+            DiskUpdate::PowerLost(_) => is_in_memory,
+            _ => return self.nodes[node.index()].disk.update(update),
+        };
+        self.nodes[node.index()].disk.update(update);
+        self.nodes[node.index()].install_files(is_lost);
     }
 
     fn disk(&self, node: NodeId) -> &Disk {

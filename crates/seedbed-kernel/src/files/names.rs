@@ -98,6 +98,7 @@ pub(super) fn link(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     };
     let place = kernel.locate_on(&mut disk, &new, LastLink::Keep)?;
     check_free(&disk, &place, false)?;
+    check_one_file_system(&disk, inode, place.entry.directory)?;
     if is_directory(&disk, inode) {
         return Err(Errno::EPERM.into());
     }
@@ -164,6 +165,7 @@ pub(super) fn rename(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     }
     let (mut disk, from) = kernel.locate(call.host, &old, LastLink::Keep)?;
     let to = kernel.locate_on(&mut disk, &new, LastLink::Keep)?;
+    check_one_file_system(&disk, from.entry.directory, to.entry.directory)?;
     if !from.has_plain_name() || !to.has_plain_name() && may_replace {
         return Err(Errno::EBUSY.into());
     }
@@ -201,7 +203,9 @@ pub(super) fn rename(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// Whether `directory` is `ancestor` or lies below it.
 fn is_within(tree: &Tree, directory: InodeId, ancestor: InodeId) -> bool {
-    let parent =
-        |&inode: &InodeId| (inode != InodeId::ROOT && tree.contains(inode)).then(|| tree[inode].parent);
-    std::iter::successors(Some(directory), parent).any(|inode| inode == ancestor)
+    tree.upwards_from(directory).any(|inode| inode == ancestor)
+}
+
+fn check_one_file_system(tree: &Tree, one: InodeId, other: InodeId) -> Result<(), Errno> {
+    (tree.file_system_of(one) == tree.file_system_of(other)).then_some(()).ok_or(Errno::EXDEV)
 }

@@ -1,5 +1,6 @@
 //! How a node changes its disk during a turn. Each change is applied at once, and reported to the world as an effect.
 
+use super::dependencies::Need;
 use super::log::{Reach, SyncScope};
 use super::pages;
 use super::pages::PAGE;
@@ -52,17 +53,24 @@ impl Disk {
 
     /// Makes a change as the next operation. `name` is what a story calls it.
     fn operate(&mut self, change: Change, time: Duration, name: &str, reach: Reach, effects: &mut Effects) {
+        let needs: Vec<Need> = match reach {
+            Reach::Entries { directories: [from, to], .. } if from != to => {
+                self.needs_of_move(change.entries())
+            }
+            _ => Vec::new(),
+        };
+        let needs = effects.bytes.store(&postcard::to_stdvec(&needs).expect("numbers encode"));
         self.visible.apply(&change, time, u64::MAX);
         self.unsynced.insert(self.operations, (change, time));
         self.operations += 1;
-        effects.list.push(Effect::Write { name: effects.bytes.store(name.as_bytes()), reach });
+        effects.list.push(Effect::Write { name: effects.bytes.store(name.as_bytes()), reach, needs });
     }
 }
 
 impl Files<'_> {
     /// Whether a failed sync may have left bytes that are visible and will never be durable. They outlive the process.
     pub fn has_unwritten_bytes(&self) -> bool {
-        self.disk.has_unwritten_bytes
+        !self.disk.unwritten.is_empty()
     }
 
     /// How many changes the node has made.
@@ -198,23 +206,9 @@ impl Files<'_> {
                 .is_some(),
             created: entries.iter().filter_map(|(_, named)| *named).find(|&inode| self[inode].links == 0),
             removed: former().find(|&inode| self[inode].links == 1 && !is_named_afterwards(inode)),
-            moves_directory: former()
-                .any(|inode| self[inode].entries().is_some() && is_named_afterwards(inode)),
-            new_directories: (directories[0] != directories[1])
-                .then(|| self.new_directories_above(directories))
-                .flatten(),
         };
         let name = format!("{} ({what})", self.shown_path(both[0].directory));
         self.operate(Change::Entries(entries), &name, reach);
-    }
-
-    /// The first and the last that have no durable name, of these directories and those above them.
-    fn new_directories_above(&self, directories: [InodeId; 2]) -> Option<[InodeId; 2]> {
-        let parent = |&directory: &InodeId| (directory != InodeId::ROOT).then(|| self[directory].parent);
-        let above =
-            directories.into_iter().flat_map(|directory| std::iter::successors(Some(directory), parent));
-        let new = above.filter(|&directory| self.disk.durable[directory].links == 0);
-        Some([new.clone().min()?, new.max()?])
     }
 
     fn operate(&mut self, change: Change, name: &str, reach: Reach) {

@@ -1,6 +1,6 @@
 //! What the world knows of a disk: its unsynced operations, and the syncs that are under way.
 
-use super::dependencies::add_dependencies;
+use super::dependencies::{Need, add_dependencies};
 use super::obsolete::{self, RECENT};
 use super::pages::PAGE;
 use super::tree::{Attribute, InodeId};
@@ -30,10 +30,6 @@ pub(crate) enum Reach {
         created: Option<InodeId>,
         /// The inode that loses its last.
         removed: Option<InodeId>,
-        moves_directory: bool,
-        /// For a move between directories: the first and the last of the directories above either entry whose own names
-        /// are not durable.
-        new_directories: Option<[InodeId; 2]>,
     },
 }
 
@@ -92,6 +88,7 @@ pub(crate) struct Operation {
     /// What a story calls it: a value's name, or a path and what was done there.
     pub name: String,
     pub reach: Reach,
+    pub(super) needs: Box<[Need]>,
 }
 
 struct Sync {
@@ -147,11 +144,18 @@ pub(crate) struct DiskLog {
     next_pruning: u64,
     /// The sync of a file or directory fails if it finishes before this time.
     failing_until: VirtualTime,
+    /// Whether one has failed since the power came on.
+    has_failed: bool,
 }
 
 impl DiskLog {
     pub fn unsynced(&self) -> &BTreeMap<Option<InodeId>, Vec<Operation>> {
         &self.unsynced
+    }
+
+    /// Whether the node may see something that is not durable.
+    pub fn has_something_to_lose(&self) -> bool {
+        self.count > 0 || self.has_failed
     }
 
     /// How many operations are unsynced.
@@ -168,8 +172,9 @@ impl DiskLog {
     }
 
     /// Adds the next operation. Now and then it also forgets the obsolete ones, and tells of that.
-    pub fn push(&mut self, id: EventId, name: String, reach: Reach) -> Option<DiskUpdate> {
-        self.add(Operation { number: self.operations, id, name, reach });
+    pub fn push(&mut self, id: EventId, name: String, reach: Reach, needs: &[u8]) -> Option<DiskUpdate> {
+        let needs = postcard::from_bytes(needs).expect("the disk has encoded them");
+        self.add(Operation { number: self.operations, id, name, reach, needs });
         self.operations += 1;
         (self.count > RECENT && self.operations >= self.next_pruning).then(|| self.prune())
     }
@@ -201,6 +206,7 @@ impl DiskLog {
     pub fn finish_sync(&mut self, id: EventId, now: VirtualTime) -> Option<FinishedSync> {
         let sync = self.under_way.remove(self.under_way.iter().position(|sync| sync.id == id)?);
         let has_failed = sync.scope != SyncScope::Disk && now < self.failing_until;
+        self.has_failed |= has_failed;
         let update = match sync.scope {
             SyncScope::Disk => {
                 let lists = Vec::from_iter(self.unsynced.keys().copied());

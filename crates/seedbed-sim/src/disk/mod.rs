@@ -10,6 +10,7 @@ mod dependencies;
 mod files;
 pub(crate) mod log;
 mod lone;
+mod memory;
 mod obsolete;
 mod pages;
 mod provision;
@@ -18,12 +19,14 @@ mod survivors;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod unwritten;
 mod update;
 
 pub use files::{DiskFull, Files};
 pub use log::SyncScope;
 pub(crate) use log::{DiskLog, FinishedSync, Operation, Reach};
 pub use lone::LoneDisk;
+pub(crate) use memory::is_in_memory;
 pub use pages::{PAGE, Pages};
 pub use provision::Image;
 pub(crate) use provision::assert_is_file_path;

@@ -38,6 +38,13 @@ pub(crate) fn assert_is_file_path(path: &str) {
     assert!(is_plain && !path.ends_with('/') && names(path).next().is_some(), "{path:?} cannot name a file");
 }
 
+impl Tree {
+    /// What is at this path, which may not lead through a symbolic link.
+    pub(super) fn inode_at(&self, path: &str) -> Option<InodeId> {
+        names(path).try_fold(InodeId::ROOT, |directory, name| self.find(directory, name.as_bytes()))
+    }
+}
+
 impl Default for Disk {
     fn default() -> Self {
         let root = Inode::new(Content::Directory(BTreeMap::new()), 0o755, InodeId::ROOT, INSTALLED);
@@ -52,7 +59,7 @@ impl Default for Disk {
             released: Vec::new(),
             next_freeing: 0,
             full_until: VirtualTime::ZERO,
-            has_unwritten_bytes: false,
+            unwritten: Default::default(),
             image: None,
             image_paths: Vec::new(),
         }
@@ -74,7 +81,7 @@ impl Disk {
     }
 
     /// Puts a file on the disk durably, with the directories above it, in place of anything that is in their way.
-    /// No operation may be unsynced.
+    /// No unsynced operation may be visible.
     pub fn install_file(&mut self, path: &str, bytes: &[u8]) {
         self.format();
         let entry = self.install_parents(path);
@@ -82,6 +89,7 @@ impl Disk {
         let file = existing
             .filter(|&inode| self.visible[inode].pages().is_some())
             .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
+        self.unwritten.forget(file);
         // A node may tell by its time that a file has been replaced.
         let modified = INSTALLED + Duration::from_secs(self.visible[file].installs.into());
         for tree in [&mut self.visible, &mut self.durable] {
@@ -137,7 +145,9 @@ impl Disk {
         self.image = None;
         for mut path in std::mem::take(&mut self.image_paths) {
             while let Some((parent, name)) = path.rsplit_once('/').filter(|_| !DIRECTORIES.contains(&path)) {
-                if let Some((directory, inode)) = self.inode_at(parent).zip(self.inode_at(path)) {
+                if let Some((directory, inode)) =
+                    self.visible.inode_at(parent).zip(self.visible.inode_at(path))
+                {
                     match &self.visible[inode].content {
                         Content::File(pages) if pages.packed().is_some() => {}
                         Content::Directory(entries) if entries.is_empty() => {}
@@ -153,11 +163,6 @@ impl Disk {
         }
     }
 
-    /// What the node sees at this path, which may not lead through a symbolic link.
-    fn inode_at(&self, path: &str) -> Option<InodeId> {
-        names(path).try_fold(InodeId::ROOT, |directory, name| self.visible.find(directory, name.as_bytes()))
-    }
-
     /// Installs the directories above a file, and returns its place in the last.
     fn install_parents(&mut self, path: &str) -> Entry {
         let mut names = names(path);
@@ -168,14 +173,22 @@ impl Disk {
     fn install_directories<'a>(&mut self, names: impl Iterator<Item = &'a str>) -> InodeId {
         names.fold(InodeId::ROOT, |directory, name| {
             let existing = self.visible.find(directory, name.as_bytes());
-            existing.filter(|&inode| self.visible[inode].entries().is_some()).unwrap_or_else(|| {
-                self.install(
-                    Entry { directory, name: name.into() },
-                    Content::Directory(BTreeMap::new()),
-                    0o755,
-                )
-            })
+            existing
+                .filter(|&inode| self.visible[inode].entries().is_some())
+                .unwrap_or_else(|| self.install_directory(Entry { directory, name: name.into() }))
         })
+    }
+
+    /// If the rest of a paused turn makes a directory there, this is that one, so that it has the files of both.
+    fn install_directory(&mut self, entry: Entry) -> InodeId {
+        let is_new = |inode: &Inode| inode.entries().is_some() && inode.name.is_empty();
+        let later = self.unsynced.values().flat_map(|(change, _)| change.entries());
+        let mut later = later.filter_map(|(made, inode)| inode.filter(|_| *made == entry));
+        let Some(inode) = later.find(|inode| self.visible.inodes.get(inode).is_some_and(is_new)) else {
+            return self.install(entry, Content::Directory(BTreeMap::new()), 0o755);
+        };
+        self.apply_durably(&Change::Entries(vec![(entry, Some(inode))]));
+        inode
     }
 
     fn install(&mut self, entry: Entry, content: Content, mode: u32) -> InodeId {
@@ -196,7 +209,7 @@ impl Disk {
 
     /// The bytes that the node would read at this path, which may not lead through a symbolic link.
     pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
-        Some(self.visible[self.inode_at(path)?].pages()?.read(0..u64::MAX))
+        Some(self.visible[self.visible.inode_at(path)?].pages()?.read(0..u64::MAX))
     }
 
     /// The path of every regular file, apart from those that are still as an image has them.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 
 use super::tree::{Change, Inode, InodeId, Tree};
+use super::unwritten::Unwritten;
 use super::update::DiskUpdate;
 
 #[derive(Clone)]
@@ -24,8 +25,7 @@ pub(crate) struct Disk {
     /// The number of operations at which those are next looked through.
     pub(super) next_freeing: u64,
     pub(super) full_until: VirtualTime,
-    /// Whether a sync has given up on any bytes since the power came on.
-    pub(super) has_unwritten_bytes: bool,
+    pub(super) unwritten: Unwritten,
     /// The name of the latest image whose files it was given, and their paths.
     pub(super) image: Option<&'static str>,
     pub(super) image_paths: Vec<&'static str>,
@@ -46,19 +46,21 @@ impl Disk {
     pub fn update(&mut self, update: DiskUpdate) {
         match update {
             DiskUpdate::Durable(numbers) => {
+                self.follow_unwritten(numbers.last().map_or(0, |last| last + 1));
                 numbers.into_iter().for_each(|number| self.make_durable(number, u64::MAX));
             }
             DiskUpdate::Abandoned(numbers) => {
+                self.follow_unwritten(numbers.last().map_or(0, |last| last + 1));
                 numbers.iter().for_each(|number| _ = self.unsynced.remove(number))
             }
             DiskUpdate::Unwritten(numbers) => {
-                self.has_unwritten_bytes |= !numbers.is_empty();
+                numbers.iter().for_each(|&number| self.note_unwritten(number));
                 return self.update(DiskUpdate::Abandoned(numbers));
             }
             DiskUpdate::FullUntil(time) => self.full_until = self.full_until.max(time),
             DiskUpdate::Killed(operations) => self.end_process(operations),
             DiskUpdate::PowerLost(kept) => self.lose_power(kept),
-            DiskUpdate::Installed(path, bytes) => self.install_file(&path, &bytes),
+            DiskUpdate::Installed(path, bytes) => self.install_before_rest_of_turn(&path, &bytes),
             DiskUpdate::Wiped => *self = Self { full_until: self.full_until, ..Self::default() },
         }
         self.free_released_inodes();
@@ -69,11 +71,19 @@ impl Disk {
         self.durable.apply(&change, time, length);
     }
 
+    /// The world has synced all that it knows of. So what is still unsynced is the rest of a turn that a pause has split.
+    fn install_before_rest_of_turn(&mut self, path: &str, bytes: &[u8]) {
+        let Some(&first) = self.unsynced.keys().next() else { return self.install_file(path, bytes) };
+        self.rewind(first);
+        self.install_file(path, bytes);
+        self.unsynced.values().for_each(|(change, time)| self.visible.apply(change, *time, u64::MAX));
+        self.released.iter().for_each(|inode| _ = self.visible.inodes.remove(inode));
+    }
+
     fn end_process(&mut self, operations: u64) {
         if operations < self.operations {
             self.unsynced.split_off(&operations);
-            self.visible = self.durable.clone();
-            self.unsynced.values().for_each(|(change, time)| self.visible.apply(change, *time, u64::MAX));
+            self.rewind(operations);
             self.released.clear();
             self.operations = operations;
         }
@@ -84,11 +94,12 @@ impl Disk {
 
     fn lose_power(&mut self, kept: Vec<(u64, u64)>) {
         kept.into_iter().for_each(|(number, length)| self.make_durable(number, length));
+        self.lose_memory();
         self.durable.sweep();
         self.visible = self.durable.clone();
         self.unsynced.clear();
         self.released.clear();
-        (self.operations, self.next_freeing, self.has_unwritten_bytes) = (0, 0, false);
+        (self.operations, self.next_freeing, self.unwritten) = Default::default();
     }
 
     /// Frees those that have no durable name, and that no unsynced operation concerns.
@@ -100,7 +111,10 @@ impl Disk {
         let concerned: BTreeSet<_> = self.unsynced.values().flat_map(|(change, _)| change.inodes()).collect();
         let is_free = |inode: &mut InodeId| self.durable[*inode].links == 0 && !concerned.contains(inode);
         let freed: Vec<_> = self.released.extract_if(.., is_free).collect();
-        freed.iter().for_each(|inode| _ = self.durable.inodes.remove(inode));
+        for inode in freed {
+            self.durable.inodes.remove(&inode);
+            self.unwritten.forget(inode);
+        }
         self.next_freeing = self.operations + self.unsynced.len() as u64 / 8;
     }
 

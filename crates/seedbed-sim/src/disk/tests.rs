@@ -25,12 +25,19 @@ impl Machine {
     fn turn<R>(&mut self, change: impl FnOnce(&mut Files<'_>) -> R) -> R {
         let mut effects = Effects::default();
         let result = change(&mut self.disk.files(&mut effects, VirtualTime::ZERO, Duration::ZERO));
+        self.apply(effects);
+        result
+    }
+
+    fn apply(&mut self, effects: Effects) {
         for effect in effects.list {
-            let Effect::Write { name, reach } = effect else { unreachable!("the tests sync directly") };
-            let written_back = self.log.push(EventId(0), effects.bytes.text(name).into(), reach);
+            let Effect::Write { name, reach, needs } = effect else {
+                unreachable!("the tests sync directly")
+            };
+            let written_back =
+                self.log.push(EventId(0), effects.bytes.text(name).into(), reach, effects.bytes.get(needs));
             written_back.into_iter().for_each(|update| self.disk.update(update));
         }
-        result
     }
 
     fn create(&mut self, name: &str, bytes: &[u8]) -> InodeId {
@@ -374,4 +381,129 @@ fn syncing_one_file_takes_no_time_for_the_writes_to_another() {
         machine.sync(store);
     }
     assert_eq!(machine.log.count(), 200_000);
+}
+
+fn directory(machine: &mut Machine, parent: InodeId, name: &str) -> InodeId {
+    machine.turn(|files| {
+        let directory = files.create(Content::Directory(BTreeMap::new()), 0o700, parent);
+        files.link(entry(parent, name), directory);
+        directory
+    })
+}
+
+#[test]
+fn a_synced_move_saves_no_name_in_an_unrelated_directory() {
+    for moves_directory in [false, true] {
+        let seen = outcomes(["key", "snapshot/state", "db/peers"], |machine| {
+            let draft = directory(machine, ROOT, "draft");
+            durable_file(machine, "state", b"x");
+            machine.turn(|files| files.rename(entry(ROOT, "state"), entry(draft, "state"), false));
+            let peers = durable_file(machine, "peers", b"x");
+            machine.turn(|files| files.rename(entry(ROOT, "draft"), entry(ROOT, "snapshot"), false));
+            let staging = directory(machine, ROOT, "staging");
+            machine.create("key", b"");
+            let db = directory(machine, ROOT, "db");
+            match moves_directory {
+                true => _ = directory(machine, staging, "peers"),
+                false => machine.turn(|files| files.link(entry(staging, "peers"), peers)),
+            }
+            machine.turn(|files| files.rename(entry(staging, "peers"), entry(db, "peers"), false));
+            machine.sync(db);
+        });
+        assert_eq!(seen.len(), 4, "{seen:?}");
+        assert!(seen.iter().all(|[.., peers]| peers.is_some() != moves_directory));
+    }
+}
+
+#[test]
+fn a_kill_takes_back_exactly_the_rest_of_the_turn_whatever_syncs_have_failed() {
+    for seed in 0..300 {
+        let (mut machine, mut dice) = (Machine::default(), Dice::new(seed, "failures"));
+        let both = ["a", "b"].map(|name| durable_file(&mut machine, name, b"old"));
+        machine.log.fail_syncs_until(VirtualTime(1));
+        let change = |files: &mut Files<'_>, dice: &mut Dice| {
+            let (file, offset) = (*dice.pick(&both).unwrap(), dice.below(6000));
+            match dice.below(4) {
+                0 => files.set(file, Attribute::Length(offset)).unwrap(),
+                _ => _ = files.write(file, offset, &[1 + dice.below(200) as u8; 2000]),
+            }
+        };
+        let read = |machine: &Machine| ["a", "b"].map(|name| machine.disk.read_file(name));
+        for _ in 0..20 {
+            machine.turn(|files| change(files, &mut dice));
+            let (before, is_killed) = (read(&machine), dice.chance(1, 3));
+            if is_killed {
+                change(
+                    &mut machine.disk.files(&mut Effects::default(), VirtualTime::ZERO, Duration::ZERO),
+                    &mut dice,
+                );
+            }
+            if dice.chance(1, 2) {
+                machine.sync_at(*dice.pick(&both).unwrap(), dice.below(2));
+            }
+            if is_killed {
+                machine.disk.update(machine.log.end_process());
+            }
+            assert!(read(&machine) == before, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_rest_of_a_paused_turn_comes_after_a_file_of_the_scenario() {
+    let mut machine = Machine::default();
+    let state = durable_file(&mut machine, "state", b"old");
+    let mut rest = Effects::default();
+    let mut files = machine.disk.files(&mut rest, VirtualTime::ZERO, Duration::ZERO);
+    files.set(state, Attribute::Length(0)).unwrap();
+    files.write(state, 0, b"node's");
+    let db = files.create(Content::Directory(BTreeMap::new()), 0o700, ROOT);
+    files.link(entry(ROOT, "db"), db);
+    let own = files.create(Content::File(Pages::default()), 0o600, db);
+    files.link(entry(db, "own"), own);
+    for path in ["state", "db/given"] {
+        machine.disk.update(machine.log.flush());
+        machine.disk.update(DiskUpdate::Installed(path.into(), b"scenario's".into()));
+    }
+    let read = |disk: &Disk| ["state", "db/given", "db/own"].map(|name| disk.read_file(name));
+
+    let mut crashed = machine.disk.clone();
+    crashed.update(DiskUpdate::PowerLost(Vec::new()));
+    assert_eq!(read(&crashed), [some("scenario's"), some("scenario's"), None]);
+
+    machine.apply(rest);
+    assert_eq!(read(&machine.disk), [some("node's"), some("scenario's"), some("")]);
+    assert!(machine.sync_scope(SyncScope::Disk, 0));
+    machine.lose_power(0);
+    assert_eq!(read(&machine.disk), [some("node's"), some("scenario's"), some("")]);
+}
+
+#[test]
+fn no_crash_leaves_a_durable_directory_out_of_reach_or_inside_itself() {
+    for seed in 0..3000 {
+        let (mut machine, mut dice) = (Machine::default(), Dice::new(seed, "nesting"));
+        let mut all = Vec::from(["a", "b", "c", "d"].map(|name| directory(&mut machine, ROOT, name)));
+        machine.sync(ROOT);
+        for step in 0..12 {
+            let (moved, name) = (*dice.pick(&all).unwrap(), step.to_string());
+            let other = if dice.chance(1, 4) { ROOT } else { *dice.pick(&all).unwrap() };
+            match dice.below(8) {
+                0 => all.push(directory(&mut machine, other, &name)),
+                1 => machine.sync(other),
+                choice => machine.turn(|files| {
+                    let holds = |outer, inner| files.upwards_from(inner).any(|above| above == outer);
+                    let place =
+                        |inode| Entry { directory: files[inode].parent, name: files[inode].name.clone() };
+                    let exchanges = choice == 2 && !holds(other, moved);
+                    let (from, to) =
+                        (place(moved), if exchanges { place(other) } else { entry(other, &name) });
+                    if !holds(moved, other) {
+                        files.rename(from, to, exchanges);
+                    }
+                }),
+            }
+        }
+        machine.lose_power(seed);
+        assert!(all[..4].iter().all(|&durable| machine.disk.visible.contains(durable)), "seed {seed}");
+    }
 }

@@ -104,6 +104,11 @@ pub(super) enum Change {
 }
 
 impl Change {
+    /// The entries that it sets.
+    pub(super) fn entries(&self) -> &[(Entry, Option<InodeId>)] {
+        if let Self::Entries(entries) = self { entries } else { &[] }
+    }
+
     /// The inodes that it changes or names.
     pub(super) fn inodes(&self) -> Vec<InodeId> {
         match self {
@@ -160,6 +165,13 @@ impl Tree {
     /// What the entry names, if anything.
     pub fn find(&self, directory: InodeId, name: &[u8]) -> Option<InodeId> {
         self[directory].entries()?.get(name).copied()
+    }
+
+    /// The inode, and the directories above the place at which it was last given a name.
+    pub fn upwards_from(&self, inode: InodeId) -> impl Iterator<Item = InodeId> {
+        let parent =
+            |inode: &InodeId| Some(self.inodes.get(inode).filter(|_| *inode != InodeId::ROOT)?.parent);
+        std::iter::successors(Some(inode), parent).filter(|&inode| self.contains(inode))
     }
 
     /// The path under which the inode was last given a name. It is empty for the root.

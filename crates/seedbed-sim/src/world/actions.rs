@@ -32,9 +32,11 @@ impl World {
             self.let_loop_run_out(node);
             self.cut_disk_power(node, id);
             self.end_process(node, waiting);
-        } else if !self.nodes[node.index()].disk.unsynced().is_empty() {
-            // Its process has been killed already.
-            self.timeline.record(id, None, node, decided, RecordKind::Crash);
+        } else {
+            // Its process may have ended with the power on.
+            if self.nodes[node.index()].disk.has_something_to_lose() {
+                self.timeline.record(id, None, node, decided, RecordKind::Crash);
+            }
             self.cut_disk_power(node, id);
         }
         self.cut_stream_power(node);

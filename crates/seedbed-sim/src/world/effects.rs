@@ -70,9 +70,10 @@ impl World {
                 }
             }
             Effect::CancelTimer(number) => nodes.remove_timer(node, number),
-            Effect::Write { name, reach } => {
+            Effect::Write { name, reach, needs } => {
                 let id = turns.next_id(cause, Branch::Write, None);
-                if let Some(update) = nodes.disk(node).push(id, turns.bytes().text(name).into(), reach) {
+                let (name, needs) = (turns.bytes().text(name).into(), turns.bytes().get(needs));
+                if let Some(update) = nodes.disk(node).push(id, name, reach, needs) {
                     turns.processes.update_disk(node, update);
                 }
             }

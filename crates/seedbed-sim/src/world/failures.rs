@@ -66,7 +66,7 @@ impl World {
         }
     }
 
-    /// Records the failure that stopped a node's code. If the run goes on after a panic, the node crashes and is
+    /// Records the failure that stopped a node's code. If the run goes on after a panic, its process ends and is
     /// restarted. An escape always ends the run, since it may have left the C library half way through a call.
     /// A node that is not ours can fail only by an escape.
     pub(super) fn fail_in_turn(&mut self, Handled { id, node, .. }: Handled, failure: Failure) {
@@ -83,7 +83,7 @@ impl World {
         self.fail_and_go_on_as(failure, former);
         if self.conclusion.is_none() {
             let crash = follow(id, Branch::End, 1);
-            self.crash(node, crash, false);
+            self.kill(node, crash, false);
             let (time, boot) = (self.now() + DOWNTIME_AFTER_PANIC, follow(crash, Branch::End, 0));
             self.nodes.boot_at(time, node, boot, &mut self.timeline);
         }

@@ -204,3 +204,17 @@ fn a_window_tells_apart_each_sort_of_violation_that_it_forbids() {
     assert_eq!(causes("guard"), causes("pattern"));
     assert_eq!(causes("or").len(), 2, "{failures:?}");
 }
+
+#[test]
+fn a_panic_ends_only_the_process() {
+    for seed in 0..20 {
+        let attempt = Attempt { until: Until::End, ..attempt(seed, Strategy::Guided, Choices::Strategy) };
+        let (ending, _) = play_attempt(&attempt, |sim| {
+            let ada = sim.start("ada", ());
+            sim.command(ada, Command::Store(7, false));
+            sim.command(ada, Command::Panic);
+            sim.wait(seedbed_sim::event!(Event::Booted { stored: Some(7), .. })).within(secs(2)).map(drop)
+        });
+        assert_eq!(failed_checks(&ending), ["no-panic"]);
+    }
+}

@@ -8,6 +8,7 @@ mod endless;
 mod gaps;
 mod generated;
 mod homes;
+mod links;
 mod node;
 mod other_times;
 mod parts;

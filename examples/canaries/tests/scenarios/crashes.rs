@@ -167,3 +167,56 @@ fn every_open_file_reports_a_failed_sync_once(sim: &mut Sim<Blocking<Bystander>>
     let failures = sim.wait(event!(_)).within(secs(2))?.event;
     sim.check_eq("those that were open fail", failures, ["writer", "through", "mapping", "syncfs"])
 }
+
+/// Appends to the file that it is given, and tries to sync that.
+struct Scribbler;
+
+impl BlockingNode for Scribbler {
+    type Config = ();
+    type Command = String;
+    /// Whether the file is a key, and could be linked from the root directory.
+    type Event = bool;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        loop {
+            let path = std::path::PathBuf::from(link.blocking_command());
+            File::options().append(true).create(true).open(&path).unwrap().write_all(b"new").unwrap();
+            _ = File::open(&path).unwrap().sync_all();
+            _ = File::open(path.parent().unwrap()).unwrap().sync_all();
+            let linked = || {
+                fs::hard_link(&path, "/link")
+                    .inspect_err(|it| assert_eq!(it.raw_os_error(), Some(libc::EXDEV)))
+            };
+            link.emit(&(path.ends_with("key") && linked().is_ok()));
+        }
+    }
+}
+
+#[seedbed::test(seeds = 3)]
+fn power_takes_the_bytes_of_a_failed_sync_from_a_node_that_is_down(
+    sim: &mut Sim<Blocking<Scribbler>>,
+) -> Outcome {
+    let ada = sim.start_with("ada", (), Setup::new().file("/store", "old"));
+    sim.fail_syncs(ada, secs(1));
+    sim.command(ada, "/store".into());
+    sim.wait(event!(_)).within(secs(1))?;
+    sim.kill(ada);
+    sim.check_eq("a kill keeps them", sim.read_file(ada, "/store").unwrap(), b"oldnew")?;
+    sim.crash(ada);
+    sim.check_eq("they are gone", sim.read_file(ada, "/store").unwrap(), b"old")
+}
+
+#[seedbed::test(seeds = 3)]
+fn power_takes_the_files_that_linux_keeps_in_memory(sim: &mut Sim<Blocking<Scribbler>>) -> Outcome {
+    let ada = sim.start_with("ada", (), Setup::new().file("/run/secrets/given", "old"));
+    for path in ["/dev/shm/key", "/run/key", "/var/lib/key"] {
+        sim.command(ada, path.into());
+        let is_linked = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq("only the disk's file can be linked", is_linked, path == "/var/lib/key")?;
+    }
+    sim.kill(ada);
+    sim.check("a kill keeps them", sim.read_file(ada, "/run/key").is_some())?;
+    sim.crash(ada);
+    let left = Vec::from_iter(sim.files(ada).into_iter().filter(|path| path != "/link"));
+    sim.check_eq("the setup's is put back", left, ["/run/secrets/given", "/var/lib/key"])
+}

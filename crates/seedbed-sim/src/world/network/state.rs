@@ -110,11 +110,19 @@ impl Network {
         if !self.spared(slot).contains(Faults::DELAY) {
             return self.order.reserve(link, now, wanted);
         }
-        let is_held_up = self.held_up_until.get(&link).is_some_and(|&until| until > now);
+        let is_held_up = self.may_overtake_until(slot).is_some_and(|until| until > now);
         let wanted = if is_held_up { wanted } else { self.order.peek(link, wanted) };
         let time = self.spared_order.reserve(link, now, wanted);
         self.order.keep_behind(link, time);
         time
+    }
+
+    /// For a datagram that is spared delays, when the last one is due that a fault has delayed on its link.
+    pub(crate) fn may_overtake_until(&self, slot: u32) -> Option<VirtualTime> {
+        self.held_up_until
+            .get(&self.link(slot))
+            .copied()
+            .filter(|_| self.spared(slot).contains(Faults::DELAY))
     }
 
     #[inline]

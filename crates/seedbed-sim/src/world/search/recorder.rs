@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -138,9 +139,20 @@ pub(super) struct Aftermath {
 
 #[derive(Default)]
 pub(super) struct Sends {
-    /// For each link that keeps order, the latest datagram that was sent on it.
-    pub(super) latest: BTreeMap<(NodeId, NodeId), EventId>,
+    /// For each link that keeps order, the latest datagrams that were sent on it.
+    pub(super) latest: BTreeMap<(NodeId, NodeId), Latest>,
+    /// The addresses that led to no node when a searched datagram left for them.
+    pub(super) unowned: BTreeSet<SocketAddr>,
     /// For each link and latency, the latest datagram to which a gate gave that latency.
     pub(super) latest_delayed: BTreeMap<((NodeId, NodeId), Duration), EventId>,
     pub(super) held: BTreeMap<EventId, Held>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Latest {
+    pub(super) any: Option<EventId>,
+    /// Of those that are spared delays.
+    pub(super) spared: Option<EventId>,
+    /// The latest that is not spared them, if `any` may overtake it.
+    pub(super) overtaken: Option<EventId>,
 }

@@ -1,7 +1,7 @@
 //! What a search may do to a datagram: choose its latency, and drop, delay or copy it.
 
 use super::anchors::{Anchor, Described};
-use super::recorder::{Held, Recorder};
+use super::recorder::{Held, Latest, Recorder};
 use crate::faults::Faults;
 use crate::process::ClosedPort;
 use crate::record::RecordKind;
@@ -9,7 +9,7 @@ use crate::strategy::{Move, copy_id};
 use crate::world::network::{Handover, TICK};
 use crate::world::state::World;
 use seedbed_format::schedule::{Arrival, Decision, Fate};
-use seedbed_format::search::{Choice, Pending, Timing};
+use seedbed_format::search::{Choice, Footprint, Pending, Timing};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::time::Duration;
 
@@ -48,7 +48,8 @@ impl World {
         let Some(recorder) = &mut self.recorder else { return };
         for Handover { sender, former_receiver, slots, .. } in handovers {
             let old = (*sender, *former_receiver);
-            let has_moved = |id: &EventId| slots.iter().any(|&slot| self.network.flight(slot).id == *id);
+            let has_moved =
+                |latest: &Latest| slots.iter().any(|&slot| Some(self.network.flight(slot).id) == latest.any);
             if let Some(latest) = recorder.sends.latest.get(&old).copied().filter(has_moved) {
                 recorder.sends.latest.remove(&old);
                 recorder.sends.latest.insert((*sender, member), latest);
@@ -58,6 +59,13 @@ impl World {
             |it: &Handover| !it.is_alone && it.slots.iter().any(|&slot| self.network.keeps_order(slot));
         if recorder.is_searching && (is_any_caught || handovers.iter().any(is_mixed)) {
             recorder.path.gaps.insert(BEFORE_MAPPING.into());
+        }
+    }
+
+    /// Tells the recorder of a datagram that has left for an address which leads to no node.
+    pub(in crate::world) fn record_unowned(&mut self, slot: u32) {
+        if let Some(recorder) = self.recorder.as_mut().filter(|recorder| recorder.is_searching) {
+            recorder.sends.unowned.insert(self.network.flight(slot).datagram.destination);
         }
     }
 
@@ -84,7 +92,8 @@ impl Recorder {
         let flight = world.network.flight(slot);
         let link = flight.receiver.map(|to| (flight.datagram.from, to));
         let ahead = link.and_then(|link| self.sends.latest.get(&link));
-        let behind = ahead.copied().filter(|_| world.network.keeps_order(slot));
+        let Latest { any: behind, overtaken, .. } =
+            ahead.copied().filter(|_| world.network.keeps_order(slot)).unwrap_or_default();
         let Some(latency) = latency else {
             self.sends
                 .held
@@ -93,7 +102,7 @@ impl Recorder {
         };
         let also_behind = link.and_then(|link| self.sends.latest_delayed.insert((link, latency), flight.id));
         let arrival = self.anchor.fixed(flight.id, world.now() + latency).at(flight.receiver);
-        self.expected.insert(flight.id, following(arrival, behind, also_behind));
+        self.expected.insert(flight.id, following(arrival, behind, also_behind.or(overtaken)));
     }
 
     /// Describes the moment at which a held datagram can arrive, which is `time` in this attempt.
@@ -111,6 +120,32 @@ impl Recorder {
         }
     }
 
+    /// Puts a datagram in its link's order, as the network does, and returns those that it must follow.
+    fn take_place(&mut self, slot: u32, link: (NodeId, NodeId), world: &World) -> [Option<EventId>; 2] {
+        let (id, until) = (Some(world.network.flight(slot).id), world.network.may_overtake_until(slot));
+        if until.is_some() {
+            // Its place depends on whether the delayed one has arrived, which happens at another node.
+            self.widen(Footprint::World);
+        }
+        let latest = self.sends.latest.entry(link).or_default();
+        let Latest { any, spared, overtaken } = *latest;
+        if until.is_some_and(|until| until > world.now()) {
+            *latest = Latest { any: id, spared: id, overtaken: overtaken.or(any) };
+            return [spared, None];
+        }
+        let is_spared = world.network.spared(slot).contains(Faults::DELAY);
+        *latest = Latest { any: id, spared: if is_spared { id } else { spared }, overtaken: None };
+        [any, overtaken]
+    }
+
+    /// Notes a gap if an address that led nowhere now leads to a node. At other times, a datagram may have reached that.
+    pub(super) fn note_given_addresses(&mut self, world: &World) {
+        if self.sends.unowned.iter().any(|&address| world.routes.owner(address).is_some()) {
+            let clause = "it cannot vary a datagram that left before its address was given to a node";
+            self.path.gaps.insert(clause.into());
+        }
+    }
+
     fn note_send(&mut self, slot: u32, to: NodeId, fates: &[Fate], world: &mut World) {
         let (id, from) = (world.network.flight(slot).id, world.network.flight(slot).datagram.from);
         let keeps_order = world.network.keeps_order(slot);
@@ -121,12 +156,13 @@ impl Recorder {
             self.path.gaps.extend(self.is_searching.then(|| BEFORE_MAPPING.into()));
         }
         let is_dropped = allowed.contains(Faults::DROP) && fates.contains(&Fate::Drop);
-        let behind = if keeps_order && !is_dropped { self.sends.latest.insert((from, to), id) } else { None };
+        let ahead =
+            if keeps_order && !is_dropped { self.take_place(slot, (from, to), world) } else { [None; 2] };
         let least = world.network.latencies(slot).start;
         if !self.is_searching {
             if keeps_order {
                 let arrival = self.anchor.fixed(id, world.now() + least).at(Some(to));
-                self.expected.insert(id, following(arrival, behind, None));
+                self.expected.insert(id, following(arrival, ahead[0], ahead[1]));
             }
             return;
         }
@@ -147,18 +183,28 @@ impl Recorder {
         world.scheduler.offers.choices.extend(choice_among(&[copy], decide));
 
         let (anchor, sent) = (self.anchor.input, world.now() - self.anchor.time);
-        let mut expect = |arrival, [least, most]: [Duration; 2], behind| {
-            let timing = Timing::Latency { datagram: id, from, to, sent, is_copy: arrival != id };
-            let (node, earliest, latest) = (Some(to), sent + least, Some(sent + most));
-            let event =
-                Pending { id: arrival, node, anchor, earliest, latest, behind, timing, ..Pending::START };
-            self.expected.insert(arrival, Described::root(event));
-        };
+        let mut expect =
+            |arrival, [least, most]: [Duration; 2], [behind, also_behind]: [Option<EventId>; 2]| {
+                let timing = Timing::Latency { datagram: id, from, to, sent, is_copy: arrival != id };
+                let (node, earliest, latest) = (Some(to), sent + least, Some(sent + most));
+                let event = Pending {
+                    id: arrival,
+                    node,
+                    anchor,
+                    earliest,
+                    latest,
+                    behind,
+                    also_behind,
+                    timing,
+                    ..Pending::START
+                };
+                self.expected.insert(arrival, Described::root(event));
+            };
         if !is_dropped {
-            expect(id, if is_delayed { [most + TICK, longest] } else { [least, most] }, behind);
+            expect(id, if is_delayed { [most + TICK, longest] } else { [least, most] }, ahead);
         }
         if is_copied {
-            expect(copy_id(id), [least, longest], keeps_order.then_some(id));
+            expect(copy_id(id), [least, longest], [keeps_order.then_some(id), None]);
         }
     }
 

@@ -223,6 +223,7 @@ impl Recorder {
             self.close(transition(start.input, start.time, Footprint::World));
             let earlier = std::mem::take(&mut self.path);
             self.path.limits = earlier.limits;
+            self.sends.unowned.clear();
             let choices = earlier.transitions.into_iter().flat_map(|transition| transition.choices);
             self.present.choices =
                 choices.filter(|choice| !choice.is_fault && choice.tie.is_none()).collect();
@@ -250,6 +251,7 @@ impl Recorder {
     /// Brings the present transition up to date with the world.
     fn catch_up(&mut self, world: &mut World) {
         self.read_log(world);
+        self.note_given_addresses(world);
         if self.has_read_a_node.take() {
             self.widen(Footprint::World);
         }

@@ -119,6 +119,9 @@ impl World {
         if self.network.is_lost_on_link(slot) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
         }
+        if self.network.flight(slot).receiver.is_none() {
+            self.record_unowned(slot);
+        }
         let Some(to) = self
             .network
             .flight(slot)

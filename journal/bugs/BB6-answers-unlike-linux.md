@@ -1,4 +1,4 @@
-# BB6. Six calls of an executable get another answer than on Linux, with no refusal
+# BB6. An executable's `poll` and `pwritev2` on its output, and `fchmodat`, get another answer than on Linux, with no refusal
 
 Status: open
 
@@ -13,12 +13,11 @@ A tester of the clients and connectors, a model, found it. Four were other teste
 | `poll` of the output for `POLLIN` | Nothing | Ready at once, though `read` gives `EBADF` | Not traced |
 | `pwritev2` on the output, at offset -1 | Writes | `ESPIPE` | Not traced |
 | The C library's `fchmodat` with `AT_SYMLINK_NOFOLLOW`, on a plain file | Succeeds | `EOPNOTSUPP` with glibc, `ENOENT` with musl | It goes through `/proc/self/fd`, whose limit is documented, though this result is not |
-| `msync` with `MS_SYNC` and `MS_ASYNC` | `EINVAL` | Succeeds | `msync` in `seedbed-exec/src/address_space.rs` ignores its flags |
-| `MADV_POPULATE_WRITE` on a read-only page | `EINVAL` | Succeeds | `madvise` there ignores the access |
-| `mlock` of an unmapped page | `ENOMEM` | Succeeds | `seedbed-kernel/src/process/mod.rs` accepts any range |
 
 **How often.** Every run, with glibc and with musl.
 
 **Control.** The same program gets the expected answers on Linux, and passes without those calls.
 
 Class: broken promise. The trigger is plain use of rare calls.
+
+Three more are fixed: the flags of `msync`, populating a page without the access, and `mlock` of a hole. `advice_about_locked_pages` compares them with Linux.

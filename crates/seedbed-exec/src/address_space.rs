@@ -3,6 +3,8 @@
 //! The simulator keeps the map and answers every call from it, so no address or error depends on the real kernel. The stub
 //! is only told to make its own mappings agree.
 
+mod locks;
+
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -82,6 +84,9 @@ pub(crate) struct AddressSpace {
     files: RefCell<RangeMap<u64, (InodeId, u64)>>,
     /// The mapped pages that are or have been writable. No other takes memory of its own.
     ever_writable: RefCell<RangeSet<u64>>,
+    /// Nothing is ever swapped out, but a locked page cannot be discarded.
+    locked: RefCell<RangeSet<u64>>,
+    locks_new_pages: Cell<bool>,
     heap_end: Cell<u64>,
 }
 
@@ -121,6 +126,8 @@ impl AddressSpace {
             regions: RefCell::default(),
             files: RefCell::default(),
             ever_writable: RefCell::default(),
+            locked: RefCell::default(),
+            locks_new_pages: Cell::default(),
             heap_end: HEAP_START.into(),
         }
     }
@@ -184,6 +191,7 @@ impl AddressSpace {
             let (length, access) = (range.end - range.start, real_access(region.allows()));
             self.order(Sysno::mmap, [range.start, length, access, flags, IMAGES_DESCRIPTOR, offset]);
             self.forget(range.clone());
+            self.set_locked(range.clone(), self.locks_new_pages.get());
             self.note(range, region);
         }
     }
@@ -197,6 +205,7 @@ impl AddressSpace {
 
     fn forget(&self, range: Range<u64>) {
         self.files.borrow_mut().remove(range.clone());
+        self.set_locked(range.clone(), false);
         self.ever_writable.borrow_mut().remove(range.clone());
         self.regions.borrow_mut().remove(range);
     }
@@ -262,11 +271,13 @@ impl AddressSpace {
     pub fn replace_page_of_file(&self, at: u64, bytes: Option<&[u8]>) {
         let mapping = self.files.borrow().get(&at).copied().zip(self.regions.borrow().get(&at).copied());
         let (file, Region { access, .. }) = mapping.expect("a file is mapped there");
+        let is_locked = self.locked.borrow().contains(&at);
         match bytes {
             Some(bytes) => self.map_copy(at..at + PAGE, access, bytes),
             None => self.map(at..at + PAGE, Region { access, backing: Backing::PastTheEnd }),
         }
         self.files.borrow_mut().insert(at..at + PAGE, file);
+        self.set_locked(at..at + PAGE, is_locked);
     }
 
     /// Changes the access to the mapped parts of a range.
@@ -330,6 +341,9 @@ impl AddressSpace {
             }
             None => self.map_zeros(range.clone(), access),
         }
+        if has(libc::MAP_LOCKED) {
+            self.set_locked(range.clone(), true);
+        }
         Ok(range.start)
     }
 
@@ -360,18 +374,35 @@ impl AddressSpace {
     }
 
     /// No mapping has anything to write back.
-    pub fn msync(&self, [at, length, ..]: [u64; 6]) -> Result<u64, Failed> {
+    pub fn msync(&self, [at, length, flags, ..]: [u64; 6]) -> Result<u64, Failed> {
+        if ![0, libc::MS_SYNC, libc::MS_ASYNC].contains(&(flags as i32 & !libc::MS_INVALIDATE)) {
+            return Err(Errno::EINVAL.into());
+        }
+        if flags as i32 & libc::MS_INVALIDATE != 0 && self.first_locked(&pages(at, length)?).is_some() {
+            return Err(Errno::EBUSY.into());
+        }
         Ok(self.mapped_pages(at, length).map(|_| 0)?)
     }
 
     pub fn madvise(&self, [at, length, advice, ..]: [u64; 6]) -> Result<u64, Failed> {
         let range = pages(at, length)?;
         let has = |test: fn(Backing) -> bool| self.parts(&range).iter().any(|(_, it)| test(it.backing));
+        let lacks = |access: i32| self.parts(&range).iter().any(|(_, it)| it.access & access == 0);
         // Linux follows the advice around a hole, and then fails.
         let answer = self.mapped_pages(at, length).map(|_| 0).map_err(Failed::from);
         match advice as i32 {
             libc::MADV_FREE if has(|it| !matches!(it, Backing::Zeros | Backing::Stack)) => {
                 return Err(Errno::EINVAL.into());
+            }
+            libc::MADV_POPULATE_READ if lacks(PROT_READ) => return Err(Errno::EINVAL.into()),
+            libc::MADV_POPULATE_WRITE if lacks(PROT_WRITE) => return Err(Errno::EINVAL.into()),
+            libc::MADV_DONTNEED | libc::MADV_FREE | libc::MADV_COLD | libc::MADV_PAGEOUT
+                if let Some(locked) = self.first_locked(&range) =>
+            {
+                return match self.madvise([at, locked - at, advice, 0, 0, 0]) {
+                    refused @ Err(Failed::Refused(_)) => refused,
+                    _ => Err(Errno::EINVAL.into()),
+                };
             }
             libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE if has(|it| it == Backing::PastTheEnd) => {
                 return Err(Errno::EFAULT.into());
@@ -416,12 +447,17 @@ impl AddressSpace {
             self.unmap(kept.end..old.end);
             return Ok(at);
         }
+        if flags as i32 == 0 && !self.is_free(&(old.end..kept.end)) {
+            return Err(Errno::ENOMEM.into());
+        }
+        let is_locked = self.first_locked(&old).is_some();
         if region.backing != Backing::Zeros {
             return Err(Failed::Refused("that grows a mapping which is shared, or of a file"));
         }
         check_request(kept.end - old.end)?;
         if flags as i32 == 0 {
-            self.map(Some(old.end..kept.end).filter(|rest| self.is_free(rest)).ok_or(Errno::ENOMEM)?, region);
+            self.map(old.end..kept.end, region);
+            self.set_locked(kept, is_locked);
             return Ok(at);
         }
         let new = self.find_room(length)?;
@@ -429,6 +465,7 @@ impl AddressSpace {
         self.order(Sysno::mremap, [at, old_length, length, moving, new.start]);
         self.forget(old);
         self.note(new.clone(), region);
+        self.set_locked(new.clone(), is_locked);
         Ok(new.start)
     }
 

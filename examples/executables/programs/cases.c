@@ -420,6 +420,29 @@ static void advice(void) {
 static void advice_when_locked(void) {
   char *own = mmap(0, PAGE, PROT_WRITE, ANONYMOUS, -1, 0);
   SHOW(mlock(own, PAGE) || madvise(own, PAGE, MADV_DONTNEED));
+  SHOW(msync(own, PAGE, MS_INVALIDATE));
+  SHOW(munlock(own + 1, 1) || madvise(own, PAGE, MADV_DONTNEED));
+  SHOW(madvise(mmap(0, PAGE, PROT_READ, ANONYMOUS | MAP_LOCKED, -1, 0), PAGE, MADV_FREE));
+  SHOW(munmap(own, PAGE) || mlock(own, PAGE));
+  SHOW(mlockall(MCL_ONFAULT));
+  SHOW(mlockall(MCL_FUTURE) || madvise(own = mmap(0, PAGE, PROT_READ, ANONYMOUS, -1, 0), PAGE, MADV_DONTNEED));
+  SHOW(munlockall() || madvise(own, PAGE, MADV_DONTNEED));
+  SHOW(msync(own, PAGE, MS_SYNC | MS_ASYNC));
+  SHOW(madvise(own, PAGE, MADV_POPULATE_WRITE));
+}
+
+static void equal_store(void) {
+  int file = open("equal", O_RDWR | O_CREAT, 0600);
+  (void)!write(file, "a", 1);
+  volatile char *page = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+  *page = 'a';
+  (void)!pwrite(file, "b", 1, 0);
+  printf("the page has %c\n", *page);
+}
+
+/* As musl does to find the stack's size. */
+static void probe_stack(void) {
+  SHOW(mremap((void *)((unsigned long)__builtin_frame_address(0) / PAGE * PAGE - PAGE), PAGE, 2 * PAGE, 0));
 }
 
 static void poll_for_signals(void) {
@@ -440,6 +463,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(send_to_port), CASE(abort), CASE(toil), CASE(own_path), CASE(shared_write), CASE(shared_store), CASE(allocate),
   CASE(start_up), CASE(stare), CASE(copies_of_output), CASE(own_map), CASE(slow_boot), CASE(booted_by),
   CASE(count_resumptions), CASE(show_counter), CASE(advice), CASE(advice_when_locked), CASE(poll_for_signals),
+  CASE(equal_store), CASE(probe_stack),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
   CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors), CASE(reported_crash), CASE(raise_own),
 };

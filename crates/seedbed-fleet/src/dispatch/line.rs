@@ -106,6 +106,15 @@ impl<Share: Copy + Ord + Default + Add<Output = Share> + Sub<Output = Share>> Li
         self.teams.get(&team).map_or(Share::default(), |line| line.share)
     }
 
+    /// A sweep of this team has a right to one part in so many of the fleet.
+    pub(super) fn parts_for(&self, team: Team) -> usize {
+        self.teams.get(&team).map_or(1, |line| self.teams.len() * line.sweeps)
+    }
+
+    pub(super) fn teams(&self) -> usize {
+        self.teams.len()
+    }
+
     /// What all the sweeps occupy together.
     pub(super) fn total(&self) -> Share {
         self.total

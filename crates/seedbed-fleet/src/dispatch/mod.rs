@@ -205,7 +205,14 @@ impl Dispatcher {
             let of_others = self.spare_line.total().saturating_sub(backlog.running);
             let freed =
                 self.slots.saturating_sub(backlog.leases).min(of_others).div_ceil(SLOTS_PER_ADMISSION);
-            Some((backlog.sweep, backlog.rotation.as_mut()?.take_admission(freed.max(free) as u64, now)?))
+            // Short runs get their share only by waiting in the workers' queues, as the others' do.
+            let time_of = |run| self.costs.estimate(backlog.class(run)?).time;
+            let mean = (of_others > 0).then(|| backlog.rotation.as_ref()?.mean_time(time_of)).flatten();
+            let share = self.queue_time * self.slots as u32 / self.line.parts_for(backlog.team) as u32;
+            let queued =
+                mean.map_or(0, |mean| share.div_duration_f64(mean) as usize).saturating_sub(backlog.leases);
+            let room = freed.max(free).max(queued);
+            Some((backlog.sweep, backlog.rotation.as_mut()?.take_admission(room as u64, now)?))
         });
         admissions.collect()
     }

@@ -26,6 +26,9 @@ const UNSTORED_MAX: Duration = Duration::from_secs(3);
 /// admitted gets this many seconds' worth, and not one.
 const GROWTH: f64 = 3.0;
 
+/// No run is handed out and saved in less.
+const RUN_TIME_MIN: Duration = Duration::from_millis(1);
+
 pub(super) struct Rotation {
     tables: Tables,
     /// Each table's next run, as its share, the table's index and its rank.
@@ -78,6 +81,17 @@ impl Rotation {
     /// The run whose turn is next, admitted or not.
     pub(super) fn head(&self) -> Option<u64> {
         self.head.map(|(run, _)| run)
+    }
+
+    /// About how long its coming runs take, if the time of each table's next one is known.
+    pub(super) fn mean_time(&self, time_of: impl Fn(u64) -> Option<Duration>) -> Option<Duration> {
+        let (mut time, mut runs) = (Duration::ZERO, 0);
+        for &Reverse((_, index, rank)) in &self.next {
+            let table = &self.tables.0[index];
+            let count = (table.runs.end - table.runs.start) as u32;
+            (time, runs) = (time + time_of(table.run_at(rank)?)?.max(RUN_TIME_MIN) * count, runs + count);
+        }
+        time.checked_div(runs)
     }
 
     /// The one run that may be leased next, if any.

@@ -19,6 +19,7 @@
 //! twice. It uses none of a run's tries. Of several sweeps that wait, it makes way for one, and every 2 s for twice as
 //! many.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::backlog::{Backlog, JobProgress};
@@ -155,23 +156,29 @@ impl Dispatcher {
 
     /// Keeps workers for each sweep that has less than its share, and whose runs do not fit in their memory. Smaller
     /// runs would otherwise fill each slot as it came free, for ever. The sweep that has waited longest chooses first,
-    /// and no later one can reserve the workers that it has chosen, even if it needs no reservation itself.
+    /// and no later one can reserve the workers that it has chosen, even if it needs no reservation itself. A team's sweeps
+    /// together choose no more than its share.
     pub(super) fn reserve_memory(&mut self, now: Instant) {
         self.holders.values_mut().for_each(|holder| holder.reserved_for = None);
-        let share = self.fair_share();
-        let waiting =
-            self.backlogs.values().filter(|backlog| backlog.weight < share && backlog.waiting_jobs() > 0);
+        let waiting = self
+            .backlogs
+            .values()
+            .filter(|backlog| self.is_under_its_share(backlog) && backlog.waiting_jobs() > 0);
         let mut waiting: Vec<&Backlog> = waiting.collect();
         waiting.sort_unstable_by_key(|backlog| backlog.turn);
         let mut unchosen: Vec<WorkerKey> = self.holders.keys().copied().collect();
-        let mut reservations = Vec::new();
+        let (mut reservations, mut left_for_team) = (Vec::new(), BTreeMap::new());
         for backlog @ &Backlog { sweep, .. } in waiting {
-            let wanted = (self.holders.len() / self.backlogs.len()).min(backlog.waiting_jobs()).max(1);
+            let wanted =
+                (self.holders.len() / self.line.parts_for(backlog.team)).min(backlog.waiting_jobs()).max(1);
             let is_best = |worker: &mut WorkerKey| {
                 let place = self.placement(*worker, sweep, now);
                 backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost))
             };
-            for worker in unchosen.extract_if(.., is_best).take(wanted) {
+            let left =
+                left_for_team.entry(backlog.team).or_insert(self.holders.len().div_ceil(self.line.teams()));
+            for worker in unchosen.extract_if(.., is_best).take(wanted.min(*left)) {
+                *left -= 1;
                 let place = self.placement(worker, sweep, now);
                 if !backlog.has_next(&self.costs, |progress, cost| place.suits(progress, cost)) {
                     reservations.push((worker, sweep));
@@ -189,7 +196,7 @@ impl Dispatcher {
     /// The slots of one newcomer may soon serve a whole burst. So way is made for one, and after each further wait for twice
     /// as many.
     pub(super) fn make_way(&mut self, now: Instant) {
-        let share = (self.slots / self.backlogs.len()).max(1);
+        let share = |backlog: &Backlog| (self.slots / self.line.parts_for(backlog.team)).max(1);
         let new = self.backlogs.values_mut().filter(|backlog| backlog.waiting_since >= self.held_until);
         let has_waited = |since: Instant| now - since > WAIT_FOR_A_SLOT;
         let mut overdue = Vec::from_iter(new.filter(|backlog| backlog.waiting_since.is_some_and(has_waited)));
@@ -201,11 +208,18 @@ impl Dispatcher {
             _ => 1,
         };
         self.made_way = Some((now, sweeps));
-        let wanted =
-            overdue.into_iter().take(sweeps).map(|backlog| share.min(backlog.end_wait() as usize)).sum();
+        let wanted = overdue
+            .into_iter()
+            .take(sweeps)
+            .map(|backlog| share(backlog).min(backlog.end_wait() as usize))
+            .sum();
         // One newcomer's only slot is not taken for the next.
-        let is_in_the_way =
-            |held: &HeldLease| held.since <= oldest || self.backlogs[&held.job.sweep].running > share;
+        let is_in_the_way = |held: &HeldLease| {
+            held.since <= oldest || {
+                let backlog = &self.backlogs[&held.job.sweep];
+                backlog.running > share(backlog)
+            }
+        };
         let stopped = self.least_advanced(is_in_the_way, now).into_iter().take(wanted);
         for (worker, job) in stopped {
             let progress = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job));

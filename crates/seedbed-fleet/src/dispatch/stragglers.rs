@@ -80,13 +80,14 @@ impl Dispatcher {
     /// Queues second copies for each sweep that has only stragglers to wait for, up to its share. Beside a large sweep no
     /// slot is ever idle. The copies go round the workers that have the fewest stragglers of their own.
     fn copy_for_small_sweeps(&mut self, stragglers: Vec<(WorkerKey, HeldLease)>, now: Instant) {
-        let share = self.fair_share();
         let ranks = self.holders.iter().map(|(&worker, holder)| ((holder.stragglers, 0), worker));
         let (mut takers, mut refused) = (BTreeSet::from_iter(ranks), Refused::new());
         for (from, held) in stragglers {
             let backlog = &self.backlogs[&held.job.sweep];
             // It may have got a copy just now, for its lease on another worker.
-            if backlog.weight >= share || !backlog.untouched_time.is_zero() || !self.straggles(held, 1.0, now)
+            if !self.is_under_its_share(backlog)
+                || !backlog.untouched_time.is_zero()
+                || !self.straggles(held, 1.0, now)
             {
                 continue;
             }
@@ -150,6 +151,10 @@ impl Dispatcher {
     /// The mean of the sweeps' weights.
     pub(super) fn fair_share(&self) -> Duration {
         self.line.total() / self.backlogs.len().max(1) as u32
+    }
+
+    pub(super) fn is_under_its_share(&self, backlog: &super::Backlog) -> bool {
+        backlog.weight < self.line.total() / self.line.parts_for(backlog.team) as u32
     }
 
     fn straggles(&self, held: HeldLease, handicap: f64, now: Instant) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! It inherits from the project's `test` profile, so cargo itself gives every package the debug
 //! assertions and overflow checks that it has under `cargo test`, wherever those were set. Only the
-//! settings that decide speed and debug information are replaced, and the simulator's own assertions.
+//! settings that decide speed and debug information are replaced.
 
 use std::collections::BTreeMap;
 
@@ -18,10 +18,8 @@ const NAME: &str = "seedbed-run";
 /// The settings that are taken from the project's `release` profile.
 const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
 
-/// The simulator, whose assertions say nothing of a user's code, and the library with which it hashes every payload.
-/// What a node links, `seedbed-node` and `seedbed-discv5`, keeps its own.
-const WITHOUT_ASSERTIONS: [&str; 6] =
-    ["seedbed", "seedbed-host", "seedbed-kernel", "seedbed-secp256k1", "seedbed-sim", "twox-hash"];
+/// The library that hashes every payload. Its assertions say nothing of a run.
+const WITHOUT_ASSERTIONS: &str = "twox-hash";
 
 /// Seedbed's crates that a command's build spends little or no time in, each with its `opt-level`. The runner and the
 /// reports are linked only for `cargo test`. See `journal/compile-cost.md`.
@@ -97,9 +95,8 @@ pub(super) fn flags(
     for (package, release) in packages(profile("release")) {
         by_package.extend(speed_settings(release).map(|(key, value)| ((package.as_str(), key), value)));
     }
-    for package in WITHOUT_ASSERTIONS {
-        by_package.extend(["debug-assertions", "overflow-checks"].map(|key| ((package, key), false.into())));
-    }
+    by_package
+        .extend(["debug-assertions", "overflow-checks"].map(|key| ((WITHOUT_ASSERTIONS, key), false.into())));
 
     let base = base.iter().map(|(key, value)| format!("{key}={value}"));
     let by_package =
@@ -148,8 +145,6 @@ fn speed_comes_from_the_release_profile_and_nothing_else_does() {
             "strip=false",
             r#"package."*".opt-level=3"#,
             r#"package."curve".codegen-units=1"#,
-            r#"package."seedbed-secp256k1".debug-assertions=false"#,
-            r#"package."seedbed-secp256k1".overflow-checks=false"#,
             r#"package."twox-hash".debug-assertions=false"#,
             r#"package."twox-hash".overflow-checks=false"#,
             "--profile=seedbed-run",
@@ -168,6 +163,6 @@ fn the_harness_is_compiled_cheaply_unless_that_would_slow_the_node_or_the_user_c
     assert!(!has("profile.release.opt-level = 's'", None, unoptimised));
     assert!(!has("profile.release.package.seedbed-runner.opt-level = 2", None, unoptimised));
     assert!(!has("", Some("full"), without_lines));
-    assert!(has("", None, r#""seedbed-sim".overflow-checks=false"#));
+    assert!(!has("", None, r#""seedbed-sim".overflow-checks=false"#));
     assert!(!has("", None, r#""seedbed-node".overflow-checks=false"#));
 }

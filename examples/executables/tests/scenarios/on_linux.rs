@@ -90,6 +90,16 @@ fn advice_that_cannot_be_followed() {
 
 #[test]
 #[ignore = "JL3"]
+fn a_store_that_changes_nothing() {
+    assert_same_as_on_linux(&["equal_store".into()]);
+}
+
+#[test]
+fn growing_a_page_of_the_stack_in_place() {
+    assert_same_as_on_linux(&["probe_stack".into()]);
+}
+
+#[test]
 fn advice_about_locked_pages() {
     assert_same_as_on_linux(&["advice_when_locked".into()]);
 }

@@ -143,3 +143,41 @@ fn a_failover_starts_no_runs_for_slots_that_lack_the_memory() {
     fleet.run_for(secs(200.0));
     assert_eq!(fleet.starts.len(), 2);
 }
+
+#[test]
+fn a_short_night_of_short_runs_gets_its_share_at_once() {
+    let [plain, limited] = [None, Some(secs(3600.0))].map(|time_limit| {
+        let mut fleet = Model::with_workers(0);
+        fleet.add("only", Kind { slots: 2, ..PLAIN });
+        fleet.submit(plan(&series("tiny", 200_000)));
+        fleet.run_for(secs(3.0));
+        fleet.spec.time_limit = time_limit;
+        let night = submit(&mut fleet, &[series("tiny", 200_000)]);
+        fleet.run_for(secs(8.0));
+        200_000 - fleet.runs_left(night)
+    });
+    assert!(limited * 3 > plain * 2, "{limited} runs against {plain}");
+}
+
+#[test]
+fn large_runs_keep_their_keys_share_however_another_key_splits_its_work() {
+    let [beside_one, beside_nine] = [1, 9].map(|sweeps| {
+        let mut fleet = Model::with_workers(0);
+        (0..4).for_each(|machine| {
+            _ = fleet.add(&format!("m{machine}"), Kind { slots: 2, memory: GIB, ..PLAIN })
+        });
+        fleet.spec.memory_limit = GIB / 4;
+        for id in 0..sweeps {
+            fleet.submit_as(
+                SweepId(id),
+                Some("0000000000000001".parse().unwrap()),
+                plan(&networks(10_000, "20..40")),
+            );
+        }
+        fleet.run_for(secs(20.0));
+        let large = submit(&mut fleet, &[networks(10_000, "30") + "memory_limit = 1024\n"]);
+        fleet.run_for(secs(120.0));
+        10_000 - fleet.runs_left(large)
+    });
+    assert!(beside_nine * 3 > beside_one * 2, "{beside_nine} runs against {beside_one}");
+}

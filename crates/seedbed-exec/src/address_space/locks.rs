@@ -1,0 +1,55 @@
+//! The calls that lock pages in memory.
+
+use std::ops::Range;
+
+use libc::{MCL_CURRENT, MCL_FUTURE, MCL_ONFAULT};
+use seedbed_kernel::Errno;
+
+use super::{AddressSpace, Failed, PAGE, USABLE, pages};
+
+impl AddressSpace {
+    /// `mlock` or `munlock`. Linux changes the pages before the first hole, and then fails.
+    pub fn mlock(&self, [at, length, ..]: [u64; 6], is_locked: bool) -> Result<u64, Failed> {
+        let range = pages(at - at % PAGE, length.saturating_add(at % PAGE))?;
+        let hole = self.regions.borrow().gaps(&range).next().filter(|gap| !gap.is_empty());
+        self.set_locked(range.start..hole.as_ref().map_or(range.end, |hole| hole.start), is_locked);
+        hole.map_or(Ok(0), |_| Err(Errno::ENOMEM.into()))
+    }
+
+    pub fn mlock2(&self, arguments @ [_, _, flags, ..]: [u64; 6]) -> Result<u64, Failed> {
+        if flags as u32 & !libc::MLOCK_ONFAULT != 0 {
+            return Err(Errno::EINVAL.into());
+        }
+        self.mlock(arguments, true)
+    }
+
+    pub fn mlockall(&self, flags: i32) -> Result<u64, Failed> {
+        if flags & (MCL_CURRENT | MCL_FUTURE) == 0 || flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0 {
+            return Err(Errno::EINVAL.into());
+        }
+        self.locks_new_pages.set(flags & MCL_FUTURE != 0);
+        if flags & MCL_CURRENT != 0 {
+            self.parts(&USABLE).into_iter().for_each(|(part, _)| self.set_locked(part, true));
+        }
+        Ok(0)
+    }
+
+    pub fn munlockall(&self) -> u64 {
+        self.locks_new_pages.set(false);
+        self.set_locked(USABLE, false);
+        0
+    }
+
+    pub(super) fn set_locked(&self, range: Range<u64>, is_locked: bool) {
+        match is_locked {
+            _ if range.is_empty() => {}
+            true => self.locked.borrow_mut().insert(range),
+            false => self.locked.borrow_mut().remove(range),
+        }
+    }
+
+    pub(super) fn first_locked(&self, range: &Range<u64>) -> Option<u64> {
+        let first = self.locked.borrow().overlapping(range).next()?.start.max(range.start);
+        range.contains(&first).then_some(first)
+    }
+}

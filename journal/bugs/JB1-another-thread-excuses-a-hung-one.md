@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Every thread that is in a loop must have listened. Otherwise the loop is run on, and the run is inconclusive unless it ends, since the listener might have ended it. A spinning loop is judged as before: it is inconclusive unless its node has ever left such a loop.
 
-**Test.** `busy_loops::a_thread_that_listens_excuses_only_its_own_loop` in the canaries.
+**Test.** `busy_loops::listening_excuses_no_loop` in the canaries.

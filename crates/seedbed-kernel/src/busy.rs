@@ -15,7 +15,7 @@ use syscalls::Sysno;
 
 use crate::calls::{Call, Outcome, Refusal, Stop, refuse};
 use crate::descriptors::Object;
-use crate::state::busy::{Busy, FREE_CALLS, POLL_TIME};
+use crate::state::busy::{FREE_CALLS, POLL_TIME};
 use crate::state::object_id::ObjectId;
 use crate::threads::Wait;
 use crate::{Host, Kernel, Role};
@@ -88,30 +88,28 @@ impl Kernel {
     /// Says that the boot has ended for the run, and goes on only to show whether its loop would end.
     pub fn leave_run(&mut self) {
         self.busy.has_left_run = true;
-        // If it listens, nothing more needs to be known.
-        if self.busy.present_loop() == Some(Loop::Long) {
-            self.offer_input();
-        }
     }
 
     /// What has become of the input that such a boot is offered before it is refused.
     pub fn offer(&self) -> Offer {
-        let Busy { is_offer_made, is_offer_taken, listeners, refused, .. } = &self.busy;
-        if !is_offer_made {
-            Offer::NotMade
-        } else if !is_offer_taken {
-            Offer::Made
-        } else if self.busy.loops().map(|it| it.0).chain(*refused).all(|thread| listeners.contains(&thread)) {
-            Offer::Taken
-        } else {
-            Offer::TakenByAnother
-        }
+        self.busy.offer
+    }
+
+    /// Present unless every thread waits for a time, an input or another thread.
+    #[inline]
+    pub fn present_loop(&self) -> Option<Loop> {
+        self.busy.present_loop().or_else(|| self.threads.has_one_held_up().then_some(Loop::Busy))
+    }
+
+    /// In how many of the node's busy stretches the thread has taken part.
+    pub fn busy_stretches(&self, thread: crate::threads::table::ThreadId) -> u32 {
+        self.busy.stretches_of(thread)
     }
 
     /// Whether the object is to seem ready, though it is not.
     #[inline]
     pub(crate) fn is_offered(&self, id: ObjectId) -> bool {
-        self.busy.is_offer_made && self.brings_input(id)
+        self.busy.offer != Offer::NotMade && self.brings_input(id)
     }
 
     /// An executable's commands reach it through its standard input.
@@ -123,8 +121,9 @@ impl Kernel {
         }
     }
 
-    fn offer_input(&mut self) {
-        self.busy.is_offer_made = true;
+    /// Makes the [`Offer`].
+    pub fn offer_input(&mut self) {
+        self.busy.offer = Offer::Made;
         let offered = self.descriptors.objects().filter(|&(id, _)| self.brings_input(id));
         for id in Vec::from_iter(offered.map(|(id, _)| id)) {
             self.notify(id, libc::EPOLLIN | libc::EPOLLOUT);
@@ -134,10 +133,10 @@ impl Kernel {
     /// Notes whether a call takes the input that is offered, if any is.
     #[inline]
     pub(crate) fn note_answer_to_offer(&mut self, call: &Call<'_>) {
-        if self.busy.is_offer_made
+        if self.busy.offer != Offer::NotMade
             && self.descriptors.id(call.arguments[0]).is_ok_and(|id| self.depends_on_others(call.number, id))
         {
-            self.busy.look_for_input(self.running_thread());
+            self.busy.look_for_input();
         }
     }
 
@@ -166,7 +165,7 @@ impl Kernel {
     fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
         let (thread, role) = (self.running_thread(), self.setup.role);
         let own = self.busy.work.since(self.busy.start);
-        if own.lasted >= LOOP_MAX && self.busy.has_left_run && !self.busy.is_offer_made {
+        if own.lasted >= LOOP_MAX && self.busy.has_left_run && self.busy.offer == Offer::NotMade {
             self.busy.extra_time = OFFER_TIME;
             self.offer_input();
         }
@@ -178,7 +177,6 @@ impl Kernel {
             return Ok(());
         }
         if own.lasted >= LOOP_MAX + busy.extra_time {
-            busy.refused = Some(thread);
             return Err(refuse(
                 "kept its runtime busy without ever waiting",
                 format!("{} system calls", own.calls),

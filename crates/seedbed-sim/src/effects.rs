@@ -80,7 +80,7 @@ pub(crate) struct Effects {
     pub bytes: Bytes,
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
-    /// The busy loop in which the turn ended, if that may be endless.
+    /// Present if the node was not idle when the turn ended.
     pub busy_loop: Option<Loop>,
     pub points: PointCounts,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
@@ -91,6 +91,16 @@ pub(crate) struct Effects {
 }
 
 impl Effects {
+    /// The busy loop in which the node goes on, which it does not if it has exited.
+    #[inline]
+    pub fn lasting_loop(&self) -> Option<Loop> {
+        self.busy_loop.filter(|_| !self.has_exited())
+    }
+
+    pub fn has_exited(&self) -> bool {
+        matches!(self.list.last(), Some(Effect::Exit(_)))
+    }
+
     #[inline]
     pub fn clear(&mut self) {
         self.list.clear();
@@ -103,8 +113,8 @@ impl Effects {
 /// How far a busy loop has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Loop {
-    /// It is no mere burst of work. The run may end in it, but only if it would end too, or listens for an input.
-    Long,
+    /// A thread is at work, keeps yielding or is stalled. The run may end then, but the node must show that it goes idle.
+    Busy,
     /// It may be endless, and the run goes on until that is known.
     Spinning,
 }
@@ -118,8 +128,6 @@ pub enum Offer {
     NotMade,
     /// The node has not tried to read, or to use a connection that waits for its peer.
     Made,
-    /// It has, but some thread that is in a loop has not.
-    TakenByAnother,
-    /// Every thread that is in a loop has.
+    /// It has.
     Taken,
 }

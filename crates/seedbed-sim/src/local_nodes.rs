@@ -1,8 +1,10 @@
 //! Nodes that run in the simulator's own process and thread.
 
+mod examination;
+
 use crate::dice::mix;
 use crate::disk::{Disk, DiskUpdate, is_in_memory};
-use crate::effects::{Effects, Offer};
+use crate::effects::Effects;
 use crate::host::{Activation, Host, HostedBoot};
 use crate::memo::Memo;
 use crate::port::Conditions;
@@ -10,16 +12,10 @@ use crate::prefetch::{Depth, prefetch};
 use crate::process::{Input, Program};
 use crate::setup::Setup;
 use crate::streams::SharedStack;
-use crate::turn::{LoopEnd, Nodes, Turn};
+use crate::turn::{Fate, Nodes, Turn};
 use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
 use seedbed_format::{NodeId, Signal};
-use std::time::Duration;
-
-/// How long a node in a busy loop pauses.
-const LOOP_STEP: Duration = Duration::from_millis(1);
-/// The cause with which a node fails once its loop has lasted too long.
-pub(crate) const ENDLESS_LOOP: &str = "a node kept its runtime busy without ever waiting";
 
 struct LocalNode {
     program: Option<Program>,
@@ -28,8 +24,10 @@ struct LocalNode {
     stack: Option<SharedStack>,
     /// How many timers this boot has set.
     timers: u64,
-    /// The latest turn that ended in a busy loop, with its own timer as the input.
-    spinning: Option<Box<Turn<'static>>>,
+    /// Whether it is down, or its latest turn ended in an exit or a failure.
+    has_ended: bool,
+    /// The latest turn after which it was busy, or else its boot, with its own timer as the input.
+    model_turn: Option<Box<Turn<'static>>>,
 }
 
 impl LocalNode {
@@ -60,7 +58,8 @@ impl Nodes for LocalNodes {
             disk: Disk::default(),
             stack: None,
             timers: 0,
-            spinning: None,
+            has_ended: true,
+            model_turn: None,
         };
         node.install_files(|_| true);
         self.nodes.push(node);
@@ -94,7 +93,8 @@ impl Nodes for LocalNodes {
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
-        let LocalNode { program, hosted, disk, stack, timers, spinning } = &mut self.nodes[node.index()];
+        let LocalNode { program, hosted, disk, stack, timers, has_ended, model_turn } =
+            &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let Self { memo, effects, .. } = self;
         effects.clear();
@@ -119,9 +119,10 @@ impl Nodes for LocalNodes {
         let activation = Activation { node, boot: boot.number, now, skew, entropy };
         let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
         effects.failure = hosted.activate(activation, program, input, &mut port).err();
-        if effects.busy_loop.is_some() {
+        *has_ended = effects.failure.is_some() || effects.has_exited();
+        if effects.busy_loop.is_some() || matches!(input, Input::Boot) {
             let conditions = Conditions::default();
-            *spinning =
+            *model_turn =
                 Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
         }
     }
@@ -130,46 +131,17 @@ impl Nodes for LocalNodes {
         std::mem::swap(out, &mut self.effects);
     }
 
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd {
-        let LocalNode { hosted: Some(hosted), disk, stack, spinning: Some(turn), .. } =
-            &mut self.nodes[node.index()]
-        else {
-            return LoopEnd::Never;
-        };
-        hosted.leave_run();
-        let (mut turn, disk) = (**turn, disk.clone());
-        let stack = stack.as_ref().map(|stack| (stack.clone(), stack.borrow().clone()));
-        self.stalls = None;
-        let offer =
-            |all: &Self| all.nodes[node.index()].hosted.as_ref().map_or(Offer::NotMade, |it| it.offer());
-        // Its kernel refuses a loop that has lasted long enough. Any other failure is an end of the loop.
-        let has_left = 'looping: loop {
-            if offer(self) == Offer::Taken {
-                break false;
-            }
-            turn.now = turn.now + LOOP_STEP;
-            let owed = self.nodes[node.index()].hosted.as_ref().map(|hosted| hosted.owed_inputs());
-            for input in owed.into_iter().flatten().chain([turn.input]) {
-                self.post(Turn { input, ..turn }, host);
-                match &self.effects.failure {
-                    Some(failure) => break 'looping failure.cause != ENDLESS_LOOP,
-                    None if self.effects.busy_loop.is_none() => break 'looping true,
-                    None => {}
-                }
-            }
-        };
-        self.nodes[node.index()].disk = disk;
-        self.nodes[node.index()].stack = stack.map(|(shared, former)| {
-            shared.replace(former);
-            shared
-        });
-        drop(host.take_printed(node));
-        match offer(self) {
-            Offer::NotMade if has_left => LoopEnd::Ends,
-            Offer::NotMade | Offer::Made if !has_left => LoopEnd::Never,
-            Offer::TakenByAnother if !has_left => LoopEnd::AnotherListens,
-            _ => LoopEnd::Listens,
+    fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
+        match self.look_for_deadlock(node) {
+            failure @ Fate::Fails(_) => failure,
+            fate if self.nodes[node.index()].has_ended => fate,
+            Fate::Idles if !is_busy && self.boot_of(node).workers_at_locks().is_empty() => Fate::Idles,
+            _ => self.run_apart(node, may_stay_busy, host),
         }
+    }
+
+    fn may_be_deadlocked(&self, node: NodeId) -> bool {
+        self.nodes[node.index()].hosted.as_ref().is_some_and(|hosted| hosted.may_be_deadlocked())
     }
 
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {
@@ -177,8 +149,9 @@ impl Nodes for LocalNodes {
     }
 
     fn crash(&mut self, node: NodeId) {
-        let LocalNode { hosted, timers, .. } = &mut self.nodes[node.index()];
+        let LocalNode { hosted, timers, has_ended, .. } = &mut self.nodes[node.index()];
         *hosted = None;
+        *has_ended = true;
         *timers = 0;
     }
 

@@ -66,7 +66,7 @@ impl Stage<'_> {
         self.play_declaring(sometimes, &[], |_| false, script)
     }
 
-    /// The same, but it does not expect the `waived` ones, and it refuses to pass a run that reaches a literal name which was not declared.
+    /// The same, but it does not expect the `waived` ones, and it refuses a run that reaches a literal name which was not declared.
     #[doc(hidden)]
     pub fn play_declaring<L: Launch>(
         self,
@@ -118,11 +118,13 @@ impl Stage<'_> {
             let former = panics::former(&failure);
             sim.world.fail_for_good(failure, former);
         }
+        sim.world.judge_stuck_nodes();
         let mut ending = sim.ending();
-        if is_own_run && ending.conclusion == Conclusion::Passed {
-            ending.conclusion = sim
-                .undeclared_sometimes(&[demanded, waived].concat(), scenario)
-                .map_or(Conclusion::Passed, Conclusion::Rejected);
+        // A run that failed is green too, if its failures are known.
+        if let (true, Conclusion::Passed | Conclusion::Failed(_)) = (is_own_run, &ending.conclusion)
+            && let Some(advice) = sim.undeclared_sometimes(&[demanded, waived].concat(), scenario)
+        {
+            ending.conclusion = Conclusion::Rejected(advice);
         }
         ending.coverage.shorten_sometimes();
         ending

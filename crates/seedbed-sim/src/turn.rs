@@ -14,7 +14,7 @@ use crate::process::{Input, Program};
 use crate::setup::Setup;
 use crate::streams::SharedStack;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
+use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -47,14 +47,18 @@ pub(crate) struct Boot {
     pub ipv6: Option<crate::place::Ipv6Addresses>,
 }
 
-/// What becomes of a busy loop that nothing reaches from outside.
-pub(crate) enum LoopEnd {
-    Ends,
-    /// It looks for a command or a datagram, which might have ended it.
-    Listens,
-    /// It goes on, and only another thread looks for one.
-    AnotherListens,
-    Never,
+/// The cause with which a node fails once its loop has lasted too long.
+pub(crate) const ENDLESS_LOOP: &str = "a node kept its runtime busy without ever waiting";
+
+/// What becomes of a boot that nothing reaches from outside any more.
+pub(crate) enum Fate {
+    /// It goes idle or ends, and has no deadlock.
+    Idles,
+    /// It does not go idle, though none of its loops was shown to be endless.
+    StaysBusy,
+    /// Why it cannot be told whether it has a deadlock, in words that follow its name.
+    Unknown(String),
+    Fails(Box<Failure>),
 }
 
 /// The nodes of a run, with their disks and the results that they share.
@@ -80,9 +84,12 @@ pub(crate) trait Nodes {
     /// Replaces `out` with what came of the oldest turn that has not been collected.
     fn collect(&mut self, out: &mut Effects);
 
-    /// Whether a node whose latest turn ended in a busy loop leaves that loop if nothing reaches it from outside any more.
-    /// Whatever it does meanwhile is no part of the run, and its boot must get no further turn.
-    fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd;
+    /// Looks for a deadlock in the node's boot, and runs that on if it `is_busy`. Whatever it does meanwhile is no part of
+    /// the run, and it must get no further turn. One that `may_stay_busy` is run on only until it shows that it listens.
+    fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate;
+
+    /// Whether a thread of the node waits for another, with no time limit.
+    fn may_be_deadlocked(&self, node: NodeId) -> bool;
 
     /// Whether this signal would end the node's present boot at once.
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool;
@@ -153,8 +160,12 @@ mod tests {
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
         }
 
-        fn leaves_its_loop(&mut self, node: NodeId, host: &mut dyn Host) -> LoopEnd {
-            self.0.leaves_its_loop(node, host)
+        fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
+            self.0.examine(node, is_busy, may_stay_busy, host)
+        }
+
+        fn may_be_deadlocked(&self, node: NodeId) -> bool {
+            self.0.may_be_deadlocked(node)
         }
 
         fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {

@@ -93,6 +93,11 @@ impl Lock {
             && read::<u32>(record.wrapping_sub(self.parking.futex)) != 0
     }
 
+    /// Whether `parking_lot` has taken that thread out of its queue, and has only yet to wake it.
+    pub(super) fn is_waking(self, record: u64) -> bool {
+        matches!(self.kind, Kind::ParkingMutex | Kind::ParkingRwLock) && !self.has_parked(record)
+    }
+
     /// The share that a thread which was parked has been handed, if any. The lock's word then never showed it free.
     fn handed_to(self, record: u64) -> Option<u64> {
         let Note { key, woken_with, wanted, .. } = read(record.wrapping_sub(self.parking.note));

@@ -148,7 +148,8 @@ fn end_after_return(is_later_turn: bool) -> bool {
 fn check_for_deadlock() {
     // SAFETY: every thread is suspended, and the frames have been saved.
     let find = || with_kernel(|kernel, _| with_threads(|all| unsafe { waits::find_deadlock(kernel, all) }));
-    if let Some(failure) = outside(|| unsealed(find)) {
+    let note_doubt = |why| waits::DOUBT.set(format!("a node {why}"));
+    if let Ok(Some(failure)) = outside(|| unsealed(|| find().map_err(|why| drop(note_doubt(why))))) {
         fault::fail(failure);
     }
 }

@@ -1,8 +1,8 @@
 //! Telling where a node's threads wait, and whether that is a deadlock.
 //!
 //! A lock and an empty channel look alike to the kernel, since both are futexes. The function that a thread waits in
-//! tells them apart. A deadlock is reported once nothing can wake any of the node's threads, unless each wanted lock's
-//! [holders] merely idle, or wait for threads that do.
+//! tells them apart. A node is examined once nothing can wake any of its threads, and when it stops. It has a deadlock
+//! unless each wanted lock's [holders] merely idle or work, or wait for threads that do.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +66,7 @@ impl Meaning {
     }
 }
 
-/// Whether threads that can never be woken are in a deadlock, rather than done with their work. In a pool whose workers
+/// Whether some of the threads are in a deadlock, rather than done with their work. In a pool whose workers
 /// share a receiver, for instance, one idles with the lock while the rest wait for it.
 ///
 /// Each wanted lock comes with its holders.
@@ -89,8 +89,8 @@ fn is_deadlock(threads: &BTreeMap<ThreadId, Meaning>, holders: &BTreeMap<Lock, V
 
 /// Whether some threads wait for each other's ends in a circle.
 fn has_circle_of_joins(threads: &[Waiter<'_>]) -> bool {
-    let awaited_by = |id: &ThreadId| match threads.iter().find(|thread| thread.state.id == *id)?.state.wait {
-        Some(Wait::End(other)) => Some(other),
+    let awaited_by = |id: &ThreadId| match &threads.iter().find(|thread| thread.state.id == *id)?.meaning {
+        Meaning::End(others) => others.first().copied(),
         _ => None,
     };
     let chain_from = |thread: &Waiter<'_>| std::iter::successors(Some(thread.state.id), awaited_by);
@@ -238,8 +238,29 @@ pub(crate) unsafe fn describe(kernel: &Kernel, coroutines: &mut Coroutines) -> V
     unsealed(|| lines(&unsafe { Waiter::all(kernel, coroutines) }))
 }
 
-/// It is `None` if that cannot be told, or not until the attempt has been executed again.
-fn is_deadlock_beside_idlers(threads: &[Waiter<'_>], coroutines: &Coroutines) -> Option<bool> {
+/// The threads that want a lock and have been busy, each with its number of [busy stretches](Kernel::busy_stretches).
+///
+/// # Safety
+/// As for [`Coroutines::backtrace`].
+pub(crate) unsafe fn workers_at_locks(kernel: &Kernel, coroutines: &mut Coroutines) -> BTreeMap<u32, u32> {
+    let is_worker = |thread: &ThreadState<'_>| {
+        matches!(thread.wait, Some(Wait::Futex { .. })) && kernel.busy_stretches(thread.id) > 0
+    };
+    if coroutines.is_empty() || !kernel.threads().any(|thread| is_worker(&thread)) {
+        return BTreeMap::new();
+    }
+    // SAFETY: the caller's promise.
+    let threads = unsealed(|| unsafe { Waiter::all(kernel, coroutines) });
+    let workers = threads.iter().filter(|it| is_worker(&it.state) && it.meaning.lock().is_some());
+    workers.map(|it| (it.state.id.0, kernel.busy_stretches(it.state.id))).collect()
+}
+
+/// It is `None` until the attempt has been executed again, and an error if that cannot be told.
+fn is_deadlock_beside_idlers(
+    threads: &[Waiter<'_>],
+    kernel: &Kernel,
+    coroutines: &Coroutines,
+) -> Option<Result<bool, String>> {
     let meaning_of = |id| threads.iter().find(|thread| thread.state.id == id).map(|thread| &thread.meaning);
     let with_holders = |lock: Lock| {
         let holds = |&(thread, share): &(ThreadId, u64)| {
@@ -251,59 +272,89 @@ fn is_deadlock_beside_idlers(threads: &[Waiter<'_>], coroutines: &Coroutines) ->
     let holders = Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()).map(with_holders));
     let meanings =
         Vec::from_iter(threads.iter().map(|it| Some((it.state.id, it.whole_meaning(coroutines)?))));
-    let (mut holders, meanings) = (Option::from_iter(holders)?, Option::from_iter(meanings)?);
+    let mut holders: BTreeMap<Lock, Vec<ThreadId>> = Option::from_iter(holders)?;
+    let mut meanings: BTreeMap<ThreadId, Meaning> = Option::from_iter(meanings)?;
+    if is_in_mid_step(kernel) {
+        for meaning in meanings.values_mut() {
+            if meaning.lock().is_some_and(|lock| holders[&lock].is_empty())
+                || *meaning == Meaning::End(Vec::new())
+            {
+                *meaning = Meaning::Idle;
+            }
+        }
+    }
     if !is_deadlock(&meanings, &holders) {
-        return Some(false);
+        return Some(Ok(false));
     }
     for lock in threads.iter().filter(|it| it.wants_movable_guard()).filter_map(|it| it.meaning.lock()) {
-        let heir =
-            holders::possible_heirs(lock)?.into_iter().find(|&it| meaning_of(it) == Some(&Meaning::Idle));
+        let have_run = holders::possible_heirs(lock)?;
+        let mut idlers = threads.iter().filter(|it| it.meaning == Meaning::Idle).map(|it| it.state.id);
+        let heir = idlers.find(|&it| have_run.contains(&it) || kernel.can_wake(it));
         holders.extend(heir.map(|heir| (lock, vec![heir])));
     }
     if is_deadlock(&meanings, &holders) {
-        return Some(true);
+        return Some(Ok(true));
     }
-    let why = "a node is in a deadlock, unless it has sent a lock's guard to a thread that idles";
-    _ = DOUBT.set(format!("{why}: {}", lines(threads).join("; ")));
-    None
+    let why = "is in a deadlock, unless it has sent a lock's guard to a thread that idles";
+    Some(Err(format!("{why}: {}", lines(threads).join("; "))))
 }
 
-/// The failure of a node that is [stuck](Kernel::is_stuck), if it is in a deadlock.
+/// Whether a thread was stopped where it does not wait, perhaps between freeing a lock and waking whoever wants it.
+fn is_in_mid_step(kernel: &Kernel) -> bool {
+    kernel.present_loop().is_some() || kernel.threads().any(|thread| thread.wait.is_none())
+}
+
+/// The failure of a node that is [stuck](Kernel::is_stuck) or has stopped, if it is in a deadlock.
+///
+/// # Errors
+/// Why that cannot be told, in words that follow the node's name.
 ///
 /// # Safety
 /// As for [`Coroutines::backtrace`].
-pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines) -> Option<Failure> {
+pub(crate) unsafe fn find_deadlock(
+    kernel: &Kernel,
+    coroutines: &mut Coroutines,
+) -> Result<Option<Failure>, String> {
     // SAFETY: the caller's promise.
-    let threads = unsafe { Waiter::all(kernel, coroutines) };
+    let mut threads = unsafe { Waiter::all(kernel, coroutines) };
+    let records = BTreeMap::from_iter(coroutines.records());
+    for Waiter { state: ThreadState { id, .. }, meaning, .. } in &mut threads {
+        if kernel.can_wake(*id) || meaning.lock().is_some_and(|lock| lock.is_waking(records[id])) {
+            *meaning = Meaning::Idle;
+        }
+    }
     let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());
     // A main thread that has ended is parked, which needs no symbols to tell.
     let waits_on_futex = |thread: &Waiter<'_>| {
         thread.meaning != Meaning::Finished && matches!(thread.state.wait, Some(Wait::Futex { .. }))
     };
     if threads.iter().any(waits_on_futex) && executable::is_stripped() {
-        let why = "nothing could wake a node's threads, and a stripped build cannot tell whether that is a deadlock";
+        let why =
+            "a node's thread waited for another, and a stripped build cannot tell whether that is a deadlock";
         _ = DOUBT.set(why.into());
     }
     // It does not matter who holds what unless some thread idles.
-    let is_in_deadlock = || is_deadlock_beside_idlers(&threads, coroutines) == Some(true);
+    let is_in_deadlock = || is_deadlock_beside_idlers(&threads, kernel, coroutines).unwrap_or(Ok(false));
     let first = match wants_lock {
-        Some(thread) if threads.iter().all(|thread| thread.meaning != Meaning::Idle) || is_in_deadlock() => {
+        Some(thread) if threads.iter().all(|thread| thread.meaning != Meaning::Idle) || is_in_deadlock()? => {
             thread
         }
-        _ if has_circle_of_joins(&threads) => {
-            threads.iter().find(|thread| matches!(thread.meaning, Meaning::End(_)))?
-        }
-        _ => return None,
+        _ if has_circle_of_joins(&threads) => threads
+            .iter()
+            .find(|thread| matches!(thread.meaning, Meaning::End(_)))
+            .expect("one is in the circle"),
+        _ => return Ok(None),
     };
-    Some(Failure {
+    let which = if kernel.is_stuck() { "any" } else { "some" };
+    Ok(Some(Failure {
         check: Failure::NO_DEADLOCK.into(),
         cause: "a node's threads wait for each other".into(),
         circumstances: Vec::new(),
         subject: None,
-        message: format!("nothing can wake any of its threads:\n  {}", lines(&threads).join("\n  ")),
+        message: format!("nothing can wake {which} of its threads:\n  {}", lines(&threads).join("\n  ")),
         nodes: Vec::new(),
         location: first.backtrace.source().and_then(Source::line),
-    })
+    }))
 }
 
 #[test]

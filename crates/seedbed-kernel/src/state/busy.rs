@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
-use seedbed_sim::Loop;
+use seedbed_sim::{Loop, Offer};
 
 use crate::threads::table::{ThreadId, Wait};
 
@@ -14,10 +14,7 @@ pub(crate) const FREE_CALLS: u64 = 10_000;
 /// A loop during which its node makes this many calls is *spinning*, and the run cannot end before it does.
 const CALLS_MAX: u64 = 5_000_000;
 
-/// A loop of any calls is [`Loop::Long`] once it has lasted as long as a runtime that only yields takes to be spinning.
-const LONG_LOOP: Duration = POLL_TIME.saturating_mul(POLLS_MAX);
-
-/// Such a node is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
+/// A runtime whose tasks only yield is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
 pub(crate) const POLL_TIME: Duration = Duration::from_nanos(175);
 
 const POLLS_MAX: u32 = 1_000_000;
@@ -52,14 +49,6 @@ impl Work {
     pub(crate) fn is_spinning(self) -> bool {
         self.calls >= CALLS_MAX || self.polls >= u64::from(POLLS_MAX)
     }
-
-    fn as_loop(self) -> Option<Loop> {
-        if self.is_spinning() {
-            Some(Loop::Spinning)
-        } else {
-            (self.lasted >= LONG_LOOP).then_some(Loop::Long)
-        }
-    }
 }
 
 #[derive(Default)]
@@ -71,6 +60,8 @@ pub(crate) struct Busy {
     pub(crate) start: Work,
     /// The same for every thread, once calls take time.
     starts: BTreeMap<ThreadId, Start>,
+    /// For each thread, in how many earlier stretches of work it ran while calls took time.
+    stretches: BTreeMap<ThreadId, u32>,
     /// Whether any thread has run in this turn.
     has_run: bool,
     /// The threads that are in a pause, and so are not idle.
@@ -84,14 +75,9 @@ pub(crate) struct Busy {
     /// The loops whose threads are stalled, or wait for a stall to end. The node's other threads may go idle meanwhile.
     stalled: Vec<StalledLoop>,
     pub(crate) has_left_run: bool,
-    pub(crate) is_offer_made: bool,
-    pub(crate) is_offer_taken: bool,
+    pub(crate) offer: Offer,
     /// How much longer than usual a loop may last.
     pub(crate) extra_time: Duration,
-    /// The threads that have taken the offer.
-    pub(crate) listeners: Vec<ThreadId>,
-    /// The thread whose loop has been refused.
-    pub(crate) refused: Option<ThreadId>,
 }
 
 #[derive(Default)]
@@ -99,6 +85,7 @@ struct Start {
     work: Work,
     /// If not, `work` is settled when the thread wakes.
     is_awake: bool,
+    has_worked: bool,
     /// Whether its latest wait was one that no other thread can end.
     has_slept: bool,
     /// Whether another thread has ever ended a wait of its. That is not known until it has waited.
@@ -118,7 +105,9 @@ impl Busy {
         if self.paused.is_empty() {
             (self.work, self.polls_at_pause) = (Work::default(), 0);
             if !self.starts.is_empty() {
-                self.starts.clear();
+                for (thread, start) in std::mem::take(&mut self.starts) {
+                    *self.stretches.entry(thread).or_default() += u32::from(start.has_worked);
+                }
             }
         }
         (self.start, self.has_run) = (self.work, false);
@@ -167,7 +156,13 @@ impl Busy {
     /// Forgets a thread that has ended, since another may get its number.
     pub fn forget(&mut self, thread: ThreadId) {
         self.starts.remove(&thread);
-        self.listeners.retain(|&listener| listener != thread);
+        self.stretches.remove(&thread);
+    }
+
+    /// In how many stretches of work the thread has run while calls took time.
+    pub fn stretches_of(&self, thread: ThreadId) -> u32 {
+        let is_in_latest = self.starts.get(&thread).is_some_and(|start| start.has_worked);
+        self.stretches.get(&thread).copied().unwrap_or_default() + u32::from(is_in_latest)
     }
 
     fn start_of(&self, thread: ThreadId) -> Work {
@@ -179,6 +174,9 @@ impl Busy {
     pub fn begin_slice(&mut self, thread: ThreadId) {
         self.is_looping = !(self.paused.is_empty() && self.stalled.is_empty()) && self.resume_loop(thread);
         (self.start, self.has_run) = (self.start_of(thread), true);
+        if let Some(start) = self.starts.get_mut(&thread) {
+            start.has_worked = true;
+        }
     }
 
     #[cold]
@@ -202,23 +200,17 @@ impl Busy {
 
     /// Notes that a thread looks for a command or a datagram.
     #[inline]
-    pub fn look_for_input(&mut self, thread: ThreadId) {
-        if self.is_offer_made && !self.listeners.contains(&thread) {
-            self.is_offer_taken = true;
-            self.listeners.push(thread);
+    pub fn look_for_input(&mut self) {
+        if self.offer == Offer::Made {
+            self.offer = Offer::Taken;
         }
     }
 
-    /// The threads that end the turn in a loop that may be endless.
-    pub(crate) fn loops(&self) -> impl Iterator<Item = (ThreadId, Loop)> {
-        let paused = self.paused.iter().map(|&thread| (thread, self.work.since(self.start_of(thread))));
-        let stalled = self.stalled.iter().map(|it| (it.thread, it.own));
-        paused.chain(stalled).filter_map(|(thread, work)| Some((thread, work.as_loop()?)))
-    }
-
-    /// The one of those loops that has got furthest.
+    /// How far the longest loop has got in which a thread ends the turn.
     #[inline]
     pub fn present_loop(&self) -> Option<Loop> {
-        self.loops().map(|(_, busy_loop)| busy_loop).max()
+        let paused = self.paused.iter().map(|&thread| self.work.since(self.start_of(thread)));
+        let loops = paused.chain(self.stalled.iter().map(|it| it.own));
+        loops.map(|work| if work.is_spinning() { Loop::Spinning } else { Loop::Busy }).max()
     }
 }

@@ -4,6 +4,15 @@ use super::table::{ThreadId, Threads, Wait};
 use crate::Kernel;
 
 impl Threads {
+    /// Whether a thread is stalled, or sleeps only because it keeps yielding. On Linux it would be running.
+    pub fn has_one_held_up(&self) -> bool {
+        self.all.iter().any(|(_, thread)| match thread.wait {
+            Some(Wait::Stall | Wait::EndOfAnyStall) => true,
+            Some(Wait::Sleep) => thread.yields > 0,
+            _ => false,
+        })
+    }
+
     /// Lets a stalled thread carry on.
     pub fn end_stall(&mut self, thread: ThreadId) {
         self.all[thread.index()].wait = None;

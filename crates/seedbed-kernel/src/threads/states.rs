@@ -40,11 +40,23 @@ impl Kernel {
         self.threads.started
     }
 
-    /// Whether some thread waits for another, and no input or timer can wake any thread.
+    /// Whether some thread waits for another, with no time limit.
+    pub fn has_blocked_thread(&self) -> bool {
+        let is_blocked = |thread: &Thread| {
+            matches!(thread.wait, Some(Wait::Futex { .. } | Wait::End(_))) && thread.wakes_at.is_none()
+        };
+        self.threads.all.iter().any(|(_, thread)| is_blocked(thread))
+    }
+
+    /// Whether that is so, and no input or timer can wake any thread.
     pub fn is_stuck(&self) -> bool {
-        let mut threads = self.threads.all.iter().map(|(_, thread)| thread);
-        threads.clone().any(|thread| matches!(thread.wait, Some(Wait::Futex { .. } | Wait::End(_))))
-            && !threads.any(|thread| self.can_be_woken_from_outside(thread))
+        self.has_blocked_thread()
+            && !self.threads.all.iter().any(|(_, thread)| self.can_be_woken_from_outside(thread))
+    }
+
+    /// Whether the thread can go on without another's help.
+    pub fn can_wake(&self, thread: ThreadId) -> bool {
+        self.can_be_woken_from_outside(&self.threads.all[thread.index()])
     }
 
     fn can_be_woken_from_outside(&self, thread: &Thread) -> bool {

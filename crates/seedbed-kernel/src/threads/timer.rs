@@ -56,7 +56,7 @@ impl Kernel {
     /// Ends a turn, with a timer for the earliest deadline. An earlier timer is left in place, since most waits are
     /// cut short by a datagram and then asked for again.
     pub fn end(&mut self, port: &mut dyn Port) {
-        if let Some(busy_loop) = self.busy.present_loop() {
+        if let Some(busy_loop) = self.present_loop() {
             port.report_loop(busy_loop);
         }
         // The rest of a backlog may be datagrams that no socket takes, which start no thread.

@@ -98,44 +98,22 @@ impl<L: Launch> Sim<L> {
         Ok(())
     }
 
-    /// Lets time pass until each node that is spinning has left its loop, or has failed for staying in it. Shorter loops then
-    /// run out apart from the run, which is over.
+    /// Lets time pass until each node that is spinning has left its loop, or has failed for staying in it.
     fn await_busy_loops(&mut self) -> Outcome {
-        // A loop that begins meanwhile is no part of the run.
-        let loops = &self.world.turns.busy_loops;
-        let suspects =
-            &(&loops.unexcused() | &loops.looping.keys().copied().collect()) - &self.world.nodes.not_ours;
-        for node in Vec::from_iter(suspects.iter().copied().filter(|&node| loops.is_spinning(node))) {
+        let World { turns, nodes, .. } = &self.world;
+        let is_awaited = |node: &_| turns.stuck.is_spinning(*node) && nodes.is_ours(*node);
+        for node in Vec::from_iter(turns.stuck.busy.keys().copied().filter(is_awaited)) {
             self.advance_until(TimeLimit::Time(VirtualTime::NEVER), |sim| {
-                !sim.world.turns.busy_loops.is_spinning(node) || !sim.world.nodes[node.index()].will_run()
+                !sim.world.turns.stuck.is_spinning(node) || !sim.world.nodes[node.index()].will_run()
             })?;
             self.finish_turn();
-            if !self.world.nodes[node.index()].will_run() {
-                self.world.let_loop_run_out(node);
-            }
-        }
-        suspects.iter().for_each(|&node| self.world.let_loop_run_out(node));
-        if let Some(node) = self.world.turns.busy_loops.convict(&suspects) {
-            self.world.fail(Failure {
-                check: Failure::NO_ESCAPE.into(),
-                cause: crate::local_nodes::ENDLESS_LOOP.into(),
-                circumstances: Vec::new(),
-                subject: None,
-                message:
-                    "kept its runtime busy until it was stopped, and would have gone on\nMake the loop sleep, or wait for an input."
-                        .into(),
-                nodes: vec![node],
-                location: None,
-            });
         }
         self.proceed()
     }
 
-    fn undecided_loop(&self) -> Option<String> {
-        let name = self.view().name(self.world.turns.busy_loops.undecided?);
-        Some(format!(
-            "{name} was stopped in a busy loop, which only a command or a datagram could have ended; make the loop sleep, or wait for its input"
-        ))
+    fn undecided_node(&self) -> Option<String> {
+        let (node, why) = self.world.turns.stuck.undecided.as_ref()?;
+        Some(format!("{} {why}", self.view().name(*node)))
     }
 
     fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {
@@ -175,9 +153,9 @@ impl<L: Launch> Sim<L> {
         }
         let unheard = self.world.network.unheard.all();
         coverage.unheard = unheard.iter().map(|each| (each.kind.clone(), each.count)).collect();
-        // Failures stand, but the run has not shown whether that loop ends.
+        // Failures stand, but the run has not shown whether that node was stuck.
         if let (None | Some(Conclusion::Failed(_)), Some(doubt)) =
-            (&self.world.conclusion, self.undecided_loop())
+            (&self.world.conclusion, self.undecided_node())
         {
             self.world.conclusion = Some(Conclusion::Unfinished(doubt));
         }

@@ -22,6 +22,8 @@ impl World {
             recorder.note_program(node, program);
         }
         self.turns.processes.add(program);
+        let stuck = &mut self.turns.stuck;
+        stuck.may_stay_busy.extend(stuck.next_may_stay_busy.then_some(node));
         node
     }
 
@@ -29,7 +31,7 @@ impl World {
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
         self.network.closed_ports.set_powered(node, false);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
-            self.let_loop_run_out(node);
+            self.examine_stopped_node(node);
             self.cut_disk_power(node, id);
             self.end_process(node, waiting);
         } else {
@@ -46,7 +48,7 @@ impl World {
     pub fn kill(&mut self, node: NodeId, id: EventId, decided: bool) {
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.network.closed_ports.set_powered(node, true);
-            self.let_loop_run_out(node);
+            self.examine_stopped_node(node);
             self.keep_disk_powered(node, id, decided);
             self.close_streams(node, id);
             self.end_process(node, waiting);

@@ -19,6 +19,8 @@ pub(crate) struct Failures {
     pub(super) ended_by: Option<Extent>,
     /// Present if the world itself can go on after that failure. It says whether the attempt is to stop there.
     pub(super) stops_with_scenario: Option<bool>,
+    /// Whether it has had a failure at which it was asked to stop.
+    pub(super) is_told_to_stop: bool,
     /// Whether the attempt stopped at a failure only because it was asked to.
     pub could_go_on: bool,
     /// The hash of the log up to each distinct failure, unless the attempt stops at its first.

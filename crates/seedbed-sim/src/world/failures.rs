@@ -53,12 +53,17 @@ impl World {
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
     /// Earlier releases may have called it something else.
     pub fn fail_and_go_on_as(&mut self, mut failure: Failure, former: Option<Former>) {
-        if self.conclusion.is_some() {
-            return;
-        }
         // A failure with no place in the user's source is a kit's, which knows better what matters in its protocol.
         if failure.location.is_some() {
             failure.circumstances.extend(self.last_input());
+        }
+        self.fail_without_input(failure, former);
+    }
+
+    /// The same for a failure that has nothing to do with the present turn.
+    pub(super) fn fail_without_input(&mut self, failure: Failure, former: Option<Former>) {
+        if self.conclusion.is_some() {
+            return;
         }
         self.failures.could_go_on = self.record_failure(failure, former);
         if self.failures.could_go_on || self.failures.is_full() {
@@ -118,6 +123,7 @@ impl World {
     fn record_failure(&mut self, failure: Failure, former: Option<Former>) -> bool {
         let signature = failure.signature();
         let is_wanted = self.failures.until.stops_at_failure(&failure, former.as_ref());
+        self.failures.is_told_to_stop |= is_wanted;
         if let Some(earlier) = self.failures.distinct.iter_mut().find(|each| each.signature == signature) {
             earlier.instances += 1;
             return is_wanted;

@@ -1,6 +1,6 @@
 //! The nodes' code, and the turn that is under way: its input, its effects, and the ids that they get.
 
-use super::loop_counts::BusyLoops;
+use super::stuck_nodes::StuckNodes;
 use crate::bytes::{Bytes, Span};
 use crate::dice::{Branch, follow};
 use crate::effects::{Effect, Effects};
@@ -83,14 +83,14 @@ pub(crate) struct Turns {
     /// What came of the latest call of a node's code.
     effects: Effects,
     effect_ids: EffectIds,
-    pub busy_loops: BusyLoops,
+    pub stuck: StuckNodes,
 }
 
 impl Turns {
     pub(super) fn new() -> Self {
         let processes = Box::new(LocalNodes::default());
-        let (effects, effect_ids, busy_loops) = Default::default();
-        Self { processes, open: None, effects, effect_ids, busy_loops }
+        let (effects, effect_ids, stuck) = Default::default();
+        Self { processes, open: None, effects, effect_ids, stuck }
     }
 
     /// Runs a node's code for one input, and collects its effects. Says whether the node accepted the input.
@@ -99,11 +99,10 @@ impl Turns {
         debug_assert!(self.open.is_none(), "a turn starts only once the previous one is over");
         let node = turn.node;
         if let Input::Signal(signal) = turn.input
-            && self.busy_loops.looping.contains_key(&node)
+            && self.stuck.busy.contains_key(&node)
             && self.processes.would_die_of(node, signal)
         {
             // The node does not leave its loop by dying in it, and once dead it could not show whether it would have.
-            self.busy_loops.run_out(node, &mut *self.processes, host);
             self.effects.clear();
             self.effects.list.push(Effect::Exit(Exit::Signal(signal.number())));
             return true;
@@ -111,7 +110,7 @@ impl Turns {
         self.processes.post(turn, host);
         self.processes.collect(&mut self.effects);
         if !self.effects.refused {
-            self.busy_loops.note_turn(node, self.effects.busy_loop);
+            self.stuck.note_turn(node, self.effects.lasting_loop());
         }
         !self.effects.refused
     }

@@ -218,3 +218,23 @@ fn a_panic_ends_only_the_process() {
         assert_eq!(failed_checks(&ending), ["no-panic"]);
     }
 }
+
+#[test]
+fn a_run_that_fails_must_declare_its_sometimes_too() {
+    use seedbed_sim::{Faults, Scenario, Stage, Unsealed, execute};
+    let body = |stage: Stage<'_>| {
+        stage.play_declaring(
+            &[],
+            &[],
+            |_| true,
+            |sim: &mut seedbed_sim::Sim<Puppet>| {
+                sim.sometimes("a retry", true);
+                sim.check("known", false)
+            },
+        )
+    };
+    let scenario = Scenario { name: "test", parameters: Vec::new, faults: Faults::empty(), body };
+    let ending =
+        execute(&scenario, &attempt(1, Strategy::Guided, Choices::Strategy), Box::new(Unsealed(drop)));
+    assert!(matches!(ending.conclusion, seedbed_format::Conclusion::Rejected(_)), "{:?}", ending.conclusion);
+}

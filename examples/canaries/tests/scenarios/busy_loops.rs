@@ -368,6 +368,7 @@ impl BlockingNode for Caller {
 #[seedbed::scenario(params(length = 0, polls = false, kills = false))]
 fn ends_during_calls(sim: &mut Sim<Blocking<Caller>>) -> Outcome {
     let config = (sim.param("length")?, sim.param("polls")?);
+    sim.allow_busy_nodes(true);
     let ada = sim.start("ada", config);
     sim.run_for(millis(300))?;
     if sim.param("kills")? {
@@ -455,6 +456,7 @@ impl BlockingNode for EagerWriter {
 
 #[seedbed::test(seeds = 1)]
 fn a_stopped_loop_may_wait_for_room_in_a_connection(sim: &mut Sim<Blocking<EagerWriter>>) -> Outcome {
+    sim.allow_busy_nodes(true);
     let bob = sim.start("bob", None);
     let ada = sim.start("ada", Some(sim.view().address(bob)));
     sim.run_for(millis(700))?;
@@ -550,26 +552,31 @@ impl BlockingNode for Team {
     }
 }
 
-#[seedbed::scenario(params(job = "", length = 300))]
+#[seedbed::scenario(params(job = "", length = 300, may_stay_busy = false))]
 fn works_in_threads(sim: &mut Sim<Blocking<Team>>) -> Outcome {
     let (job, length) = (sim.param("job")?, sim.param("length")?);
+    let may_stay_busy = sim.param("may_stay_busy")?;
+    sim.allow_busy_nodes(may_stay_busy);
     sim.start("ada", job);
     sim.run_for(millis(length))
 }
 
-fn outcome_of_team(job: &str, length: &str) -> String {
-    let run = run("works_in_threads", &[("job", job), ("length", length)]);
+fn outcome_of_team(job: &str, length: &str, may_stay_busy: bool) -> String {
+    let run = run(
+        "works_in_threads",
+        &[("job", job), ("length", length), ("may_stay_busy", &may_stay_busy.to_string())],
+    );
     let ending = runner().attempt(&Attempt::new(run, Choices::Recorded(Schedule::default())), drop);
     ending.map_or_else(|why| why.to_string(), |ending| format!("{:?}", ending.conclusion))
 }
 
 #[test]
-fn a_thread_that_listens_excuses_only_its_own_loop() {
-    for job in ["ends", "polls"] {
-        assert_eq!(outcome_of_team(job, "300"), "Passed", "{job}");
+fn listening_excuses_no_loop() {
+    for (job, may_stay_busy) in [("ends", false), ("polls", true)] {
+        assert_eq!(outcome_of_team(job, "300", may_stay_busy), "Passed", "{job}");
     }
-    for job in ["hangs", "polls-and-hangs"] {
-        let outcome = outcome_of_team(job, "300");
+    for job in ["hangs", "polls", "polls-and-hangs"] {
+        let outcome = outcome_of_team(job, "300", false);
         assert!(outcome.contains("ada was stopped in a busy loop"), "{job}: {outcome}");
     }
 }
@@ -577,14 +584,14 @@ fn a_thread_that_listens_excuses_only_its_own_loop() {
 #[test]
 fn threads_that_are_busy_in_turn_are_in_no_endless_loop() {
     for job in ["sleeps", "locks", "is-fed", "times-out"] {
-        assert_eq!(outcome_of_team(job, "11000"), "Passed", "{job}");
+        assert_eq!(outcome_of_team(job, "11000", true), "Passed", "{job}");
     }
 }
 
 #[test]
 fn threads_that_only_wake_each_other_are_in_an_endless_loop() {
     for job in ["rallies", "retries", "retries-and-ticks"] {
-        let outcome = outcome_of_team(job, "11000");
+        let outcome = outcome_of_team(job, "11000", true);
         assert!(outcome.contains("kept its runtime busy without ever waiting"), "{job}: {outcome}");
     }
 }

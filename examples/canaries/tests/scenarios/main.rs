@@ -29,6 +29,7 @@ mod signals;
 mod sockets;
 mod startup;
 mod stores;
+mod stuck_nodes;
 mod tcp;
 mod threads;
 mod tokio_nodes;

@@ -1,0 +1,41 @@
+//! Judging, when a boot or the run ends, whether a node was stuck.
+
+use seedbed_format::{Conclusion, Failure, NodeId};
+
+use super::state::World;
+
+impl World {
+    /// Finds out whether a boot that will not run again was stuck, unless the node is not ours.
+    pub(super) fn examine_stopped_node(&mut self, node: NodeId) {
+        if self.nodes.is_ours(node) {
+            self.turns.stuck.examine(node, &mut *self.turns.processes, &mut *self.host);
+        } else {
+            self.turns.stuck.note_turn(node, None);
+        }
+    }
+
+    /// Ends an attempt, however its scenario ended, since a failure that is listed as known must not hide a stuck node.
+    pub fn judge_stuck_nodes(&mut self) {
+        let has_escaped = match &self.conclusion {
+            None => false,
+            Some(Conclusion::Failed(all)) if !self.failures.is_full() => {
+                all.last().check == Failure::NO_ESCAPE
+            }
+            Some(_) => return,
+        };
+        // An escape may have left the C library half way through a call.
+        let nodes = (0..self.nodes.len() as u32).map(NodeId).filter(|_| !has_escaped);
+        if self.failures.is_told_to_stop {
+            let (stuck, processes) = (&self.turns.stuck, &self.turns.processes);
+            let mut suspects =
+                nodes.filter(|&node| stuck.busy.contains_key(&node) || processes.may_be_deadlocked(node));
+            self.failures.could_go_on |= !stuck.failures.is_empty() || suspects.next().is_some();
+            return;
+        }
+        nodes.for_each(|node| self.examine_stopped_node(node));
+        self.conclusion = None;
+        for failure in std::mem::take(&mut self.turns.stuck.failures) {
+            self.fail_without_input(failure, None);
+        }
+    }
+}

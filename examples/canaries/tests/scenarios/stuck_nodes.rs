@@ -1,0 +1,220 @@
+//! Generated nodes never pass if they deadlock or never go idle, and always pass if they are sound, however they are stopped.
+
+use std::net::UdpSocket;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
+use std::{hint, thread};
+
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Dice, Link, Signal, micros};
+use seedbed_format::{Attempt, Choices, Conclusion, Run, Until};
+use seedbed_runner::Runner;
+
+use crate::fixture::{run, runner};
+
+const SOUND: [&str; 8] =
+    ["works", "yields a while", "sleeps", "listens", "locks", "locks fairly", "pools", "ends"];
+const DEADLOCKS: [&str; 3] = ["crosses locks", "locks twice", "joins under a lock"];
+/// These take seconds to judge, apart from the first.
+const LOOPS: [&str; 4] = ["yields", "spins", "polls", "rallies beside a sleeper"];
+
+/// Has a thread for each job of its configuration. A command makes it exit, or panic.
+struct Crew;
+
+impl BlockingNode for Crew {
+    type Config = String;
+    type Command = bool;
+    type Event = ();
+
+    fn main(jobs: String, link: Link<Blocking<Self>>) {
+        for job in jobs.split(',').map(String::from) {
+            thread::spawn(move || do_job(&job));
+        }
+        assert!(link.blocking_command(), "as told");
+        std::process::exit(0);
+    }
+}
+
+fn repeat(mut round: impl FnMut() + Send + 'static) {
+    thread::spawn(move || {
+        loop {
+            round();
+        }
+    });
+}
+
+fn do_job(job: &str) {
+    let (start, [one, other]) = (Instant::now(), [(); 2].map(|()| &*Box::leak(Box::new(Mutex::new(())))));
+    let take_both = |first: &Mutex<()>, second: &Mutex<()>| {
+        let _first = first.lock();
+        thread::sleep(millis(2));
+        drop(second.lock());
+    };
+    let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+    match job {
+        "works" => while start.elapsed() < millis(60) {},
+        "yields a while" => {
+            while start.elapsed() < secs(2) {
+                thread::yield_now();
+            }
+        }
+        "sleeps" => repeat(|| thread::sleep(millis(7))),
+        "listens" => drop(socket.recv(&mut [])),
+        "locks" => (0..3).for_each(|_| repeat(move || take_both(one, other))),
+        "locks fairly" => {
+            for lock in std::iter::repeat_n(Arc::new(parking_lot::FairMutex::new(())), 3) {
+                repeat(move || {
+                    let _held = lock.lock();
+                    thread::sleep(millis(2));
+                });
+            }
+        }
+        "pools" => {
+            let (sender, receiver) = mpsc::channel::<()>();
+            std::mem::forget(sender);
+            for receiver in std::iter::repeat_n(Arc::new(Mutex::new(receiver)), 3) {
+                repeat(move || receiver.lock().unwrap().recv().unwrap());
+            }
+        }
+        "crosses locks" => {
+            repeat(move || take_both(one, other));
+            repeat(move || take_both(other, one));
+        }
+        "locks twice" => take_both(one, one),
+        "joins under a lock" => {
+            let _held = one.lock();
+            thread::spawn(move || drop(one.lock())).join().unwrap();
+        }
+        "yields" => repeat(thread::yield_now),
+        "spins" => repeat(|| _ = hint::black_box(Instant::now())),
+        "polls" => {
+            socket.set_nonblocking(true).unwrap();
+            repeat(move || drop(socket.recv(&mut [])));
+        }
+        "rallies beside a sleeper" => {
+            let [(serve, served), (answer, answered)] = [(); 2].map(|()| mpsc::channel::<u8>());
+            repeat(move || answer.send(served.recv().unwrap()).unwrap());
+            repeat(move || {
+                thread::sleep(millis(100));
+                take_both(one, other);
+            });
+            repeat(move || {
+                drop(one.lock());
+                serve.send(0).unwrap();
+                answered.recv().unwrap();
+            });
+        }
+        _ => {}
+    }
+}
+
+#[seedbed::scenario(params(jobs = "", stop = "", length = 20_000, stalls = false, may_stay_busy = false))]
+fn stops_a_crew(sim: &mut Sim<Blocking<Crew>>) -> Outcome {
+    let (jobs, stop, length): (String, String, _) =
+        (sim.param("jobs")?, sim.param("stop")?, sim.param("length")?);
+    let may_stay_busy = sim.param("may_stay_busy")?;
+    sim.allow_busy_nodes(may_stay_busy);
+    sim.allow_exits(None);
+    let ada = sim.start("ada", jobs);
+    sim.run_for(millis(5))?;
+    if sim.param("stalls")? {
+        sim.allow(Faults::PREEMPT);
+    }
+    sim.run_for(micros(length))?;
+    for stop in stop.split(',') {
+        match stop {
+            "kill" => sim.kill(ada),
+            "crash" => sim.crash(ada),
+            "pause" => sim.pause(ada),
+            "signal" => sim.signal(ada, Signal::Terminate),
+            "exit" | "panic" => sim.command(ada, stop == "exit"),
+            "missed wait" => _ = sim.wait(event!(())).named("known").within(millis(1))?,
+            "assertion" => panic!("the scenario is wrong"),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The checks that say that the node was stuck, or else why that is unknown.
+fn findings(runner: &mut Runner, seed: u64, parameters: &[(&str, &str)]) -> Result<Vec<String>, String> {
+    let attempt = Attempt::new(Run { seed, ..run("stops_a_crew", parameters) }, Choices::Strategy);
+    let ending =
+        runner.attempt(&Attempt { until: Until::End, ..attempt }, drop).map_err(|why| why.to_string())?;
+    if let seedbed_format::Extent::CutShort(why) = ending.extent {
+        return Err(why);
+    }
+    let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };
+    let checks = failures.into_iter().map(|failure| failure.check);
+    Ok(checks.filter(|check| ["no-deadlock", "no-escape"].contains(&check.as_str())).collect())
+}
+
+/// Those of a node that has this job among sound ones, and is stopped in the way that is this seed's turn.
+fn findings_beside_sound_jobs(
+    runner: &mut Runner,
+    seed: u64,
+    job: &str,
+    stops: &[&str],
+) -> Result<Vec<String>, String> {
+    let mut dice = Dice::new(seed, "crew");
+    let mut draw = |count: usize| (dice.bits() % count as u64) as usize;
+    let jobs = Vec::from_iter((0..draw(3)).map(|_| SOUND[draw(SOUND.len())]).chain([job])).join(",");
+    let (length, stalls) = ((1 + draw(150_000)).to_string(), (draw(2) == 0).to_string());
+    let stop = stops[seed as usize % stops.len()];
+    let parameters = [("jobs", &*jobs), ("stop", stop), ("length", &length), ("stalls", &stalls)];
+    println!("seed {seed}: {parameters:?}");
+    findings(runner, seed, &parameters)
+}
+
+const STOPS: [&str; 11] = [
+    "",
+    "kill",
+    "signal",
+    "missed wait",
+    "kill,missed wait",
+    "crash",
+    "pause",
+    "assertion",
+    "kill,assertion",
+    "exit",
+    "panic",
+];
+
+#[test]
+fn a_sound_node_passes() {
+    let runner = &mut runner();
+    for seed in 0..88 {
+        assert_eq!(
+            findings_beside_sound_jobs(runner, seed, SOUND[seed as usize % 8], &STOPS),
+            Ok(Vec::new())
+        );
+    }
+}
+
+#[test]
+fn a_deadlock_fails_whatever_the_other_threads_do() {
+    let runner = &mut runner();
+    for seed in 0..33 {
+        assert_eq!(
+            findings_beside_sound_jobs(runner, seed, DEADLOCKS[seed as usize % 3], &STOPS).unwrap(),
+            ["no-deadlock"]
+        );
+    }
+}
+
+#[test]
+fn a_node_that_never_idles_never_passes() {
+    let runner = &mut runner();
+    for (seed, job) in (0..).zip(LOOPS.into_iter().chain([LOOPS[0]; 8])) {
+        match findings_beside_sound_jobs(runner, seed, job, &STOPS[..9]) {
+            Ok(checks) => assert_eq!(checks, ["no-escape"]),
+            Err(why) => assert!(why.contains("ada was stopped in a busy loop"), "{why}"),
+        }
+    }
+}
+
+#[test]
+fn a_node_that_may_stay_busy_passes_unless_it_has_a_deadlock() {
+    let of = |jobs| findings(&mut runner(), 0, &[("jobs", jobs), ("may_stay_busy", "true")]).unwrap();
+    assert_eq!([of("polls"), of("yields"), of("polls,crosses locks")], [vec![], vec![], vec!["no-deadlock"]]);
+}

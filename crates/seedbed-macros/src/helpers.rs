@@ -6,6 +6,7 @@
 
 mod hashes;
 mod items;
+mod names;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +32,8 @@ pub(crate) struct Reading {
 
 /// What some code may use.
 struct Reach<'a> {
-    names: BTreeSet<(String, Conditions)>,
+    /// Those of its checks, or `None` for any that only a run can tell.
+    names: BTreeSet<(Option<String>, Conditions)>,
     helpers: Vec<&'a Helper>,
     types: BTreeSet<String>,
 }
@@ -61,7 +63,8 @@ impl Crate {
         let modules = all.iter().filter(|(_, functions)| !is_written || functions.contains(&name));
         let roots = Vec::from_iter(modules.map(|(module, _)| (&body, &module[..])));
         let names = self.reach(&roots, self.given_to_macros.clone(), Aim::Checks).names;
-        let element = |(name, conditions): (String, Conditions)| {
+        let element = |(name, conditions): (Option<String>, Conditions)| {
+            let name = name.map_or(quote!(::seedbed::backend::COMPUTED_SOMETIMES), |name| quote!(#name));
             let conditions = conditions.iter().filter_map(|text| text.parse::<TokenStream>().ok());
             quote!(#(#[cfg(#conditions)])* #name)
         };
@@ -100,7 +103,10 @@ impl Crate {
                 continue;
             }
             earlier.push(outer.clone());
-            names.extend(scan.names.iter().map(|(name, own)| (name.clone(), &outer | own)));
+            if aim == Aim::Checks {
+                let found = self.check_names(names::Site { scan, module, types: &types });
+                names.extend(found.into_iter().map(|(name, own)| (name, &outer | &own)));
+            }
             for (name, form, own) in &scan.mentions {
                 let mut helpers = self.meanings(name, form, module, &types);
                 self.refine(&mut helpers, aim, (name, form), (scan, module), &types);
@@ -174,6 +180,38 @@ mod tests {
             .read(&scenario, Path::new("0"))
             .sometimes;
         quote!(#(#found),*).to_string()
+    }
+
+    #[test]
+    fn a_name_is_followed_through_constants_variables_and_arguments() {
+        for (body, item) in [
+            ("sim.sometimes(NAME, true)", r#"pub const NAME: &str = "name";"#),
+            ("sim.sometimes(a::NAME, true)", r#"pub mod a { pub static NAME: &'static str = "name"; }"#),
+            (
+                "sim.sometimes(OTHER, true)",
+                r#"pub use a::NAME as OTHER; mod a { pub const NAME: &str = "name"; }"#,
+            ),
+            ("sim.sometimes(It::NAME, true)", r#"pub struct It; impl It { pub const NAME: &str = "name"; }"#),
+            (r#"const NAME: &str = "name"; sim.sometimes(NAME, true)"#, ""),
+            (r#"let text = "name"; sim.sometimes(&text, true)"#, ""),
+            (
+                r#"note(sim, "ada", "name")"#,
+                "pub fn note(sim: S, node: &str, it: &str) { sim.sometimes(it, true) }",
+            ),
+            (
+                r#"a(sim, "name")"#,
+                "pub fn a(sim: S, it: &str) { b(it, sim) } fn b(it: &str, sim: S) { sim.sometimes(it, true) }",
+            ),
+            (
+                r#"note!(sim, "name")"#,
+                "macro_rules! note { ($sim:ident, $it:expr) => { $sim.sometimes($it, true) } }",
+            ),
+        ] {
+            assert_eq!(demanded(body, &["", item]), r#""name""#, "{body}");
+        }
+        for name in [r#"&format!("{n}")"#, "of_a_library::NAME", "NAMES[0]"] {
+            assert!(demanded(&format!("sim.sometimes({name}, true)"), &[""]).ends_with("COMPUTED_SOMETIMES"));
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod flags;
 mod helpers;
 mod libraries;
 mod modules;
+mod node_types;
 mod options;
 mod sites;
 mod sometimes;
@@ -156,14 +157,25 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     let (parts, hashes): (Vec<_>, Vec<_>) =
         libraries::parts(&source.names, &source.names_of_nodes).into_iter().unzip();
     let sim = syn::Ident::new("sim", proc_macro2::Span::mixed_site());
+    // Whoever declares any name has taken on those that cannot be read.
+    let computed =
+        (declared.len() + waived.len() > 0).then(|| quote!(::seedbed::backend::COMPUTED_SOMETIMES));
+    let other_nodes = node_types::named_in(function.block.to_token_stream());
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_source(#former).with_waits(&[#(#waits),*]).play_declaring(
             &[#(#declared,)* #(#found),*],
-            &[#(#waived),*],
+            &[#(#waived,)* #computed],
             ::seedbed::harness::is_literal,
             |#sim| {
                 #sim.note_source(#hash, &[#((#parts, #hashes)),*]);
+                #[allow(clippy::needless_borrow)]
+                {
+                    #[allow(unused_imports)]
+                    use ::seedbed::backend::{Comparable as _, Opaque as _};
+                    (&::seedbed::backend::ConfigOf::nodes_of(#ident)).compare_in(#sim);
+                    #((&::seedbed::backend::ConfigOf::#other_nodes::default()).compare_in(#sim);)*
+                }
                 #ident(#sim)
             },
         )

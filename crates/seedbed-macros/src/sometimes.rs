@@ -12,7 +12,7 @@ use syn::LitStr;
 pub(crate) type Conditions = BTreeSet<String>;
 
 /// How a name is written.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Form {
     Bare,
     /// After `::`, with the name before that if there is one.
@@ -21,11 +21,65 @@ pub(crate) enum Form {
     Method,
 }
 
+/// An expression, as far as it can give a check its name.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum Value {
+    Text(String),
+    /// A variable, or the end of a path.
+    Name(String, Form),
+    /// An argument of the macro that it stands in.
+    OfMacro,
+    #[default]
+    Computed,
+}
+
+impl Value {
+    fn of(tokens: &[TokenTree]) -> Self {
+        let is_of_path =
+            |token: &TokenTree| matches!(token, TokenTree::Ident(_)) || is(token, ":") || is(token, "$");
+        match tokens {
+            [and, rest @ ..] if is(and, "&") => Self::of(rest),
+            [dollar, TokenTree::Ident(_)] if is(dollar, "$") => Self::OfMacro,
+            [path @ .., TokenTree::Ident(name)] if path.iter().all(is_of_path) => {
+                Self::Name(name.to_string(), form(path, &[]).unwrap_or(Form::Bare))
+            }
+            [only] => {
+                syn::parse2::<LitStr>(only.clone().into()).map_or(Self::Computed, |it| Self::Text(it.value()))
+            }
+            _ => Self::Computed,
+        }
+    }
+}
+
+/// A call of a function, a method or a macro.
+pub(crate) struct Call {
+    pub name: String,
+    pub form: Form,
+    pub arguments: Vec<Value>,
+    pub conditions: Conditions,
+}
+
+impl Call {
+    /// The name of the check, if this calls `sometimes`.
+    pub fn check_name(&self) -> Option<&Value> {
+        match self.form {
+            _ if self.name != "sometimes" => None,
+            Form::Bare => None,
+            Form::Method => self.arguments.first(),
+            Form::Path(_) => self.arguments.get(1),
+        }
+    }
+}
+
 /// What a piece of code has.
 #[derive(Default)]
 pub(crate) struct Scan {
-    /// The literal name in each call of `sometimes`.
-    pub names: Vec<(String, Conditions)>,
+    pub calls: Vec<Call>,
+    pub parameters: Vec<String>,
+    /// The variables and constants that it defines.
+    pub definitions: Vec<(String, Value)>,
+    /// What it stands for, if it is a constant or an import.
+    pub value: Value,
     /// Every identifier but those of fields and variables.
     pub mentions: BTreeSet<(String, Form, Conditions)>,
     /// Those that come before arguments, a `!` or a `::` somewhere, and so are no mere variables.
@@ -34,7 +88,14 @@ pub(crate) struct Scan {
 
 impl Scan {
     pub fn of(code: TokenStream, parameters: &[String]) -> Self {
-        let mut found = Self::default();
+        let mut found = Self { parameters: parameters.into(), ..Self::default() };
+        if let Some(TokenTree::Group(body)) = code.clone().into_iter().last() {
+            found.value = Vec::from_iter(body.stream())
+                .rsplit(|it| is(it, ";"))
+                .next()
+                .map(Value::of)
+                .unwrap_or_default();
+        }
         scan(code, &[], parameters, &mut found);
         found
     }
@@ -57,6 +118,12 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             (declared, pattern) = (variables_in(&after[..length]), index + 1..index + 1 + length);
         } else if is(token, ";") {
             variables.append(&mut declared);
+        }
+        if ["let", "const", "static"].iter().any(|keyword| is(token, keyword))
+            && let Some([TokenTree::Ident(name), rest @ ..]) = after.split(|it| is(it, ";")).next()
+            && let Some(value) = rest.splitn(2, |it| is(it, "=")).nth(1)
+        {
+            found.definitions.push((name.to_string(), Value::of(value)));
         }
         let hidden = if pattern.contains(&index) { &declared } else { &variables };
         let TokenTree::Group(group) = token else {
@@ -81,12 +148,20 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             conditions.extend(predicate_of_attribute(group));
             continue;
         }
-        if let [.., mark, method] = before
-            && is(method, "sometimes")
-            && let Some(place) = [".", ":"].iter().position(|text| is(mark, text))
-            && let Some(name) = literal_argument(group.stream(), place)
+        let head = before.split_last().filter(|(last, _)| is(last, "!")).map_or(before, |(_, head)| head);
+        if let [path @ .., TokenTree::Ident(name)] = head
+            && (head.len() < before.len() || group.delimiter() == Delimiter::Parenthesis)
+            && let Some(form) = form(path, &tokens[index..])
         {
-            found.names.push((name.value(), texts(&conditions)));
+            let arguments = Vec::from_iter(group.stream());
+            let arguments =
+                arguments.split(|it| is(it, ",")).filter(|it| !it.is_empty()).map(Value::of).collect();
+            found.calls.push(Call {
+                name: name.to_string(),
+                form,
+                arguments,
+                conditions: texts(&conditions),
+            });
         }
         if starts_with_colons(&before[index.saturating_sub(2)..]) {
             let imported = group.stream().into_iter().filter(|it| matches!(it, TokenTree::Ident(_)));
@@ -211,22 +286,15 @@ fn terms_of_if(before_block: &[TokenTree]) -> Vec<Option<TokenStream>> {
     condition.split(|token| is(token, "&")).filter(|term| !term.is_empty()).map(predicate).collect()
 }
 
-fn literal_argument(arguments: TokenStream, place: usize) -> Option<LitStr> {
-    let tokens = Vec::from_iter(arguments);
-    syn::parse2(
-        tokens.split(|token| is(token, ",")).nth(place)?.iter().filter(|it| !is(it, "&")).cloned().collect(),
-    )
-    .ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn expansion(code: TokenStream) -> String {
-        let found = Scan::of(code, &[]).names.into_iter().map(|(name, conditions)| {
-            let conditions = conditions.into_iter().map(|text| text.parse::<TokenStream>().unwrap());
-            quote!(#(#[cfg(#conditions)])* #name)
+        let found = Scan::of(code, &[]).calls.into_iter().filter_map(|call| {
+            let Value::Text(name) = call.check_name()? else { return None };
+            let conditions = call.conditions.iter().map(|text| text.parse::<TokenStream>().unwrap());
+            Some(quote!(#(#[cfg(#conditions)])* #name))
         });
         quote!(#(#found),*).to_string()
     }

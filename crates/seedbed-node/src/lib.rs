@@ -50,7 +50,7 @@ pub use message::Message;
 pub use misconduct::Misconduct;
 pub use node::Node;
 #[doc(hidden)]
-pub use round_trip::check_round_trip;
+pub use round_trip::{check_round_trip, check_shape};
 pub use time::{VirtualTime, micros, millis, secs};
 #[doc(hidden)]
 pub use unwritten::Unwritten;

@@ -67,7 +67,7 @@ impl<T: BlockingNode> Launch for Blocking<T> {
     type Event = T::Event;
 
     fn program(config: T::Config) -> Program {
-        Program::new(&config, |config, _| {
+        Program::reading(&config, |config, _| {
             let function = |config: &[u8]| T::main(decode(config), Link::new());
             scheduler::boot(
                 Main { function, stack_size: Some(pthread::STACK_SIZE), processors: T::PROCESSORS },

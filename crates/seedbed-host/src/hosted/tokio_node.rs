@@ -74,7 +74,7 @@ impl<T: TokioNode> Launch for Tokio<T> {
     type Event = T::Event;
 
     fn program(config: T::Config) -> Program {
-        Program::new(&config, |config, _| {
+        Program::reading(&config, |config, _| {
             scheduler::boot(Main { function: main::<T>, stack_size: None, processors: T::PROCESSORS }, config)
         })
     }

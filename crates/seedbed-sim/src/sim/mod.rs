@@ -4,6 +4,7 @@
 mod script;
 
 mod choices;
+pub(crate) mod configs;
 mod disks;
 mod dispatch;
 mod ending;
@@ -19,7 +20,7 @@ mod nodes;
 mod reached;
 pub(crate) mod responses;
 mod search;
-mod sometimes;
+pub(crate) mod sometimes;
 mod stepping;
 pub(crate) mod wait_names;
 pub(crate) mod waits;

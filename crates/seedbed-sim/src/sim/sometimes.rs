@@ -7,6 +7,10 @@ use super::handle::Sim;
 use crate::Launch;
 use seedbed_format::Coverage;
 
+/// What the attribute demands if the code has a `sometimes` whose name it cannot read. Any undeclared name meets it.
+#[doc(hidden)]
+pub const COMPUTED_SOMETIMES: &str = "any `sometimes` with a computed name";
+
 impl<L: Launch> Sim<L> {
     /// Notes something that must be true in at least one run of a test or sweep.
     ///
@@ -17,6 +21,11 @@ impl<L: Launch> Sim<L> {
         self.sometimes.any = true;
         if (self.sometimes.is_literal)(name) {
             self.sometimes.literals.insert(name.into());
+        }
+        if !self.coverage.sometimes.contains_key(name)
+            && let Some(is_met) = self.coverage.sometimes.get_mut(COMPUTED_SOMETIMES)
+        {
+            *is_met = true;
         }
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
         let limit = Coverage::SOMETIMES_MAX;

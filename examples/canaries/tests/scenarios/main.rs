@@ -3,6 +3,7 @@
 mod busy_loops;
 mod classifiers;
 mod closed_ports;
+mod configs;
 mod crashes;
 mod files;
 mod fixture;

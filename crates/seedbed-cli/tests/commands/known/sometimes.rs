@@ -17,8 +17,8 @@ mod helpers {
 
     /// No attribute can see this name, as none can see those of another crate.
     pub fn note_unseen(sim: &mut Sim<Asker>) {
-        const NAME: &str = "unseen";
-        sim.sometimes(NAME, true);
+        const NAMES: [&str; 1] = ["unseen"];
+        sim.sometimes(NAMES[0], true);
     }
 }
 

@@ -1,0 +1,54 @@
+//! A configuration reaches its node intact, or the run fails.
+
+use std::marker::PhantomData;
+
+use seedbed::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+struct Configured<C>(PhantomData<C>);
+
+impl<C: Serialize + DeserializeOwned + 'static> Node for Configured<C> {
+    type Config = C;
+    type Command = ();
+    type Event = ();
+
+    fn boot(_: &C, _: &mut Context<()>) -> Self {
+        Self(PhantomData)
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+struct Skipping(u8, #[serde(skip)] bool);
+
+/// It has no `Debug`.
+#[derive(Serialize, Deserialize)]
+struct Sparse(#[serde(skip_serializing_if = "Option::is_none")] Option<u8>, u8, Vec<u8>);
+
+#[seedbed::test(seeds = 1)]
+fn a_config_that_loses_nothing_passes(sim: &mut Sim<Configured<Skipping>>) -> Outcome {
+    sim.start("ada", Skipping(1, false));
+    sim.start_as::<Configured<Sparse>>("bob", Sparse(Some(1), 1, vec![3, 0]));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1, fails = "scenario-completes")]
+fn a_config_may_not_lose_a_field(sim: &mut Sim<Configured<Skipping>>) -> Outcome {
+    sim.start("ada", Skipping(1, true));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1, fails = "scenario-completes")]
+fn nor_may_the_config_of_another_type_of_node(sim: &mut Sim<Configured<()>>) -> Outcome {
+    sim.start_as::<Configured<Skipping>>("ada", Skipping(1, true));
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1, fails = "scenario-completes")]
+fn a_config_may_not_be_read_as_another(sim: &mut Sim<Configured<Sparse>>) -> Outcome {
+    sim.start("ada", Sparse(None, 1, vec![3, 0]));
+    Ok(())
+}

@@ -15,7 +15,8 @@ Reserving workers, making way and copying stragglers each divided the fleet by t
 ## Fix
 
 All three divide it among keys, and then among a key's sweeps. That alone gave half of the share, since each of the nine
-still chose a worker first. So a key's sweeps together choose no more workers than its share. It costs nothing.
+still chose a worker first. So a key's sweeps together choose no more workers than its share. That did not help by
+itself, since the reservations then moved from tick to tick, so a sweep now keeps the workers that it has reserved. It costs nothing.
 
 ## Test
 

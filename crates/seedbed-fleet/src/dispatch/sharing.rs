@@ -159,7 +159,11 @@ impl Dispatcher {
     /// and no later one can reserve the workers that it has chosen, even if it needs no reservation itself. A team's sweeps
     /// together choose no more than its share.
     pub(super) fn reserve_memory(&mut self, now: Instant) {
-        self.holders.values_mut().for_each(|holder| holder.reserved_for = None);
+        let reserved = self
+            .holders
+            .iter_mut()
+            .filter_map(|(&worker, holder)| Some((worker, holder.reserved_for.take()?)));
+        let reserved = BTreeMap::from_iter(reserved);
         let waiting = self
             .backlogs
             .values()
@@ -175,6 +179,12 @@ impl Dispatcher {
                 let place = self.placement(*worker, sweep, now);
                 backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost))
             };
+            // A reservation that moved at each tick would never empty its worker.
+            if !reserved.is_empty() {
+                unchosen.sort_by_cached_key(|worker| {
+                    reserved.get(worker).map_or(1, |&it| if it == sweep { 0 } else { 2 })
+                });
+            }
             let left =
                 left_for_team.entry(backlog.team).or_insert(self.holders.len().div_ceil(self.line.teams()));
             for worker in unchosen.extract_if(.., is_best).take(wanted.min(*left)) {

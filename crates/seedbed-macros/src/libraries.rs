@@ -9,8 +9,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::{env, fs};
 
-use crate::sites::statements::digest;
-use crate::sites::tokens::{self, Token, outermost};
+use crate::sites::tokens::{self, Token, digest, outermost};
 use crate::sites::{add_package, files_in};
 
 /// The keywords that an item's name follows.

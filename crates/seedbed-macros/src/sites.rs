@@ -4,7 +4,7 @@
 //! Cargo compiles a target again whenever a package that it depends on changes, so the lines that can run are never stale.
 
 mod macros;
-pub(crate) mod statements;
+mod statements;
 pub(crate) mod tokens;
 mod variables;
 

@@ -15,7 +15,8 @@ use std::time::SystemTime;
 
 use elf::ElfStream;
 use elf::endian::AnyEndian;
-use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
+use seedbed_format::protocol::BuildOrigin;
+use seedbed_format::{CompilerFlags, DecodeError, Digest, Provenance, ReadError, Recipe, Trace, write_whole};
 
 use crate::error::Error;
 use crate::libraries::{Libraries, SEARCH_PATH};
@@ -50,12 +51,30 @@ pub struct Build {
     libraries: Arc<Libraries>,
     pub(crate) provenance: Provenance,
     /// How cargo has just compiled it.
-    pub(crate) compilation: Option<Box<crate::fix::Compilation>>,
+    pub(crate) compilation: Option<Box<Compilation>>,
     /// The copy that was last found whole, with its time of modification. Hashing it takes longer than a short run.
     whole_copy: Arc<Mutex<Option<(PathBuf, SystemTime)>>>,
 }
 
+/// What cargo was asked for.
+#[derive(Clone, Debug)]
+pub(crate) struct Compilation {
+    pub recipe: Recipe,
+    /// Its `--config` flags that set a single package's assertions, which a scenario's crate cannot see.
+    pub configuration: Vec<String>,
+}
+
 impl Build {
+    /// How it was compiled, if that is known. `origin` is that of one of its scenarios.
+    pub fn recipe(&self, origin: &BuildOrigin) -> Option<Recipe> {
+        let of_command = origin.features.clone().map(|features| Recipe { features, ..Recipe::default() });
+        self.compilation.as_ref().map(|it| it.recipe.clone()).or(of_command)
+    }
+
+    pub(crate) fn flags(&self, origin: &BuildOrigin) -> CompilerFlags {
+        origin.flags.and(self.compilation.as_ref().map_or(&[], |it| &it.configuration))
+    }
+
     /// Reads the executable at `path` to take its digest.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let open = || {

@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::statements::digest;
-use super::tokens::{Token, outermost};
+use super::tokens::{Token, digest, outermost};
 
 /// The bodies of the rules of each `macro_rules!`, by its name.
 #[derive(Default)]

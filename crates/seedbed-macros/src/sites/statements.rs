@@ -11,13 +11,10 @@
 //! since the text may be a macro's.
 
 use std::collections::BTreeMap;
-use std::hash::Hasher;
 use std::ops::Range;
 
-use fnv::FnvHasher;
-
 use super::macros::Expansion;
-use super::tokens::{Token, outermost};
+use super::tokens::{Token, digest, outermost};
 
 /// The tokens at which the compiler places nothing.
 const NO_PLACES: [&str; 9] = [")", "]", "}", "{", ",", ";", ".", ":", "="];
@@ -179,17 +176,6 @@ impl<'a> Reader<'a> {
             }
         }
     }
-}
-
-pub(crate) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> u64 {
-    let mut hasher = FnvHasher::default();
-    hasher.write(&key.to_le_bytes());
-    // A string may span lines, whose ends and indentation are layout too.
-    for line in parts.into_iter().flat_map(str::lines) {
-        hasher.write(line.trim_start().as_bytes());
-        hasher.write(&[0]);
-    }
-    hasher.finish()
 }
 
 #[cfg(test)]

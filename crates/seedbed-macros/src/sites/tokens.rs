@@ -2,6 +2,9 @@
 //!
 //! The compiler gives a macro no places in text that the macro has read, so this uses the compiler's lexer as a library.
 
+use std::hash::Hasher;
+
+use fnv::FnvHasher;
 use rustc_lexer::TokenKind;
 
 #[derive(Clone, Copy)]
@@ -45,6 +48,18 @@ pub(crate) fn of(text: &str) -> Vec<Token<'_>> {
 pub(crate) fn outermost(tokens: &[Token<'_>], range: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
     let inside = move |at: usize| Some(at).filter(|&at| at < range.end);
     std::iter::successors(inside(range.start), move |&at| inside(at + 1 + tokens[at].reach))
+}
+
+/// A digest of some tokens' texts, which goes on from `key`.
+pub(crate) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> u64 {
+    let mut hasher = FnvHasher::default();
+    hasher.write(&key.to_le_bytes());
+    // A string may span lines, whose ends and indentation are layout too.
+    for line in parts.into_iter().flat_map(str::lines) {
+        hasher.write(line.trim_start().as_bytes());
+        hasher.write(&[0]);
+    }
+    hasher.finish()
 }
 
 fn lex(mut rest: &str) -> Vec<Token<'_>> {

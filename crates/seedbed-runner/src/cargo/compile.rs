@@ -11,7 +11,7 @@ use super::command::cargo;
 use super::package::Package;
 use super::target::{Features, Target, USUAL_TARGET};
 use super::{invocation, profile, tuning};
-use crate::fix::Compilation;
+use crate::build::Compilation;
 use crate::{Build, Error, Options, Runner};
 
 impl Target {

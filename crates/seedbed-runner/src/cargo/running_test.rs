@@ -8,7 +8,7 @@ use super::image_sources;
 use super::invocation::Invocation;
 use super::output::Directories;
 use super::package::Package;
-use crate::fix::Compilation;
+use crate::build::Compilation;
 use crate::libraries::SEARCH_PATH;
 use crate::{Build, Error};
 

@@ -1,30 +1,10 @@
 //! Whether a build was compiled as the failure's was. With other features, assertions or flags, a bug may be only out of sight.
 
-use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{CompilerFlags, Recipe, Trace};
+use seedbed_format::Trace;
 
-use super::Staleness;
-use crate::{Build, Error, Runner};
-
-/// What cargo was asked for.
-#[derive(Clone, Debug)]
-pub(crate) struct Compilation {
-    pub recipe: Recipe,
-    /// Its `--config` flags that set a single package's assertions, which a scenario's crate cannot see.
-    pub configuration: Vec<String>,
-}
-
-impl Build {
-    /// How it was compiled, if that is known. `origin` is that of one of its scenarios.
-    pub fn recipe(&self, origin: &BuildOrigin) -> Option<Recipe> {
-        let of_command = origin.features.clone().map(|features| Recipe { features, ..Recipe::default() });
-        self.compilation.as_ref().map(|it| it.recipe.clone()).or(of_command)
-    }
-
-    pub(crate) fn flags(&self, origin: &BuildOrigin) -> CompilerFlags {
-        origin.flags.and(self.compilation.as_ref().map_or(&[], |it| &it.configuration))
-    }
-}
+use super::stale::Staleness;
+use crate::error::Error;
+use crate::runner::Runner;
 
 impl Runner {
     /// How this build was compiled otherwise than that of a failure, unless a user has accepted it.

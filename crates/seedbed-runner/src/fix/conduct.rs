@@ -11,8 +11,8 @@ use seedbed_format::{Attempt, Until, VirtualTime};
 
 use super::excuse::UNCONDITIONAL;
 use super::wanted::Wanted;
-use crate::runner::On;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::{On, Runner};
 
 /// A weaker wait ends sooner. That is noticed among this many of the last moments at which something happened.
 const MOMENTS_MAX: usize = 200;

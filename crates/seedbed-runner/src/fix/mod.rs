@@ -31,7 +31,6 @@ mod trial;
 mod wanted;
 
 pub use self::adapt::Adapted;
-pub(crate) use self::compilation::Compilation;
 pub use self::stale::Staleness;
 pub use self::trial::Presence;
 pub use ruled_out::RuledOut;

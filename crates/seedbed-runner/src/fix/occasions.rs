@@ -10,8 +10,8 @@ use seedbed_format::log::{Filter, What};
 use seedbed_format::{Attempt, Ending, Rate};
 
 use super::wanted::Wanted;
-use crate::runner::On;
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::{On, Runner};
 
 /// How many of the old build's passing runs show which outputs are harmless.
 pub(super) const HARMLESS_RUNS: usize = 3;

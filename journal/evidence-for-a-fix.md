@@ -16,3 +16,5 @@
 | Have the attribute read the compiler's own arguments, and only compare them | Kept |
 
 **A wrong guess.** `compare` first called a group that only the old night had "undecided" if a sibling remained. A rare variant of a known bug then gave 106 on most nights, although no new bug could be behind it. It is `STILL`.
+
+**True fixes.** With all the guards, `benches/fixes/run --failures 4 --fixes 4` confirmed 48 of 48, in a median of 1.6 core-seconds on a busy machine, and passed none of 96 other edits. Of 14 defects of the reference node, 11 fixes passed. The other three ran out of a shortened time or effort.

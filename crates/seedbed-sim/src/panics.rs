@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 const DETAIL: &str = " [";
 
+/// Ids are looked for in this many of a message's first bytes, since each takes a search of the executable.
+const IDS_WITHIN: usize = 256;
+
 /// How the standard library's messages begin. Each is the same wherever it comes from.
 const STOCK_OPENINGS: [&str; 23] = [
     "RefCell already",
@@ -58,7 +61,12 @@ pub trait Code {
         false
     }
 
-    /// The same, but only where it does not end in the middle of a word.
+    /// Whether the text is surely written nowhere in the code.
+    fn lacks_text(&self, _text: &str) -> bool {
+        false
+    }
+
+    /// Like [`has_text`](Self::has_text), but only where it does not end in the middle of a word.
     fn has_words(&self, _text: &str) -> bool {
         false
     }
@@ -106,6 +114,34 @@ pub struct Site {
 fn plain_words(clause: &str) -> String {
     let is_plain = |word: &&str| !word.contains(|c: char| c.is_ascii_digit() || "{[\"'".contains(c));
     clause.lines().next().unwrap_or_default().split(' ').take_while(is_plain).collect::<Vec<_>>().join(" ")
+}
+
+/// The message with a digit for each id that happens to have none. Such a word is hexadecimal or of mixed case, and the code
+/// lacks it. Any code has two given letters, so for those it must lack them after words that it has.
+fn with_plain_ids(message: &str, code: &dyn Code) -> String {
+    let (mut result, mut before) = (String::new(), String::new());
+    for whole in message.split_inclusive(|it: char| !it.is_alphanumeric()) {
+        let word = whole.trim_end_matches(|it: char| !it.is_alphanumeric());
+        let is_like_id = word.chars().all(|it| it.is_ascii_hexdigit())
+            || word.contains(char::is_lowercase) && word.chars().skip(1).any(char::is_uppercase);
+        let has_digit = word.contains(char::is_numeric);
+        let is_id = is_like_id
+            && !has_digit
+            && result.len() < IDS_WITHIN
+            && match word.len() {
+                0 => false,
+                1 | 2 => {
+                    before.contains(char::is_alphabetic)
+                        && code.has_text(&before)
+                        && code.lacks_text(&(before.clone() + word))
+                }
+                _ => code.lacks_text(word),
+            };
+        result += if is_id { "0" } else { word };
+        result += &whole[word.len()..];
+        before = if is_id || has_digit { whole[word.len()..].into() } else { before + whole };
+    }
+    result
 }
 
 fn opening_words(message: &str) -> String {
@@ -203,11 +239,12 @@ fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option
 
 /// All that a panic's message says apart from its values. It tells apart the panics of one site, as in a helper.
 pub fn words(message: &str, code: &dyn Code) -> String {
+    let message = &with_plain_ids(message, code);
     let (line, opening) = (message.lines().next().unwrap_or_default(), opening_words(message));
     // These quote values that may look like prose.
     let has_quotes = ["called `", "assertion `", "byte index"].iter().any(|it| line.starts_with(it));
     let later = if has_quotes { Vec::new() } else { later_words(line, opening.len(), code) };
-    let literal = Some(message).filter(|it| it.trim().contains('\n') && code.has_text(it));
+    let literal = Some(message.as_str()).filter(|it| it.trim().contains('\n') && code.has_text(it));
     let detail = detail(message, None, code).unwrap_or_default();
     [&opening, &later.join(" "), &detail, literal.unwrap_or_default()].join("\0")
 }
@@ -219,6 +256,7 @@ pub fn with_detail(cause: String, detail: Option<String>) -> String {
 
 /// The cause of a node's panic.
 pub fn of_node(message: &str, location: Option<&Location>, code: &dyn Code) -> String {
+    let message = &with_plain_ids(message, code);
     let place = location.map_or(String::new(), |at| format!(" in {}", short_path(&at.file).1));
     let cause = format!("a node panicked{place}: {}", opening_words(message));
     with_detail(cause.trim_end_matches([':', ' ']).into(), detail(message, location, code))
@@ -226,6 +264,7 @@ pub fn of_node(message: &str, location: Option<&Location>, code: &dyn Code) -> S
 
 /// The cause of a panic in the scenario's own code.
 pub(crate) fn of_scenario(message: &str, location: Option<&Location>, code: &dyn Code) -> String {
+    let message = &with_plain_ids(message, code);
     let parts =
         [Some(opening_words(message)).filter(|words| !words.is_empty()), detail(message, location, code)];
     let detail = parts.into_iter().flatten().reduce(|opening, detail| format!("{opening}: {detail}"));

@@ -262,3 +262,18 @@ fn neither_a_weaker_check_nor_another_type_of_node_is_a_fix() {
         adapt(&project, &file, "code=").exits(0);
     }
 }
+
+/// One check fails in most seeds, and in other words in every tenth.
+#[seedbed::scenario]
+fn has_two_wordings(sim: &mut Sim<Stub>) -> Outcome {
+    sim.start("ada", String::new());
+    let state = if sim.seed().is_multiple_of(10) { "lost" } else { "slow" };
+    sim.check_eq("the state is right", state, "sound")
+}
+
+#[test]
+fn a_commoner_failure_in_other_words_does_not_shorten_the_trial_of_a_rare_one() {
+    let project = Project::new();
+    let file = project.run("has_two_wordings --seed 0").exits(100).last("verdict")["artifact"].clone();
+    project.sh(&format!("seedbed keep {file}")).exits(0).says("will pass at least 150.");
+}

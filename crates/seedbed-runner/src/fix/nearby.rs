@@ -185,7 +185,7 @@ impl Runner {
 }
 
 /// The wording of the failure that has the wanted signature, if there is one.
-fn wording_in(wanted: &Wanted<'_>, ending: &Ending) -> Option<BTreeSet<String>> {
+pub(super) fn wording_in(wanted: &Wanted<'_>, ending: &Ending) -> Option<BTreeSet<String>> {
     Some(wanted.failure_in(ending)?.wording(&ending.participants))
 }
 

@@ -13,7 +13,7 @@ use seedbed_format::{
 };
 
 use super::Staleness;
-use super::nearby::cost;
+use super::nearby::{cost, wording_in};
 use super::occasions::{HARMLESS_RUNS, Owed, judged_in};
 use super::ruled_out::RuledOut;
 use super::searched::Sought;
@@ -27,6 +27,8 @@ use crate::{Error, Runner};
 /// An edit may make a failure rarer. So a changed build's runs go on past those that are due: for this many events, and
 /// within the second budget to three times their number.
 const EXTRA_EVENTS: [u64; 2] = [500_000, 2_000_000];
+/// Measuring goes on to this many failures at most, while too few of them are in the stored words.
+const FAILURES_MAX: u32 = 50;
 /// While they have judged too little, they go on to this many times the number that is due.
 const PATIENCE: u32 = 10;
 /// What starting an attempt costs besides the processor time that it reports.
@@ -37,6 +39,8 @@ const ATTEMPT_TIME: Duration = Duration::from_micros(300);
 struct Fresh {
     /// A replay that has the wanted failure.
     found: Option<Attempt>,
+    /// Whether that is in other words than the stored one, and so may be of another bug.
+    has_other_words: bool,
     has_other_failure: bool,
     /// See [`judged_in`].
     judged: BTreeSet<String>,
@@ -109,6 +113,7 @@ impl Runner {
     fn rate(&mut self, wanted: &Wanted<'_>, effort: Duration) -> Result<Rate, Error> {
         let (mut rate, mut time) = (Rate::default(), Duration::ZERO);
         let (activity, mut passing) = (self.options.activity.clone(), Vec::new());
+        let mut in_own_words = Rate::default();
         let mut always_judged = None::<BTreeSet<_>>;
         // The failure's own seed was chosen for failing, so it is no sample.
         self.execute_each(
@@ -118,6 +123,7 @@ impl Runner {
             |fresh| {
                 rate.runs += 1;
                 rate.failures += u32::from(fresh.found.is_some());
+                in_own_words.failures += u32::from(fresh.found.is_some() && !fresh.has_other_words);
                 if fresh.found.is_some() {
                     always_judged = Some(always_judged.as_ref().unwrap_or(&fresh.judged) & &fresh.judged);
                 } else if !fresh.fails_check && fresh.unfinished.is_none() && passing.len() < HARMLESS_RUNS {
@@ -134,7 +140,7 @@ impl Runner {
                     "measuring: the failure's build has failed {} of {} runs",
                     rate.failures, rate.runs
                 ));
-                if rate.is_enough() || time >= effort {
+                if in_own_words.is_enough() || rate.failures >= FAILURES_MAX || time >= effort {
                     ControlFlow::Break(())
                 } else {
                     ControlFlow::Continue(())
@@ -235,6 +241,9 @@ impl Runner {
             }
             let found = runner.same_group(wanted, attempt, ending.clone(), &mut fresh.events)?;
             fresh.has_other_failure |= found.is_none();
+            // Other messages tell of the run, and so change with shrinking.
+            let is_users = wanted.stored.failure.is_of_own_check() && !wanted.stored.failure.is_overdue();
+            fresh.has_other_words = is_users && wording_in(wanted, ending) != Some(wanted.stored.wording());
             Ok(found)
         };
         let sought = match attempt.run.strategy {

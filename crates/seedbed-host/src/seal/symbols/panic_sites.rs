@@ -22,6 +22,10 @@ impl Code for Panicked {
         has_constant(text, |_| true)
     }
 
+    fn lacks_text(&self, text: &str) -> bool {
+        !self.has_text(text)
+    }
+
     fn has_words(&self, text: &str) -> bool {
         has_constant(text, |next| !next.is_some_and(u8::is_ascii_lowercase))
     }

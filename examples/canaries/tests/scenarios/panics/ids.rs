@@ -107,6 +107,7 @@ impl Node for Buggy {
             19 => panic!("node {bug} committed > applied"),
             20 => panic!("entry {bug} dead"),
             21 => panic!("entry {bug} added"),
+            50 => panic!("no challenge for {}, so it is over", value.replace('.', "")),
             _ => cx.emit(&bug),
         }
     }
@@ -138,6 +139,21 @@ fn each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values() {
     for (cause, number) in causes[2..].iter().zip(["number 1 of 2]", "number 2 of 2]"]) {
         assert!(cause.ends_with(number), "{cause}");
     }
+}
+
+#[test]
+fn an_id_without_a_digit_is_a_value_and_a_word_is_not() {
+    let mut runner = runner();
+    let mut group = |value| {
+        let ending = attempt(&mut runner, &run("buggy", &[("bug", "50"), ("value", value)]));
+        ending.conclusion.failure().unwrap().signature().group()
+    };
+    // The dots keep these out of the executable.
+    assert_eq!(
+        BTreeSet::from(["7f", "b.e", "d.a", "e.f.c.b.f.a", "q.j.J.f.O.V.M.u"].map(&mut group)).len(),
+        1
+    );
+    assert_eq!(BTreeSet::from(["7f", "dead", "added", "peers"].map(&mut group)).len(), 4);
 }
 
 #[test]

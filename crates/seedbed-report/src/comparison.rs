@@ -394,7 +394,7 @@ mod tests {
             record: SweepRecord {
                 version: 2,
                 status: None,
-                objections: None,
+                objections: Some(Vec::new()),
                 cut_short: Default::default(),
                 unfinished: 0,
                 not_started: 0,
@@ -558,6 +558,7 @@ mod tests {
         let gaps: [fn(&mut SweepRecord); _] = [
             |record| record.status = Some(106),
             |record| record.status = Some(107),
+            |record| (record.status, record.objections) = (Some(100), None),
             |record| record.unfinished_audits = 1,
             |record| record.ungrouped = 1,
             |record| record.unreached_ends = Some(vec!["network".into()]),

@@ -1,6 +1,6 @@
-# H11. A thread could overflow the stack that it had asked for
+# H11. A stack overflow of under 32 KiB passes
 
-Status: limit
+Status: open
 
 **Found by** a tester of hosted nodes.
 
@@ -14,3 +14,17 @@ guard page can stand just where production's does. The least size is fixed, sinc
 nothing.
 
 **Test.** `processes::a_node_dies_where_linux_would_kill_it_and_only_there`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+Wrong pass. Trigger: rare. Script: `small-overflow.sh`.
+
+- **Promise.** real-code.md: a node fails if it "overflows its stack".
+- **Steps and result.** A thread uses 88 KiB of 64. 20 of 20 pass.
+- **Control.** The same executable dies on Linux. 120 KiB fails here.
+- **Cause.** `seedbed-host/src/coroutines/mod.rs:31`.
+
+- **Fix tried, or shown impossible:** Called impossible, but not shown
+- **Left to try:** Answer calls on seedbed's own stack

@@ -1,4 +1,4 @@
-# JL4: an executable's stall can be placed at a line of Rust
+# JL4. A story puts an executable's stall at a line of Rust
 
 Status: open
 
@@ -6,3 +6,13 @@ The adapter that starts an executable can be stalled too, apparently while a dep
 The stall only delays the boot or the command. No fix was tried.
 
 **Test.** `tests/open-bugs/executables/stalled-adapter.sh`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** No
+- **Left to try:** Stall no adapter of an executable
+- **Evidence:** Read

@@ -1,6 +1,6 @@
-# K17. Gaps in the sandbox
+# K17. Before Linux 6.12 a run can signal its worker's user's processes. Under root it can signal other runs
 
-Status: limit
+Status: open
 
 Only the signals before Linux 6.12 remain, and no sound way to stop them was found.
 
@@ -49,3 +49,17 @@ since all are `nobody`. A user of its own gives a worker nearly that protection 
 `a_build_cannot_read_the_command_lines_of_other_processes`, `nothing_is_confined_without_landlock`,
 `a_worker_is_told_of_each_key_that_is_revoked_and_of_those_from_before_it_joined` and `a_worker_passes_no_build_to_one_whose_key_is_revoked`.
 The last two need the new message, so they were not seen to fail. The signals have the expected failure `ledger/signals-before-6.12.py`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Security.
+- **Promise:** "A worker that cannot confine builds refuses to start". One that cannot switch users "needs 6.12 for the guard on signals" (operations.md).
+- **Steps:** start a worker as an ordinary user. A preloaded library gives Landlock's version as 5; no older kernel was tried. The build sends SIGCONT to a stopped process of that user.
+- **Got:** the worker starts with no warning, and the signal arrives, in 2 of 2.
+- **Control:** with the real version it does not arrive.
+- **Cause:** `sandbox.rs:210` accepts a ruleset that is only partly enforced.
+
+- **Fix tried, or shown impossible:** Four ways refused on paper
+- **Left to try:** A namespace for process ids where allowed

@@ -1,6 +1,6 @@
-# K2. A search says "complete" and passes a bug that sampling finds
+# K2. A "complete" search passes a bug that needs a narrow window of times
 
-Status: limit
+Status: open
 
 It is fixed for runtimes, for tears, and for a plain `Node` that hides deadlines behind one timer. Every order is now tried at other times. What is left is that times are sampled, [which no search can avoid](../other-times.md#what-is-left).
 
@@ -41,3 +41,13 @@ The search of two `discv5` nodes is still complete, after 426 attempts where it 
 `parts::a_crash_tears_an_append_at_every_byte`, in `crates/seedbed/tests/exhaustive`.
 
 The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. `other_times::each_of_over_a_thousand_orders_is_tried_at_other_times` has more orders than were once tried again.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong pass
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Impossible in general
+- **Left to try:** More samples; do not say "complete"
+- **Evidence:** Read

@@ -1,4 +1,4 @@
-# K21. A run's memory grows with its length
+# K21. A run's memory grows with its length, by about 25 MiB for each virtual hour of ten reference nodes
 
 Status: open
 
@@ -52,3 +52,15 @@ Both could be kept on a disk. That was weighed and not built: an attempt may wri
 ## Test
 
 `the_commands_of_a_day_are_declared_a_spell_at_a_time_and_keep_their_rate` in `discovery/workload.rs`. Expected to fail: `tests/open-bugs/kit/memory-grows`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+Memory grows with a run's length, and with crashes under shared records.
+
+- **Class:** No answer
+- **Trigger:** Long runs
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** Spill decisions; list each boot's clones
+- **Evidence:** Read

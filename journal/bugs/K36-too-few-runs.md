@@ -1,4 +1,4 @@
-# K36. The correct node has passed too few runs
+# K36. Rare false alarms remain. JD3's `47cf0ce987` and `7d4be1a187` were never traced
 
 Status: open
 
@@ -44,3 +44,13 @@ runs = [
 ```
 
 **Test.** None can stand for it. CI runs 16 seeds for each hazard, in `examples/larkspur/tests/scenarios/kit.rs`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong failure
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** Sweep the faults that are off by default
+- **Evidence:** Read

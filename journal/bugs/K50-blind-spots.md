@@ -1,4 +1,4 @@
-# K50. The stock checks have further blind spots
+# K50. The stock scenario never gives a node a batch of datagrams, so such bugs pass by default
 
 Status: open
 
@@ -35,3 +35,13 @@ rests on that assumption. Excusing a pause as widely as a stall should stop them
 `a_prompt_answer_to_a_retry_does_not_make_up_for_an_ignored_request` and `nor_does_taking_a_second_reply_make_up_for_ignoring_the_first`.
 `the_stock_scenario_keeps_a_longer_limit_on_faults` and `a_reply_that_is_only_claimed_fails_even_if_no_answer_is_reported` were not run against the old code. `memory_may_jump_once_but_not_keep_growing`
 had a ninefold jump, and now has a twofold one.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong pass
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** Tried once; its false alarms were not traced
+- **Left to try:** Trace them, or add a shape with batches
+- **Evidence:** Read

@@ -1,4 +1,4 @@
-# K53. Code that spins without a call never ends
+# K53. A spin with no call is `inconclusive`, as in fjall. So is TO5's busy poller
 
 Status: open
 
@@ -39,3 +39,13 @@ attempt. It was not built into seedbed.
 
 **Test.** `busy_loops::a_thread_that_spins_lets_the_others_run` and `busy_loops::a_spin_that_nothing_ends_fails` in the canaries. The same
 loop was an expected failure before the fix. The loop with no `pause` is in `tests/open-bugs`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** No answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** A timer was tried
+- **Left to try:** Retry with points at every block
+- **Evidence:** Read

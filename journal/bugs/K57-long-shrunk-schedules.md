@@ -1,4 +1,4 @@
-# K57. A shrunk schedule can be nearly the original
+# K57. A shrunk schedule can keep thousands of decisions
 
 Status: open
 
@@ -40,3 +40,13 @@ The next things to try are whole runs in the search for any failure, and the fir
 ## Test
 
 None in the suite. The case runs the scenario above, and expects no more than 50 decisions.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Broken promise
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** Tried twice
+- **Left to try:** The two that its entry names
+- **Evidence:** Read

@@ -1,4 +1,4 @@
-# RD4. A crash does not free the values of shared records
+# RD4. With shared records, a crash leaves about 400 bytes behind for each record that the node held
 
 Status: open
 
@@ -9,3 +9,15 @@ Status: open
 **What a fix needs.** Either copies of the values in the node, which `enr` has no way to make, or a list of each boot's clones.
 
 **Case.** `tests/open-bugs/records/held-at-a-crash.sh`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+Memory grows with a run's length, and with crashes under shared records.
+
+- **Class:** No answer
+- **Trigger:** Long runs
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** Spill decisions; list each boot's clones
+- **Evidence:** Read

@@ -1,6 +1,6 @@
-# TG1. A complete search missed the orders of a timer that was set after its part had ended
+# TG1. A "complete" search passes a bug that needs a narrow window of times
 
-Status: limit
+Status: open
 
 The tester's cases are fixed, and so are a long timer, a long chain and a tick. Every order is now tried at other times. What is left is that times are sampled, [which no search can avoid](../other-times.md#what-is-left).
 
@@ -37,3 +37,13 @@ first been visited. That could rule out an order, and is mended. No scenario was
 **Test.** `parts::whatever_moves_with_the_part_is_followed_from_step_to_step` and `periodic_timers_do_not_keep_a_search_from_its_end` in
 `crates/seedbed/tests/exhaustive`. The generated scripts there now also have brief parts. The first test fails with the later horizons switched off.
 `other_times::what_moves_long_after_a_part_is_tried_even_in_a_narrow_window` has the three cases beyond the bounds. `other_times::each_of_over_a_thousand_orders_is_tried_at_other_times` has more orders than were once tried again.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong pass
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Impossible in general
+- **Left to try:** More samples; do not say "complete"
+- **Evidence:** Read

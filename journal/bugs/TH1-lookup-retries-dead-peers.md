@@ -1,6 +1,6 @@
-# TH1. A lookup that spends all its time on the same dead peers passes, since K25's fix
+# TH1. Through a tap, overlapping lookups can ask one dead peer without end
 
-Status: fixed
+Status: open
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -19,3 +19,13 @@ whose `lookup_deadline` is under seven request deadlines, can still hide there.
 
 **Test.** `a_lookup_that_spent_its_time_on_one_dead_node_counts`. The tester's broken node is now caught, and the correct one passes its 16 seeds. For the tap,
 `a_tap_shows_a_lookup_that_spent_its_time_on_one_dead_node`, and `dead_peers_asked_for_ever_through_a_tap` in `.ci/variants`. Both failed without the fix.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong pass
+- **Trigger:** Ordinary fault
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** Bound the requests by the open lookups
+- **Evidence:** Read

@@ -1,6 +1,6 @@
-# TL5. Plainly different panics and waits still shared ids
+# TL5. Two merged panics of the standard library share a group, which cannot be listed
 
-Status: limit
+Status: open
 
 **Found by** a tester of the fixes, in TG2's and TG3's.
 
@@ -23,3 +23,13 @@ still share one. It was not kept.
 Calls that are not merged have the site of the user's line. A merged call has no line, so its site is [unknown](YB5-sites-without-tables.md): the two still share a group, but no list excuses it.
 
 **Test.** The two tests of `panics::ids` in the canaries have these pairs, and `known::sites` has more.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Wrong answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** A flag works, and was not kept
+- **Left to try:** Give the flag through `init`
+- **Evidence:** Read

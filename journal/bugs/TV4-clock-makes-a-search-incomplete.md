@@ -1,4 +1,4 @@
-# TV4. A correct node that compares two times made a search inconclusive
+# TV4. A search is `inconclusive` if a correct node works out a timer from the clock
 
 Status: open
 
@@ -14,3 +14,15 @@ It is fixed where the times that showed a new order also allow the orders after 
 seen a timer whose orders it cannot all try or rule out. Passing them would be the false green of K2 again, so they stay `inconclusive`, and the manual says what to do.
 
 **Test.** `other_times::an_order_that_only_other_times_show_is_searched_on_from_at_those_times` in `crates/seedbed/tests/exhaustive`. It failed with a first form of the fix, which left out the time of the new event itself; the 36 variants were counted with that form. Expected to fail: `tests/open-bugs/searches/computed-timer.sh`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+A search of correct code is `inconclusive`: a computed timer, a part in one branch, or a deadline 1 ms off.
+
+- **Class:** No answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** Worked through, not built
+- **Left to try:** Restart the search confined
+- **Evidence:** Read

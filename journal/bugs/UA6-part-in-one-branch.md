@@ -1,4 +1,4 @@
-# UA6. A search is inconclusive if only some options of a choice lead to `search_within`
+# UA6. A search is `inconclusive` if only some options of a choice lead to `search_within`
 
 Status: open
 
@@ -12,3 +12,15 @@ Status: open
 Taking the confined path as the answer is unsound: its first transition would hide latencies that the unconfined search had varied, and a wrong pass is worse than no answer. An empty part in the other branch makes the search work.
 
 **Test.** Expected to fail: `tests/open-bugs/searches/part-in-a-branch.sh`. Its control has the empty part.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+A search of correct code is `inconclusive`: a computed timer, a part in one branch, or a deadline 1 ms off.
+
+- **Class:** No answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** Worked through, not built
+- **Left to try:** Restart the search confined
+- **Evidence:** Read

@@ -1,4 +1,4 @@
-# UA8. A search of a correct node that reads no clock was inconclusive
+# UA8. A search with restarts is `inconclusive` if a wait times out exactly 1 ms before another event can come
 
 Status: open
 
@@ -16,3 +16,15 @@ Of the deadlines from 11 to 65 ms, three are still `inconclusive`: 54, 59 and 64
 Ruling such orders out would make the search complete. That was not done, since a strategy can put a restart directly after a command that the scenario gives at that instant, so the search could pass a bug that sampling finds.
 
 **Test.** `deadlines::margins_leave_room_for_a_fault_after_a_deadline` in `crates/seedbed/tests/exhaustive`, which fails without the fix. A first form of it had a timer in place of the sync, and did not. Expected to fail: `tests/open-bugs/searches/near-a-deadline.sh`.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+A search of correct code is `inconclusive`: a computed timer, a part in one branch, or a deadline 1 ms off.
+
+- **Class:** No answer
+- **Trigger:** Plain use
+- **Fix tried, or shown impossible:** Worked through, not built
+- **Left to try:** Restart the search confined
+- **Evidence:** Read

@@ -1,0 +1,13 @@
+# AA11. A check reads a skipped field's default if `Debug` hides the field, or only its order differs
+
+Status: open
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+
+- **Class:** Wrong pass
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** Compare by `PartialEq` where there is one
+- **Evidence:** Read
+
+No fix has been tried yet.

@@ -1,0 +1,13 @@
+# AA40. A hash can depend on the machine: uninitialised memory, system libraries, generated code. No Intel processor was tried
+
+Status: open
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+
+- **Class:** Broken promise
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Called impossible
+- **Left to try:** Fill fresh memory; digest the libraries
+- **Evidence:** Read
+
+No fix has been tried yet.

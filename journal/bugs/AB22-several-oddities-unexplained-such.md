@@ -1,0 +1,24 @@
+# AB22. Several oddities are unexplained, such as logs under `preempt` that change with the packages that cargo selects
+
+Status: open
+
+Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
+
+Smaller oddities that were never explained.
+
+- Under `preempt`, the same source gave other logs when cargo selected other packages (table-of-disturbances.md). So a seed from `cargo test --workspace` may not repeat under `-p`.
+- `settles` reads the size of a node's heap, so a change of its maps changed a count with equal hashes (last-trims-of-the-night.md).
+- With fat LTO, the hook on `k256` fails its trial, and tuning ends with an error. The cause is a guess (last-trims-of-the-night.md). A user's `release` profile can ask for that.
+- A tuned build's hashes are not compared with the plain one's (tuned-builds.md), and the shipped night is tuned.
+- A straggler's second copy is not compared by its digest. A new leader may not know of a machine that has left, and so may accept an audit on the run's own (what-an-audit-compares.md).
+- A node that is paused within a turn can already have a listener that the rest of the turn opens (tcp.md).
+- `getaddrinfo` puts IPv4 first, where glibc puts IPv6 first (names.md). Code that takes the first address for an IPv4 socket passes.
+- A rehearsal that allocates without end can reach the memory limit (rehearsing-shared-calls.md).
+- The estimate of the time left said 20 s when 270 were left (two-nights-on-real-machines.md).
+- From earlier rounds: one suite once cost a third more after 30 minutes (fleet-on-real-machines.md), and a few shrunk races of threads stay large (threads.md).
+
+- **Class:** Wrong answer?
+- **Evidence:** Several
+- **What would settle it:** See the row's section
+
+No fix has been tried yet.

@@ -1,0 +1,25 @@
+# AB9. Sharing now replaces real signature checks and uses our own curve arithmetic, while its guard was cut three times
+
+Status: open
+
+Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
+
+A signature that the run made is now checked from its nonce. Multiples of the generator use 100 lines of our own, with "no special cases". Records are decoded once for all nodes.
+The ready-made hooks are not rehearsed. They compare only their 1st, 8th, 64th and so on result.
+
+| Commit | Repeated without sharing | Why |
+| --- | --- | --- |
+| 8df3292f | Two whole runs of each table | The fix of K38 |
+| caa136c5 | One | Cost |
+| 74bba286 | About its first 200,000 events, if it has over 400,000 | Cost |
+| a0a7c370 | A short run with known failures is repeated one time in 20, and not always | Cost |
+
+This is still more than 0.3.0 did for long runs. K38 moved from the known issues to "Audits and repeats are samples" (39e303c1).
+
+Run: 40 runs of 20 reference nodes with bad peers had equal hashes with sharing on and off. The `discv5` crate and long runs were not tried.
+
+- **Class:** Wrong pass
+- **Evidence:** e45df8fd, 17974dee, caa136c5, 74bba286, a0a7c370
+- **What would settle it:** Equal hashes with `sharing=false` for long runs with bad peers, `damage` and `spoof`
+
+No fix has been tried yet.

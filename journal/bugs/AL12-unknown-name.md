@@ -1,0 +1,16 @@
+# AL12. With no name server, a name is a temporary failure, and not unknown
+
+Status: open
+
+Found in 0.4.0 by a tester of executables. Its class is model-labelled.
+
+- **Class:** Wrong answer. **Trigger:** plain use.
+- **Promise:** "Without a server, a name is unknown at once" (faults.md). An executable has "the same network".
+- **Steps:** `unknown-name.sh`. Call `getaddrinfo("boot.example")` in a scenario with no names.
+- **Expected:** `EAI_NONAME`.
+- **Got:** `EAI_AGAIN` in C and Node.js, and "connection refused" in Go. So a program takes its path for retries.
+- **How often:** every run, in three languages.
+- **Control:** `localhost` is found. With a name server, the answer is `EAI_NONAME`.
+- **Cause:** `seedbed-kernel/src/sockets/forwarder.rs:30` leaves the query to a closed port. Only Rust nodes' hook says "unknown" (`seedbed-host/src/seal/libc/names.rs:118`). That promise's "IPv4 first" does not hold either: glibc listed IPv6 first.
+
+No fix has been tried yet.

@@ -1,0 +1,16 @@
+# AL9. Pages that were only read count as held, so the run is `inconclusive`
+
+Status: open
+
+Found in 0.4.0 by a tester of executables. Its class is model-labelled.
+
+- **Class:** Wrong failure. **Trigger:** plain use, with a large sparse table.
+- **Promise:** "A process that holds over 1 GiB makes the run `inconclusive`" (executables.md).
+- **Steps:** `pages-only-read.sh`. `calloc` 1,200 MiB, and scan it.
+- **Expected:** a pass. On Linux it holds under 100 MB.
+- **Got:** `inconclusive`: it "holds over 1024 MiB".
+- **How often:** 2 of 2 runs.
+- **Control:** no scan.
+- **Cause:** `resident_pages` (`seedbed-exec/src/address_space.rs:479`) asks `mincore`, which counts the shared page of zeros.
+
+No fix has been tried yet.

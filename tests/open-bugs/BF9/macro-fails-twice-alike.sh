@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# BF9. An `assert_eq!` and a `debug_assert_eq!` in one macro do not share an id that can be listed.
+source tests/open-bugs/common.sh
+# Lists the first bug, and prints the status of a run that has the second.
+second_bug() {
+    sed -i 's/BUG: u8 = 2/BUG: u8 = 1/' tests/scenarios.rs
+    [ "$(run adds --seeds 2)" = 100 ] && known >known.toml || return
+    sed -i 's/BUG: u8 = 1/BUG: u8 = 2/' tests/scenarios.rs
+    run adds --seeds 2 --known known.toml
+}
+[ "$(second_bug)" = 100 ] || broken "the control: $(tail "$work/err")"
+sed -i 's/assert_eq!($b/debug_&/' tests/scenarios.rs
+[ "$(second_bug)" != 0 ] || wrong "the first bug's id, $(group), excuses the second"
+finish

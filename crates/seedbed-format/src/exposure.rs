@@ -21,7 +21,7 @@ pub struct Exposure {
     /// For the last moments up to the failure, a digest of what had happened at the nodes, and when the next thing happened.
     /// It is recorded when the failure is measured.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub conduct: BTreeMap<String, crate::VirtualTime>,
+    pub conduct: BTreeMap<String, seedbed_node::VirtualTime>,
 }
 
 /// A scenario's own part in an attempt.

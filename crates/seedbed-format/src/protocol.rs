@@ -32,6 +32,7 @@ use crate::encoding::{Malformed, tagged};
 use crate::ending::Ending;
 use crate::failure::Failure;
 use crate::log::Entry;
+use crate::provenance::CompilerFlags;
 use crate::run::{Parameter, Strategy};
 use crate::suggest;
 use crate::v1::protocol as v1;
@@ -162,8 +163,8 @@ pub struct BuildOrigin {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub features: Option<Vec<String>>,
     /// What the compiler was told.
-    #[serde(default, skip_serializing_if = "crate::CompilerFlags::is_unknown")]
-    pub flags: crate::CompilerFlags,
+    #[serde(default, skip_serializing_if = "CompilerFlags::is_unknown")]
+    pub flags: CompilerFlags,
 }
 
 /// A part of the seal that needs the kernel's consent. It displays as a sentence for the user.

@@ -104,7 +104,7 @@ impl Setting {
             Self::Drawn { least, spread, unit } => {
                 let size = |text: &str| match unit.as_str() {
                     "" => text.parse().ok(),
-                    _ => crate::parse_duration(text).ok().map(|duration| duration.as_nanos()),
+                    _ => crate::duration::parse_duration(text).ok().map(|duration| duration.as_nanos()),
                 };
                 let [low, high] = [0, *spread]
                     .map(|above| size(&format!("{}{unit}", u128::from(*least) + u128::from(above))));

@@ -34,3 +34,8 @@ dropped whole.
 One thread merges the state's tables where two did, and it looks for work five times a second. A file of chunks is rewritten at a
 thirty-second dead in place of a quarter, so a restored store writes up to ten times as much for each byte that it frees.
 The store depends on four of fjall's names for settings, and a test on data of 0.4.0 checks them.
+
+## Evidence
+
+Three coordinators of 0.4.0, on 2,700 MiB each, were stopped as in AI3: 157 of 522 sweeps were deleted, and all said `its disk failed`. Started again with
+this design, they served, and each had over 970 MiB free.

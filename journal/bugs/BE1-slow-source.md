@@ -1,6 +1,6 @@
 # BE1. A narrow link to one follower holds up a sweep for minutes, although a cut one costs 1.5 s
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model.
 
@@ -16,6 +16,9 @@ longer than the limit on silence, and the sweep ends in 2 s.
 **Cause.** `Sources::choose` gives the first two workers coordinator 1, and `Relay::receive` keeps any source from which bytes come. Since the fix of AI2 a chunk has
 no deadline either. Workers that fetch from those two wait with them.
 
-**Script.** `slow-source.py`.
-
 Class: hang, for as long as the build takes at that rate. One narrow link.
+
+**Fix.** After 5 s a worker leaves a coordinator that sends under 1 MiB/s, or a worker that sends under 64 KiB/s, and logs why. It keeps its chunks.
+Both rates halve with each source that it leaves, so it settles if all are slow.
+
+**Test.** `a_source_that_is_slow_but_never_silent_is_left`. The tester's case is right now.

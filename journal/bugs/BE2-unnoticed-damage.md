@@ -1,6 +1,6 @@
 # BE2. A running coordinator misses a flipped bit in a journal's headers, so a disk that cannot start still counts as a copy
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model. It is what the fix of AA24 left.
 
@@ -18,6 +18,9 @@ Each of four faults did this at every try: a bit in a batch's count of items, a 
 does not cover, while fjall and `Database::open` refuse them. So the pass every 10 minutes cannot see them either. `scrub::parts` takes the trees
 from a listing, and `Anchor::check` knows every tree but that of the settings. Nothing looks for `lock`.
 
-**Script.** `unnoticed-damage.py`, with `DAMAGE=count`, `sequence`, `settings` or `lock`.
-
 Class: loss. One flipped bit on each of two disks at different times, and later the loss of the third.
+
+**Fix.** The start of each batch is hashed as it is written, and a journal must still have that sum. The trees are those that the opening found, the
+journals are counted, and the lock is watched. It costs one more small read for each write.
+
+**Test.** `a_follower_finds_damage_that_no_read_meets` has the first three faults. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BE3. Without its empty file `lock` a whole ledger counts as damaged, and a cluster says that it has no data
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model.
 
@@ -16,6 +16,8 @@ file. The bytes stay on the disks, but nothing tells the operator that they are 
 **Cause.** `store/inspect.rs`, `lock`, accepts a missing file and does not make it. Opening then fails, and `From<fjall::Error>` in
 `store/database/mod.rs` takes every `NotFound` for damage.
 
-**Script.** `missing-lock.py`.
-
 Class: loss, if the message is followed. An operator removes files that hold no data.
+
+**Fix.** An opening makes the file if it is missing.
+
+**Test.** `a_missing_lock_and_a_stray_file_are_no_damage`. The tester's case is right now.

@@ -25,3 +25,7 @@ keeps asking it for snapshots, which put compactions off, but this was not check
 **Script.** `full-follower.py`.
 
 Class: broken promise. One smaller disk, and plain use.
+
+**Not fixed.** Nothing was built, and three designs were judged on paper. Refusing sweeps for a minority's sake breaks the promise to carry on while one is out of
+space. Dropping the old state to make room for a snapshot would empty a disk with no operator. What is left to try is that a low follower, which the
+majority does not need, takes only a snapshot that fits or a backlog that frees room. Meanwhile, start that coordinator on an empty directory.

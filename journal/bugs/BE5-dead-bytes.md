@@ -1,6 +1,6 @@
 # BE5. A flipped bit in purged data stops a lone coordinator every 10 minutes, although each start finds it sound
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model. The fix of AA24 caused it.
 
@@ -16,6 +16,9 @@ it served every verdict and gave a backup. With the bit flipped before a start, 
 **Cause.** `Scrubber::check` hashes a whole file of large values, with its dead ones, and gives `Damaged`. A start (`inspect::damaged_file`) leaves those
 files out and checks only live rows. `Scrubber::new` then marks the file as checked.
 
-**Script.** `dead-bytes.py`.
-
 Class: crash. One flipped bit in bytes that nothing needs.
+
+**Fix.** After a bad file of large values the store opens again, which checks every live row. If that passes, the process accepts the file until it
+changes again.
+
+**Test.** `damage_to_a_value_that_was_purged_costs_one_opening_and_no_more`. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BE6. A stray file in `keyspaces/` takes a running coordinator out, and it says to free space or replace the disk
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model.
 
@@ -15,6 +15,8 @@ It showed at every try.
 **Cause.** `scrub::parts` and `inspect::damaged_file` take every name in `keyspaces/` for a directory, and `listing::or_empty` forgives only `NotFound`.
 The scrubber came with the fix of AA24, and a running coordinator of 0.4.0 goes on.
 
-**Script.** `stray-file.py`.
-
 Class: hang of one coordinator. Another program leaves a file in the data directory.
+
+**Fix.** Files among the trees are ignored, as fjall ignores them.
+
+**Test.** `a_missing_lock_and_a_stray_file_are_no_damage`. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BE7. `cluster revoke` turns a file's access list into a right of its group, and the key goes on working
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model. The fix of AQ3 caused the first half, and left the second.
 
@@ -14,6 +14,8 @@ of `staff` could then read the coordinator's private key, which they could not b
 
 **Cause.** `config/keys.rs`, `replace`, copies `mode & 0o060` and not the list. With a list, those bits are its mask and not the group's rights.
 
-**Script.** `revoke-acl.py`, as root.
-
 Class: hole. A configuration file with an access list.
+
+**Fix.** The new file gets the old one's access list, or loses the one that it inherited if the old one had none.
+
+**Test.** `a_file_that_is_replaced_keeps_its_access_list`. The tester's case is right now.

@@ -11,13 +11,18 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-use super::transfer::{self, Relay};
+use super::transfer::{self, Relay, TooSlow};
 use super::{BuildSource, Cache, CachedBuild, Manifest, Pack, PackError, TREE_LIFETIME};
 use crate::wire::{Accepted, Connection, Endpoint, Listener, Service};
 
 /// How long a source may send nothing. It grows by this much with each source that fails.
 const SILENCE_STEP: Duration = Duration::from_millis(1500);
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+/// A source that sends fewer bytes a second is left for the next. They halve with each that is, since all may be slow. Leaving
+/// a worker adds to the load on the coordinators, so one is given more patience.
+const COORDINATOR_RATE_MIN: u64 = 1 << 20;
+const WORKER_RATE_MIN: u64 = 64 << 10;
 
 /// Grows with each source that fails, so that a worker which reaches none does not hammer the leader.
 const RETRY_STEP_MS: u64 = 20;
@@ -115,7 +120,7 @@ impl Distributor {
         // The leader may offer this worker to others from the moment that it asks.
         let relay = self.offer(file);
         let mut calls = JoinSet::new();
-        let mut failures = 0;
+        let (mut failures, mut slow_sources) = (0, 0);
         loop {
             let (manifest, source) = ask(failures > 0).await;
             let (cache, wanted) = (self.cache.clone(), manifest.clone());
@@ -131,14 +136,24 @@ impl Distributor {
                     answer.with_context(|| format!("{source} has not answered in {silence_max:?}"))?;
                 let (source, connection) = answer.expect("a call was just made")??;
                 calls = JoinSet::new();
-                relay.receive(connection, file, &manifest, &cached, silence_max).await.context(source)
+                let rate_min = match source {
+                    BuildSource::Coordinator(_) => COORDINATOR_RATE_MIN,
+                    BuildSource::Worker(_) => WORKER_RATE_MIN,
+                } >> slow_sources;
+                relay
+                    .receive(connection, file, &manifest, &cached, silence_max, rate_min)
+                    .await
+                    .context(source)
             };
             match receive.await {
                 Ok(pack) => {
                     self.keep_offering(relay, pack.chunks.iter().map(|chunk| chunk.len()).sum());
                     return Ok(pack);
                 }
-                Err(error) => tracing::info!("cannot get build {:.8} yet: {error:#}", manifest.digest),
+                Err(error) => {
+                    tracing::info!("cannot get build {:.8} yet: {error:#}", manifest.digest);
+                    slow_sources += u32::from(error.is::<TooSlow>());
+                }
             }
             let retry_ms = RETRY_MS_MAX.min(RETRY_STEP_MS * u64::from(failures));
             sleep(Duration::from_millis(fastrand::u64(retry_ms / 2..=retry_ms))).await;

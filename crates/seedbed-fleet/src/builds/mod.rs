@@ -7,6 +7,7 @@
 //!
 //! A source that dies, sends a wrong chunk or is silent for 1.5 s is replaced by the one above it, and each replacement
 //! gets 1.5 s longer, up to 10 s. An unanswered call stays open beside the next, and the first to answer is used.
+//! A source that is very slow is replaced after 5 s.
 //! Workers that cannot reach each other still get builds, from the coordinators, but slowly.
 //!
 //! Builds that differ little share chunks. A client uploads, and the ledger stores, only those that the cluster lacks.

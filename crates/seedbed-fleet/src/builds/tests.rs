@@ -249,3 +249,28 @@ async fn after_an_edit_only_the_changed_and_the_damaged_chunks_are_fetched() {
     fleet.deliver_to(6).await;
     assert_eq!(fleet.abandoned(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_is_slow_but_never_silent_is_left() {
+    let fleet = Fleet::new();
+    let (mut listener, chunks) = (listen(&fleet.worker), fleet.pack.chunks.clone());
+    let slow = listener.address();
+    // The third place is beneath the first.
+    fleet.choose(slow, false);
+    fleet.add_faulty_worker(Fault::Dies);
+    tokio::spawn(async move {
+        let mut connection = listener.accept().await.connection;
+        for chunk in chunks {
+            for _ in 0..12 {
+                connection.sender.beat().await?;
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            connection.send(&chunk).await?;
+        }
+        connection.recv::<Pull>().await
+    });
+
+    fleet.deliver_to(1).await;
+
+    assert_eq!(fleet.abandoned(), [BuildSource::Worker(slow)]);
+}

@@ -15,7 +15,7 @@ use futures_util::stream::{Stream, StreamExt, iter, try_unfold};
 use seedbed_format::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::pack::{ChunkName, Manifest, Pack};
 use crate::wire::{Connection, Sender};
@@ -24,6 +24,14 @@ const BEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Either end gives up on a chunk of which nothing moves for this long, heartbeats or not.
 const STALL_LIMIT: Duration = Duration::from_secs(20);
+
+/// A source's rate is judged once it has had this long.
+const TRIAL_TIME: Duration = Duration::from_secs(5);
+
+/// A source was left because another may be quicker.
+#[derive(Debug, thiserror::Error)]
+#[error("it sends only {0} bytes a second")]
+pub(super) struct TooSlow(u64);
 
 /// Asks for the chunks of the pack that the ledger stores as `file`.
 #[derive(Serialize, Deserialize)]
@@ -111,14 +119,24 @@ impl Relay {
         manifest: &Manifest,
         cached: &BTreeMap<usize, Bytes>,
         silence_max: Duration,
+        bytes_per_second_min: u64,
     ) -> Result<Pack> {
         let from_chunk = self.0.borrow().chunks.len();
         source.send(&Pull { file, from_chunk, held: cached.keys().copied().collect() }).await?;
         source.receiver.limit_silence(silence_max);
+        let (began, mut received) = (Instant::now(), 0);
         for (index, name) in manifest.chunks.iter().enumerate().skip(from_chunk) {
             let chunk = match cached.get(&index) {
                 Some(chunk) => chunk.clone(),
-                None => source.receiver.recv_unless_stuck(STALL_LIMIT).await?,
+                None => {
+                    if began.elapsed() >= TRIAL_TIME {
+                        let rate = received / began.elapsed().as_secs();
+                        ensure!(rate >= bytes_per_second_min, TooSlow(rate));
+                    }
+                    let chunk: Bytes = source.receiver.recv_unless_stuck(STALL_LIMIT).await?;
+                    received += chunk.len() as u64;
+                    chunk
+                }
             };
             ensure!(ChunkName::of(&chunk) == *name, "a chunk arrived damaged");
             self.0.send_modify(|progress| progress.chunks.push(chunk));

@@ -9,6 +9,8 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::certificates::Authority;
@@ -173,7 +175,7 @@ fn replaceable(path: &Path) -> Result<PathBuf, ConfigError> {
 }
 
 /// Replaces a file in one step, since a running process may be reading it. Only the old one's owner can read the new
-/// file, and its group if that could.
+/// file, and those whom its group or its access list let do so.
 fn replace(path: &Path, text: &str) -> Result<(), ConfigError> {
     let target = replaceable(path)?;
     let directory = target.parent().expect("a file is in a directory");
@@ -181,6 +183,7 @@ fn replace(path: &Path, text: &str) -> Result<(), ConfigError> {
         let old = target.metadata()?;
         let group_mode = old.mode() & 0o060;
         fchown(&file, Some(old.uid()), (group_mode != 0).then(|| old.gid()))?;
+        copy_access_list(&target, file.as_file())?;
         file.as_file().set_permissions(PermissionsExt::from_mode(0o600 | group_mode))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
@@ -188,4 +191,39 @@ fn replace(path: &Path, text: &str) -> Result<(), ConfigError> {
         durable::sync_directory(directory)
     });
     replaced.map_err(|error| ConfigError::new(path, error))
+}
+
+/// If `from` has no list, `to` loses the one that its directory may have given it.
+fn copy_access_list(from: &Path, to: &File) -> std::io::Result<()> {
+    const NAME: &str = "system.posix_acl_access";
+    let mut list = vec![0; 1 << 16];
+    match getxattr(from, NAME, &mut list[..]) {
+        Ok(length) => Ok(fsetxattr(to, NAME, &list[..length], XattrFlags::empty())?),
+        Err(Errno::NODATA) => match fremovexattr(to, NAME) {
+            Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+            removed => Ok(removed?),
+        },
+        Err(Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[test]
+fn a_file_that_is_replaced_keeps_its_access_list() {
+    const NAME: &str = "system.posix_acl_access";
+    let file = tempfile::NamedTempFile::new().unwrap();
+    // Its owner and user 0 may read it, and its group may not.
+    let entries = [(1, 6, u32::MAX), (2, 4, 0), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+    let words =
+        [2].into_iter().chain(entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]));
+    let list = Vec::from_iter(words.flat_map(u32::to_le_bytes));
+    if fsetxattr(&file, NAME, &list, XattrFlags::empty()) == Err(Errno::NOTSUP) {
+        return eprintln!("left out, since this file system has no access lists");
+    }
+
+    replace(file.path(), "new").unwrap();
+
+    let mut kept = vec![0; list.len()];
+    getxattr(file.path(), NAME, &mut kept[..]).unwrap();
+    assert_eq!(kept, list);
 }

@@ -2,6 +2,7 @@
 //!
 //! Writing and syncing succeed all the same, and a restart then finds none of it, or an old copy's files around it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroU64;
@@ -11,7 +12,7 @@ use std::path::{Path, PathBuf};
 use fjall::{AbstractTree, Keyspace};
 use rustix::fs::{Advice, fadvise};
 
-use super::journal::{BatchEnd, batch_end, journals};
+use super::journal::{BatchEnd, Batches, batch_end, journals, read_used};
 use super::listing::or_empty;
 use crate::ledger::store_error::StoreError;
 
@@ -22,7 +23,11 @@ const WRITE_BACK_BYTES: u64 = 1 << 20;
 pub struct Anchor {
     path: PathBuf,
     directory: File,
+    /// If this is removed, nothing keeps a second process out.
+    lock: File,
     journal: Journal,
+    /// What each journal held at the opening, and has been given since.
+    written: BTreeMap<u64, Batches>,
     /// The number of the oldest journal at the latest check.
     oldest: u64,
 }
@@ -50,18 +55,22 @@ impl Journal {
 
 impl Anchor {
     pub fn new(path: &Path) -> Result<Anchor, StoreError> {
-        let newest = journals(path)?.pop().ok_or_else(|| removed(path))?;
+        let journals = journals(path)?;
+        let read = |(number, path): &(u64, PathBuf)| Ok((*number, Batches::of(&read_used(path)?)));
         Ok(Anchor {
             path: path.into(),
             directory: File::open(path)?,
-            journal: Journal::open(&newest)?,
+            lock: File::open(path.join("lock"))?,
+            journal: Journal::open(journals.last().ok_or_else(|| removed(path))?)?,
+            written: journals.iter().map(read).collect::<io::Result<_>>()?,
             oldest: 0,
         })
     }
 
-    /// The number of the journal that has the latest batch, and where that batch ends.
-    pub fn end(&self) -> (u64, u64) {
-        (self.journal.number, self.journal.length)
+    /// The batches of each journal, by its number.
+    pub fn written(&mut self) -> BTreeMap<u64, Batches> {
+        self.written.retain(|&number, _| number >= self.oldest);
+        self.written.clone()
     }
 
     /// Fails unless the batch of `bytes` that was just written follows the one before it.
@@ -74,7 +83,7 @@ impl Anchor {
         }
         if end.is_some() {
             (self.journal.length, self.journal.end) = (length, end);
-            return Ok(());
+            return self.note_batch(bytes);
         }
         // fjall may have begun another journal.
         let number = self.journal.number + 1;
@@ -82,7 +91,11 @@ impl Anchor {
         let file = File::open(next.ok_or_else(|| overwritten(&self.path))?.1)?;
         let end = batch_end(&file, bytes)?.ok_or_else(|| overwritten(&self.path))?;
         self.journal = Journal { number, file, length: bytes, end: Some(end) };
-        Ok(())
+        self.note_batch(bytes)
+    }
+
+    fn note_batch(&mut self, bytes: u64) -> Result<(), StoreError> {
+        Ok(self.written.entry(self.journal.number).or_default().follow(&self.journal.file, bytes)?)
     }
 
     /// Has the disk start on each whole MiB of the journal that the latest batch, of `bytes`, has completed. fjall takes no
@@ -115,6 +128,7 @@ impl Anchor {
         let has_moved_on =
             || Ok::<_, io::Error>(journals(&self.path)?.last().is_some_and(|it| it.0 > self.journal.number));
         Ok(is_at(&self.directory, &self.path)?
+            && is_at(&self.lock, &self.path.join("lock"))?
             && (or_empty(is_at(&self.journal.file, &held))? || has_moved_on()?))
     }
 

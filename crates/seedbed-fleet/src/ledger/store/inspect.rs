@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::durability::Durability;
 use super::journal::{self, journals};
 use super::listing::{list, or_empty};
-use super::manifest::{Manifest, has_absurd_sections};
+use super::manifest::{Manifest, has_absurd_sections, trees};
 use super::settings::{self, SETTINGS_TREE};
 use crate::ledger::store_error::StoreError;
 
@@ -22,7 +22,7 @@ use crate::ledger::store_error::StoreError;
 pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreError> {
     let damaged = |file: &Path| StoreError::Damaged(format!("{} is missing or corrupt", file.display()));
     let _lock = lock(directory)?;
-    let (trees, journals) = (list(&directory.join("keyspaces"))?, journals(directory)?);
+    let (trees, journals) = (trees(directory)?, journals(directory)?);
     let version = directory.join("version");
     if trees.is_empty() {
         // A creation that was cut short leaves files that fjall can neither open nor replace.
@@ -85,7 +85,7 @@ pub fn is_unused(directory: &Path) -> io::Result<bool> {
     for (_, path) in journals(directory)? {
         is_unused &= journal::read_used(&path)?.is_empty();
     }
-    for tree in list(&directory.join("keyspaces"))? {
+    for tree in trees(directory)? {
         is_unused &= tree.ends_with(SETTINGS_TREE) || list(&tree.join("tables"))?.is_empty();
     }
     Ok(is_unused)
@@ -93,7 +93,9 @@ pub fn is_unused(directory: &Path) -> io::Result<bool> {
 
 /// Takes fjall's own lock, so that files which another process is writing are neither judged nor touched.
 fn lock(directory: &Path) -> Result<Option<File>, StoreError> {
-    let Some(file) = or_empty(File::open(directory.join("lock")).map(Some))? else { return Ok(None) };
+    // fjall would take a missing one for damage.
+    let opened = File::options().append(true).create(true).open(directory.join("lock"));
+    let Some(file) = or_empty(opened.map(Some))? else { return Ok(None) };
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Err(fjall::Error::Locked.into()),

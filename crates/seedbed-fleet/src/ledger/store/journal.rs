@@ -88,13 +88,34 @@ pub fn first_sequence_number(path: &Path) -> io::Result<Option<u64>> {
     Ok(number.filter(|_| matches!(batch_at(&journal, 0), Some((_, true)))))
 }
 
-/// Whether these bytes are sound batches, and nothing else.
-pub fn is_sound(journal: &[u8]) -> bool {
-    let mut start = 0;
-    while let Some((end, true)) = batch_at(journal, start) {
-        start = end;
+/// The sound batches with which a journal begins.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Batches {
+    pub length: u64,
+    /// The sum of the hashes of their starts, which their own checksums do not cover.
+    starts: u64,
+}
+
+impl Batches {
+    pub fn of(journal: &[u8]) -> Batches {
+        let mut batches = Batches::default();
+        while let Some((end, true)) = batch_at(journal, batches.length as usize) {
+            let start = batches.length as usize;
+            batches.add(&journal[start..][..START_BYTES], (end - start) as u64);
+        }
+        batches
     }
-    start == journal.len()
+
+    /// Adds the batch of `bytes` that has just been written after these.
+    pub fn follow(&mut self, journal: &File, bytes: u64) -> io::Result<()> {
+        let mut start = [0; START_BYTES];
+        journal.read_exact_at(&mut start, self.length).map(|()| self.add(&start, bytes))
+    }
+
+    fn add(&mut self, start: &[u8], bytes: u64) {
+        self.starts = self.starts.wrapping_add(XxHash3_64::oneshot(start));
+        self.length += bytes;
+    }
 }
 
 /// Whether a sound batch follows one that is not.

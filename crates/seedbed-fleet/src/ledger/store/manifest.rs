@@ -12,10 +12,15 @@ use twox_hash::XxHash3_128;
 
 use super::listing::{list, or_empty};
 
-type Checksum = [u8; 16];
+pub type Checksum = [u8; 16];
+
+/// The directories of the trees of the database in `directory`. fjall ignores files among them.
+pub fn trees(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(list(&directory.join("keyspaces"))?.into_iter().filter(|path| !path.is_file()).collect())
+}
 
 /// A file that is never changed once it has been written.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SealedFile {
     pub path: PathBuf,
     checksum: Checksum,
@@ -139,7 +144,7 @@ fn next<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
 }
 
 /// A missing file counts as an empty one.
-fn checksum_of(path: &Path) -> io::Result<Checksum> {
+pub fn checksum_of(path: &Path) -> io::Result<Checksum> {
     let (mut hasher, mut buffer) = (XxHash3_128::new(), vec![0; 1 << 16]);
     if let Some(mut file) = or_empty(File::open(path).map(Some))? {
         while let length @ 1.. = file.read(&mut buffer)? {

@@ -4,18 +4,19 @@
 //! is new, and whenever the file system shows a change. Damage beneath the file system shows none, so all files are also
 //! read from the disk in turn, slowly.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise};
 
-use super::journal::{self, journals};
-use super::listing::{list, or_empty};
-use super::manifest::{Manifest, SealedFile};
+use super::journal::{Batches, journals};
+use super::listing::or_empty;
+use super::manifest::{Checksum, Manifest, SealedFile, checksum_of, trees};
 use crate::ledger::store_error::StoreError;
 
 /// A file that shows no change is read again after this long, or as soon after as [`BYTES_PER_SECOND`] allows.
@@ -26,12 +27,17 @@ const JOURNAL_REST: Duration = Duration::from_secs(10);
 /// The store cannot close during a pass, so one that has read this much leaves the rest to the next.
 const PASS_BYTES: u64 = 256 << 20;
 
-/// The number of the journal that has the latest batch, and where that batch ends.
-pub type JournalEnd = (u64, u64);
+/// The batches that each journal should begin with, by its number.
+type Written = BTreeMap<u64, Batches>;
+
+/// The unsound files of large values for which a store was opened again. If one is still in use as it was then, that opening
+/// found all its live values sound.
+static JUDGED: Mutex<BTreeSet<(SealedFile, Checksum)>> = Mutex::new(BTreeSet::new());
 
 pub struct Scrubber {
     directory: PathBuf,
     version: Vec<u8>,
+    trees: Vec<PathBuf>,
     checked: HashMap<PathBuf, (Stamp, Instant)>,
     rests_until: Instant,
 }
@@ -58,8 +64,7 @@ impl Stamp {
 #[derive(PartialEq)]
 enum Part {
     Sealed(SealedFile),
-    /// With its length, if more is still being written.
-    Journal(PathBuf, Option<u64>),
+    Journal(PathBuf, Batches),
 }
 
 impl Part {
@@ -71,13 +76,11 @@ impl Part {
     fn is_sound(&self) -> io::Result<bool> {
         or_empty(match self {
             Part::Sealed(file) => file.is_sound(),
-            Part::Journal(path, None) => {
-                journal::read_used(path).map(|it| !it.is_empty() && journal::is_sound(&it))
-            }
-            Part::Journal(path, Some(length)) => {
-                let mut written = Vec::new();
-                let read = File::open(path).and_then(|file| file.take(*length).read_to_end(&mut written));
-                read.map(|bytes| bytes as u64 == *length && journal::is_sound(&written))
+            Part::Journal(path, batches) => {
+                let mut stored = Vec::new();
+                let read =
+                    File::open(path).and_then(|file| file.take(batches.length).read_to_end(&mut stored));
+                read.map(|_| Batches::of(&stored) == *batches)
             }
         })
     }
@@ -85,30 +88,42 @@ impl Part {
 
 impl Scrubber {
     /// For a database that is being opened, which checks all of it.
-    pub fn new(directory: &Path, end: JournalEnd) -> Result<Scrubber, StoreError> {
-        let (now, mut checked) = (Instant::now(), HashMap::new());
-        for part in parts(directory, end)? {
-            checked.insert(part.path().clone(), (Stamp::of(part.path())?, now));
+    pub fn new(directory: &Path, written: &Written) -> Result<Scrubber, StoreError> {
+        let (version, trees, now) = (fs::read(directory.join("version"))?, trees(directory)?, Instant::now());
+        let mut scrubber = Scrubber {
+            directory: directory.into(),
+            version,
+            trees,
+            checked: HashMap::new(),
+            rests_until: now,
+        };
+        for part in scrubber.parts(written)? {
+            scrubber.checked.insert(part.path().clone(), (Stamp::of(part.path())?, now));
         }
-        let version = fs::read(directory.join("version"))?;
-        Ok(Scrubber { directory: directory.into(), version, checked, rests_until: now })
+        Ok(scrubber)
+    }
+
+    /// Fails if there are fewer journals than fjall says it `needs`, which may change at any moment.
+    pub fn count_journals(&self, needs: impl Fn() -> usize) -> Result<(), StoreError> {
+        let (before, found) = (needs(), journals(&self.directory)?.len());
+        if found < before.min(needs()) { Err(suspect(&self.directory)) } else { Ok(()) }
     }
 
     /// Checks the files that are due, those first that have waited longest.
-    pub fn pass(&mut self, end: JournalEnd) -> Result<(), StoreError> {
+    pub fn pass(&mut self, written: &Written) -> Result<(), StoreError> {
         let version = self.directory.join("version");
         if or_empty(fs::read(&version))? != self.version {
             return Err(suspect(&version));
         }
         let (mut before, mut read_bytes) = (std::mem::take(&mut self.checked), 0);
-        let mut listed = parts(&self.directory, end)?;
+        let mut listed = self.parts(written)?;
         listed.sort_by_cached_key(|part| before.get(part.path()).map(|&(_, at)| at));
         for part in listed {
             let (stamp, mut last) = (Stamp::of(part.path())?, before.remove(part.path()));
             let age = last.map_or(Duration::MAX, |(_, at)| at.elapsed());
             let has_changed = last.is_none_or(|(then, _)| then != stamp);
             let is_due = match (has_changed, &part) {
-                (true, Part::Journal(_, Some(_))) => age >= JOURNAL_REST,
+                (true, Part::Journal(..)) => age >= JOURNAL_REST,
                 (true, _) => true,
                 (false, _) => age >= REST && self.rests_until <= Instant::now(),
             };
@@ -118,7 +133,7 @@ impl Scrubber {
                     // Otherwise only the page cache might be read. If this fails, so does the reading.
                     let _ = File::open(part.path()).map(|file| fadvise(file, 0, None, Advice::DontNeed));
                 }
-                self.check(&part, end)?;
+                self.check(&part, written)?;
                 (read_bytes, last) = (read_bytes + stamp.bytes, Some((stamp, Instant::now())));
             }
             self.checked.extend(last.map(|last| (part.path().clone(), last)));
@@ -126,35 +141,36 @@ impl Scrubber {
         Ok(())
     }
 
-    fn check(&self, part: &Part, end: JournalEnd) -> Result<(), StoreError> {
+    fn check(&self, part: &Part, written: &Written) -> Result<(), StoreError> {
         // fjall may have finished with the file meanwhile, and removed it.
-        if part.is_sound()? || !parts(&self.directory, end)?.contains(part) {
+        if part.is_sound()? || !self.parts(written)?.contains(part) {
             return Ok(());
         }
-        Err(match part {
-            Part::Sealed(file) => {
-                StoreError::Damaged(format!("{} is missing or corrupt", file.path.display()))
+        let path = part.path();
+        match part {
+            Part::Journal(..) => Err(suspect(path)),
+            Part::Sealed(file) if path.parent().is_some_and(|it| it.ends_with("blobs")) => {
+                let found = (file.clone(), checksum_of(path)?);
+                if JUDGED.lock().unwrap().insert(found) { Err(suspect(path)) } else { Ok(()) }
             }
-            Part::Journal(path, _) => suspect(path),
-        })
+            Part::Sealed(_) => Err(StoreError::Damaged(format!("{} is missing or corrupt", path.display()))),
+        }
+    }
+
+    /// The files that opening the database would need.
+    fn parts(&self, written: &Written) -> Result<Vec<Part>, StoreError> {
+        let journal = |(number, path)| Some(Part::Journal(path, *written.get(&number)?));
+        let mut parts = Vec::from_iter(journals(&self.directory)?.into_iter().filter_map(journal));
+        for tree in &self.trees {
+            parts.extend(files_of(tree)?.into_iter().map(Part::Sealed));
+        }
+        Ok(parts)
     }
 }
 
 /// Opening the database again decides whether it has lost anything.
 fn suspect(path: &Path) -> StoreError {
     StoreError::Failed(format!("{} is not as it was written", path.display()))
-}
-
-/// The files that opening the database would need.
-fn parts(directory: &Path, (newest, length): JournalEnd) -> Result<Vec<Part>, StoreError> {
-    let journals = journals(directory)?.into_iter().filter(|&(number, _)| number <= newest);
-    let mut parts = Vec::from_iter(
-        journals.map(|(number, path)| Part::Journal(path, (number == newest).then_some(length))),
-    );
-    for tree in list(&directory.join("keyspaces"))? {
-        parts.extend(files_of(&tree)?.into_iter().map(Part::Sealed));
-    }
-    Ok(parts)
 }
 
 fn files_of(tree: &Path) -> Result<Vec<SealedFile>, StoreError> {
@@ -180,10 +196,10 @@ fn damage_that_the_file_system_does_not_show_is_found_in_its_turn() {
     fjall::AbstractTree::flush_active_memtable(&tree.tree, 0).unwrap();
     let table = files_of(tree.path()).unwrap().remove(0).path;
     fs::write(&table, "rotten").unwrap();
-    let mut scrubber = Scrubber::new(directory.path(), (0, 0)).unwrap();
-    assert_eq!(scrubber.pass((0, 0)), Ok(()));
+    let mut scrubber = Scrubber::new(directory.path(), &Written::new()).unwrap();
+    assert_eq!(scrubber.pass(&Written::new()), Ok(()));
 
     scrubber.checked.get_mut(&table).unwrap().1 -= REST;
 
-    assert!(matches!(scrubber.pass((0, 0)), Err(StoreError::Damaged(_))));
+    assert!(matches!(scrubber.pass(&Written::new()), Err(StoreError::Damaged(_))));
 }

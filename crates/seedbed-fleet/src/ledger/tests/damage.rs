@@ -279,7 +279,52 @@ async fn a_follower_finds_damage_that_no_read_meets() {
         cluster.cut_off(&[]);
         cluster.assert_saved(follower, 10).await;
     };
-    tokio::join!(story("/3/tables/", spoil), story("/4/blobs/", remove), story("log/0.jnl", spoil));
+    let spoil_count = |file: &Path| overwrite(file, 1, &[0x80]);
+    let spoil_sequence_number = |file: &Path| overwrite(file, 8, &[0x80]);
+    let remove_tree = |file: &Path| fs::remove_dir_all(file.parent().unwrap()).unwrap();
+    tokio::join!(
+        story("/3/tables/", spoil),
+        story("/4/blobs/", remove),
+        story("log/0.jnl", spoil),
+        story("log/0.jnl", spoil_count),
+        story("log/0.jnl", spoil_sequence_number),
+        story("log/keyspaces/0/current", remove_tree)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_lock_and_a_stray_file_are_no_damage() {
+    let cluster = stopped_alone().await;
+    for lock in files_named(&cluster.data(1), |name| name.ends_with("/lock")) {
+        fs::rename(&lock, lock.with_file_name("keyspaces/.DS_Store")).unwrap();
+    }
+
+    open(&cluster.data(1)).unwrap().state().scrub().unwrap();
+
+    cluster.start(1);
+    cluster.assert_saved(1, 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_a_value_that_was_purged_costs_one_opening_and_no_more() {
+    let (cluster, [purged, kept]) = (Cluster::new(1).await, [0, 1].map(|seed| noise(seed, 1 << 16)));
+    let (_, position) = cluster.write(Command::upload(purged.clone()).collect()).await;
+    cluster.write(Command::upload(kept).collect()).await;
+    cluster.stop(1).await;
+    let store = open(&cluster.data(1)).unwrap();
+    store.log.0.compact(0).unwrap();
+    let entry = store.log.view().unwrap().entries(position.index..u64::MAX, 0).unwrap().remove(0);
+    store.log.purge(entry.log_id).unwrap();
+    let file = files_named(&cluster.data(1), |name| name.contains("log/keyspaces/1/blobs/")).remove(0);
+    let at = fs::read(&file).unwrap().windows(64).position(|bytes| bytes == &purged[..64]).unwrap();
+    overwrite(&file, at, &[!purged[0]]);
+
+    assert!(matches!(store.log.0.scrub(), Err(StoreError::Failed(_))));
+    drop(store);
+
+    let store = open(&cluster.data(1)).unwrap();
+    overwrite(&file, at, &[!purged[0]]);
+    assert_eq!(store.log.0.scrub(), Ok(()));
 }
 
 /// The manifest that the `current` of the log's tree names.

@@ -108,5 +108,11 @@ async fn a_slow_follower_does_not_keep_the_leader_from_purging_its_log() {
     }
 
     let leader = cluster.leader().await;
-    soon("the purge", poll_until(|| leader.status().purged > positions[100].index)).await;
+    let is_purged = || leader.status().purged > positions[100].index;
+    // Once a snapshot is under way, the log may grow to 64 MiB for the sake of its receiver.
+    let chunk = Command::upload(noise(0, CHUNK_BYTES)).next().unwrap();
+    for _ in (0..100).take_while(|_| !is_purged()) {
+        cluster.write(vec![chunk.clone(); 8]).await;
+    }
+    soon("the purge", poll_until(is_purged)).await;
 }

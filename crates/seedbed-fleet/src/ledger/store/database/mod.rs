@@ -155,8 +155,8 @@ impl Database {
         let keyspaces = directory.join("keyspaces");
         let parents = [list(&keyspaces)?, vec![keyspaces, directory.into()]].concat();
         parents.iter().try_for_each(|directory| sync_directory(directory))?;
-        let anchor = Anchor::new(directory)?;
-        let scrubber = Scrubber::new(directory, anchor.end())?.into();
+        let mut anchor = Anchor::new(directory)?;
+        let scrubber = Scrubber::new(directory, &anchor.written())?.into();
         Ok(Database {
             latest: latest.into(),
             receipt: receipt.into(),
@@ -177,8 +177,10 @@ impl Database {
 
     /// Checks those of its files that are due.
     pub fn scrub(&self) -> Result<(), StoreError> {
-        let end = self.anchor.lock().unwrap().end();
-        self.scrubber.lock().unwrap().pass(end)
+        let written = self.anchor.lock().unwrap().written();
+        let mut scrubber = self.scrubber.lock().unwrap();
+        scrubber.count_journals(|| self.shared.database.journal_count())?;
+        scrubber.pass(&written)
     }
 
     /// The database after its latest batch.

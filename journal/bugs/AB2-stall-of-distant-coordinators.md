@@ -1,0 +1,15 @@
+# AB2. Five distant coordinators once stalled for 91 s, for no known reason
+
+Status: open
+
+**Found by** a reader of the project's history.
+
+**How it showed.** One measurement mentions it, with no log. It does not repeat: with five coordinators 150 ms apart on a busy
+machine, 32 deaths of the leader left gaps of 2.3 to 3.9 s. Each of the two recordings also had one gap of about 20 s. In the one
+that was read, every run had its verdict by then, and only audits remained.
+
+**Cause.** Unknown. [AI2](AI2-narrow-link-stops-all-writes.md) could stall such a cluster, but nothing shows that it did.
+
+**Fix.** None of its own.
+
+**Test.** `fleet-faults local --coordinators 5 --round-trip 150 --only kill-leader --rounds 20 --spare-workers` tries it.

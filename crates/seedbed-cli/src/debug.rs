@@ -64,6 +64,13 @@ impl Args {
             .into());
         }
         let build = build.resolve_for(file, &trace)?;
+        if let Some(mark) = build.distrusted_by() {
+            let why = format!(
+                "another key submitted this build, and gdb has no sandbox; delete {} to trust it",
+                mark.display()
+            );
+            return Err(BadInput(why).into());
+        }
         let mut runner = limits.start(&build)?;
         runner.restore(&mut trace, which)?;
         let filter = self.selection.filter(&mut runner, &trace, which)?;

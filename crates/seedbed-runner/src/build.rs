@@ -146,6 +146,22 @@ impl Build {
         directory.join(KEPT).join(digest.to_string())
     }
 
+    /// The file whose presence says that an executable is another user's, so that it starts only in a sandbox.
+    pub fn distrust_path(executable: &Path) -> PathBuf {
+        executable.with_added_extension("untrusted")
+    }
+
+    /// Writes that file. Call it before the executable is written.
+    pub fn distrust(executable: &Path) -> io::Result<()> {
+        let text = "Another key submitted this build, so it starts only in a sandbox. Delete this file to trust it.\n";
+        write_whole(&Self::distrust_path(executable), 0o666, |file| file.write_all(text.as_bytes()))
+    }
+
+    /// Its [`distrust_path`](Self::distrust_path), if there is such a file.
+    pub fn distrusted_by(&self) -> Option<PathBuf> {
+        Some(Self::distrust_path(&self.path)).filter(|path| path.exists())
+    }
+
     /// The executable's absolute path.
     pub fn path(&self) -> &Path {
         &self.path
@@ -177,6 +193,9 @@ impl Build {
     }
 
     fn copy_to(&self, kept: &Path) -> Result<(), Error> {
+        if self.distrusted_by().is_some() {
+            Self::distrust(kept).map_err(|error| Error::Io(kept.into(), error))?;
+        }
         let code = fs::read(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
         self.check_unchanged()?;
         let written = self
@@ -231,6 +250,7 @@ impl Build {
         }
         for path in unneeded {
             fs::remove_file(&path).ok()?;
+            _ = fs::remove_file(Self::distrust_path(&path));
             _ = fs::remove_dir_all(Libraries::directory(&path));
         }
         Some(())

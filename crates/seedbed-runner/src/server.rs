@@ -2,9 +2,11 @@
 
 mod channel;
 
+use std::ffi::OsString;
 use std::fs;
 use std::io::{self, BufReader};
-use std::process::{Child, Command};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
@@ -72,8 +74,10 @@ impl Server {
         let patience = wall_limit.map_or(START_DEFAULT, |limit| limit.max(START_MIN));
         let (requests, stdin) = Channel::new(patience).map_err(unstartable)?;
         let (replies, stdout) = Channel::new(patience).map_err(unstartable)?;
-        let mut words = wrapper.iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
-        let process = Command::new(words.next().expect("the build is always there"))
+        let sandbox = build.distrusted_by().map(sandbox_hiding).transpose().map_err(unstartable)?;
+        let mut words =
+            sandbox.as_ref().unwrap_or(wrapper).iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
+        let mut process = Command::new(words.next().expect("the build is always there"))
             .args(words)
             // A build ignores this. Any other test executable lists its tests instead of running them.
             .arg("--list")
@@ -81,14 +85,22 @@ impl Server {
             .envs(build.environment())
             .stdin(stdin)
             .stdout(stdout)
+            // The sandbox lets a build print only to a pipe.
+            .stderr(if sandbox.is_some() { Stdio::piped() } else { Stdio::inherit() })
             .spawn()
             .map_err(unstartable)?;
+        let printed = process.stderr.take();
         let mut server = Self {
             requests,
             replies: BufReader::with_capacity(1 << 16, replies),
             process: Arc::new(Mutex::new(process)),
             version: Version::Current,
         };
+        if let Some(mut printed) = printed {
+            std::thread::Builder::new()
+                .spawn(move || io::copy(&mut printed, &mut io::stderr()))
+                .map_err(unstartable)?;
+        }
         cancel.watch(&server.process);
         cancel.check()?;
         let hello = protocol::receive_hello(&mut server.replies);
@@ -149,6 +161,11 @@ impl Drop for Server {
         // Waiting leaves no zombie, and lets tools such as `time` count the attempts' processor time.
         let _ = lock(&self.process).wait();
     }
+}
+
+/// The words that start a build as a worker does. Only the `seedbed` command opens builds that were downloaded.
+fn sandbox_hiding(file: PathBuf) -> io::Result<Vec<OsString>> {
+    Ok(vec![std::env::current_exe()?.into(), "sandbox".into(), "--hide".into(), file.into(), "--".into()])
 }
 
 /// What to change, if this machine does not let a build reserve its heaps.

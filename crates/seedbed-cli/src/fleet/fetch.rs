@@ -74,7 +74,8 @@ impl Args {
         };
         if self.with_build {
             let (sweep, _) = client.open(self.target.sweep).await?;
-            keep_build(&mut client, &sweep.spec, directory).await?;
+            let is_trusted = sweep.spec.submitter == Some(self.target.cluster.key()?);
+            keep_build(&mut client, &sweep.spec, directory, is_trusted).await?;
         }
         Ok(status)
     }
@@ -176,11 +177,20 @@ pub async fn save_traces(
 }
 
 /// Downloads a sweep's build for the files in `directory`, unless it is there.
-pub async fn keep_build(client: &mut Client, spec: &SweepSpec, directory: &Path) -> anyhow::Result<()> {
+pub async fn keep_build(
+    client: &mut Client,
+    spec: &SweepSpec,
+    directory: &Path,
+    is_trusted: bool,
+) -> anyhow::Result<()> {
     if Build::is_kept_in(directory, spec.build) {
         return Ok(());
     }
-    write_file(&Build::kept_path(directory, spec.build), 0o777, &client.build(spec).await?)
+    let path = Build::kept_path(directory, spec.build);
+    if !is_trusted {
+        Build::distrust(&path).with_context(|| format!("cannot write beside {}", path.display()))?;
+    }
+    write_file(&path, 0o777, &client.build(spec).await?)
 }
 
 /// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.

@@ -145,7 +145,7 @@ impl<'a> Following<'a> {
         let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
         while let Some(update) = follower.next(client).await? {
             let artifacts = match &mut self.files {
-                Some(files) => files.save_artifacts(client, &update).await?,
+                Some(files) => files.save_artifacts(client, &update, is_trusted).await?,
                 None => HashMap::new(),
             };
             let update = self.last.insert(update);
@@ -303,12 +303,13 @@ impl<'a> Files<'a> {
         &mut self,
         client: &mut Client,
         update: &SweepUpdate,
+        is_trusted: bool,
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
         let wanted: Vec<_> =
             update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
         // `seedbed compare` tries other sweeps' failures on the build, so reports need it even if every run passes.
         if !self.has_build && (!wanted.is_empty() || self.folder.for_reports().is_some()) {
-            self.keep_build(client, &update.sweep).await?;
+            self.keep_build(client, &update.sweep, is_trusted).await?;
             self.has_build = true;
         }
         let name =
@@ -316,7 +317,7 @@ impl<'a> Files<'a> {
         save_traces(client, update.sweep.id, &wanted, name).await
     }
 
-    async fn keep_build(&self, client: &mut Client, sweep: &Sweep) -> anyhow::Result<()> {
+    async fn keep_build(&self, client: &mut Client, sweep: &Sweep, is_trusted: bool) -> anyhow::Result<()> {
         let directory = self.folder.path();
         self.folder.will_write(&Build::kept_path(directory, sweep.spec.build))?;
         // The local file may have been rebuilt since it was submitted, and then the cluster's copy is needed.
@@ -324,6 +325,6 @@ impl<'a> Files<'a> {
         if submitted.is_some_and(|build| build.keep_in(directory).is_ok()) {
             return Ok(());
         }
-        keep_build(client, &sweep.spec, directory).await
+        keep_build(client, &sweep.spec, directory, is_trusted).await
     }
 }

@@ -75,3 +75,24 @@ fn shrinking_goes_on_where_its_budget_ran_out() {
     let shrunk = Trace::read(&project.path("stalled")).unwrap();
     assert_eq!(shrunk.artifact().unwrap().original, stalled.trace.artifact().unwrap().original);
 }
+
+#[test]
+fn a_build_that_another_key_submitted_starts_only_in_a_sandbox() {
+    let fleet = crate::sweep::Fleet::start(1);
+    let sh = |line: &str| fleet.project.sh(line);
+    sh("mkdir keys && cp cluster/*.toml keys && seedbed cluster issue keys submitter --out other.toml")
+        .exits(0);
+    let id = fleet.submit("scenario = 'two_circumstances'\nseeds = '1..2'\nstrategy = 'dense'", "");
+    sh(&format!("seedbed wait {id} --cluster other.toml --out waited")).exits(100);
+    sh(&format!(
+        "seedbed fetch {id} 0 --cluster other.toml --out fetched/0 --with-build && cp fetched/0 waited"
+    ))
+    .exits(0);
+    fleet.seedbed(&format!("fetch {id} 0 --out own/0 --with-build")).exits(0);
+    for (folder, is_confined) in [("waited", true), ("fetched", true), ("own", false)] {
+        // The loader of every process that sees these variables writes a file that names its program.
+        sh(&format!("LD_DEBUG=files LD_DEBUG_OUTPUT=$PWD/loaded seedbed replay {folder}/0")).exits(100);
+        sh(&format!("grep -q {folder}/builds loaded.*")).exits(is_confined.into());
+    }
+    sh("seedbed debug fetched/0").exits(2).says("to trust it");
+}

@@ -52,6 +52,9 @@ Counting had three costs in answers. The list chose each failure's budget, and s
 | Which counted failures are polished? | Those of the lowest runs, within 200,000 datagrams | A budget in seconds, which lets the machine decide. All of them: at 0.7 s each, the 793 above would take over four times as long as their runs |
 | When? | After the last verdict | While verdicts arrive, since two clients then execute different runs |
 
+With that budget, the case of AB10, whose 1,200 tiny runs all fail, took 40 core-seconds. `suites/sigp-discv5.toml` stayed green and left out 11 failures. It took 108 core-seconds, of which 67 went to runs, their shrinking and audits.
+Each was run once, on a busy machine. Shrinking all of a night's known failures was not measured again.
+
 ## Where it stands
 
 `benches/planted/run` and `benches/red-night` print these.

@@ -10,4 +10,4 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 - **Left to try:** Compare by `PartialEq` where there is one
 - **Evidence:** Read
 
-No fix has been tried yet.
+No fix has been tried yet. The manual offers leaving a field out of `Debug` as the way to carry a cache or a handle, and a derived `PartialEq` would refuse those.

@@ -1,13 +1,11 @@
-# AA35. Correct threads that wake each other and wait with timeouts fail after 10 s. A bounded spin is charged 16 times its real time, or far more
+# AA35. A bounded spin is charged 16 times its real time or more, and runtimes that wake each other fail if they keep their node busy for 10 s
 
 Status: open
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+**Found by** a reader of the project's journal and manual, by reading.
 
-- **Class:** Wrong failure
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Count a timeout that expires as a wait
-- **Evidence:** Read
+**Fixed in part.** Correct threads that wake each other, and rest only in waits with a timeout, failed `no-escape` after 10 s. A timeout that expires now starts a new loop, as a sleep does. That is safe because
+[the rule no longer acquits](../stuck-nodes.md). The test is the job `nudges` of `busy_loops::threads_that_are_busy_in_turn_are_in_no_endless_loop` in the canaries, which failed before the fix.
 
-No fix has been tried yet.
+**What is left.** A timeout of `epoll_wait` still does not count, since a runtime's timers go on beside a task that never ends. And a bounded loop around `spin_loop` of 100,000 rounds takes 65 ms, where Linux needs 4
+([TO6](TO6-counting-spin-takes-minutes.md)). No fix was tried for either, and neither has a case.

@@ -6,7 +6,7 @@
 //!
 //! The pauses follow from the whole node's work, but each thread's loop is judged by itself. It began when the thread
 //! last waited for a time or an input. A thread that another wakes has looped no longer than that one has. From then on
-//! its own timeouts and inputs count no more, since a runtime's timers and sockets go on beside a task that never ends.
+//! its inputs and its timeouts in `epoll_wait` count no more, since a runtime's timers and sockets go on beside a task that never ends.
 
 use std::time::Duration;
 

@@ -136,7 +136,7 @@ impl Dice {
 
     /// A duration drawn evenly from the range, or its start if it is empty.
     pub fn duration(&mut self, range: Range<Duration>) -> Duration {
-        let span = range.end.saturating_sub(range.start).as_nanos() as u64;
+        let span = u64::try_from(range.end.saturating_sub(range.start).as_nanos()).unwrap_or(u64::MAX);
         range.start + Duration::from_nanos(self.below(span))
     }
 

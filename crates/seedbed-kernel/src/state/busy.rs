@@ -133,9 +133,9 @@ impl Busy {
         self.work.calls > FREE_CALLS
     }
 
-    /// Notes, between two slices, what a thread waits for and whether it can run.
+    /// Notes, between two slices, what a thread waits for, whether it can run, and whether its wait has timed out.
     #[cold]
-    pub fn note_thread(&mut self, thread: ThreadId, wait: Option<Wait>, can_run: bool) {
+    pub fn note_thread(&mut self, thread: ThreadId, wait: Option<Wait>, can_run: bool, has_timed_out: bool) {
         let start = self.starts.entry(thread).or_default();
         let is_held_up =
             matches!(wait, Some(Wait::Stall | Wait::EndOfAnyStall)) || self.paused.contains(&thread);
@@ -143,7 +143,7 @@ impl Busy {
             if wait.is_none() && self.has_run {
                 start.work = start.work.max(self.start);
                 start.serves_others = start.serves_others.and(Some(true));
-            } else if start.has_slept || start.serves_others != Some(true) {
+            } else if start.has_slept || has_timed_out || start.serves_others != Some(true) {
                 start.work = self.work;
             }
         } else if !can_run && !is_held_up {

@@ -15,7 +15,8 @@ impl Kernel {
         let Self { threads, now, busy, .. } = self;
         if busy.takes_time() {
             for (index, thread) in &threads.all {
-                busy.note_thread(ThreadId(index as u32), thread.wait, thread.can_run(*now));
+                let has_timed_out = !thread.is_in_epoll() && thread.wakes_at.is_some_and(|time| time <= *now);
+                busy.note_thread(ThreadId(index as u32), thread.wait, thread.can_run(*now), has_timed_out);
             }
         }
         let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);

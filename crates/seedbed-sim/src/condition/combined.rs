@@ -15,11 +15,25 @@ pub(super) struct Both<E, A: Condition<E>, B: Condition<E>> {
     second: (B, Option<B::Output>),
     /// For each, the position that it was shown when it last held, and where the log then ended.
     held_at: [(usize, usize); 2],
+    /// For each, the alternatives that held then.
+    alternatives: [Vec<u64>; 2],
+    /// Every pair of those that has ever held. A pair's number is its place here, from 1.
+    pairs: Vec<(u64, u64)>,
 }
 
 impl<E, A: Condition<E>, B: Condition<E>> Both<E, A, B> {
     pub fn new(first: A, second: B) -> Self {
-        Self { first: (first, None), second: (second, None), held_at: [(0, 0); 2] }
+        Self {
+            first: (first, None),
+            second: (second, None),
+            held_at: [(0, 0); 2],
+            alternatives: Default::default(),
+            pairs: vec![(1, 1)],
+        }
+    }
+
+    fn have_held(&self, (first, second): (u64, u64)) -> bool {
+        self.alternatives[0].contains(&first) && self.alternatives[1].contains(&second)
     }
 }
 
@@ -27,11 +41,42 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
     type Output = (A::Output, B::Output);
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output> {
-        let Self { first, second, held_at } = self;
-        let now = (view.position(), view.0.log().end());
-        first.1 = first.1.take().or_else(|| first.0.check(seen, view).inspect(|_| held_at[0] = now));
-        second.1 = second.1.take().or_else(|| second.0.check(seen, view).inspect(|_| held_at[1] = now));
-        if first.1.is_some() && second.1.is_some() { first.1.take().zip(second.1.take()) } else { None }
+        let Self { first, second, held_at, alternatives, pairs } = self;
+        let mut note = |half: usize, held: Vec<(u64, Vec<NodeId>)>| {
+            held_at[half] = (view.position(), view.0.log().end());
+            alternatives[half] = held.into_iter().map(|(number, _)| number).collect();
+        };
+        first.1 = first
+            .1
+            .take()
+            .or_else(|| first.0.check(seen, view).inspect(|_| note(0, first.0.held_alternatives())));
+        second.1 = second
+            .1
+            .take()
+            .or_else(|| second.0.check(seen, view).inspect(|_| note(1, second.0.held_alternatives())));
+        first.1.as_ref().and(second.1.as_ref())?;
+        for pair in
+            alternatives[0].iter().flat_map(|&one| alternatives[1].iter().map(move |&other| (one, other)))
+        {
+            if !pairs.contains(&pair) {
+                pairs.push(pair);
+            }
+        }
+        first.1.take().zip(second.1.take())
+    }
+
+    fn held_alternatives(&self) -> Vec<(u64, Vec<NodeId>)> {
+        (1..)
+            .zip(&self.pairs)
+            .filter(|(_, pair)| self.have_held(**pair))
+            .map(|(number, _)| (number, Vec::new()))
+            .collect()
+    }
+
+    /// Which half the present event met is chance, so its names are left out.
+    fn sort_held(&self, alternative: u64, _: &[&str]) -> Vec<String> {
+        let (first, second) = self.pairs[alternative as usize - 1];
+        [self.first.0.sort_held(first, &[]), self.second.0.sort_held(second, &[])].concat()
     }
 
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {

@@ -50,7 +50,7 @@ impl<L: Launch> Sim<L> {
     fn account_for_ungiven_inputs(&mut self) {
         let kept =
             self.world.node_kept_from_its_command().map(|node| (node, "a command in a span was never given"));
-        let paused = self.world.nodes.left_paused_with_an_order();
+        let paused = self.world.nodes.paused_with_an_order(false);
         match kept.or(paused.map(|node| (node, "a command or a signal waited for a node that never resumed")))
         {
             Some((node, cause)) => {

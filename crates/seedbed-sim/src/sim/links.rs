@@ -1,14 +1,27 @@
 //! The network when nothing goes wrong, and the datagrams that faults leave alone.
 
 use super::handle::Sim;
+use crate::faults::LONGEST_FAULT_MAX;
 use crate::{Faults, Launch, LinkQuality, Links, Packets};
 use seedbed_format::NodeId;
+use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
     /// Sets the base latency of the links that have none of their own, and how long a sync takes.
     pub fn set_links(&mut self, links: Links) {
         note!(self, "set_links({links:?})");
-        self.world.set_links(links);
+        if self.accepts_delays(&[links.latency.start, links.latency.end, links.sync]) {
+            self.world.set_links(links);
+        }
+    }
+
+    /// Rejects the run unless strategies can add and multiply these times.
+    fn accepts_delays(&mut self, delays: &[Duration]) -> bool {
+        let are_short = delays.iter().all(|&delay| delay <= LONGEST_FAULT_MAX);
+        if !are_short {
+            self.reject("a link's latency and a sync can take at most ten years");
+        }
+        are_short
     }
 
     /// Gives every link between two sides its own latency and loss, in both directions, for the datagrams that are sent
@@ -33,6 +46,9 @@ impl<L: Launch> Sim<L> {
         note!(self, "set_link_one_way({from:?}, {to:?}, {quality:?})");
         let loss = quality.loss;
         assert!((0.0..=1.0).contains(&loss), "a link's loss must be from 0 to 1, but it is {loss}");
+        if !self.accepts_delays(&[quality.latency.start, quality.latency.end]) {
+            return;
+        }
         self.world.network.set_quality(from, to, &quality);
         if loss > 0.0 {
             self.inside(|sim| {

@@ -7,6 +7,11 @@ use crate::world::search::recorder::Basis;
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
 
+/// The clock ends after 584 years, and whatever a node would do beyond that would never happen.
+const TIME_MAX: VirtualTime = VirtualTime(500 * 365 * 86_400 * 1_000_000_000);
+/// How long a wait without end takes if nothing is left to happen.
+const ENDLESS_WAIT: Duration = Duration::from_secs(20 * 365 * 86_400);
+
 /// How far time may pass, and whether a later wait still sees what happens meanwhile.
 #[derive(Clone, Copy)]
 pub(super) enum TimeLimit {
@@ -21,7 +26,7 @@ pub(super) enum TimeLimit {
 }
 
 impl<L: Launch> Sim<L> {
-    /// Lets virtual time pass. Monitors and windows keep checking.
+    /// Lets virtual time pass. Monitors and windows keep checking. [`Duration::MAX`] lasts until nothing is left to happen.
     ///
     /// This counts as a wait, so a later wait does not see the events. Use [`watch`](Self::watch) to keep one.
     ///
@@ -70,6 +75,7 @@ impl<L: Launch> Sim<L> {
         };
         let is_cut_off = limit > self.give_up_at;
         let (end, limit) = (end.min(self.give_up_at), limit.min(self.give_up_at));
+        let for_ever = self.now() + ENDLESS_WAIT;
         self.record_limit(until);
         // Where the log ended when the state was last looked at. What a strategy does for itself calls for no new look.
         let mut looked_at = None;
@@ -100,7 +106,12 @@ impl<L: Launch> Sim<L> {
             }
             let alarm = self.monitors.next_alarm();
             if !self.world.step(alarm.min(limit), &self.prompting) {
-                self.world.timeline.set_time(alarm.min(end));
+                match alarm.min(end) {
+                    // Nothing is left to happen, and later lines must be able to go on from here.
+                    VirtualTime::NEVER if for_ever <= TIME_MAX => self.world.timeline.set_time(for_ever),
+                    time if time > TIME_MAX => return Err(self.reject("a run can last at most 500 years")),
+                    time => self.world.timeline.set_time(time),
+                }
                 let is_alarm = alarm <= end && alarm != VirtualTime::NEVER;
                 self.record_clock(is_alarm);
                 if is_alarm {

@@ -7,7 +7,7 @@ use crate::interest::Interest;
 use crate::monitor::{Monitor, Review, Seen};
 use crate::process::Launch;
 use crate::view::View;
-use seedbed_format::{Location, VirtualTime};
+use seedbed_format::{Location, NodeId, VirtualTime};
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,11 +15,20 @@ use std::rc::Rc;
 /// A condition that is being watched from an earlier moment. Waiting for it succeeds even if it
 /// held before the wait began. See [`Sim::watch`].
 #[must_use = "a watch checks nothing until it is waited for"]
-pub struct Watch<E, T>(
-    pub(super) Rc<RefCell<Watched<E, T>>>,
-    /// Whether this is the witness of a window that opened after the condition had held.
-    pub(super) bool,
-);
+pub struct Watch<E, T>(pub(super) Rc<RefCell<Watched<E, T>>>, pub(super) Role);
+
+/// What one handle of a watch is asked, as a condition.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    /// Whether the condition has held.
+    Waiting,
+    /// Whether it still stands, for the witness of a window that opened after it had held.
+    OldWitness,
+    /// It has just said that the condition held.
+    Given,
+    /// Whether it holds again, since a window goes on after a violation.
+    Repeating,
+}
 
 pub(super) struct Watched<E, T> {
     pub condition: Alarmed<dyn Condition<E, Output = T>>,
@@ -27,6 +36,8 @@ pub(super) struct Watched<E, T> {
     pub result: Option<(T, usize)>,
     /// Where the log ended at that moment.
     judged_at: usize,
+    /// The alternatives that held then.
+    alternatives: Vec<(u64, Vec<NodeId>)>,
     /// The time from which it has held. Until it does, that at which the wait before it ended.
     pub since: VirtualTime,
     /// When it was found to hold, if no event made it.
@@ -58,6 +69,7 @@ impl<E: 'static, T: 'static> Watch<E, T> {
         if let Some(output) = watched.condition.inner.check(seen, review.view) {
             watched.result = Some((output, review.view.position()));
             watched.judged_at = review.view.0.log().end();
+            watched.alternatives = watched.condition.inner.held_alternatives();
             watched.since = seen.map_or(review.view.now(), |seen| seen.time);
             watched.found_at = seen.is_none().then_some(watched.since);
             // It sets no further alarm, which a search would have to put in order for nothing.
@@ -123,12 +135,29 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
 impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     type Output = T;
 
-    fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<T> {
+    fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<T> {
         let watched = &mut *self.0.borrow_mut();
         watched.unused_since = None;
         let (output, position) = watched.result.as_ref()?;
-        (*position <= view.position() && (!self.1 || watched.condition.inner.stands(view)))
-            .then(|| output.clone())
+        if matches!(self.1, Role::Given | Role::Repeating) {
+            self.1 = Role::Repeating;
+            return watched.condition.inner.check(seen, view);
+        }
+        let holds =
+            *position <= view.position() && (self.1 == Role::Waiting || watched.condition.inner.stands(view));
+        holds.then(|| {
+            self.1 = Role::Given;
+            output.clone()
+        })
+    }
+
+    fn held_alternatives(&self) -> Vec<(u64, Vec<NodeId>)> {
+        let Watched { condition, alternatives, .. } = &*self.0.borrow();
+        if self.1 == Role::Repeating { condition.inner.held_alternatives() } else { alternatives.clone() }
+    }
+
+    fn sort_held(&self, alternative: u64, names: &[&str]) -> Vec<String> {
+        self.0.borrow().condition.inner.sort_held(alternative, names)
     }
 
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
@@ -148,7 +177,9 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     fn begin_witnessing(&mut self, view: View<'_>) {
         let Watched { result, found_at, .. } = &*self.0.borrow();
         let has_held = result.as_ref().is_some_and(|&(_, position)| position <= view.position());
-        self.1 = has_held && *found_at < Some(view.now());
+        if has_held && *found_at < Some(view.now()) {
+            self.1 = Role::OldWitness;
+        }
     }
 
     fn describe(&self) -> String {
@@ -213,12 +244,13 @@ impl<L: Launch> Sim<L> {
                 condition: Alarmed::new(condition),
                 result: None,
                 judged_at: 0,
+                alternatives: Vec::new(),
                 since: self.wait_ended,
                 found_at: None,
                 is_wait,
                 unused_since: None,
             })),
-            false,
+            Role::Waiting,
         );
         self.add_check(watch.clone(), self.used_up, || watch.0.borrow().result.is_some());
         watch

@@ -99,10 +99,9 @@ impl Turns {
         debug_assert!(self.open.is_none(), "a turn starts only once the previous one is over");
         let node = turn.node;
         if let Input::Signal(signal) = turn.input
-            && self.stuck.busy.contains_key(&node)
             && self.processes.would_die_of(node, signal)
         {
-            // The node does not leave its loop by dying in it, and once dead it could not show whether it would have.
+            // Linux stops every thread at once. The boot is left as it is, so it can still show whether it was stuck.
             self.effects.clear();
             self.effects.list.push(Effect::Exit(Exit::Signal(signal.number())));
             return true;

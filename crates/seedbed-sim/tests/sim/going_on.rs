@@ -73,7 +73,7 @@ fn a_violation_that_stands_counts_once_for_each_node() {
         }
         Ok(())
     });
-    assert_eq!((failed_checks(&ending), &ending.instances), (vec!["value", "watch"], &vec![2, 1]));
+    assert_eq!((failed_checks(&ending), &ending.instances), (vec!["value", "watch"], &vec![2, 2]));
 }
 
 #[test]
@@ -237,4 +237,21 @@ fn a_run_that_fails_must_declare_its_sometimes_too() {
     let ending =
         execute(&scenario, &attempt(1, Strategy::Guided, Choices::Strategy), Box::new(Unsealed(drop)));
     assert!(matches!(ending.conclusion, seedbed_format::Conclusion::Rejected(_)), "{:?}", ending.conclusion);
+}
+
+#[test]
+fn a_value_that_stays_wrong_hides_no_other_half_of_an_or_at_any_depth() {
+    use seedbed_sim::{Condition, event};
+    let (ending, _) = play_until(Until::End, |sim| {
+        let (ada, _) = pair(sim);
+        let wrong = || lowered().or(event!(Event::Synced));
+        let watch = sim.watch(wrong());
+        sim.never("watch", watch.clone()).over(..secs(5));
+        sim.never("same watch", watch).over(..secs(5));
+        sim.never("and", wrong().and(lowered())).over(..secs(5));
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Store(1, true));
+        Ok(())
+    });
+    assert_eq!(failed_checks(&ending), ["watch", "same watch", "and"].repeat(2));
 }

@@ -317,12 +317,12 @@ fn a_command_that_a_fault_or_an_exit_keeps_from_its_node_until_the_end_is_logged
         sim.declare(sim.now(), Action::Pause { node: ada, duration: secs(9) });
         sim.signal(bob, Signal::Terminate);
         sim.run_for(secs(1))?;
-        sim.command(ada, Command::Panic);
+        sim.command(ada, Command::Add([1, 2]));
         sim.command_within(bob, Command::Panic, secs(0)..secs(1));
         Ok(())
     });
     let lost = log.iter().filter(|entry| entry.what == What::CommandLost).flat_map(|entry| entry.node);
-    assert_eq!((ending.conclusion, Vec::from_iter(lost)), (Conclusion::Passed, vec![NodeId(0), NodeId(1)]));
+    assert_eq!((ending.conclusion, Vec::from_iter(lost)), (Conclusion::Passed, vec![NodeId(1)]));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod bounds;
 mod choices;
 mod confinement;
+mod endless_times;
 mod families;
 mod fixture;
 mod gates;

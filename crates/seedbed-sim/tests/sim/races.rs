@@ -255,3 +255,15 @@ fn a_run_goes_on_for_triggers_that_overlap_but_not_for_ever() {
     assert_eq!((ending.conclusion, ending.time.0), (Conclusion::Passed, 17_000_000_000));
     assert_eq!(ending.coverage.exercised["repeated"], 17, "the last trigger was not judged");
 }
+
+#[test]
+fn a_run_goes_on_for_a_command_that_waits_through_a_declared_pause() {
+    let failure = fails(|sim| {
+        let (ada, _) = pair(sim);
+        sim.declare(sim.now(), seedbed_format::schedule::Action::Pause { node: ada, duration: secs(5) });
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Panic);
+        Ok(())
+    });
+    assert_eq!(failure.check, "no-panic");
+}

@@ -530,6 +530,19 @@ impl BlockingNode for Team {
                     while tokio::task::spawn_blocking(|| ()).await.is_ok() {}
                 });
             }),
+            "nudges" => {
+                for (inbox, peer) in [(one, to_other), (other, to_one)] {
+                    repeat(move || {
+                        for _ in 0..10 {
+                            work(1);
+                            peer.send(0).unwrap();
+                        }
+                        let rested = Instant::now() + millis(3);
+                        while inbox.recv_timeout(rested.saturating_duration_since(Instant::now())).is_ok() {}
+                    });
+                    thread::sleep(millis(6));
+                }
+            }
             "is-fed" => {
                 for jobs in [one, other] {
                     repeat(move || work(jobs.recv().unwrap()));
@@ -583,7 +596,7 @@ fn listening_excuses_no_loop() {
 
 #[test]
 fn threads_that_are_busy_in_turn_are_in_no_endless_loop() {
-    for job in ["sleeps", "locks", "is-fed", "times-out"] {
+    for job in ["nudges", "sleeps", "locks", "is-fed", "times-out"] {
         assert_eq!(outcome_of_team(job, "11000", true), "Passed", "{job}");
     }
 }

@@ -186,3 +186,30 @@ fn a_window_sees_an_exit_that_a_boot_has_followed(sim: &mut Sim<Tokio<Graceful>>
     sim.restart(ada);
     sim.never("it stays", exited(ada)).during(secs(1))
 }
+
+/// Reports every millisecond, while its main thread syncs.
+struct Syncer;
+
+impl BlockingNode for Syncer {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(millis(1));
+                link.emit(&());
+            }
+        });
+        std::fs::File::create("/var/lib/state").unwrap().sync_all().unwrap();
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_fatal_signal_does_not_wait_for_a_sync(sim: &mut Sim<Blocking<Syncer>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.signal(ada, Signal::Terminate);
+    sim.check("it has ended", !sim.view().is_up(ada))
+}

@@ -75,10 +75,25 @@ impl Model<'_> {
         if self.now < self.commands.end {
             self.run_until(self.commands.end)?;
         }
-        while self.commands.overdue.iter().any(|moment| self.will_run(moment.node)) {
+        while self
+            .commands
+            .overdue
+            .iter()
+            .map(|moment| moment.node)
+            .chain(self.nodes_with_orders())
+            .any(|node| self.will_run(node))
+        {
             self.step(Limit::Before(Nanos::MAX / 2))?;
         }
         self.finish_turn()
+    }
+
+    /// The paused nodes for which a command or a signal waits.
+    fn nodes_with_orders(&self) -> impl Iterator<Item = Node> {
+        self.queue.pending.iter().filter_map(|pending| match pending.due {
+            Due::Input(node, Input::Command { .. } | Input::Signal) => Some(node),
+            _ => None,
+        })
     }
 
     pub(super) fn check_commands_given(&mut self) -> Outcome {
@@ -86,19 +101,11 @@ impl Model<'_> {
         if let Some(moment) = self.commands.overdue.iter().find(|moment| is_kept(moment.node)) {
             return self.fail(self.incomplete(moment.line));
         }
-        let waiting = |test: fn(&Input) -> bool| {
-            self.queue.pending.iter().filter_map(move |pending| match &pending.due {
-                Due::Input(node, input) if test(input) => Some(*node),
-                _ => None,
-            })
-        };
-        let mut ordered = waiting(|input| matches!(input, Input::Command { .. } | Input::Signal));
-        if let Some(node) = ordered.find(|node| is_kept(*node)) {
+        let kept = self.nodes_with_orders().find(|node| is_kept(*node));
+        if let Some(node) = kept {
             return self.fail(self.incomplete(self.node(node).latest_command));
         }
-        let mut waiting = Vec::from_iter(waiting(|input| matches!(input, Input::Command { .. })));
-        waiting.sort();
-        waiting.extend(self.commands.overdue.iter().map(|moment| moment.node));
+        let waiting = Vec::from_iter(self.commands.overdue.iter().map(|moment| moment.node));
         waiting.into_iter().try_for_each(|node| self.log(Predicted::at(node, What::CommandLost)).map(drop))
     }
 

@@ -117,22 +117,14 @@ impl NodeTable {
         })
     }
 
-    /// The scenario's commands that wait for paused nodes, each with its node.
-    pub fn waiting_commands(&self) -> impl Iterator<Item = (NodeId, EventId)> {
-        (0..).map(NodeId).zip(&self.states).flat_map(|(node, state)| {
-            state.waiting.iter().filter_map(move |(_, waiting)| match *waiting {
-                Waiting::Command { id, .. } => Some((node, id)),
-                _ => None,
-            })
-        })
-    }
-
-    /// A node that the scenario has paused, and for which one of its commands or signals waits.
-    pub fn left_paused_with_an_order(&self) -> Option<NodeId> {
+    /// A node for which one of the scenario's commands or signals waits, and which will or will not resume.
+    pub fn paused_with_an_order(&self, will_resume: bool) -> Option<NodeId> {
         let is_order =
             |(_, waiting): &(_, Waiting)| matches!(waiting, Waiting::Command { .. } | Waiting::Signal(..));
-        let index =
-            self.iter().position(|state| state.paused_by_script && state.waiting.iter().any(is_order))?;
+        let index = self.iter().position(|state| {
+            let is_for_good = state.resumption.is_some_and(|(_, end)| end == VirtualTime::NEVER);
+            is_for_good != will_resume && state.waiting.iter().any(is_order)
+        })?;
         Some(NodeId(index as u32))
     }
 

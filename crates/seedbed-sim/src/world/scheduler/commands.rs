@@ -90,6 +90,7 @@ impl World {
     /// Whether an overdue command's node is running, or will run again without the scenario's doing.
     pub fn owes_a_command(&self) -> bool {
         self.scheduler.commands.overdue.iter().any(|&(node, _)| self.nodes[node.index()].will_run())
+            || self.nodes.paused_with_an_order(true).is_some()
     }
 
     /// A node that is owed a command, and that the scenario has left down or paused.
@@ -103,8 +104,7 @@ impl World {
 
     /// Logs as lost the commands that still wait for their nodes, because the run is ending.
     pub fn lose_ungiven_commands(&mut self) {
-        for (node, id) in self.nodes.waiting_commands().chain(self.scheduler.commands.overdue.iter().copied())
-        {
+        for &(node, id) in &self.scheduler.commands.overdue {
             self.timeline.record(id, None, node, false, RecordKind::CommandLost);
         }
     }

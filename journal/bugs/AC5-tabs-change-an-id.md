@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** A listed panic was new after one more tab.
 
-**Cause.** The table counted a tab as four columns, and the compiler as one.
+**Cause.** A site had a column less its line's indentation, so it depended on how both were counted.
 
 **Fix.** A site has a token's number in place of a column. See [the design](../sites-from-tokens.md).
 

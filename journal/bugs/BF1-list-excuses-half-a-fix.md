@@ -1,6 +1,6 @@
 # BF1. Half of a fix passes if the list has another bug of the same check that needs another fault
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ Status: open
 **Cause.** `Siblings::add` (`seedbed-runner/src/fix/siblings.rs`) takes a sibling for listed if any of its `possible_groups` is. Those are the ids for every need and the wide one, and nothing finds out which it has.
 
 Class: wrong pass. Trigger: a listed group that differs from the stored one only in the fault that it needs.
+
+**Fix.** The trial finds out which id a sibling has. If it still fails with no fault that a group names, it has the plain id. Otherwise it is shrunk, which costs that much for each such run.
+
+**Test.** `false_fixes::a_listed_bug_with_a_third_need_excuses_no_half_of_a_fix`.

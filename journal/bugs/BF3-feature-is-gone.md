@@ -1,6 +1,6 @@
 # BF3. Removing a feature turns a fixed regression red, and the `keep --confirm` that its test prints exits 101
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ That exits 101: "the package does not contain this feature". So it does with `-p
 **Cause.** `Regression::find_fault` now demands a build of the stored recipe. `Changed::new` (`seedbed-cli/src/changed.rs`) compiles that recipe for `keep --confirm` too, with no fallback.
 
 Class: wrong failure. Trigger: deleting a feature that a kept regression's build had.
+
+**Fix.** `keep --confirm` leaves out the features that the package no longer declares. For another package's, the advice names `--features` and `--build`.
+
+**Test.** `recipes::a_regression_can_be_confirmed_after_a_feature_of_its_build_is_deleted`.

@@ -1,6 +1,6 @@
 # BF4. `--bisect` skips every good commit if the guilty one also added an event
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ Git ended with "We cannot bisect more!". Every time.
 **Cause.** `lost_outputs` (`seedbed-runner/src/fix/occasions.rs`) demands every kind of event and datagram of the failure's build, whether or not the check concerns it. That suits later code, but a bisection goes back to before they existed.
 
 Class: broken promise, with no wrong answer. Trigger: a kind of event that is no older than the bug, as when a new feature is buggy.
+
+**Fix.** `--bisect` demands only the kind of event that the check rejected, and some output. In `compare`, an old build that lacks outputs leaves the group new.
+
+**Test.** `false_fixes::a_commit_from_before_an_event_existed_is_good`.

@@ -1,6 +1,6 @@
 # BF5. A node that does nothing is confirmed as the fix of a bug that showed in every run
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ Status: open
 **Cause.** With no passing run, `harmless_outputs` (`seedbed-runner/src/fix/occasions.rs`) demands no event, though those before the failure in the stored schedule did no harm.
 
 Class: wrong pass. Trigger: the measurement's runs all fail, as for any bug that needs no luck. It stops after five.
+
+**Fix.** With no passing run, the events before the one that the failure quotes count as harmless. If it quotes none, any event may have been the offence, and dropping them is XA1.
+
+**Test.** `false_fixes::a_node_that_leaves_its_check_nothing_to_judge_is_not_fixed`.

@@ -1,6 +1,6 @@
 # BF6. Beside a listed twin, a confirmed regression says "not found" although a fifth of its fresh runs have its own group
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ The kept regression was green, and `--bisect` said "PASS the failure was not fou
 **Cause.** In `Siblings::finding` (`seedbed-runner/src/fix/siblings.rs`), once a twin is accepted, any number of finds below a third of the old rate falls to the last arm and is forgotten. `keep --confirm` had seen none.
 
 Class: wrong pass. Trigger: `keep --confirm` beside a listed twin, which the manual advises, and a bug that returns in part.
+
+**Fix.** Any find of its own group is at least stale, unless that very group was listed when the fix was confirmed, and was found then.
+
+**Test.** `false_fixes::a_confirmation_beside_a_listed_twin_does_not_cover_the_bugs_own_group`.

@@ -1,6 +1,6 @@
 # BF7. In a file indented with tabs, a listed panic excuses another on its line
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -14,3 +14,7 @@ Status: open
 Wide characters earlier on the line should do the same, which was not tried.
 
 Class: wrong pass. Trigger: `hard_tabs = true`, and a list of known failures.
+
+**Fix.** The table has each token's column both as a panic counts it and as line tables do. A column between two tokens keeps its distance in the site, so no miscount can merge two places. The wrong count came from taking AC5's reported cause on trust.
+
+**Test.** `known::sites::tabs_do_not_move_a_panic_to_another_token`.

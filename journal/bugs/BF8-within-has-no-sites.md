@@ -1,6 +1,6 @@
 # BF8. Panics in the arguments of any function called `within` share an id, or cannot be listed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause.** `Reader::read_statement` (`seedbed-macros/src/sites/statements.rs`) skips the brackets after every `within`, and not only after a wait's. That includes whole blocks, as in `within(limit, async { … })`.
 
 Class: wrong pass, and wrong failure. Trigger: a function or method of the user's with that name.
+
+**Fix.** Only a `within` after a `wait` in its statement is skipped.
+
+**Test.** `no_site_passes_to_a_like_statement_under_other_heads`.

@@ -1,6 +1,6 @@
 # BF9. An `assert_eq!` and a `debug_assert_eq!` in one macro share an id that a list excuses
 
-Status: open
+Status: fixed
 
 **Found by** a tester of ids and of the confirmation of fixes, a model.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause.** `Macros::expand` (`seedbed-macros/src/sites/macros.rs`) takes ways to fail for different if their names differ. It also lacks `<<` and `>>`, which was only read.
 
 Class: wrong pass. Trigger: two checks in one macro that have different names and the same message.
+
+**Fix.** A `debug_` form counts as its plain one, `assert!` as `panic!`, and a repeated string or shift as failing twice.
+
+**Test.** `a_macros_call_has_a_site_only_while_its_body_cannot_fail_twice_alike`.

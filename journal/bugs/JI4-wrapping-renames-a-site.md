@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It is a digest of the statement's tokens, and a token's number. Nothing more passes: the whole statement counts where a part did. See [the design](../sites-from-tokens.md).
 
-**Cost.** The table in the build has two bytes for each token and 13 for each line, where it had five for each line.
+**Cost.** The table in the build has four bytes for each token and 13 for each line, where it had five for each line.
 
 **Test.** `a_formatter_changes_no_site`.

@@ -1,7 +1,7 @@
 //! `seedbed keep`.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use seedbed_format::{Rate, Trace, Which};
@@ -38,6 +38,9 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let mut trace = Trace::read(&self.file)?;
+        if self.confirm {
+            forget_deleted_features(&self.file, &mut trace);
+        }
         let build = match self.confirm {
             true => Changed::new(&self.file, &trace, &self.build, false)?.build,
             false => self.build.resolve_for(&self.file, &trace)?,
@@ -108,6 +111,22 @@ impl Args {
             Err(error) => return Err(error),
         }
         Ok(None)
+    }
+}
+
+/// Takes the features that its package no longer has out of a kept regression's recipe.
+fn forget_deleted_features(file: &Path, trace: &mut Trace) {
+    if let Some(recipe) = &mut trace.recipe
+        && let Some(Ok(package)) = Regressions::target_of(file).map(|it| Package::find(it.package.as_deref()))
+    {
+        // With several packages, a feature may be another's.
+        let is_alone = match recipe.packages.as_deref() {
+            None => true,
+            Some([]) => package.directory() == package.workspace_root,
+            Some(flags) => flags == [format!("--package={}", package.name)],
+        };
+        let is_deleted = |name: &str| is_alone && !name.contains('/') && !package.features.contains_key(name);
+        recipe.features.retain(|flag| !flag.strip_prefix("--features=").is_some_and(is_deleted));
     }
 }
 

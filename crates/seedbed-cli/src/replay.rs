@@ -257,6 +257,7 @@ impl Args {
             let presence = options.watch(self.effort.time_limit(self.time, TIME_DEFAULT), say, || {
                 let own = self.own_runner(&mut trace, &build, Which::Shrunk, &options)?;
                 let (mut runner, changes) = (start_for_trial(&build, &options)?, self.changes(&trace));
+                runner.look_back();
                 anyhow::Ok(runner.look_for(&mut trace, &changes, |trace| {
                     own.map_or(Ok(()), |mut own| own.measure(trace, self.effort.time()))
                 })?)

@@ -1,7 +1,10 @@
 //! The compiler's flags that decide what the code means, wherever cargo got them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::{env, fs};
+
+use toml::de::{DeTable, DeValue};
 
 /// The compiler's arguments, since this process is the compiler's. Cargo puts a long list in a file.
 pub(crate) fn arguments() -> Vec<String> {
@@ -38,6 +41,47 @@ pub(crate) fn meaningful(arguments: &[String]) -> BTreeSet<String> {
         flags.insert(format!("-C {name}={}", if is_on { "on" } else { "off" }));
     }
     flags
+}
+
+/// The assertions that the workspace or cargo's configuration sets for single packages. Only their own compilers are told.
+pub(crate) fn of_packages(package: &Path) -> BTreeSet<String> {
+    let (mut flags, mut is_past_workspace) = (BTreeSet::new(), false);
+    for folder in package.ancestors() {
+        for name in &["Cargo.toml", ".cargo/config.toml", ".cargo/config"][usize::from(is_past_workspace)..] {
+            let text = fs::read_to_string(folder.join(name)).unwrap_or_default();
+            let Ok(file) = DeTable::parse(&text).map(|it| it.into_inner()) else { continue };
+            is_past_workspace |= file.contains_key("workspace");
+            add_settings(&[], &file, &mut flags);
+        }
+    }
+    flags
+}
+
+fn add_settings(outer: &[&str], table: &DeTable<'_>, flags: &mut BTreeSet<String>) {
+    for (key, value) in table {
+        let keys = [outer, &[key.get_ref().as_ref()]].concat();
+        match (&keys[..], value.get_ref()) {
+            (
+                ["profile", _, "package", _, "debug-assertions" | "overflow-checks"],
+                DeValue::Boolean(is_on),
+            ) => {
+                flags.insert(format!("{} = {is_on}", keys.join(".")));
+            }
+            (_, DeValue::Table(inner)) => add_settings(&keys, inner, flags),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_packages_own_assertions_count_and_its_speed_does_not() {
+    let root = tempfile::tempdir().unwrap();
+    let manifest = "[workspace]\n[profile.dev.package.node]\noverflow-checks = false\nopt-level = 2";
+    fs::write(root.path().join("Cargo.toml"), manifest).unwrap();
+    assert_eq!(
+        Vec::from_iter(of_packages(&root.path().join("tests"))),
+        ["profile.dev.package.node.overflow-checks = false"]
+    );
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(crate) fn register() -> TokenStream {
     let mut packages = BTreeMap::new();
     add_package(Path::new(&package), true, &mut packages);
     let arguments = crate::flags::arguments();
-    let flags = crate::flags::meaningful(&arguments);
+    let flags = &crate::flags::meaningful(&arguments) | &crate::flags::of_packages(Path::new(&package));
     let remappings = &remappings(arguments.into_iter());
     let root = &root;
     let files = packages

@@ -58,6 +58,8 @@ pub struct Runner {
     pub(crate) other_log: Option<Digest>,
     /// The ids that are listed as known.
     pub(crate) known: BTreeSet<GroupId>,
+    /// See [`Runner::look_back`].
+    pub(crate) looks_back: bool,
 }
 
 impl Runner {
@@ -80,6 +82,7 @@ impl Runner {
             was_interrupted: false,
             other_log: None,
             known: BTreeSet::new(),
+            looks_back: false,
         })
     }
 

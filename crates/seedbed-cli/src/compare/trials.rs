@@ -94,6 +94,12 @@ impl Trials {
                             Err(error) => match error.downcast_ref() {
                                 // The group itself is not there, and is not ruled out.
                                 Some(Error::Undecided(Staleness::Sibling(_))) => Trial::Passes,
+                                // Older code may never have done what the failure needs.
+                                Some(Error::Undecided(Staleness::Silenced(_)))
+                                    if purpose == Purpose::NewGroup =>
+                                {
+                                    Trial::Passes
+                                }
                                 Some(Error::Undecided(Staleness::Alike(other))) => {
                                     Trial::Alike(other.clone())
                                 }

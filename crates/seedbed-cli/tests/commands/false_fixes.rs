@@ -15,6 +15,7 @@ kinds! { Ask, Part }
 enum Event {
     Asked,
     Answered(u8),
+    Cached,
 }
 
 /// With `forgets` or `errs`, it mishandles a quarter of its requests.
@@ -37,8 +38,11 @@ impl Node for Clerk {
         if !has("hides-requests") {
             cx.emit(&Event::Asked);
         }
+        if has("caches") {
+            cx.emit(&Event::Cached);
+        }
         if !(has("hides-answers") || has("forgets") && draw < 64) {
-            cx.emit(&Event::Answered(if has("errs") && draw < 64 { 4 } else { 3 }));
+            cx.emit(&Event::Answered(if has("errs") && (draw < 64 || has("always")) { 4 } else { 3 }));
         }
     }
 
@@ -70,6 +74,7 @@ fn answers(project: &Project, file: &str, kept: &str, code: &str) -> [i32; 3] {
 fn a_node_that_leaves_its_check_nothing_to_judge_is_not_fixed() {
     for (check, bug, edits) in [
         ("after_each", "forgets", &["ignores-most", "ignores-commands", "hides-requests"][..]),
+        ("never", "always-errs", &["ignores-commands"]),
         ("never", "errs", &["ignores-commands", "hides-answers"]),
     ] {
         let project = Project::new();
@@ -181,8 +186,11 @@ impl Node for Gambler {
 
     fn boot((code, seed): &(String, u64), cx: &mut Context<()>) -> Self {
         let has_restarted = cx.now() > VirtualTime::ZERO;
-        let is_unlucky = if has_restarted { seed % 50 == 10 } else { seed % 2 == 1 };
-        if code.contains("old") && is_unlucky || code.contains("new") && has_restarted {
+        let is_unlucky =
+            if has_restarted { seed % 50 == 10 && !code.contains("tame") } else { seed % 2 == 1 };
+        if code.contains("old") && is_unlucky
+            || has_restarted && (code.contains("new") || code.contains("partly") && seed % 50 == 20)
+        {
             cx.set_timer(millis(1), 0);
         }
         Self
@@ -276,4 +284,49 @@ fn a_commoner_failure_in_other_words_does_not_shorten_the_trial_of_a_rare_one() 
     let project = Project::new();
     let file = project.run("has_two_wordings --seed 0").exits(100).last("verdict")["artifact"].clone();
     project.sh(&format!("seedbed keep {file}")).exits(0).says("will pass at least 150.");
+}
+
+#[test]
+fn a_commit_from_before_an_event_existed_is_good() {
+    let project = Project::new();
+    let file = failure(&project, "serves --set check=never --set code=errs,caches");
+    assert_eq!([bisect(&project, &file, ""), adapt(&project, &file, "code=").status], [0, 106]);
+}
+
+fn list(project: &Project, scenario: &str, id: impl std::fmt::Display) {
+    let entry = format!("[[known]]\ngroup = '{id}'\nreason = 'later'\nscenario = '{scenario}'");
+    fs::write(project.path("seedbed-regressions/commands/known.toml"), entry).unwrap();
+}
+
+#[test]
+fn a_listed_bug_with_a_third_need_excuses_no_half_of_a_fix() {
+    let project = Project::new();
+    let groups = project.run("adds_parts --seeds 300 --strategy dense --set code=counts-twice").all("group");
+    let [retried, copied] = [false, true].map(|is| {
+        groups.iter().find(|it| it["circumstances"].to_string().contains("duplicate") == is).unwrap()
+    });
+    let kept = keep(&project, retried["artifact"].as_str().unwrap());
+    let mut third =
+        set_in(&kept, "code", "counts-twice,renumbers").artifact().unwrap().shrunk.failure.signature();
+    third.circumstances.push("after a restart".into());
+    for (id, status) in [(third.group().to_string(), 101), (copied["id"].as_str().unwrap().into(), 0)] {
+        list(&project, "adds_parts", id);
+        project.test_at("", "false_fixes::kept_regressions_of_adds_parts").exits(status);
+    }
+}
+
+#[test]
+fn a_confirmation_beside_a_listed_twin_does_not_cover_the_bugs_own_group() {
+    let project = Project::new();
+    let groups = project.run("gambles --seeds 10 --set code=old,new").exits(100).all("group");
+    let [old, new] = [false, true].map(|is| {
+        groups.iter().find(|it| it["circumstances"].to_string().contains("restart") == is).unwrap()
+    });
+    let kept = keep(&project, new["artifact"].as_str().unwrap());
+    list(&project, "gambles", old["id"].as_str().unwrap());
+    set_in(&kept, "code", "old,tame");
+    let confirmed =
+        project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0).last("kept");
+    let kept = confirmed["path"].as_str().unwrap();
+    assert_eq!(["old,tame", "old,tame,partly"].map(|code| bisect(&project, kept, code)), [0, 125]);
 }

@@ -136,3 +136,15 @@ fn a_build_with_other_flags_confirms_no_fix_until_a_user_accepts_them() {
     project.sh(&format!("{} --build ./build", test().exits(RED).offered("confirm"))).exits(0);
     test().exits(0);
 }
+
+#[test]
+fn a_regression_can_be_confirmed_after_a_feature_of_its_build_is_deleted() {
+    let project = project();
+    let kept = keep(&project, &project.catch("").1);
+    let features = vec!["--features=deleted".into(), "--features=strict".into()];
+    let recipe = Some(Recipe { features, ..Recipe::default() });
+    fs::write(&kept, Trace { recipe, ..set_in(&kept, "fixed", "true") }.encode()).unwrap();
+    project.sh(&format!("CARGO=./cargo seedbed keep --confirm {kept}")).exits(0);
+    let asked = fs::read_to_string(project.path("asked")).unwrap();
+    assert!(asked.contains("strict") && !asked.contains("deleted"), "{asked}");
+}

@@ -46,9 +46,9 @@ impl<'a> Macros<'a> {
     fn expand(
         &self,
         name: &'a str,
-        seen: &mut BTreeMap<&'a str, Option<BTreeSet<[&'a str; 2]>>>,
+        seen: &mut BTreeMap<&'a str, Option<BTreeSet<&'a str>>>,
         expansion: &mut Expansion,
-    ) -> BTreeSet<[&'a str; 2]> {
+    ) -> BTreeSet<&'a str> {
         if let Some(ways) = seen.get(name) {
             expansion.is_vague |= ways.is_none();
             return ways.clone().unwrap_or_default();
@@ -59,7 +59,7 @@ impl<'a> Macros<'a> {
             expansion.digest = digest(expansion.digest, body.iter().map(|it| it.text));
             let (mut ways, mut repeated_until) = (BTreeSet::new(), 0);
             for (at, [token, next, third]) in body.array_windows().enumerate() {
-                let is_operand = token.is_word() || [")", "]"].contains(&token.text);
+                let is_operand = token.is_word() || [")", "]", "?"].contains(&token.text);
                 let found = match (token.text, next.text) {
                     ("$", "(") => {
                         repeated_until = repeated_until.max(at + 1 + next.reach);
@@ -69,11 +69,15 @@ impl<'a> Macros<'a> {
                     (called, "(" | "!")
                         if called.starts_with(char::is_lowercase) && (next.reach > 0 || third.reach > 0) =>
                     {
-                        [[called, if called == "expect" { third.text } else { "" }]].into()
+                        match called.trim_start_matches("debug_") {
+                            "expect" if third.text.ends_with('"') => continue,
+                            "assert" | "expect" => ["panic"].into(),
+                            other => [other].into(),
+                        }
                     }
-                    (_, operator @ ("[" | "+" | "-" | "*" | "/" | "%")) if is_operand => {
-                        [[operator, ""]].into()
-                    }
+                    (_, operator @ ("[" | "+" | "-" | "*" | "/" | "%")) if is_operand => [operator].into(),
+                    (_, shift @ ("<" | ">")) if is_operand && third.text == shift => [shift].into(),
+                    (words, _) if words.ends_with('"') => [words].into(),
                     _ => continue,
                 };
                 for way in found {

@@ -27,7 +27,11 @@ pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, E
     for run in runs.flat_map(|run| run.chunks(u8::MAX.into())) {
         table.extend([run[0].line, run[0].piece, run[0].number].map(u32::to_le_bytes).as_flattened());
         table.push(run.len() as u8);
-        table.extend(run.iter().flat_map(|it| u16::try_from(it.column).unwrap_or(u16::MAX).to_le_bytes()));
+        table.extend(
+            run.iter()
+                .flat_map(|it| it.column)
+                .flat_map(|it| u16::try_from(it).unwrap_or(u16::MAX).to_le_bytes()),
+        );
     }
     table
 }
@@ -35,7 +39,7 @@ pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, E
 /// A token at which a failure may be.
 struct Place {
     line: u32,
-    column: u32,
+    column: [u32; 2],
     /// The digest of its piece, or 0 if the site is unknown.
     piece: u32,
     /// Its number in that piece.
@@ -126,7 +130,7 @@ impl<'a> Reader<'a> {
             members.push(at);
             match (self.text(at.wrapping_sub(1)), self.text(at)) {
                 ("wait", "(") => end_of_wait = end,
-                ("within", "(") => at = end,
+                ("within", "(") if end_of_wait > 0 => at = end,
                 (_, "{") if at > end_of_wait => {
                     let item = members.array_windows().map(|pair| pair.map(|it| self.tokens[it]));
                     let item = { item }.find(|[keyword, name]| {
@@ -347,6 +351,7 @@ mod tests {
             "if let Ping { id: 0 } = it { $ }",
             "if let Ping { id: 1 } = it { $ }",
             "spawn(async move { $ });",
+            "within(limit, async { $ });",
             "impl<A, B> Ping<A, B> { fn decode() { $ } }",
             "impl<A, B> Pong<A, B> { fn decode() { $ } }",
             "mod ping { fn decode() { $ } }",
@@ -389,9 +394,16 @@ mod tests {
             )[0]
             .0
         };
-        for body in
-            ["a.unwrap(); b.unwrap()", "a[0] ^ b[0]", "$($x.unwrap();)*", "inner!(); b.unwrap()", "m!()"]
-        {
+        for body in [
+            "a.unwrap(); b.unwrap()",
+            "a[0] ^ b[0]",
+            "$($x.unwrap();)*",
+            "inner!(); b.unwrap()",
+            "assert_eq!(a, 1); debug_assert_eq!(b, 1)",
+            "a << b << c",
+            "assert!(a, \"no\"); b.expect(\"no\")",
+            "m!()",
+        ] {
             assert_eq!(site(body), 0, "{body}");
         }
         let bodies = [

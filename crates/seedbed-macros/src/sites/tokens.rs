@@ -12,8 +12,8 @@ pub(crate) struct Token<'a> {
     pub text: &'a str,
     /// From 1.
     pub line: u32,
-    /// From 1, in characters.
-    pub column: u32,
+    /// From 1: as a panic counts it, with four for a tab, and in bytes, as line tables do.
+    pub column: [u32; 2],
     /// If it opens a bracket, how many tokens later that is closed. Otherwise 0.
     pub reach: usize,
 }
@@ -63,7 +63,7 @@ pub(crate) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> 
 }
 
 fn lex(mut rest: &str) -> Vec<Token<'_>> {
-    let (mut tokens, mut line, mut column) = (Vec::new(), 1, 1);
+    let (mut tokens, mut line, mut column) = (Vec::new(), 1, [1, 1]);
     for token in rustc_lexer::tokenize(rest) {
         let text;
         (text, rest) = rest.split_at(token.len);
@@ -74,7 +74,11 @@ fn lex(mut rest: &str) -> Vec<Token<'_>> {
             tokens.push(Token { text, line, column, reach: 0 });
         }
         for each in text.chars() {
-            (line, column) = if each == '\n' { (line + 1, 1) } else { (line, column + 1) };
+            (line, column) = if each == '\n' {
+                (line + 1, [1, 1])
+            } else {
+                (line, [column[0] + if each == '\t' { 4 } else { 1 }, column[1] + each.len_utf8() as u32])
+            };
         }
     }
     tokens

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use seedbed_format::log::{Filter, What};
+use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{Attempt, Ending, Rate};
 
 use super::wanted::Wanted;
@@ -58,15 +58,25 @@ impl Owed {
 }
 
 impl Runner {
+    /// Says that this build may be older than the failures that it tries. It then need not have all their outputs, but only
+    /// some, and the kind of event that their check rejected.
+    pub fn look_back(&mut self) {
+        self.looks_back = true;
+    }
+
     /// The [outputs](Rate::outputs) of a failure, on a build that has it, where the fresh runs with these numbers pass its
-    /// check. If none does, no event is known to be harmless, and a datagram is once it has been delivered.
+    /// check. If none does, the datagrams that were delivered are harmless, and so are the events before the offending one.
     pub(super) fn harmless_outputs(
         &mut self,
         wanted: &Wanted<'_>,
         passing: &[u32],
     ) -> Result<BTreeSet<String>, Error> {
         if passing.is_empty() {
-            return self.outputs_under(wanted.itself(), delivery);
+            let mut outputs = self.outputs_under(wanted.itself(), delivery)?;
+            let events = wanted.artifact.events();
+            let harmless = &events[..offender(wanted, &events).unwrap_or(0)];
+            outputs.extend(harmless.iter().filter_map(|it| output(&it.what)));
+            return Ok(&outputs & &self.outputs_under(wanted.itself(), output)?);
         }
         let mut harmless = BTreeSet::new();
         for &number in passing {
@@ -94,6 +104,11 @@ impl Runner {
                 },
             )?;
         }
+        if self.looks_back && lost != old.outputs {
+            let events = wanted.artifact.events();
+            let judged = offender(wanted, &events).and_then(|at| output(&events[at].what));
+            lost.retain(|it| Some(it) == judged.as_ref());
+        }
         Ok(lost)
     }
 
@@ -107,6 +122,13 @@ impl Runner {
         self.execute(On::First, &logged, &mut |entry| outputs.extend(name(&entry.what)))?;
         Ok(outputs)
     }
+}
+
+/// The place of the first event that the failure's message quotes.
+fn offender(wanted: &Wanted<'_>, events: &[Entry]) -> Option<usize> {
+    events
+        .iter()
+        .position(|it| matches!(&it.what, What::Event(text) if wanted.stored.failure.message.contains(text)))
 }
 
 /// An event goes by its variant or its type. Kept regressions store these names.

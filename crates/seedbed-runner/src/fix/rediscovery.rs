@@ -4,6 +4,7 @@
 //! find a race wherever an edit has moved it. A rate that was measured near the schedule would not carry over. Where the
 //! scenario's checks hold among any nodes, most fresh runs have only those of the shrunk schedule, which is cheaper.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -29,6 +30,8 @@ use crate::{Error, Runner};
 const EXTRA_EVENTS: [u64; 2] = [500_000, 2_000_000];
 /// Measuring goes on to this many failures at most, while too few of them are in the stored words.
 const FAILURES_MAX: u32 = 50;
+/// What shrinking a sibling takes from those budgets.
+const SHRINKING_EVENTS: u64 = 10_000;
 /// While they have judged too little, they go on to this many times the number that is due.
 const PATIENCE: u32 = 10;
 /// What starting an attempt costs besides the processor time that it reports.
@@ -46,8 +49,8 @@ struct Fresh {
     judged: BTreeSet<String>,
     /// Whether the wanted check failed in any way.
     fails_check: bool,
-    /// Its [siblings](super::siblings) of the wanted failure.
-    siblings: BTreeMap<Signature, Failure>,
+    /// Its [siblings](super::siblings) of the wanted failure, each with the ids that cover it.
+    siblings: BTreeMap<Signature, Vec<GroupId>>,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
     /// The ids of its failures at other sites.
@@ -119,7 +122,7 @@ impl Runner {
         self.execute_each(
             1..,
             0,
-            |runner, number| runner.fresh(wanted, number),
+            |runner, number| runner.fresh(wanted, number, &BTreeSet::new()),
             |fresh| {
                 rate.runs += 1;
                 rate.failures += u32::from(fresh.found.is_some());
@@ -160,10 +163,11 @@ impl Runner {
         let (mut hiders, mut events) = (BTreeMap::<_, u32>::new(), 0);
         let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known));
         let activity = self.options.activity.clone();
+        let excuses = siblings.excuses();
         let ended = self.execute_each(
             0..,
             due.unwrap_or_default() as usize,
-            |runner, number| runner.fresh(wanted, number),
+            |runner, number| runner.fresh(wanted, number, &excuses),
             |fresh| {
                 ruled_out.runs += 1;
                 if let Some(found) = fresh.found {
@@ -171,7 +175,7 @@ impl Runner {
                         return ControlFlow::Break(finding);
                     }
                 } else {
-                    fresh.siblings.values().for_each(|it| siblings.add(it));
+                    fresh.siblings.iter().for_each(|(sibling, ids)| siblings.add(sibling, ids));
                 }
                 if let Some(why) = fresh.unfinished {
                     return ControlFlow::Break(Some(Finding::Unknown(Staleness::Unfinished(why))));
@@ -189,13 +193,13 @@ impl Runner {
                 if is_enough && may_end { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
         )?;
-        ruled_out.hiders = hiders.keys().map(Signature::group).chain(siblings.listed.clone()).collect();
         match (ended.flatten(), siblings.finding()) {
             (_, Some(finding @ Finding::Found(_))) | (Some(finding), _) | (_, Some(finding)) => {
                 return Ok(finding);
             }
             (None, None) => {}
         }
+        ruled_out.hiders = hiders.keys().map(Signature::group).chain(siblings.listed).collect();
         let unjudged = owed.into_names();
         let lost = old.map_or(Ok(BTreeSet::new()), |old| self.lost_outputs(wanted, old, ruled_out.runs))?;
         ruled_out.lacking = &unjudged | &lost;
@@ -222,7 +226,12 @@ impl Runner {
     }
 
     /// Executes the fresh run with this number. That of an exhaustive test is a whole search.
-    fn fresh(&mut self, wanted: &Wanted<'_>, number: u32) -> Result<Fresh, Error> {
+    fn fresh(
+        &mut self,
+        wanted: &Wanted<'_>,
+        number: u32,
+        excuses: &BTreeSet<GroupId>,
+    ) -> Result<Fresh, Error> {
         let (attempt, mut fresh, cpu) = (wanted.fresh(number), Fresh::default(), self.usage.cpu);
         let mut judge = |runner: &mut Self, attempt: &Attempt, ending: &Ending| {
             fresh.events += cost(ending);
@@ -230,8 +239,16 @@ impl Runner {
             fresh.judged.extend(judged_in(ending));
             let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
             fresh.fails_check |= failures.clone().any(|it| it.check == wanted.stored.failure.check);
-            let akin = failures.clone().filter(|it| wanted.is_akin(it));
-            fresh.siblings.extend(akin.map(|it| (it.signature(), it.clone())));
+            for akin in failures.clone().filter(|it| wanted.is_akin(it)) {
+                if let Entry::Vacant(entry) = fresh.siblings.entry(akin.signature()) {
+                    let ids = entry.insert(runner.ids_of(akin, (attempt, ending), excuses)?);
+                    fresh.events += if ids.iter().any(|&id| id != akin.signature().group()) {
+                        SHRINKING_EVENTS
+                    } else {
+                        0
+                    };
+                }
+            }
             fresh
                 .elsewhere
                 .extend(failures.filter(|it| wanted.is_elsewhere(it)).map(|it| it.signature().group()));

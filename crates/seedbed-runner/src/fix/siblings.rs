@@ -8,11 +8,15 @@
 
 use std::collections::BTreeSet;
 
-use seedbed_format::{Attempt, Failure, GroupId, Signature};
+use seedbed_format::{Attempt, Ending, Failure, FailureSummary, GroupId, Schedule, Signature, Until};
 
 use super::stale::Staleness;
 use super::trial::Finding;
 use super::wanted::Wanted;
+use crate::confirm::{Confirmed, replay_of};
+use crate::error::Error;
+use crate::runner::Runner;
+use crate::shrink::Separation;
 
 /// So many finds are no accident, if they are at least this fraction of what the old build's rate predicts.
 const FINDS_MIN: u64 = 3;
@@ -26,7 +30,7 @@ pub(super) struct Siblings<'a> {
     /// The listed ids that siblings may have.
     pub listed: BTreeSet<GroupId>,
     /// The first that is not listed.
-    unlisted: Option<Signature>,
+    unlisted: Option<String>,
     /// Whether one differs from the wanted failure only in the fault that it needs.
     has_twin: bool,
     first_find: Option<Attempt>,
@@ -48,17 +52,21 @@ impl<'a> Siblings<'a> {
         }
     }
 
-    pub fn add(&mut self, sibling: &Failure) {
+    /// The ids that may excuse a sibling.
+    pub fn excuses(&self) -> BTreeSet<GroupId> {
+        &self.accepted | &self.wanted.known
+    }
+
+    /// Notes a sibling that any of these ids covers.
+    pub fn add(&mut self, sibling: &Signature, ids: &[GroupId]) {
         let (own, known) = (self.wanted.artifact.group(), &self.wanted.known);
         let is_twin = sibling.circumstances == self.wanted.stored.failure.circumstances;
         // A list with both of two twins may well be of one bug.
         let list_counts = !(is_twin && known.contains(&own));
-        let mut ids = sibling.possible_groups();
-        ids.retain(|id| *id != own && (self.accepted.contains(id) || list_counts && known.contains(id)));
-        if ids.is_empty() {
-            self.unlisted.get_or_insert_with(|| sibling.signature());
+        match ids.iter().find(|id| self.accepted.contains(id) || list_counts && known.contains(id)) {
+            Some(&id) => _ = self.listed.insert(id),
+            None => _ = self.unlisted.get_or_insert_with(|| sibling.to_string()),
         }
-        self.listed.extend(ids);
         self.has_twin |= is_twin;
     }
 
@@ -74,15 +82,47 @@ impl<'a> Siblings<'a> {
         is_sure.then(|| Finding::Found(first.clone().into()))
     }
 
-    /// What all the runs amount to, unless that leaves room for a fix.
-    pub fn finding(self) -> Option<Finding> {
-        let doubt = |it: Signature| Finding::Unknown(Staleness::Sibling(it.to_string()));
-        match self.first_find {
-            Some(replay) if !self.has_twin => Some(Finding::Found(replay.into())),
-            Some(_) if self.listed.is_disjoint(&self.accepted) => {
-                Some(doubt(self.wanted.stored.failure.signature()))
+    /// What all the runs amount to, unless that leaves room for a fix. Finds do so only if a user has listed their group too.
+    pub fn finding(&mut self) -> Option<Finding> {
+        let (doubt, own) = (|it| Finding::Unknown(Staleness::Sibling(it)), self.wanted.artifact.group());
+        match self.first_find.take() {
+            Some(replay) if !self.has_twin => return Some(Finding::Found(replay.into())),
+            Some(_) if !self.accepted.contains(&own) => {
+                return Some(doubt(format!("{} of them even have its own group, {own}", self.finds)));
             }
-            _ => self.unlisted.map(doubt),
+            Some(_) => _ = self.listed.insert(own),
+            None => {}
         }
+        self.unlisted.take().map(doubt)
+    }
+}
+
+impl Runner {
+    /// The ids that cover one of an attempt's failures, as far as that takes to tell whether one of `excuses` does.
+    pub(super) fn ids_of(
+        &mut self,
+        failure: &Failure,
+        (attempt, ending): (&Attempt, &Ending),
+        excuses: &BTreeSet<GroupId>,
+    ) -> Result<Vec<GroupId>, Error> {
+        let (signature, schedule) = (failure.signature(), ending.schedule.clone().unwrap_or_default());
+        let replay = |schedule| replay_of(&attempt.run, schedule, Until::Failure(signature.clone()));
+        if excuses.contains(&signature.group()) {
+            let decisions = schedule.decisions.stream().filter(|it| it.need().is_none()).collect();
+            let bare = replay(Schedule { decisions, ..schedule.clone() });
+            if !failure.is_of_own_check() || self.try_near(&bare)?.has_reached(&bare.until) {
+                return Ok(vec![signature.group()]);
+            }
+        }
+        if failure.possible_groups().is_disjoint(excuses) {
+            return Ok(Vec::new());
+        }
+        let replay = self.as_understood(replay(schedule));
+        let shrunk = (self.try_near(&replay))
+            .and_then(|it| self.confirm(&replay, &it, Some(&mut Separation::default())));
+        Ok(match self.unless_hopeless(shrunk)? {
+            Some(Confirmed::Failure(artifact)) => FailureSummary::from(&*artifact).covering_groups(),
+            _ => Vec::new(),
+        })
     }
 }

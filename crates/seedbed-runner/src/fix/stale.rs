@@ -79,7 +79,7 @@ impl Staleness {
                 "Try the fix with the scenario as it was, or see that the edited one still fails without the fix."
             }
             Self::OtherBuild(_) => {
-                "Compile the code as it was then. If that makes no difference to the bug, use `seedbed keep --confirm`."
+                "Compile the code as it was then. If that makes no difference to the bug, use `seedbed keep --confirm`, where --features or --build chooses another build."
             }
             Self::Hidden(_) => "Mend that failure first.",
             Self::Silenced(_) => "If a correct node no longer does that, use `seedbed keep --confirm`.",

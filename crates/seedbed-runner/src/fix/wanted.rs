@@ -112,9 +112,15 @@ impl<'a> Wanted<'a> {
         self.has_other_site(other) && (self.has_same_sites || self.listed.contains(&other.group()))
     }
 
-    /// Whether a signature names a site, and the wanted one names another.
+    /// Whether a signature names a site, and the wanted one names another. A site of 0.4.0 cannot be compared with a later one.
     pub fn has_other_site(&self, other: &Signature) -> bool {
-        self.stored.failure.signature().site().zip(other.site()).is_some_and(|(own, other)| own != other)
+        let id = other.group();
+        self.stored.failure.signature().site().zip(other.site()).is_some_and(|(own, other)| {
+            own != other
+                && (own.contains(Failure::BEFORE_WORDS)
+                    || !other.contains(Failure::BEFORE_WORDS)
+                    || self.listed.contains(&id))
+        })
     }
 
     /// The [needs](Decision::need) of the schedule without its spare steps, if those decide the failure's group.

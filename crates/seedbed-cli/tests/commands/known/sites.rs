@@ -112,3 +112,23 @@ fn an_id_that_cannot_tell_calls_apart_excuses_nothing() {
     let project = Project::new();
     run_knowing(&project, &group_of(&project, 9), "9").exits(100).says("cannot be listed as known");
 }
+
+/// A function that is indented with tabs.
+#[rustfmt::skip]
+fn add_firsts(a: &[u8], b: &[u8]) -> u8 {
+				a[0] + b[0]
+}
+
+#[seedbed::scenario]
+fn panics_behind_tabs(sim: &mut Sim<Decoder>) -> Outcome {
+    black_box(add_firsts(black_box(&vec![0; sim.seed() as usize]), black_box(&[])));
+    Ok(())
+}
+
+#[test]
+fn tabs_do_not_move_a_panic_to_another_token() {
+    for (seed, token) in [(0, ":0#"), (1, ":4#")] {
+        let group = Project::new().run(&format!("panics_behind_tabs --seed {seed}")).exits(100).last("group");
+        assert!(group["circumstances"].to_string().contains(token), "{group}");
+    }
+}

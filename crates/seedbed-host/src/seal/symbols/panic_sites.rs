@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use seedbed_format::Location;
-use seedbed_sim::panics::{Code, Site, short_path};
+use seedbed_sim::panics::{Code, Site, short_path, sites};
 
 use super::executable::Executable;
 use super::memo::remembered;
@@ -53,8 +53,11 @@ impl Code for Panicked {
         if !source::is_plumbing(location) {
             return Some(location.clone());
         }
-        let find =
-            || remembered(("origin", Vec::from_iter(self.0.addresses())), || self.0.call_into(location));
+        let find = || {
+            remembered(("origin", Vec::from_iter(self.0.addresses())), || {
+                self.0.call_into(location).map(sites::from_line_tables)
+            })
+        };
         outside(|| unsealed(find))
     }
 }

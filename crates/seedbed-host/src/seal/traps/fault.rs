@@ -179,7 +179,10 @@ impl Fault {
                 // Where a stack overflows is chance, and C code has no sites. Only their functions tell those apart.
                 let is_crash = action == OVERFLOW || CRASHES.contains(&action);
                 let is_placed = |at: &Location| action != OVERFLOW && panics::sites::name_of(at).is_some();
-                let line = location.clone().filter(|at| function.is_some() && is_placed(at));
+                let line = location
+                    .clone()
+                    .map(panics::sites::from_line_tables)
+                    .filter(|at| function.is_some() && is_placed(at));
                 origin = (is_crash && (function.is_none() || line.is_some())).then(|| (line, action.into()));
                 let cause = panics::with_detail(
                     format!("a node {action}"),

@@ -147,11 +147,12 @@ fn a_timed_run_that_fails_fast_calls_no_sometimes_unmet() {
 #[test]
 fn the_examples_of_a_group_are_a_sample_of_all_its_runs() {
     let project = Project::new();
-    project.run("untaken_and_red --seeds 0..60 --out out").exits(100);
+    let said = project.run("untaken_and_red --seeds 0..60 --out out").exits(100);
     let record = SweepRecord::read(&project.path("out")).unwrap();
     let seed = |name| Trace::read(&project.path("out").join(name)).unwrap().run.seed;
     let seeds = Vec::from_iter(record.groups[0].examples.iter().map(seed));
-    assert!(seeds.len() > 20 && seeds[..20].iter().filter(|&&seed| seed >= 20).count() >= 10, "{seeds:?}");
+    assert_eq!(said.all("group")[0]["runs"], seeds.len());
+    assert!(seeds[..20].iter().filter(|&&seed| seed >= 20).count() >= 10, "{seeds:?}");
 }
 
 #[test]

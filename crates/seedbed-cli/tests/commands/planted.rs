@@ -23,6 +23,8 @@ pub enum Flaw {
     Hoards,
     /// Counts duplicates too, but exchanges greetings before its question.
     Greets,
+    /// Counts its one answer as two.
+    CountsTwice,
 }
 
 /// Asks the address that it is given one question, and reports how many answers it has counted.
@@ -62,7 +64,7 @@ impl Node for Asker {
             (b"hi", _) => {}
             (b"?", _) => cx.send(from, b"!", Answer),
             _ if self.answers == 0 || matches!(self.flaw, Flaw::CountsDuplicates | Flaw::Greets) => {
-                self.answers += 1;
+                self.answers += 1 + u32::from(self.flaw == Flaw::CountsTwice);
                 cx.emit(&self.answers);
             }
             _ => {}
@@ -125,7 +127,7 @@ fn long(sim: &mut Sim<Asker>) -> Outcome {
     (1..=restarts).for_each(|n| sim.declare(VirtualTime::ZERO + millis(2 * n), restart.clone()));
     sim.run_for(millis(2 * restarts) + secs(5))?;
     let holds = fixed || sim.view().boots(node) <= needed;
-    ask(sim, Flaw::None, true, u32::from(holds))
+    ask(sim, if holds { Flaw::None } else { Flaw::CountsTwice }, true, 1)
 }
 
 /// A failure whose message quotes a value of two megabytes.

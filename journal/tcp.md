@@ -17,7 +17,7 @@ Only the last was built, so the others have no numbers.
 | One stack for each machine, which the kernel calls directly | Chosen. The comparison with Linux runs the very code that the world runs |
 
 The price is that a call changes the stack before the world has come to that effect. So what a call sends is staged, and a kill takes back what is still staged.
-A `listen` or a `read` is not staged: if the scenario pauses a node in the middle of a turn, a peer can already meet a listener that the rest of that turn opens.
+A `listen`, a `read` and a `close` were not staged at first, which was [AJ11](bugs/AJ11-rest-of-turn-reaches-tcp.md).
 
 ## Decisions within it
 
@@ -38,7 +38,7 @@ The comparison with Linux 7.3 corrected these guesses:
 
 | We assumed | Linux |
 | --- | --- |
-| A dial may take over the ends of a closed socket in `FIN_WAIT2` | Only in `TIME_WAIT` |
+| A dial may take over the ends of a closed socket in `FIN_WAIT2` | Only once its `FIN` has been acknowledged ([AD6](bugs/AD6-redial-after-close.md)) |
 | Closing a listener ends its half-made connections | They hold their ends until they are next looked at |
 | A crossed dial that is closed waits for its handshake | It sends `FIN` at once |
 | A `shutdown` without a connection affects only the socket | Its later connections inherit it, accepted ones too |

@@ -8,6 +8,7 @@ Status: fixed
 
 Two other designs were rejected without being built. One order for a whole NAT would hide every race in which one member hears before another. Applying gates on arrival would hold a datagram behind later ones, which were held as they left.
 
-**What is left.** Its latency and its link's loss are drawn when it leaves, so they are those of the link to the port's last user or the first member. A search names a gap if a gate catches such a datagram, or if other traffic is on either link.
+That left its latency and its link's loss, which were drawn when it left: one passed a link that loses everything in 20 of 20 runs. Now no link loses it until it has a receiver, and it then takes at least that link's latency.
+It cannot arrive sooner than it was due, since that moment may have passed. A search names a gap if a gate catches such a datagram, if the latencies differ, or if other traffic is on either link.
 
-**Tests.** `datagrams_that_leave_before_their_mapping_*` in `crates/seedbed-sim/tests/sim/places.rs`, and `crates/seedbed/tests/exhaustive/homes.rs`.
+**Tests.** `a_datagram_that_leaves_before_its_mapping_meets_its_receivers_link`, `datagrams_that_leave_before_their_mapping_*` in `crates/seedbed-sim/tests/sim/places.rs`, and `crates/seedbed/tests/exhaustive/homes.rs`.

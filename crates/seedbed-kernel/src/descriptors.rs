@@ -146,8 +146,11 @@ impl Descriptors {
     /// Gives an object the lowest free descriptor. `flags` are as for `open`.
     pub fn open(&mut self, object: Object, flags: i32) -> Result<u64, Errno> {
         // The link is not one of the node's own.
-        let place =
-            if matches!(object, Object::Link) { self.free_place(FIRST)? } else { self.allowed_place(0)? };
+        let place = if matches!(object, Object::Link) {
+            self.free_place(FIRST, usize::MAX)?
+        } else {
+            self.allowed_place(0)?
+        };
         let description = Description { object, flags: flags & !libc::O_CLOEXEC, references: 1 };
         let id = ObjectId(self.descriptions.insert(description));
         self.fill(place, id, flags & libc::O_CLOEXEC != 0);
@@ -165,18 +168,23 @@ impl Descriptors {
         found.filter(|(_, found)| !self.serves_program || found.is_programs).ok_or(Errno::EBADF)
     }
 
-    fn free_place(&mut self, lowest: u64) -> Result<usize, Errno> {
+    fn free_place(&mut self, lowest: u64, end: usize) -> Result<usize, Errno> {
         let lowest = self.place(lowest).ok_or(Errno::EINVAL)?;
         let is_free = |&place: &usize| self.table.get(place).is_none_or(Option::is_none);
-        let place = (lowest..OPEN_MAX).find(is_free).ok_or(Errno::EMFILE)?;
+        let place = (lowest..end).find(is_free).ok_or(Errno::EMFILE)?;
         self.table.resize(self.table.len().max(place + 1), None);
         Ok(place)
     }
 
     fn allowed_place(&mut self, lowest: u64) -> Result<usize, Errno> {
-        Some(self.free_place(lowest.max(self.lowest))?)
+        Some(self.free_place(lowest.max(self.lowest), OPEN_MAX)?)
             .filter(|&place| place < self.limit)
             .ok_or(Errno::EMFILE)
+    }
+
+    /// Fails unless one more descriptor could be opened.
+    pub fn check_room(&mut self) -> Result<(), Errno> {
+        self.allowed_place(0).map(drop)
     }
 
     /// What a descriptor refers to.
@@ -215,7 +223,7 @@ impl Descriptors {
 
     /// Gives a descriptor's object the free descriptor `new`, unless no node can have that.
     pub fn duplicate_onto(&mut self, descriptor: u64, new: u64, close_on_exec: bool) -> Option<u64> {
-        let (id, place) = (self.id(descriptor).ok()?, self.free_place(new).ok()?);
+        let (id, place) = (self.id(descriptor).ok()?, self.free_place(new, OPEN_MAX).ok()?);
         self[id].references += 1;
         self.fill(place, id, close_on_exec);
         Some(self.number(place))

@@ -57,8 +57,16 @@ pub(crate) struct Send {
     pub destination: SocketAddr,
     pub label: Label,
     pub payload: Span,
-    /// Whether the node wants to hear if the port is closed.
+    pub options: SendOptions,
+}
+
+/// What the socket of a datagram has asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendOptions {
+    /// Whether it gets [`Input::PortClosed`](crate::Input::PortClosed) if the receiver refuses the datagram.
     pub wants_errors: bool,
+    /// The time to live. Without one, any path is short enough.
+    pub hops: Option<u8>,
 }
 
 /// A planned stall that has taken effect.

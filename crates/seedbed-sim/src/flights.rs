@@ -3,6 +3,7 @@
 use seedbed_format::log::Datagram;
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::cell::Cell;
 use std::ops::{Index, IndexMut};
 
 use crate::condition::pattern::Packets;
@@ -33,6 +34,12 @@ pub(crate) struct Flight {
     pub errors_to: Option<u16>,
     /// The port that it reaches, if its receiver's NAT has let it in.
     pub local_port: Option<u16>,
+    /// The ports of its sender and its receiver, as they themselves know them.
+    pub inner_ports: [u16; 2],
+    /// When it is to arrive, once that has been queued.
+    pub due: Cell<Option<VirtualTime>>,
+    /// Whether its receiver is open, so that no link has had the chance to lose it.
+    pub awaits_link: bool,
     /// How many flights started before it.
     pub serial: u64,
     /// Whether another slot has taken its datagram over, so that its arrival means nothing.
@@ -64,7 +71,7 @@ impl Flight {
 
     /// Whether a pattern matches the datagram as it is now.
     pub fn matches(&self, packets: &Packets) -> bool {
-        packets.matches(&self.datagram, self.receiver)
+        packets.matches(&self.datagram, self.receiver, self.inner_ports)
     }
 
     pub fn name_receiver(&mut self, receiver: NodeId) {
@@ -114,6 +121,9 @@ impl Flights {
             is_orphan: false,
             errors_to: None,
             local_port: None,
+            inner_ports: [datagram.source.port(), datagram.destination.port()],
+            due: Cell::new(None),
+            awaits_link: false,
             serial: self.started,
             is_recalled: false,
             is_copy: false,

@@ -78,14 +78,14 @@ pub use condition::times::{Momentary, Times};
 pub use dice::Dice;
 #[doc(hidden)]
 pub use dice::SplitMix64;
-pub use effects::{Loop, Offer};
+pub use effects::{Loop, Offer, SendOptions};
 pub use faults::{Faults, LinkQuality, Links};
 pub use group::Group;
 pub use host::{Activation, Host, HostedBoot, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};
-pub use place::{Families, Ipv6Addresses, Place};
+pub use place::{Families, Ipv6Addresses, Place, ROUTERS};
 pub use points::PointCounts;
 pub use port::{Conditions, Port, Resumption};
 pub use process::{ClosedPort, Input, Launch, Process, Program};

@@ -1,6 +1,7 @@
 //! Where nodes are on the network, and the addresses that follow from that.
 //!
-//! A node's address depends on its own number and moves, and on no other node's, so shrinking changes none. The members
+//! A node's address depends on its own number and moves, and on no other node's, so shrinking changes none, unless a
+//! move has had to skip one that is taken. The members
 //! of a subnet or a home are numbered in the order of their declaration, which includes those that are left out.
 
 use seedbed_format::NodeId;
@@ -20,8 +21,8 @@ pub enum Place {
     Lan,
     /// A routable /24 for each node, scattered from 32.0.0.0 to 95.255.255.255.
     Internet,
-    /// One such /24, shared by the nodes that have this number: 250 at most. A node that moves leaves it for the
-    /// [`Internet`](Self::Internet).
+    /// One such /24, shared by the nodes that have this number: 250 at most. A node that moves stays in it, until every
+    /// address there has been used. It then leaves for the [`Internet`](Self::Internet).
     Subnet(u8),
     /// The private network `172.(16 + k).0.0/16`, for `k` below 16. Its nodes, 256 at most, reach each other directly,
     /// and all others through one NAT with a routable address. That NAT is
@@ -101,9 +102,14 @@ pub(crate) fn is_of_a_homes_nat(address: SocketAddr) -> bool {
     matches!(address.ip().to_canonical(), IpAddr::V4(ip) if matches!(Origin::of(ip), Some(Origin::HomeNat(_))))
 }
 
+/// How many routers lie between any two links. The first is the sender's NAT, if it has one.
+pub const ROUTERS: u8 = 8;
+
 const FIRST_PORT: u16 = 9000;
 /// After so many moves the addresses start again, and the port goes up by one.
 const MOVES_PER_PORT: u32 = 250;
+/// How far a subnet's member moves. It has no factor in common with 250, so the moves reach every address.
+const SUBNET_STRIDE: u32 = 153;
 /// What a NAT's address has in the byte that counts a node's moves.
 const NAT_HOST: u8 = 251;
 const HOMES: u8 = 16;
@@ -208,13 +214,17 @@ impl Place {
 
     /// The address of a node that is this `member`, from 0, and has moved so often.
     pub(crate) fn address(self, node: NodeId, member: u8, moves: u32) -> SocketAddrV4 {
+        if matches!(self, Self::Subnet(_)) && moves >= MOVES_PER_PORT {
+            return Self::Internet.address(node, member, moves - MOVES_PER_PORT + 1);
+        }
         let ([_, _, high, low], host) = (node.0.to_be_bytes(), 1 + (moves % MOVES_PER_PORT) as u8);
         let ip = match self {
             Self::Lan => Ipv4Addr::new(10, high, low, host),
-            Self::Subnet(number) if moves == 0 => {
-                routable(FIRST_SUBNET + u32::from(number), member.wrapping_add(1))
+            Self::Subnet(number) => {
+                let host = (u32::from(member) + moves * SUBNET_STRIDE) % MOVES_PER_PORT;
+                routable(FIRST_SUBNET + u32::from(number), 1 + host as u8)
             }
-            Self::Internet | Self::Subnet(_) => routable(u16::from_be_bytes([high, low]).into(), host),
+            Self::Internet => routable(u16::from_be_bytes([high, low]).into(), host),
             Self::Home(number) => Ipv4Addr::new(172, 16 + number % HOMES, member, host),
             Self::Loopback => Ipv4Addr::new(127, host, high, low),
         };

@@ -13,15 +13,14 @@ use std::time::Duration;
 /// The [`Driver`] that a [`Process`](crate::Process) gets for one input. Only plain data passes through it.
 /// It is a node's connection to the simulator, and has nothing to do with a UDP port.
 pub trait Port: Driver {
-    /// Sends from any port of one of the node's addresses, which may be mapped. A sender that `wants_errors` gets
-    /// [`Input::PortClosed`](crate::Input::PortClosed) if the receiver refuses the datagram.
+    /// Sends from any port of one of the node's addresses, which may be mapped.
     fn send_from(
         &mut self,
         source: SocketAddr,
         destination: SocketAddr,
         payload: &[u8],
         label: Label,
-        wants_errors: bool,
+        options: crate::SendOptions,
     );
 
     /// The length of the prefix that the node's address shares with its subnet.

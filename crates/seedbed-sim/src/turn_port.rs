@@ -44,10 +44,10 @@ impl Port for TurnPort<'_> {
         destination: SocketAddr,
         payload: &[u8],
         label: Label,
-        wants_errors: bool,
+        options: crate::SendOptions,
     ) {
         let payload = self.effects.bytes.store(payload);
-        self.effects.list.push(Effect::Send(Send { source, destination, label, payload, wants_errors }));
+        self.effects.list.push(Effect::Send(Send { source, destination, label, payload, options }));
     }
 
     fn prefix(&self) -> u8 {
@@ -105,9 +105,11 @@ impl Port for TurnPort<'_> {
                     | Effect::Stray(_)
                     | Effect::Misplaced(_)
                     | Effect::UnknownName(_)
+                    | Effect::Staged
             )
         };
         !self.effects.list.iter().all(is_private)
+            || self.stack.as_ref().is_some_and(|stack| stack.borrow().has_staged_traffic())
     }
 
     fn files(&mut self, calendar: Duration) -> Files<'_> {
@@ -154,7 +156,7 @@ impl Transport for TurnPort<'_> {
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
         if self.conditions.send_error.is_none() {
-            self.send_from(self.boot.address, to, payload, label, false);
+            self.send_from(self.boot.address, to, payload, label, Default::default());
         }
     }
 

@@ -181,8 +181,28 @@ impl<'a> View<'a> {
     }
 
     /// The node that has or had this address, of either family.
+    ///
+    /// # Panics
+    /// If it is a port of a home's NAT that leads to one member for UDP and to another for TCP. Use
+    /// [`node_at_udp`](Self::node_at_udp) or [`node_at_tcp`](Self::node_at_tcp) where that can happen.
+    #[track_caller]
     pub fn node_at(self, address: SocketAddr) -> Option<NodeId> {
-        self.0.routes.owner(address)
+        let node = self.node_at_udp(address);
+        assert!(
+            node == self.node_at_tcp(address),
+            "{address} leads to one node for UDP and to another for TCP; use `node_at_udp` or `node_at_tcp`"
+        );
+        node
+    }
+
+    /// The node that has or had this address for UDP.
+    pub fn node_at_udp(self, address: SocketAddr) -> Option<NodeId> {
+        self.0.routes.owner_over(address, false)
+    }
+
+    /// The node that has or had this address for TCP.
+    pub fn node_at_tcp(self, address: SocketAddr) -> Option<NodeId> {
+        self.0.routes.owner_over(address, true)
     }
 
     /// Whether a partition stops datagrams that go this way.

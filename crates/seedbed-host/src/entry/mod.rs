@@ -182,9 +182,9 @@ pub(crate) fn monotonic() -> Duration {
 pub(crate) fn pass_on_traffic() {
     for traffic in Lent::new(with_kernel(|kernel, _| kernel.take_traffic())).iter() {
         match *traffic {
-            Traffic::Sent { source, destination, ref payload, wants_errors } => {
+            Traffic::Sent { source, destination, ref payload, options } => {
                 let label = classifier::sent(destination, payload);
-                with_port(|_, port| port.send_from(source, destination, payload, label, wants_errors));
+                with_port(|_, port| port.send_from(source, destination, payload, label, options));
             }
             Traffic::Staged => with_port(|_, port| port.report_staged()),
             Traffic::Received { source, ref payload } => classifier::received(source, payload),

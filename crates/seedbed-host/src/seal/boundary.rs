@@ -55,7 +55,7 @@ impl Port for Boundary<'_> {
     }
 
     forward! {
-        fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
+        fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, options: seedbed_sim::SendOptions);
         fn report_stray(&mut self, to: SocketAddr);
         fn report_misplaced(&mut self, address: SocketAddr);
         fn report_unknown_name(&mut self, name: &str);

@@ -20,8 +20,8 @@ pub enum Traffic {
         destination: SocketAddr,
         /// Its bytes.
         payload: Vec<u8>,
-        /// Whether the sender wants to hear of a closed port.
-        wants_errors: bool,
+        /// What its socket has asked for.
+        options: seedbed_sim::SendOptions,
     },
     /// A call has staged something in the machine's TCP, and the host must report that.
     Staged,

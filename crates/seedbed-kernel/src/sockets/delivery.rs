@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
 use seedbed_sim::prefetch::take_first;
-use seedbed_sim::{ClosedPort, Place, SplitMix64};
+use seedbed_sim::{ClosedPort, Place, SendOptions, SplitMix64};
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
@@ -40,8 +40,9 @@ impl Kernel {
             return;
         }
         let (source, destination) = (from.to_socket_address(is_v6), to.to_socket_address(is_v6));
+        let options = SendOptions { wants_errors, hops: Some(datagram.hops).filter(|&hops| hops != HOPS) };
         datagram.split(|Datagram { payload, .. }| {
-            self.traffic.push_back(Traffic::Sent { source, destination, payload, wants_errors });
+            self.traffic.push_back(Traffic::Sent { source, destination, payload, options });
         });
     }
 

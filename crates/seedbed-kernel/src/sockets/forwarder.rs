@@ -34,7 +34,13 @@ impl Kernel {
         self.forwarded.insert((query.from.port, server), query.from.ip);
         if conditions.send_error.is_none() {
             let source = Endpoint { ip: self.network.own(), ..query.from }.unmapped();
-            port.send_from(source, (server, FORWARDER.port).into(), &query.payload, NameQuery.into(), false);
+            port.send_from(
+                source,
+                (server, FORWARDER.port).into(),
+                &query.payload,
+                NameQuery.into(),
+                Default::default(),
+            );
         }
         true
     }

@@ -184,6 +184,8 @@ fn accept(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if flags & !TYPE_FLAGS != 0 {
         return Err(Errno::EINVAL.into());
     }
+    // Linux takes the new descriptor before it looks at the socket.
+    kernel.descriptors.check_room()?;
     let (id, family) = kernel.socket(call.arguments[0])?;
     let options = kernel.socket_options(id);
     if matches!(options.kind, libc::SOCK_DGRAM | libc::SOCK_RAW) {

@@ -8,6 +8,7 @@ use super::control::UNCONDITIONAL;
 use super::draft::Draft;
 use super::trials::Trials;
 use seedbed_format::schedule::{Decision, Fate};
+use seedbed_format::streams::StreamFault;
 use seedbed_format::{Conclusion, Schedule, VirtualTime};
 use std::time::Duration;
 
@@ -48,7 +49,12 @@ pub(super) fn fails_with_faults<E>(
     // A fault that waited for a datagram now has a plain time, so that it happens in silence too.
     let draft = Draft::with_declared_steps(case, &survey);
     let faults = draft.decisions.iter().filter(|(_, decision)| !is_prompt(decision));
-    let starts: Vec<_> = faults.map(|&(at, _)| at).collect();
+    // A fault of a connection happens only if the segment that carries it is not lost.
+    let start = |(at, decision): &(VirtualTime, Decision)| match decision {
+        Decision::Datagram { fate: Fate::Stream(_), .. } => *at + Duration::from_nanos(1),
+        _ => *at,
+    };
+    let starts: Vec<_> = faults.map(start).collect();
     let silence = Silence { case, schedule: draft.sketch(Duration::ZERO).schedule, give_up_at };
     if starts.len() > FAULTS_MAX || silence.earliest_fails(trials)? {
         return Ok(true);
@@ -74,6 +80,9 @@ pub(super) fn fails_from_losses<E>(
         return Ok(false);
     }
     let as_loss = |decision| match decision {
+        Decision::Datagram { fate: Fate::Stream(StreamFault::Reset | StreamFault::SmallBuffers), .. } => {
+            Some(decision)
+        }
         Decision::Datagram { fate: Fate::Duplicate(_) | Fate::Forge(..) | Fate::Stream(_), .. } => None,
         Decision::Datagram { id, from, to, .. } => {
             Some(Decision::Datagram { id, from, to, fate: Fate::Drop })

@@ -105,7 +105,7 @@ impl<E> Condition<E> for Traffic {
     fn check(&mut self, seen: Option<&Seen<'_, E>>, _: View<'_>) -> Option<Datagram> {
         match (&seen?.what, self.delivered) {
             (&Happening::Sent(datagram, _), false) | (&Happening::Delivered(datagram, _), true) => {
-                self.packets.matches(datagram, seen?.receiver).then_some(*datagram)
+                self.packets.matches(datagram, seen?.receiver, seen?.inner_ports).then_some(*datagram)
             }
             _ => None,
         }
@@ -161,7 +161,7 @@ impl<E> Condition<E> for Traffic {
             Happening::Delayed(datagram, _) => (datagram, "delayed"),
             _ => return,
         };
-        let likeness = self.packets.likeness(datagram, seen.receiver);
+        let likeness = self.packets.likeness(datagram, seen.receiver, seen.inner_ports);
         if self.miss.is_none_or(|(.., nearest)| likeness >= nearest) {
             self.miss = Some((*datagram, fate, seen.time, likeness));
         }

@@ -65,7 +65,8 @@ impl Packets {
         self
     }
 
-    /// Only those from or to this port, or any that was named before. This tells a node's TCP services apart.
+    /// Only those from or to this port, or any that was named before. This tells a node's services apart. Behind a NAT,
+    /// both the node's own port and the public one count.
     #[must_use]
     pub fn on_port(mut self, port: u16) -> Self {
         self.ports.push(port);
@@ -78,16 +79,38 @@ impl Packets {
         Self { quota: count, ..self }
     }
 
-    /// `receiver` counts if the datagram names none, since it is for a node that has yet to be declared.
-    pub(crate) fn matches(&self, datagram: &Datagram, receiver: Option<NodeId>) -> bool {
-        self.has_kind_of(datagram) && self.has_ends_of(datagram, receiver) && self.has_fields_of(datagram)
+    /// `receiver` counts if the datagram names none, since it is for a node that has yet to be declared. `inner_ports` are
+    /// those of its ends behind any NATs.
+    pub(crate) fn matches(
+        &self,
+        datagram: &Datagram,
+        receiver: Option<NodeId>,
+        inner_ports: [u16; 2],
+    ) -> bool {
+        self.has_kind_of(datagram)
+            && self.has_ends_of(datagram, receiver)
+            && self.has_fields_of(datagram, inner_ports)
     }
 
     /// Which parts of the pattern a datagram meets, the most telling first.
-    pub(super) fn likeness(&self, datagram: &Datagram, receiver: Option<NodeId>) -> [bool; 3] {
+    pub(super) fn likeness(
+        &self,
+        datagram: &Datagram,
+        receiver: Option<NodeId>,
+        inner_ports: [u16; 2],
+    ) -> [bool; 3] {
         let has_kind = self.has_kind_of(datagram);
         // A guard may assume its kind, so it is not tried on other kinds.
-        [has_kind, self.has_ends_of(datagram, receiver), has_kind && self.has_fields_of(datagram)]
+        [
+            has_kind,
+            self.has_ends_of(datagram, receiver),
+            has_kind && self.has_fields_of(datagram, inner_ports),
+        ]
+    }
+
+    /// Whether it picks datagrams by their way alone, whatever they hold and however many they are.
+    pub(crate) fn is_whole_path(&self) -> bool {
+        self.kind.is_none() && self.tests.is_empty() && self.quota == u64::MAX
     }
 
     /// Its description with its ends and its quota, for the record of a scenario's calls.
@@ -122,8 +145,10 @@ impl Packets {
             && (self.pairs.is_empty() || self.pairs.iter().any(is_pair))
     }
 
-    fn has_fields_of(&self, datagram: &Datagram) -> bool {
-        let has_port = |port: &u16| [datagram.source.port(), datagram.destination.port()].contains(port);
+    fn has_fields_of(&self, datagram: &Datagram, inner_ports: [u16; 2]) -> bool {
+        let has_port = |port: &u16| {
+            [datagram.source.port(), datagram.destination.port()].contains(port) || inner_ports.contains(port)
+        };
         self.tests.iter().all(|(_, test)| test(&datagram.label))
             && (self.ports.is_empty() || self.ports.iter().any(has_port))
     }

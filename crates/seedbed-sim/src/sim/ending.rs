@@ -34,7 +34,9 @@ impl<L: Launch> Sim<L> {
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();
-        if let Some(gate) = self.world.network.gates().iter().find(|gate| gate.caught == 0) {
+        if let Some(gate) =
+            self.world.network.gates().iter().find(|gate| gate.caught == 0 && !gate.has_cut_an_answer)
+        {
             let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());
             return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }

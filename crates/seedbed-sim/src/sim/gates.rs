@@ -103,6 +103,7 @@ impl<L: Launch> Sim<L> {
         note!(self, "discard({gate:?})");
         self.action_id();
         for slot in self.remove_gate(gate) {
+            self.world.network.unforce(slot);
             self.act(|world| world.network.lose(slot, Loss::Dropped, false, &mut world.timeline));
         }
     }

@@ -75,7 +75,7 @@ impl<L: Launch> Sim<L> {
         let is_possible = self.proceed().is_err() || self.world.impairments.is_behind_nat(node);
         assert!(is_possible, "{} is not behind a NAT", self.view().name(node));
         let id = self.action_id();
-        self.act(|world| world.impairments.rebind(node, id, false, &mut world.timeline));
+        self.act(|world| world.impairments.rebind(node, id, false, &world.routes, &mut world.timeline));
     }
 
     /// Resets the TCP connections between two nodes. The first finds them reset at once, and sends the other a

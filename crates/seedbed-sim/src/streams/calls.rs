@@ -6,7 +6,6 @@ use super::segment::{ConnectionId, Ends, Output, Owner, SegmentKind, Wake};
 use super::stack::{Listener, Stack, Staged};
 use crate::prefetch::take_first;
 use seedbed_node::secs;
-use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 impl Stack {
@@ -23,6 +22,20 @@ impl Stack {
         self.staged.extend(std::mem::take(&mut self.outbox).into_iter().map(Staged::Segment));
     }
 
+    fn stage(&mut self, staged: Staged) {
+        self.staged.push_back(staged);
+        self.unreported += 1;
+    }
+
+    /// Within one machine a call takes effect at once, since the node's code goes on from it.
+    fn stage_unless_internal(&mut self, id: ConnectionId, staged: Staged) {
+        if self.connections.get(id).is_some_and(|connection| !connection.ends.is_internal) {
+            return self.stage(staged);
+        }
+        self.apply(staged);
+        self.stage_segments();
+    }
+
     /// How many things the calls have staged since this was last asked. Each needs a [`commit`](Self::commit).
     pub fn take_staged_count(&mut self) -> usize {
         if std::mem::take(&mut self.has_alarm_moved) && self.unreported == 0 {
@@ -32,6 +45,15 @@ impl Stack {
         std::mem::take(&mut self.unreported)
     }
 
+    /// Whether a staged call sends anything on a connection.
+    pub fn has_staged_traffic(&self) -> bool {
+        self.staged.iter().any(|staged| match *staged {
+            Staged::Segment(_) | Staged::Bytes(..) => true,
+            Staged::Close(id) => self.connections.get(id).is_some_and(|it| it.phase == Phase::Open),
+            _ => false,
+        })
+    }
+
     /// The oldest change that the process has yet to be told of.
     pub fn take_news(&mut self) -> Option<(Owner, Wake)> {
         take_first(&mut self.out.news)
@@ -39,21 +61,42 @@ impl Stack {
 
     /// Starts a listener, or changes it.
     pub fn listen(&mut self, listening: Listening) {
-        match self.listener(listening.owner) {
-            Some(listener) => listener.listening = listening,
-            None => self.listeners.push(Listener {
-                listening,
-                queue: VecDeque::new(),
-                handshakes: Vec::new(),
-                cookies: Default::default(),
-            }),
+        if let Some(listener) = self.listener(listening.owner) {
+            return listener.listening = listening;
         }
+        let (queue, handshakes, cookies) = Default::default();
+        self.listeners.push(Listener {
+            listening,
+            queue,
+            handshakes,
+            cookies,
+            is_starting: true,
+            is_ending: false,
+            staged_accepts: 0,
+        });
+        self.stage(Staged::Listen);
     }
 
+    /// Ends a listener. For other machines it stays until the world comes to this call, under a name that no socket has.
     pub fn stop_listening(&mut self, owner: Owner) {
         self.out.news.retain(|news| news.0 != owner);
+        let stand_in = Owner(usize::MAX - self.staged.len());
+        let Some(listener) = self.listeners.iter_mut().find(|it| it.listening.owner == owner) else { return };
+        (listener.listening.owner, listener.is_ending) = (stand_in, true);
+        listener.queue.retain(|&id| !self.connections[id].ends.is_internal);
+        for id in self.connections.ids_where(|it| it.listener == Some(owner) && !it.ends.is_internal) {
+            self.change(id, |connection, _| connection.listener = Some(stand_in));
+        }
         self.remove_listener(owner);
         self.stage_segments();
+        self.stage(Staged::StopListening(stand_in));
+    }
+
+    /// Whether a staged call ends this connection, so that its own machine has its ends free.
+    fn is_given_up(&self, connection: &Connection) -> bool {
+        let is_its = |it: &Listener| it.is_ending && connection.listener == Some(it.listening.owner);
+        connection.is_about_to_vanish()
+            || connection.phase == Phase::Open && self.listeners.iter().any(is_its)
     }
 
     /// The connection that has waited longest for this listener.
@@ -66,6 +109,8 @@ impl Stack {
     pub fn accept(&mut self, listener: Owner, owner: Owner) {
         if let Some(id) = self.listener(listener).and_then(|listener| listener.queue.pop_front()) {
             self.change(id, |connection, _| (connection.owner, connection.listener) = (Some(owner), None));
+            self.listener(listener).into_iter().for_each(|listener| listener.staged_accepts += 1);
+            self.stage_unless_internal(id, Staged::Accept(listener));
         }
     }
 
@@ -78,7 +123,15 @@ impl Stack {
         first: Option<NonZeroU64>,
     ) -> Option<ConnectionId> {
         if let Some(old) = self.connections.between(ends, None) {
-            self.change(old, |old, _| (old.phase == Phase::TimeWait).then(|| old.phase = Phase::Closed))?;
+            // Two connections cannot have the same ends, so a staged end of the old one cannot wait.
+            match self.connections[old].listener.is_some() && self.is_given_up(&self.connections[old]) {
+                true => _ = self.change(old, Connection::abort),
+                false => self.finish_closing(old),
+            }
+            self.stage_segments();
+        }
+        if let Some(old) = self.connections.between(ends, None) {
+            self.change(old, |old, _| old.is_remnant().then(|| old.phase = Phase::Closed))?;
         }
         let id = self.open(ends, settings, first.map(u64::from));
         self.call(id, |connection, out| {
@@ -91,7 +144,10 @@ impl Stack {
     /// Whether a dial that may choose its port can choose these ends. Within a machine, it can end `TIME_WAIT` after a second.
     pub fn can_choose(&self, ends: Ends) -> bool {
         self.connections.between(ends, None).map(|id| &self.connections[id]).is_none_or(|old| {
-            ends.is_internal && old.phase == Phase::TimeWait && self.out.now > old.quiet_since + secs(1)
+            self.is_given_up(old)
+                || ends.is_internal
+                    && old.phase == Phase::TimeWait
+                    && self.out.now > old.quiet_since + secs(1)
         })
     }
 
@@ -122,8 +178,7 @@ impl Stack {
             withheld
         });
         if withheld > 0 {
-            self.staged.push_back(Staged::Bytes(id, withheld));
-            self.unreported += 1;
+            self.stage(Staged::Bytes(id, withheld));
         }
     }
 
@@ -134,22 +189,24 @@ impl Stack {
 
     /// Drops the first of those.
     pub fn consume(&mut self, id: ConnectionId, count: usize) {
-        self.call(id, |connection, out| connection.consume(count, out));
+        self.change(id, |connection, _| connection.consume(count));
+        self.stage_unless_internal(id, Staged::Read(id, count));
     }
 
     pub fn shut(&mut self, id: ConnectionId, reading: bool, writing: bool) {
-        self.call(id, |connection, out| {
-            connection.is_reading_shut |= reading;
-            if writing {
-                connection.finish(out);
-            }
-        });
+        if reading {
+            self.stage_unless_internal(id, Staged::ShutReading(id));
+        }
+        if writing {
+            self.call(id, Connection::finish);
+        }
     }
 
     /// Takes the closing of a connection's socket.
     pub fn close(&mut self, id: ConnectionId) {
         self.disown(id);
-        self.call(id, Connection::close);
+        self.change(id, |connection, _| connection.is_closing = true);
+        self.stage_unless_internal(id, Staged::Close(id));
     }
 
     /// Parts a connection from its socket and ends it at once. Says whether that cut it short.
@@ -166,7 +223,7 @@ impl Stack {
     /// The ends and settings of each connection that holds this port although no socket does so for it.
     pub fn holders(&self, port: u16) -> impl Iterator<Item = (Ends, Settings)> {
         let holds = move |connection: &Connection| match connection.phase {
-            _ if connection.ends.local.port() != port => false,
+            _ if connection.ends.local.port() != port || self.is_given_up(connection) => false,
             Phase::TimeWait => true,
             Phase::Open => connection.owner.is_none(),
             Phase::SynReceived => connection.is_orphan(),

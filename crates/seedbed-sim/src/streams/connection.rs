@@ -23,6 +23,8 @@ pub struct Settings {
     pub keepalive: Option<Keepalive>,
     /// `TCP_USER_TIMEOUT`.
     pub patience: Option<Duration>,
+    /// The time to live for IPv4 and for IPv6, if the socket has chosen one.
+    pub hops: [Option<u8>; 2],
     /// Whether it lingers for no time, so that closing it is a reset.
     pub resets_on_close: bool,
     pub reuses_address: bool,
@@ -109,6 +111,8 @@ pub(super) struct Connection {
     pub listener: Option<Owner>,
     /// Whether that was closed during the handshake. Linux forgets such a connection when it next looks at it.
     pub is_stranded: bool,
+    /// Whether its socket has been closed by a call that the world has yet to come to.
+    pub is_closing: bool,
     pub failure: Option<Failure>,
 
     /// The first number that the peer has not acknowledged, and the first that has not been sent.
@@ -137,6 +141,8 @@ pub(super) struct Connection {
     /// The first number that it has not offered room for.
     pub offered: u64,
     pub unread: VecDeque<u8>,
+    /// How many more bytes take up room, since the world has yet to come to the calls that read them.
+    pub staged_reads: usize,
     /// The bytes that came ahead of others, by their first number. The stream's end has none.
     pub early: BTreeMap<u64, Vec<u8>>,
     pub has_peer_finished: bool,
@@ -162,6 +168,7 @@ impl Connection {
             owner: None,
             listener: None,
             is_stranded: false,
+            is_closing: false,
             failure: None,
             acknowledged: first,
             sent: first + 1,
@@ -178,6 +185,7 @@ impl Connection {
             received: 0,
             offered: 0,
             unread: VecDeque::new(),
+            staged_reads: 0,
             early: BTreeMap::new(),
             has_peer_finished: false,
             is_reading_shut: settings.is_reading_shut,
@@ -213,14 +221,14 @@ impl Connection {
     /// The room that it offers. Like Linux, it makes no new offer of less than a frame or a sixteenth of its buffer.
     fn window(&self) -> usize {
         let capacity = self.receive_capacity();
-        let room = capacity.saturating_sub(self.unread.len());
+        let room = capacity.saturating_sub(self.unread.len() + self.staged_reads);
         let is_worth_offering = room >= (capacity / 16).max(FRAME).min(capacity / 2);
         if is_worth_offering { room } else { room.min(self.offered.saturating_sub(self.received) as usize) }
     }
 
     /// Whether its socket has been closed.
     pub fn is_orphan(&self) -> bool {
-        self.owner.is_none() && self.listener.is_none()
+        self.owner.is_none() && self.listener.is_none() && !self.is_closing
     }
 
     /// Whether the peer has acknowledged the end of its bytes.
@@ -240,7 +248,8 @@ impl Connection {
     /// Sends a segment, which tells the peer what has been received and how much room there is.
     pub fn emit(&mut self, mut segment: Segment, out: &mut Output) {
         (segment.window, segment.has_small_buffers) = (self.window(), self.has_small_buffers);
-        segment.hints = self.hints;
+        (segment.hints, segment.hops) =
+            (self.hints, self.settings.hops[usize::from(self.ends.remote.is_ipv6())]);
         if segment.kind != SegmentKind::Syn {
             segment.acknowledged = Some(self.received);
             self.offered = self.offered.max(self.received + segment.window as u64);
@@ -316,13 +325,19 @@ impl Connection {
         !self.unsent.is_empty() && self.acknowledged == self.sent && self.acceptable() == 0
     }
 
-    /// Drops bytes that have been read. A peer that may be short of room is told once half the buffer is free.
-    pub fn consume(&mut self, count: usize, out: &mut Output) {
+    /// Drops bytes that have been read. Their room is [freed](Self::free_room) later.
+    pub fn consume(&mut self, count: usize) {
+        self.staged_reads += count;
         self.unread.drain(..count);
         if self.unread.is_empty() {
             // A buffer that is kept has left the processor's cache by the node's next turn.
             self.unread = VecDeque::new();
         }
+    }
+
+    /// Frees the room of bytes that have been read. A peer that may be short of room is told once half the buffer is free.
+    pub fn free_room(&mut self, count: usize, out: &mut Output) {
+        self.staged_reads -= count;
         let (known, half) =
             (self.offered.saturating_sub(self.received) as usize, self.receive_capacity() / 2);
         let is_worth_telling = self.window() >= half.max(2 * known);
@@ -339,9 +354,16 @@ impl Connection {
         self.transmit(out);
     }
 
+    /// Whether its socket's closing is staged, and will leave nothing of it.
+    pub fn is_about_to_vanish(&self) -> bool {
+        let is_cut_short =
+            !self.unread.is_empty() || self.settings.resets_on_close || self.phase == Phase::SynSent;
+        self.is_closing && is_cut_short && self.phase != Phase::TimeWait
+    }
+
     /// Takes the closing of its socket.
     pub fn close(&mut self, out: &mut Output) {
-        (self.owner, self.is_reading_shut) = (None, true);
+        (self.owner, self.is_reading_shut, self.is_closing) = (None, true, false);
         if self.phase == Phase::TimeWait {
             return;
         }

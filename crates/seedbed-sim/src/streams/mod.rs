@@ -15,6 +15,7 @@
 mod calls;
 mod connection;
 mod cookies;
+mod faults;
 mod listener;
 mod receiving;
 mod segment;

@@ -62,7 +62,7 @@ impl Connection {
     }
 
     /// Whether its numbers fit this connection, and not an earlier one between the same ends. Those lie far apart.
-    fn is_from_this_peer(&self, segment: &Segment) -> bool {
+    pub(super) fn is_from_this_peer(&self, segment: &Segment) -> bool {
         const REACH: u64 = 1 << 30;
         (self.received.saturating_sub(REACH)..=self.offered + 1).contains(&segment.sequence)
             && segment.acknowledged.is_some_and(|it| it <= self.sent && it + REACH > self.acknowledged)

@@ -75,6 +75,10 @@ pub struct Segment {
     pub payload: Vec<u8>,
     /// For a dial, whether the connection is to have the smallest buffers.
     pub has_small_buffers: bool,
+    /// The time to live, if its socket has chosen one.
+    pub hops: Option<u8>,
+    /// For a reset, whether it is a fault's, which ends the connection at its receiver whatever happens on the way.
+    pub is_forced: bool,
     /// For a receipt, whether the segment came too early to be acknowledged, and has been kept all the same.
     pub is_selective: bool,
     /// The connections that it probably concerns, at its sender and at its receiver. They only make those quicker to find.
@@ -84,7 +88,7 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub(super) fn new(ends: Ends, kind: SegmentKind, sequence: u64, acknowledged: Option<u64>) -> Self {
+    pub(crate) fn new(ends: Ends, kind: SegmentKind, sequence: u64, acknowledged: Option<u64>) -> Self {
         let payload = Vec::new();
         Self {
             ends,
@@ -94,6 +98,8 @@ impl Segment {
             window: 0,
             payload,
             has_small_buffers: false,
+            hops: None,
+            is_forced: false,
             is_selective: false,
             hints: [None; 2],
             repeats: None,

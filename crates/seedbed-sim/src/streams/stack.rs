@@ -24,6 +24,11 @@ pub(super) struct Listener {
     /// Those that were in their handshake when it last took a dial.
     pub handshakes: Vec<ConnectionId>,
     pub cookies: FxHashMap<Ends, Cookie>,
+    /// Whether its start, or its end, is still staged. Only its own machine then knows of that.
+    pub is_starting: bool,
+    pub is_ending: bool,
+    /// How many connections have left the queue by calls that are still staged.
+    pub staged_accepts: usize,
 }
 
 /// What a call has done that no other machine may notice yet.
@@ -32,6 +37,15 @@ pub(super) enum Staged {
     Segment(Segment),
     /// It has left so many bytes in a connection's buffer.
     Bytes(ConnectionId, usize),
+    /// It has read so many bytes of a connection.
+    Read(ConnectionId, usize),
+    ShutReading(ConnectionId),
+    Accept(Owner),
+    /// It has closed a connection's socket.
+    Close(ConnectionId),
+    /// It has started the oldest listener that is starting.
+    Listen,
+    StopListening(Owner),
     /// It has only brought the alarm forward.
     Alarm,
 }
@@ -125,8 +139,18 @@ impl Stack {
 
     /// Takes a segment from another machine. `ends` are as this one sees them.
     pub fn receive(&mut self, ends: Ends, segment: &Segment) {
+        let is_own_dial =
+            |it: &Staged| matches!(it, Staged::Segment(it) if (it.kind, it.ends) == (SegmentKind::Syn, ends));
+        if self.staged.iter().any(is_own_dial) {
+            // That dial has yet to be made. A listener cannot take its ends all the same, so the peer must try again.
+            if self.listener_for(ends).is_none() {
+                self.out.reject(ends, segment);
+            }
+            return self.settle();
+        }
         // Linux lets a socket that is bound to `::1` dial another machine, and no machine takes that.
-        if ends.remote.ip() != std::net::Ipv6Addr::LOCALHOST {
+        let is_taken = ends.remote.ip() != std::net::Ipv6Addr::LOCALHOST;
+        if is_taken && !(segment.is_forced && self.take_forced_reset(segment)) {
             self.dispatch(ends, segment);
         }
         self.settle();
@@ -142,7 +166,7 @@ impl Stack {
             && known.is_none_or(|(_, old)| old.phase == Phase::TimeWait && segment.sequence > old.received)
             && let Some(listener) = self.listener_for(ends)
         {
-            let (Listening { owner, settings, .. }, is_full) = (listener.listening, listener.is_full());
+            let (Listening { owner, settings, .. }, is_full) = (listener.listening, listener.is_full(ends));
             let old = known.map(|(old, _)| old);
             if let Some(old) = old {
                 self.change(old, |old, _| old.phase = Phase::Closed);
@@ -165,7 +189,7 @@ impl Stack {
         }
         let Some((id, connection)) = known else {
             match self.listener_for(ends).filter(|it| it.has_cookie_for(ends, segment, self.out.now)) {
-                Some(listener) if listener.is_full() => {}
+                Some(listener) if listener.is_full(ends) => {}
                 Some(&Listener { listening, .. }) => {
                     self.redeem_cookie(ends, segment, listening);
                     self.dispatch(ends, segment);
@@ -178,7 +202,9 @@ impl Stack {
             && connection.phase == Phase::SynReceived
             && connection.is_handshake_ended_by(segment)
         {
-            let Some(listener) = self.listener(owner).filter(|listener| !listener.is_full()) else { return };
+            let Some(listener) = self.listener(owner).filter(|listener| !listener.is_full(ends)) else {
+                return;
+            };
             listener.queue.push_back(id);
             let settings = listener.listening.settings;
             self.change(id, |connection, _| connection.settings = settings);
@@ -198,7 +224,9 @@ impl Stack {
     }
 
     fn listener_for(&self, ends: Ends) -> Option<&Listener> {
-        let fitting = self.listeners.iter().filter_map(|it| Some((it.listening.fit(ends)?, it)));
+        let known =
+            self.listeners.iter().filter(|it| !if ends.is_internal { it.is_ending } else { it.is_starting });
+        let fitting = known.filter_map(|it| Some((it.listening.fit(ends)?, it)));
         fitting.max_by(|one, other| one.0.cmp(&other.0)).map(|(_, listener)| listener)
     }
 
@@ -223,16 +251,45 @@ impl Stack {
 
     /// Lets the oldest thing that a call has staged take effect.
     pub fn commit(&mut self) {
-        match take_first(&mut self.staged) {
-            Some(Staged::Segment(segment)) => self.outbox.push_back(segment),
-            Some(Staged::Bytes(id, count)) if self.connections.get(id).is_some() => {
-                self.change(id, |connection, out| {
-                    connection.withheld = connection.withheld.saturating_sub(count);
-                    connection.transmit(out);
-                });
-                self.settle();
+        if let Some(staged) = take_first(&mut self.staged) {
+            self.apply(staged);
+            self.settle();
+        }
+    }
+
+    pub(super) fn apply(&mut self, staged: Staged) {
+        match staged {
+            Staged::Segment(segment) => self.outbox.push_back(segment),
+            Staged::Bytes(id, _) | Staged::Read(id, _) | Staged::ShutReading(id)
+                if self.connections.get(id).is_none() => {}
+            Staged::Bytes(id, count) => self.change(id, |connection, out| {
+                connection.withheld = connection.withheld.saturating_sub(count);
+                connection.transmit(out);
+            }),
+            Staged::Read(id, count) => self.change(id, |connection, out| connection.free_room(count, out)),
+            Staged::ShutReading(id) => self.change(id, |connection, _| connection.is_reading_shut = true),
+            Staged::Close(id) => self.finish_closing(id),
+            Staged::Accept(owner) => {
+                self.listener(owner)
+                    .into_iter()
+                    .for_each(|it| it.staged_accepts = it.staged_accepts.saturating_sub(1));
             }
-            _ => {}
+            Staged::Listen => {
+                self.listeners
+                    .iter_mut()
+                    .find(|it| it.is_starting)
+                    .into_iter()
+                    .for_each(|it| it.is_starting = false);
+            }
+            Staged::StopListening(owner) => self.remove_listener(owner),
+            Staged::Alarm => {}
+        }
+    }
+
+    /// Closes a connection whose closing has been staged.
+    pub(super) fn finish_closing(&mut self, id: ConnectionId) {
+        if self.connections.get(id).is_some_and(|connection| connection.is_closing) {
+            self.change(id, Connection::close);
         }
     }
 
@@ -258,30 +315,16 @@ impl Stack {
         self.settle();
     }
 
+    /// Whether a connection between these ends has finished its handshake, and neither side has ended it.
+    pub fn is_established(&self, ends: Ends) -> bool {
+        let connection = self.connections.between(ends, None).map(|id| &self.connections[id]);
+        connection
+            .is_some_and(|it| it.phase == Phase::Open && it.finish != Finish::Sent && !it.has_peer_finished)
+    }
+
     /// The far end of each connection.
     pub fn remotes(&self) -> Vec<SocketAddr> {
         self.connections.iter().map(|(_, connection)| connection.ends.remote).collect()
-    }
-
-    /// Resets the connections with such ends, at both ends.
-    pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
-        let is_live = |phase| !matches!(phase, Phase::TimeWait | Phase::Closed);
-        for id in
-            self.connections.ids_where(|connection| is_live(connection.phase) && is_wanted(connection.ends))
-        {
-            self.change(id, |connection, out| {
-                connection.signal(SegmentKind::Rst, out);
-                connection.take_reset(out);
-            });
-        }
-        self.settle();
-    }
-
-    /// Gives the smallest buffers to the connection with these ends.
-    pub fn shrink_buffers(&mut self, ends: Ends) {
-        if let Some(id) = self.connections.between(ends, None) {
-            self.change(id, |connection, _| connection.has_small_buffers = true);
-        }
     }
 
     /// Closes every socket, as the end of the process does. The calls that are still staged were never made.
@@ -307,7 +350,19 @@ impl Stack {
                 connection.unsent.truncate(connection.unsent.len().saturating_sub(count));
                 connection.withheld = 0;
             }
-            Staged::Alarm => {}
+            // The bytes are unread after all, so the end of the process is a reset.
+            Staged::Read(id, count) => {
+                self.connections
+                    .get_mut(id)
+                    .into_iter()
+                    .for_each(|it| it.unread.resize(it.unread.len() + count, 0));
+            }
+            Staged::Alarm
+            | Staged::ShutReading(_)
+            | Staged::Close(_)
+            | Staged::Accept(_)
+            | Staged::Listen
+            | Staged::StopListening(_) => {}
             // Its connection is gone, and the peer must hear of that.
             Staged::Segment(segment) if segment.kind == SegmentKind::Rst => self.outbox.push_front(segment),
             Staged::Segment(segment) => {
@@ -347,7 +402,7 @@ impl Stack {
 }
 
 impl Listener {
-    fn is_full(&self) -> bool {
-        self.queue.len() > self.listening.backlog
+    fn is_full(&self, ends: Ends) -> bool {
+        self.queue.len() + if ends.is_internal { 0 } else { self.staged_accepts } > self.listening.backlog
     }
 }

@@ -195,7 +195,7 @@ impl World {
                 self.impairments.begin(node, id, impairment, lasts, &mut self.timeline);
             }
             Action::Rebind(node) if self.impairments.is_behind_nat(node) => {
-                self.impairments.rebind(node, id, true, &mut self.timeline);
+                self.impairments.rebind(node, id, true, &self.routes, &mut self.timeline);
             }
             Action::Redeploy { node, downtime, how } if self.can_redeploy(node, how, is_relied_on) => {
                 self.redeploy(node, id, how, Some(downtime));

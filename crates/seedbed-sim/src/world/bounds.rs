@@ -75,6 +75,10 @@ impl World {
     /// Ends the run if the node is ours, since going on would only let the runaway grow.
     #[cold]
     fn fail_bound(&mut self, node: NodeId, cause: &str, excess: &str) {
+        // It answers each query once, and those are bounded.
+        if self.names.server == Some(node) {
+            return;
+        }
         if !self.nodes.is_ours(node) {
             self.usage.doomed.retain(|doomed| doomed.0 != node);
             return self.usage.doomed.push((node, self.nodes[node.index()].boots));

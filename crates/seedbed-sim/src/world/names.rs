@@ -55,7 +55,7 @@ impl World {
     #[cold]
     pub(super) fn answer_query(&mut self, slot: u32) -> Vec<u8> {
         let flight = self.network.flight(slot);
-        let (asker, bytes) = (flight.datagram.from, flight.payload.clone());
+        let (asker, bytes, is_copy) = (flight.datagram.from, flight.payload.clone(), flight.is_copy);
         let Some(query) = Packet::parse(&bytes).ok().filter(|it| !it.has_flags(PacketFlag::RESPONSE)) else {
             return Vec::new();
         };
@@ -81,8 +81,12 @@ impl World {
             self.network.unheard.count(Kind::UnknownName, asker, &name);
         }
         let room = query.opt().map_or(ANSWER_MAX, |it| it.udp_packet_size.max(ANSWER_MAX));
-        let answer = answer.build_bytes_vec_compressed().ok().filter(|answer| answer.len() <= room.into());
-        answer.unwrap_or_else(|| {
+        let whole = answer.build_bytes_vec_compressed().ok().filter(|answer| answer.len() <= room.into());
+        // A copy may be damaged, so it says nothing of the room that its sender has offered.
+        if whole.is_none() && is_copy {
+            return Vec::new();
+        }
+        whole.unwrap_or_else(|| {
             self.conclusion.get_or_insert(Conclusion::Rejected(format!(
                 "the answer for `{name}` exceeds the {room} bytes that its query allows, and the name server has no TCP; \
                  give that name fewer nodes or less text"

@@ -59,13 +59,11 @@ impl World {
         self.leave_address(node);
     }
 
-    /// A home's NAT maps private addresses, so its mappings do not follow a member to another.
+    /// A NAT maps private addresses, so its mappings do not follow a node to another.
     /// Nor do the connections that a killed process has left behind.
     pub fn leave_address(&mut self, node: NodeId) {
         self.forget_streams(node);
-        if self.routes.home(node).is_some() {
-            self.impairments.forget_mappings(node);
-        }
+        self.impairments.forget_mappings(node);
     }
 
     fn take_down(&mut self, node: NodeId, id: EventId, downtime: Option<Duration>) {

@@ -36,6 +36,7 @@ pub(crate) struct TakenPort {
     pub address: SocketAddr,
     pub is_tcp: bool,
     pub member: NodeId,
+    pub local_port: u16,
 }
 
 #[derive(Default)]
@@ -57,6 +58,8 @@ pub(crate) struct Routes {
     chosen_by_ipv4: BTreeMap<Ipv4Addr, Ipv6Addr>,
     /// The addresses that the scenario has been told such nodes will have.
     promised: RefCell<BTreeMap<NodeId, SocketAddrV4>>,
+    /// Those answers as they were given, in either family.
+    told: RefCell<BTreeMap<NodeId, BTreeSet<SocketAddr>>>,
     /// For such nodes, the address at [`Place::Loopback`] that has been used in vain.
     sought_on_loopback: BTreeMap<NodeId, SocketAddr>,
     /// Whom each address was made for, if it does not tell that itself.
@@ -88,15 +91,14 @@ impl Routes {
 
     /// Has the next node declared where every other can reach it. Returns what [`restore`](Self::restore) takes.
     pub fn make_way_for_name_server(&mut self) -> (Place, Families) {
+        self.name_server = Some(NodeId(self.sites.len() as u32));
         let usual = (self.place, std::mem::take(&mut self.families));
         self.place = if self.place == Place::Loopback { Place::Loopback } else { Place::Internet };
         usual
     }
 
-    /// Undoes that, once the name server has been declared, and gives it the port of DNS.
-    pub fn restore(&mut self, server: NodeId, usual: (Place, Families)) {
-        self.sites[server.index()].address.set_port(53);
-        self.name_server = Some(server);
+    /// Undoes that, once the name server has been declared.
+    pub fn restore(&mut self, usual: (Place, Families)) {
         (self.place, self.families) = usual;
     }
 
@@ -111,10 +113,13 @@ impl Routes {
     fn future_site(&self, node: NodeId) -> Site {
         let member = self.members.get(&self.place).map_or(0, Vec::len) + (node.index() - self.sites.len());
         let (place, member) = (self.place, member as u8);
-        let (moves, address) = match self.chosen.get(&node) {
+        let (moves, mut address) = match self.chosen.get(&node) {
             Some(&address) => (0, address),
             None => self.unused_address(node, place, member, 0),
         };
+        if self.name_server == Some(node) {
+            address.set_port(53);
+        }
         let (prefix, families) = (place.prefix(*address.ip()), self.families(node));
         Site {
             place,
@@ -131,15 +136,21 @@ impl Routes {
     /// The node's first address from so many moves on that the scenario has not chosen for another, with its moves.
     fn unused_address(&self, node: NodeId, place: Place, member: u8, moves: u32) -> (u32, SocketAddrV4) {
         let mut addresses = (moves..).map(|moves| (moves, place.address(node, member, moves)));
-        let unused =
-            addresses.find(|(_, address)| self.given.get(address.ip()).is_none_or(|&owner| owner == node));
+        let is_foretold =
+            |ip| self.promised.borrow().iter().any(|(&other, it)| other != node && *it.ip() == ip);
+        let unused = addresses.find(|&(moves, address)| {
+            self.given.get(address.ip()).is_none_or(|&owner| owner == node)
+                && (moves == 0 || !is_foretold(*address.ip()))
+        });
         unused.expect("the moves have no end")
     }
 
     /// Why the node with the next number cannot be declared, if it cannot.
     pub fn objection_to_next(&self) -> Option<String> {
         let (node, place) = (NodeId(self.sites.len() as u32), self.place);
-        let address = self.future_site(node).address;
+        let Site { address, ipv6, families, .. } = self.future_site(node);
+        let own = [SocketAddr::from(address), (ipv6, address.port()).into()];
+        let own = Vec::from_iter(own.into_iter().filter(|own| families.include(own.ip())));
         let members = self.members.get(&place).map_or(0, Vec::len) as u32;
         if let Some(room) = place.room().filter(|&room| members >= room) {
             Some(if room == 0 {
@@ -162,8 +173,9 @@ impl Routes {
         } else if let Some(&sought) = self.sought_on_loopback.get(&node).filter(|_| !self.is_place_chosen) {
             Some(not_on_loopback(node, sought))
         } else if let Some(promised) =
-            self.promised.borrow().get(&node).filter(|&&promised| promised != address)
+            self.told.borrow().get(&node).into_iter().flatten().find(|told| !own.contains(told))
         {
+            let address = own.iter().find(|own| own.is_ipv4() == promised.is_ipv4()).unwrap_or(&own[0]);
             Some(format!(
                 "`view().address` said that it would be at {promised}, but it is at {address}; \
                  set its place or its address before asking"
@@ -198,6 +210,7 @@ impl Routes {
         }
         self.chosen.remove(&node);
         self.promised.get_mut().remove(&node);
+        self.told.get_mut().remove(&node);
         self.give(node, site.address);
     }
 
@@ -249,7 +262,7 @@ impl Routes {
         } else if let Some(other) = self.owner(address).or_else(|| self.made_for(address)).filter(has_it) {
             return Err(format!("node {} has that IP address", other.0));
         }
-        // A move would take a subnet's member from its neighbours.
+        // A move could take a subnet's member from its neighbours.
         if self.sites.get(node.index()).is_some_and(|site| !matches!(site.place, Place::Subnet(_))) {
             self.relocate(node);
         }
@@ -320,12 +333,12 @@ impl Routes {
     }
 
     /// Notes that a node has got a mapping at this port of its NAT.
-    pub fn note_mapping(&mut self, member: NodeId, public_port: u16, is_tcp: bool) {
+    pub fn note_mapping(&mut self, (member, local_port): (NodeId, u16), public_port: u16, is_tcp: bool) {
         let Some(home) = self.home(member) else { return };
         self.forwarded.insert((home, public_port, is_tcp), member);
         if self.shares_a_nat(member) {
             let address = (self.nat_address(member), public_port).into();
-            self.taken_port = Some(TakenPort { address, is_tcp, member });
+            self.taken_port = Some(TakenPort { address, is_tcp, member, local_port });
         }
     }
 }
@@ -424,13 +437,16 @@ impl Routes {
             Some(site) if site.is_mapped => address::mapped(site.address.into()),
             Some(site) if site.families != Families::V6 => site.address.into(),
             _ if self.families(node) == Families::V6 => self.address_v6(node),
-            _ => self.promise(node).into(),
+            _ => self.promise(node, SocketAddr::from),
         }
     }
 
     /// The IPv6 address that a node has, unless it lacks that family. It need not have been declared.
     pub fn address_v6(&self, node: NodeId) -> SocketAddr {
-        self.ipv6(self.sites.get(node.index()).map_or_else(|| self.promise(node), |site| site.address))
+        match self.sites.get(node.index()) {
+            Some(site) => self.ipv6(site.address),
+            None => self.promise(node, |address| self.ipv6(address)),
+        }
     }
 
     /// A declared node's address of the family that `other` has. It is not mapped.
@@ -450,9 +466,20 @@ impl Routes {
         }
     }
 
+    /// Foretells a node's address, in the form that `told` makes of that of IPv4.
     #[cold]
-    fn promise(&self, node: NodeId) -> SocketAddrV4 {
-        *self.promised.borrow_mut().entry(node).or_insert_with(|| self.future_site(node).address)
+    fn promise(&self, node: NodeId, told: impl Fn(SocketAddrV4) -> SocketAddr) -> SocketAddr {
+        let earlier = self.promised.borrow().get(&node).copied();
+        let address = earlier.unwrap_or_else(|| self.future_site(node).address);
+        self.promised.borrow_mut().insert(node, address);
+        let binding = Some(told(address)).filter(|told| self.families(node).include(told.ip()));
+        self.told.borrow_mut().entry(node).or_default().insert(binding.unwrap_or(address.into()));
+        told(address)
+    }
+
+    /// Whether the scenario has chosen an address for a node that has yet to be declared.
+    pub fn has_chosen(&self, node: NodeId) -> bool {
+        self.chosen.contains_key(&node)
     }
 
     /// The length of the prefix of a declared node's subnet.

@@ -169,6 +169,9 @@ impl World {
         let faults = faults.with_prerequisites();
         self.scheduler.allow(faults, &mut self.timeline);
         self.impairments.end_unless(faults, &mut self.timeline);
+        if !faults.contains(Faults::SMALL_BUFFERS) {
+            self.end_small_buffers();
+        }
         self.network.allows_reordering = faults.contains(Faults::REORDER);
         // A split is missed only in a run that has had bytes to split.
         self.timeline.log.occurrences.allow(faults - Faults::SPLIT);

@@ -16,6 +16,8 @@ mod late_checks;
 mod lives;
 mod messages;
 mod monitors;
+mod names;
+mod nats;
 mod network;
 mod order;
 mod others;

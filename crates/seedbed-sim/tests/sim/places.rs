@@ -25,7 +25,7 @@ pub fn start_at(sim: &mut Sim<Puppet>, place: Place) -> NodeId {
 }
 
 /// The source that `to` sees, once `from` has also had the whole answer.
-fn seen_as(sim: &mut Sim<Puppet>, from: NodeId, to: NodeId) -> Outcome<SocketAddr> {
+pub fn seen_as(sim: &mut Sim<Puppet>, from: NodeId, to: NodeId) -> Outcome<SocketAddr> {
     ask(sim, from, to);
     let source = sim.wait(delivered!(Ask).from(from).to(to)).within(secs(1))?.source;
     sim.wait(event!(Event::Got(3)).on(from)).within(secs(1))?;

@@ -126,7 +126,8 @@ impl Hazards {
         sender.is_some_and(|sender| !sender.is_ours)
             || self.misaddressed.contains(&(datagram.from, datagram.sent))
             || (has_arrived_since && self.other_owners(datagram, history).next().is_some())
-            || (!is_at_source && view.node_at(datagram.source).is_some_and(|owner| owner != datagram.from))
+            || (!is_at_source
+                && view.node_at_udp(datagram.source).is_some_and(|owner| owner != datagram.from))
     }
 
     /// The nodes other than its receiver that have had a datagram's destination.

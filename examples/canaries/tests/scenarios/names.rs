@@ -191,3 +191,44 @@ fn two_nodes_can_be_in_gethostbyname_at_once(sim: &mut Sim<Blocking<OldAsker>>) 
     }
     Ok(())
 }
+
+#[seedbed::test(seeds = 1)]
+fn the_name_server_is_no_runaway(sim: &mut Askers) -> Outcome {
+    sim.set_bounds(seedbed::Bounds { datagrams_per_second: 5, ..seedbed::Bounds::DEFAULT });
+    let nodes = ["ada", "bob", "cy"].map(|name| sim.start(name, ()));
+    sim.add_name("seed.example", nodes[0]);
+    for node in nodes {
+        assert_eq!(look_up(sim, node, "seed.example")?.0, both(sim, nodes[0]));
+    }
+    Ok(())
+}
+
+/// Asks for the text of `example`, offers 1,232 bytes, and reports the length of each answer.
+struct TextAsker;
+
+impl BlockingNode for TextAsker {
+    type Config = ();
+    type Command = ();
+    type Event = usize;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        const QUERY: &[u8] =
+            b"\0\0\x01\0\0\x01\0\0\0\0\0\x01\x07example\0\0\x10\0\x01\0\0\x29\x04\xd0\0\0\0\0\0\0";
+        let socket = std::net::UdpSocket::bind("0.0.0.0:0").unwrap();
+        socket.set_read_timeout(Some(millis(200))).unwrap();
+        loop {
+            socket.send_to(QUERY, "127.0.0.1:53").unwrap();
+            link.emit(&socket.recv(&mut [0; 1232]).unwrap_or(0));
+            std::thread::sleep(millis(100));
+        }
+    }
+}
+
+#[seedbed::test(seeds = 50, faults = [damage])]
+fn a_damaged_query_does_not_reject_the_scenario(sim: &mut Sim<Blocking<TextAsker>>) -> Outcome {
+    (0..4).for_each(|digit| sim.add_text("example", &digit.to_string().repeat(200)));
+    sim.start("ada", ());
+    sim.run_for(secs(120))?;
+    sim.calm();
+    sim.wait(event!(800..)).within(secs(5)).map(drop)
+}

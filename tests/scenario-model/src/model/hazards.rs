@@ -40,6 +40,7 @@ impl Model<'_> {
         self.crash(other, None)?;
         for (node, address) in [(one, self.address(other)), (other, self.address(one))] {
             self.node_mut(node).address = address;
+            self.forget_mappings(node);
             self.network.new_owners.insert((address.node, address.moves), node);
         }
         for index in 0..self.queue.pending.len() {
@@ -50,12 +51,16 @@ impl Model<'_> {
         Ok(())
     }
 
+    pub(super) fn forget_mappings(&mut self, node: Node) {
+        self.node_mut(node).machine.mappings.iter_mut().for_each(|mapping| mapping.expires = 0);
+    }
+
     pub(super) fn impair(&mut self, node: Node, impairment: Impairment) -> Outcome {
-        let Machine { impairments, mappings } = &mut self.node_mut(node).machine;
+        let impairments = &mut self.node_mut(node).machine.impairments;
         impairments.retain(|old| discriminant(old) != discriminant(&impairment));
         impairments.push(impairment);
         if let Impairment::Nat(_) = impairment {
-            mappings.iter_mut().for_each(|mapping| mapping.expires = 0);
+            self.forget_mappings(node);
         }
         self.log(Predicted::at(node, What::Machine(MachineChange::Impaired(impairment)))).map(drop)
     }

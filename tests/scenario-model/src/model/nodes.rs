@@ -91,6 +91,7 @@ impl Model<'_> {
         let state = self.node_mut(node);
         state.moves += 1;
         state.address = Address { moves: state.moves, ..Address::of(node) };
+        self.forget_mappings(node);
     }
 
     pub(super) fn add_node(&mut self, puppet: &Puppet, removable: bool) -> Outcome<Node> {

@@ -95,6 +95,7 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
     let socket = kernel.inet_mut(id);
     if connection.is_none() {
         socket.forget_chosen_address();
+        kernel.catch_up_with_streams();
         return Err(Errno::EADDRNOTAVAIL.into());
     }
     (socket.connection, socket.career, socket.error) = (connection, Career::Dialling, None);

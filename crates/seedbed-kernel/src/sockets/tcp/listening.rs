@@ -66,6 +66,7 @@ pub(crate) fn accept(
     kernel.ports.insert(local.port, accepted);
     kernel.stack().accept(id.into(), accepted.into());
     kernel.update_stream_socket(accepted);
+    kernel.catch_up_with_streams();
 
     let [_, at, room_at, ..] = call.arguments;
     if let Some(Err(errno)) = (at != 0).then(|| name.write(call.memory, at, room_at)) {

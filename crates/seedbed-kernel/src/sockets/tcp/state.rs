@@ -37,6 +37,8 @@ impl InetSocket {
             receive_buffer: Some(options.receive_buffer),
             keepalive: options.is_on(SOL_SOCKET, libc::SO_KEEPALIVE).then(keepalive),
             patience: Some(patience).filter(|patience| !patience.is_zero()),
+            hops: [(libc::SOL_IP, libc::IP_TTL), (libc::SOL_IPV6, libc::IPV6_UNICAST_HOPS)]
+                .map(|(level, name)| options.changed(level, name).and_then(|hops| hops.try_into().ok())),
             resets_on_close: options.linger[0] != 0,
             reuses_address: options.is_on(SOL_SOCKET, libc::SO_REUSEADDR),
             is_only_v6: options.only_v6,

@@ -60,7 +60,8 @@ impl Namespace {
 
     /// The same, beside any that exist. Their TCP acknowledges at once, sends all that it may, and is slow to repeat it.
     pub fn make_all_tamed() -> [Self; 3] {
-        const TAMED: &str = "quickack 1 rto_min 60s initcwnd 1000 congctl reno";
+        // Above 17 s, Linux would keep a closed socket whole in `FIN_WAIT2`, so that no dial could take over its ends.
+        const TAMED: &str = "quickack 1 rto_min 15s initcwnd 1000 congctl reno";
         // SAFETY: it moves only this thread.
         unsafe { syscall!(Sysno::unshare, CLONE_NEWNET) }.unwrap();
         let all = Self::make_all();

@@ -33,7 +33,7 @@ pub struct Segments {
     links: [[Vec<Carried>; HOSTS.len()]; HOSTS.len()],
     /// The ends, numbers and lengths of the segments that Linux could repeat, and how often each has come.
     seen: BTreeMap<String, usize>,
-    /// When each of Linux's hosts last dialled from one port to another.
+    /// When each of Linux's hosts last dialled, or answered a dial, from one port to another.
     dials: BTreeMap<(usize, u16, u16), Instant>,
     /// Every segment, to explain a difference.
     history: Vec<String>,
@@ -63,7 +63,7 @@ impl Segments {
         let count = *self.seen.entry(key.clone()).and_modify(|count| *count += 1).or_insert(1);
         let is_repetition = count > if flags & SYN_OR_FIN != 0 || length > 0 { 1 } else { ALIKE_MAX };
         self.history.push(format!("{key} flags {flags:x}, repeated: {is_repetition}"));
-        if flags == SYN {
+        if flags & SYN != 0 {
             self.dials.insert((sender, packet.from.port(), packet.to.port()), Instant::now());
         }
         if let Some(receiver) = packet.receiver().filter(|_| !is_repetition) {

@@ -202,6 +202,7 @@ fn crowd(side: &mut Side, _: &Choices) -> String {
 fn listen_anywhere(side: &mut Side, listener: usize, backlog: i32) -> std::net::SocketAddr {
     side.machine.with_name(Sysno::bind, listener, (HOSTS[side.host].ip, 0).into()).unwrap();
     call!(side.machine, listen, listener, backlog).unwrap();
+    side.settle();
     side.machine.name(Sysno::getsockname, listener).unwrap().unwrap()
 }
 

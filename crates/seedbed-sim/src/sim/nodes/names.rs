@@ -41,11 +41,14 @@ impl<L: Launch> Sim<L> {
         let usual = self.world.routes.make_way_for_name_server();
         self.world.names.server = Some(self.next_node());
         let server = self.add_node("names".into(), false, Some(NameServer::program(())));
-        self.world.routes.restore(server, usual);
+        self.world.routes.restore(usual);
         self.boot_now(server)
     }
 
     fn define(&mut self, name: &str, meaning: Meaning) {
+        if self.world.names.server.is_none() && self.world.routes.has_chosen(self.next_node()) {
+            self.reject("the name server would get the address that was set for the next node; call `sim.name_server()` first");
+        }
         self.name_server();
         let mut is_valid = true;
         self.act(|world| is_valid = world.names.add(name, meaning));

@@ -23,7 +23,7 @@ use std::time::Duration;
 /// The bytes that UDP adds to a payload, with IPv4 and with IPv6.
 const HEADERS: (u32, u32) = (28, 48);
 
-/// For how long a home's NAT remembers an idle TCP connection: the least that RFC 5382 allows.
+/// For how long a home's NAT remembers an established TCP connection: the least that RFC 5382 allows.
 const HOME_TCP_TIMEOUT: Duration = Duration::from_mins(124);
 
 /// What ends an impairment.
@@ -191,10 +191,19 @@ impl Impairments {
         over.collect::<Vec<_>>().into_iter().for_each(|(node, id)| self.end(node, id, timeline));
     }
 
-    /// Makes the node's NAT forget its mappings. It does nothing if the node has none.
-    pub fn rebind(&mut self, node: NodeId, id: EventId, decided: bool, timeline: &mut Timeline) {
+    /// Makes the node's NAT forget its mappings, with those of the rest of its home. It does nothing if the node has none.
+    pub fn rebind(
+        &mut self,
+        node: NodeId,
+        id: EventId,
+        decided: bool,
+        routes: &Routes,
+        timeline: &mut Timeline,
+    ) {
         if self.is_behind_nat(node) {
-            self.forget_mappings(node);
+            let all = (0..self.machines.len() as u32).map(NodeId);
+            all.filter(|&other| routes.are_inside(node, other))
+                .for_each(|member| self.forget_mappings(member));
             timeline.record(id, None, node, decided, RecordKind::Machine(MachineChange::Rebound));
         }
     }
@@ -204,10 +213,15 @@ impl Impairments {
         self.pinholes.retain(|&(owner, _), _| owner != node);
     }
 
-    /// Whether a datagram that is about to leave is for a port of a NAT that has a mapping.
-    pub fn has_mapping_for(&self, Datagram { destination, tcp, sent, .. }: &Datagram) -> bool {
-        let mappings = self.mappings.get(&(destination.ip().to_canonical(), tcp.is_some()));
-        mappings.is_some_and(|mappings| mappings.is_in_use(destination.port(), *sent))
+    /// If a datagram that is about to leave is for a port of a NAT that has a mapping, the local port of that.
+    pub fn port_behind(&self, Datagram { destination, tcp, sent, .. }: &Datagram) -> Option<u16> {
+        let mappings = self.mappings.get(&(destination.ip().to_canonical(), tcp.is_some()))?;
+        mappings.user(destination.port(), *sent).map(|(_, port)| port)
+    }
+
+    /// Whether the node's NAT has a longer memory for established connections.
+    pub fn tracks_connections(&self, node: NodeId) -> bool {
+        self.machines.get(node.index()).is_some_and(Machine::has_nat_of_its_place)
     }
 
     pub fn is_behind_nat(&self, node: NodeId) -> bool {
@@ -246,12 +260,13 @@ impl Impairments {
         &mut self,
         datagram: &mut Datagram,
         spared: Faults,
+        is_established: bool,
         routes: &mut Routes,
     ) -> Option<VirtualTime> {
         let Datagram { from, to, source, destination, sent, .. } = *datagram;
         let machine = self.machines.get(from.index())?;
         let mut nat = machine.nat(spared)?;
-        if datagram.tcp.is_some() && machine.has_nat_of_its_place() {
+        if is_established && machine.has_nat_of_its_place() {
             nat.timeout = HOME_TCP_TIMEOUT;
         }
         let is_inside =
@@ -269,7 +284,7 @@ impl Impairments {
         let public = routes.nat_address(from);
         let (port, is_new) = self.mappings.entry((public, is_tcp)).or_default().send(nat, local, peer, sent);
         if is_new {
-            routes.note_mapping(from, port, is_tcp);
+            routes.note_mapping(local, port, is_tcp);
         }
         datagram.source = SocketAddr::new(public, port);
         Some(sent + nat.timeout)

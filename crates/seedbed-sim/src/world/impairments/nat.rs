@@ -2,7 +2,7 @@
 
 use seedbed_format::schedule::{Nat, NatKind};
 use seedbed_format::{NodeId, VirtualTime};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 /// Public ports are given out in turn from here up, so a new mapping has a port that was not in use lately.
@@ -16,12 +16,15 @@ struct Mapping {
     local: Local,
     /// The destinations that the node has sent to through it, each with the time at which that is forgotten.
     peers: BTreeMap<SocketAddr, VirtualTime>,
-    expires: VirtualTime,
 }
 
 #[derive(Default)]
 pub(super) struct Mappings {
     by_public_port: BTreeMap<u16, Mapping>,
+    /// The public ports of each local one.
+    by_local: BTreeSet<(Local, u16)>,
+    /// Every public port with each of its peers, in the order in which they are forgotten.
+    by_expiry: BTreeSet<(VirtualTime, u16, SocketAddr)>,
     /// How many ports have been tried in turn.
     tried: u32,
 }
@@ -29,41 +32,54 @@ pub(super) struct Mappings {
 impl Mappings {
     /// Notes a datagram on its way out, and returns the public port that it gets, and whether its mapping is new.
     pub fn send(&mut self, nat: Nat, local: Local, destination: SocketAddr, now: VirtualTime) -> (u16, bool) {
-        self.by_public_port.retain(|_, mapping| mapping.expires > now);
-        let serves = |mapping: &Mapping| {
-            mapping.local == local
-                && (nat.kind != NatKind::Symmetric || mapping.peers.contains_key(&destination))
+        while self.by_expiry.first().is_some_and(|&(time, ..)| time <= now) {
+            self.forget_next();
+        }
+        let serves = |port: &u16| {
+            nat.kind != NatKind::Symmetric || self.by_public_port[port].peers.contains_key(&destination)
         };
-        let existing = self.by_public_port.iter().find(|(_, mapping)| serves(mapping)).map(|(port, _)| *port);
+        let existing =
+            self.by_local.range((local, 0)..=(local, u16::MAX)).map(|&(_, port)| port).find(serves);
         let kept = Some(local.1)
             .filter(|port| nat.kind == NatKind::PortPreserving && !self.by_public_port.contains_key(port));
         let port = existing.or(kept).unwrap_or_else(|| self.free_port());
-        let expires = now + nat.timeout;
-        let unused = Mapping { local, peers: BTreeMap::new(), expires };
-        let mapping = self.by_public_port.entry(port).or_insert(unused);
-        mapping.expires = expires;
-        mapping.peers.retain(|_, forgotten| *forgotten > now);
-        mapping.peers.insert(destination, expires);
+        let mapping = self.by_public_port.entry(port).or_insert(Mapping { local, peers: BTreeMap::new() });
+        if let Some(former) = mapping.peers.insert(destination, now + nat.timeout) {
+            self.by_expiry.remove(&(former, port, destination));
+        }
+        self.by_expiry.insert((now + nat.timeout, port, destination));
+        self.by_local.insert((local, port));
         (port, existing.is_none())
     }
 
-    /// The next port that no mapping has. If they have all, one of them loses its port.
+    /// Forgets the peer whose time comes first, and its mapping if that has no other.
+    fn forget_next(&mut self) {
+        let Some((_, port, peer)) = self.by_expiry.pop_first() else { return };
+        let mapping = self.by_public_port.get_mut(&port).expect("a mapping outlasts its peers");
+        mapping.peers.remove(&peer);
+        if mapping.peers.is_empty() {
+            self.by_local.remove(&(mapping.local, port));
+            self.by_public_port.remove(&port);
+        }
+    }
+
+    /// The next port that no mapping has. A full table loses the mapping that would have ended first.
     fn free_port(&mut self) -> u16 {
-        let mut port = 0;
-        for _ in 0..=PUBLIC_PORTS {
+        while self.by_public_port.len() >= PUBLIC_PORTS as usize {
+            self.forget_next();
+        }
+        loop {
             self.tried = self.tried.wrapping_add(1);
-            port = FIRST_PUBLIC_PORT + (self.tried % PUBLIC_PORTS) as u16;
+            let port = FIRST_PUBLIC_PORT + (self.tried % PUBLIC_PORTS) as u16;
             if !self.by_public_port.contains_key(&port) {
-                break;
+                return port;
             }
         }
-        self.by_public_port.remove(&port);
-        port
     }
 
     /// Where a datagram from `source` to `public_port` leads, if the NAT lets it in.
     pub fn receive(&self, nat: Nat, source: SocketAddr, public_port: u16, now: VirtualTime) -> Option<Local> {
-        let mapping = self.by_public_port.get(&public_port).filter(|mapping| mapping.expires > now)?;
+        let mapping = self.by_public_port.get(&public_port)?;
         let is_live = |&(_, forgotten): &(&SocketAddr, &VirtualTime)| *forgotten > now;
         let mut peers = mapping.peers.iter().filter(is_live).map(|(peer, _)| peer);
         let is_let_in = match nat.kind {
@@ -76,11 +92,35 @@ impl Mappings {
         is_let_in.then_some(mapping.local)
     }
 
-    pub fn is_in_use(&self, public_port: u16, now: VirtualTime) -> bool {
-        self.by_public_port.get(&public_port).is_some_and(|mapping| mapping.expires > now)
+    /// Where this port leads, if it has a mapping.
+    pub fn user(&self, public_port: u16, now: VirtualTime) -> Option<Local> {
+        let mapping = self.by_public_port.get(&public_port)?;
+        mapping.peers.values().any(|&forgotten| forgotten > now).then_some(mapping.local)
     }
 
     pub fn forget(&mut self, node: NodeId) {
         self.by_public_port.retain(|_, mapping| mapping.local.0 != node);
+        self.by_local.retain(|(local, _)| local.0 != node);
+        self.by_expiry.retain(|(_, port, _)| self.by_public_port.contains_key(port));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use seedbed_node::{millis, secs};
+
+    #[test]
+    fn a_crowd_of_brief_mappings_does_not_displace_a_lasting_one() {
+        let (mut mappings, peer) = (Mappings::default(), SocketAddr::from(([32, 0, 0, 1], 80)));
+        let nat = |timeout| Nat { kind: NatKind::PortRestrictedCone, timeout };
+        let (port, _) = mappings.send(nat(secs(7200)), (NodeId(0), 1), peer, VirtualTime::ZERO);
+        for local in 1..60_000 {
+            mappings.send(nat(secs(120)), (NodeId(1), local), peer, VirtualTime::ZERO + millis(local.into()));
+        }
+        assert_eq!(
+            mappings.receive(nat(secs(7200)), peer, port, VirtualTime::ZERO + secs(60)),
+            Some((NodeId(0), 1))
+        );
     }
 }

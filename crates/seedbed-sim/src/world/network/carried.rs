@@ -41,6 +41,10 @@ impl Segments {
         self.by_slot[slot as usize].take().expect("a flight ends once")
     }
 
+    pub fn end_small_buffers(&mut self) {
+        self.by_slot.iter_mut().flatten().for_each(|carried| carried.segment.has_small_buffers = false);
+    }
+
     pub fn forget_latest_loss(&mut self) {
         self.lost.pop();
     }

@@ -36,7 +36,7 @@ impl Network {
         self.lose(slot, Loss::Down, false, timeline);
     }
 
-    /// If the sender wants errors, the news travels back with a base latency, unless a partition lies in its way now. No
+    /// If the sender wants errors, the news travels back with a base latency, unless its way is cut now. No
     /// other fault touches it. It counts against the limit even if nobody wants it. Nothing answers for a group.
     fn answer(&mut self, slot: u32, receiver: NodeId, timeline: &mut Timeline) {
         let Flight { id, datagram: Datagram { from, source, destination, .. }, errors_to, .. } =
@@ -44,7 +44,7 @@ impl Network {
         if !self.unheard.is_group(destination)
             && self.closed_ports.may_answer((receiver, from), timeline.now())
             && let Some(source_port) = errors_to
-            && !self.cuts.block(receiver, from)
+            && !self.is_way_back_cut(slot, receiver)
         {
             let closed = ClosedPort {
                 source: (source.ip(), source_port).into(),

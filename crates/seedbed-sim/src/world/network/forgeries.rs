@@ -48,6 +48,12 @@ impl Network {
             &payload,
         );
         self.flights[copy].is_copy = true;
+        let ([from, to], forged) = (self.flights[slot].inner_ports, self.flights[copy].inner_ports);
+        self.flights[copy].inner_ports = match forgery {
+            Forgery::Damaged(_) => [from, to],
+            Forgery::From(_) => [forged[0], to],
+            Forgery::To(_) => [from, forged[1]],
+        };
         timeline.record_datagram(
             &self.flights[copy],
             Some(id),

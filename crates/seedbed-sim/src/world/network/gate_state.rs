@@ -27,6 +27,8 @@ pub(crate) struct GateState {
     /// How many more datagrams it may catch.
     pub(super) quota: u64,
     pub caught: u64,
+    /// Whether it has dropped an answer that is no datagram, such as an acknowledgement.
+    pub has_cut_an_answer: bool,
     /// Whether some gate held or dropped a matching datagram before this one had caught any.
     pub(super) was_preempted: bool,
     /// The log's position after the send of each of the latest catches.
@@ -45,6 +47,7 @@ impl GateState {
             location,
             treatment,
             caught: 0,
+            has_cut_an_answer: false,
             was_preempted: false,
             catches: VecDeque::new(),
             holding: Vec::new(),
@@ -54,6 +57,10 @@ impl GateState {
 
     pub(super) fn copies(&self) -> bool {
         matches!(self.treatment, Treatment::Duplicate | Treatment::Forge(_))
+    }
+
+    pub(super) fn drops_whole_path(&self) -> bool {
+        self.treatment == Treatment::Drop && self.quota > 0 && self.packets.is_whole_path()
     }
 
     pub(super) fn matches(&self, flight: &Flight) -> bool {

@@ -64,7 +64,10 @@ impl Network {
     fn could_be_caught(&self, slot: u32) -> bool {
         let datagram = &self.flights[slot].datagram;
         let mut gates = self.live_gates.iter().map(|&gate| &self.gates[gate]);
-        datagram.to.is_none() && gates.any(|gate| gate.quota > 0 && self.could_match(datagram, &gate.packets))
+        datagram.to.is_none()
+            && gates.any(|gate| {
+                gate.quota > 0 && self.could_match(datagram, self.flights[slot].inner_ports, &gate.packets)
+            })
     }
 
     fn treat(&mut self, slot: u32, routes: &Routes, timeline: &mut Timeline) -> bool {
@@ -181,6 +184,7 @@ impl Network {
             let gate = &mut self.gates[taker];
             gate.catch(position, timeline.log.start());
             if gate.treatment == Treatment::Drop {
+                self.unforce(slot);
                 self.lose(slot, Loss::Dropped, false, timeline);
                 return Gated::Dropped;
             }

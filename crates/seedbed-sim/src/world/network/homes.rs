@@ -2,12 +2,13 @@
 //!
 //! One for a port that has no mapping names no receiver, and travels on the link to its last user or the first member.
 //! If a member's gate could catch it, its losses wait, and a strategy's copy is provisional. When a member takes a port, the
-//! datagrams on their way there move to that member's link, and meet the gates for it.
+//! datagrams on their way there move to that member's link, and meet its loss, its latency and its gates.
 
 use super::state::Network;
 use crate::address;
 use crate::condition::pattern::Packets;
 use crate::dice::{Branch, follow};
+use crate::place::is_of_a_homes_nat;
 use crate::world::impairments::Impairments;
 use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
@@ -35,7 +36,7 @@ impl Network {
         impairments: &Impairments,
     ) {
         if let Some(members) = routes.rivals_for(datagram.destination)
-            && !impairments.has_mapping_for(datagram)
+            && impairments.port_behind(datagram).is_none()
         {
             datagram.to = None;
             members.clone_into(self.behind_nats.entry(datagram.destination.ip().to_canonical()).or_default());
@@ -44,10 +45,10 @@ impl Network {
 
     /// Whether a datagram whose receiver is open could come to match this pattern.
     #[cold]
-    pub(super) fn could_match(&self, datagram: &Datagram, packets: &Packets) -> bool {
+    pub(super) fn could_match(&self, datagram: &Datagram, inner_ports: [u16; 2], packets: &Packets) -> bool {
         let mut members =
             self.behind_nats.get(&datagram.destination.ip().to_canonical()).into_iter().flatten();
-        members.any(|&member| packets.matches(&Datagram { to: Some(member), ..*datagram }, None))
+        members.any(|&member| packets.matches(&Datagram { to: Some(member), ..*datagram }, None, inner_ports))
     }
 
     /// The datagrams that are on their way to a port and do not name its new user, oldest first.
@@ -88,19 +89,20 @@ impl Network {
         handovers
     }
 
-    /// Gives a datagram its receiver, and shows it to the gates that match it only now. Says whether any
-    /// gate has had a part in its fate.
+    /// Gives a datagram its receiver, and shows it to the gates that match it only now. Says whether a
+    /// gate or the new link has had a part in its fate.
     pub(in crate::world) fn readdress(
         &mut self,
-        slot: u32,
-        member: NodeId,
+        mut slot: u32,
+        TakenPort { member, local_port, .. }: TakenPort,
         routes: &Routes,
         timeline: &mut Timeline,
     ) -> bool {
         if self.flights[slot].is_recalled {
             return false;
         }
-        let before = self.gates_for(slot);
+        let (before, former_latencies) = (self.gates_for(slot), self.latencies(slot).clone());
+        self.flights[slot].inner_ports[1] = local_port;
         self.flights[slot].receiver = Some(member);
         self.flights[slot].name_receiver(member);
         let mut gates = self.gates_for(slot);
@@ -110,18 +112,23 @@ impl Network {
         handovers.gates.extend(&gates);
         let harms = std::mem::take(&mut handovers.harms);
         let has_awaited_gate = std::mem::take(&mut self.flights[slot].awaits_gate);
-        let is_lost = has_awaited_gate && gates.is_empty() && self.is_lost_on_link(slot);
+        let has_awaited_link = std::mem::take(&mut self.flights[slot].awaits_link);
+        let is_lost = has_awaited_link && gates.is_empty() && self.is_lost_on_link(slot);
         if gates.is_empty() && !is_lost {
+            let is_on_other_link = *self.latencies(slot) != former_latencies;
+            if is_on_other_link {
+                slot = self.retime(slot, timeline);
+            }
             for harm in harms {
                 let slot = if matches!(harm, Fate::Forge(..)) { slot } else { self.recall(slot) };
                 self.harm(slot, harm, routes, timeline);
             }
-            return has_awaited_gate;
+            return has_awaited_gate || is_on_other_link;
         }
         // The strategy would not have been asked about it, so its copy goes.
         let copy_id = follow(self.flights[slot].id, Branch::Copy, 0);
         let copy =
-            self.flights.under_way().find(|&copy| has_awaited_gate && self.flights[copy].id == copy_id);
+            self.flights.under_way().find(|&copy| has_awaited_link && self.flights[copy].id == copy_id);
         for lost in copy.into_iter().chain(is_lost.then_some(slot)) {
             let lost = self.recall(lost);
             self.lose(lost, Loss::Dropped, false, timeline);
@@ -133,6 +140,34 @@ impl Network {
         true
     }
 
+    /// Has a datagram that has moved to another link take at least that link's latency, and returns its slot.
+    fn retime(&mut self, slot: u32, timeline: &mut Timeline) -> u32 {
+        let flight = &self.flights[slot];
+        let (sent, is_gated) = (flight.datagram.sent, flight.ready > flight.datagram.sent);
+        let Some(due) = flight.due.get() else {
+            self.flights[slot].earliest = flight.earliest.max(sent + self.latencies(slot).start);
+            return slot;
+        };
+        let latency = if is_gated { self.latencies(slot).start } else { self.base_latency(slot) };
+        let mut time = due.max(sent + latency);
+        if flight.is_copy || is_gated {
+            time = self.earliest_arrival(slot, time);
+        } else if self.keeps_order(slot) {
+            time = self.take_place(slot, timeline.now(), time);
+        }
+        let slot = self.recall(slot);
+        self.arrive_at(time, slot, timeline);
+        slot
+    }
+
+    /// Whether its link loses a datagram that has just left. If its receiver is open, that waits for its handover.
+    #[inline]
+    pub(in crate::world) fn meets_loss_of_link(&mut self, slot: u32) -> bool {
+        let flight = &mut self.flights[slot];
+        flight.awaits_link = flight.datagram.to.is_none() && is_of_a_homes_nat(flight.datagram.destination);
+        !flight.awaits_link && self.is_lost_on_link(slot)
+    }
+
     /// Takes a datagram off its way, and returns its new slot. The old one waits for the arrival that has been queued.
     pub(super) fn recall(&mut self, slot: u32) -> u32 {
         let flight = &mut self.flights[slot];
@@ -141,6 +176,7 @@ impl Network {
         let (id, datagram, receiver) = (flight.id, flight.datagram, flight.receiver);
         let new = self.flights.add(id, datagram, receiver, &payload);
         self.flights[new].errors_to = errors_to;
+        self.flights[new].inner_ports = self.flights[slot].inner_ports;
         self.flights[new].is_copy = self.flights[slot].is_copy;
         self.flights[new].gate_copies = self.flights[slot].gate_copies;
         self.flights[new].handovers = self.flights[slot].handovers.take();

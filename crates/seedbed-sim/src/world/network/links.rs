@@ -3,6 +3,7 @@
 use super::order::LinkEnds;
 use super::state::Network;
 use crate::dice::{Branch, follow, scale};
+use crate::flights::Flight;
 use crate::{Datagram, Dice, Faults, LinkQuality, Packets};
 use seedbed_format::{EventId, NodeId};
 use std::ops::Range;
@@ -23,14 +24,15 @@ impl Network {
     /// The faults that the scenario keeps away from this datagram.
     #[inline]
     pub fn spared(&self, slot: u32) -> Faults {
-        self.spared_for(&self.flights[slot].datagram, self.flights[slot].receiver)
+        let flight = &self.flights[slot];
+        self.spared_for(&flight.datagram, flight.receiver, flight.inner_ports)
     }
 
     #[inline]
-    pub fn spared_for(&self, datagram: &Datagram, receiver: Option<NodeId>) -> Faults {
+    pub fn spared_for(&self, datagram: &Datagram, receiver: Option<NodeId>, inner_ports: [u16; 2]) -> Faults {
         let rules = self.spared.iter().filter(|(packets, _)| {
-            packets.matches(datagram, receiver)
-                || datagram.to.is_none() && self.could_match(datagram, packets)
+            packets.matches(datagram, receiver, inner_ports)
+                || datagram.to.is_none() && self.could_match(datagram, inner_ports, packets)
         });
         let hidden = if datagram.tcp.is_some() { Faults::HIDDEN_BY_TCP } else { Faults::empty() };
         rules.fold(hidden, |spared, &(_, faults)| spared | faults)
@@ -74,10 +76,36 @@ impl Network {
     /// Whether the link loses this datagram. Like the base latency, that depends only on the datagram's id.
     #[inline]
     pub fn is_lost_on_link(&self, slot: u32) -> bool {
-        self.qualities.get(&self.link(slot)).is_some_and(|quality| {
-            quality.loses(&mut Dice::new(self.flights[slot].id.0, "loss"))
-                && !self.spared(slot).contains(Faults::DROP)
-        })
+        self.loses(self.link(slot), self.flights[slot].id) && !self.spared(slot).contains(Faults::DROP)
+    }
+
+    #[inline]
+    fn loses(&self, link: LinkEnds, id: EventId) -> bool {
+        self.qualities.get(&link).is_some_and(|quality| quality.loses(&mut Dice::new(id.0, "loss")))
+    }
+
+    /// Whether the sender of this flight misses an answer of `receiver`'s machine that is no flight: an acknowledgement, or the
+    /// news of a closed port. A partition stops that, as do the link's loss and a gate that drops all on its path.
+    pub(in crate::world) fn is_way_back_cut(&mut self, slot: u32, receiver: NodeId) -> bool {
+        let Flight { id, datagram: there, inner_ports, .. } = self.flights[slot];
+        let (sender, spared) = (there.from, self.spared(slot));
+        let back = Datagram {
+            from: receiver,
+            to: Some(sender),
+            source: there.destination,
+            destination: there.source,
+            ..there
+        };
+        let drops = |&gate: &usize| {
+            self.gates[gate].drops_whole_path() && self.gates[gate].packets.matches(&back, None, inner_ports)
+        };
+        if let Some(gate) = self.live_gates.iter().copied().find(drops) {
+            self.gates[gate].has_cut_an_answer = true;
+            return true;
+        }
+        self.cuts.block(receiver, sender)
+            && (!spared.contains(Faults::PARTITION) || self.cuts.block_by_script(receiver, sender))
+            || self.loses((receiver, sender), follow(id, Branch::End, 0)) && !spared.contains(Faults::DROP)
     }
 
     /// Whether a partition stops this datagram on its way to `receiver`.

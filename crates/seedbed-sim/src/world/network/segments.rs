@@ -2,13 +2,11 @@
 
 use super::carried::{Carried, Segments};
 use super::state::{Network, TICK};
-use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
 use crate::streams::{Segment, SegmentKind};
 use crate::world::timeline::Timeline;
-use seedbed_format::NodeId;
 use seedbed_format::streams::StreamFault;
 
 impl Network {
@@ -26,11 +24,26 @@ impl Network {
         carried
     }
 
-    /// Has the sender of a lost segment told of that.
+    /// Makes a fault's reset an ordinary one, for a scenario that wants it lost.
+    pub(crate) fn unforce(&mut self, slot: u32) {
+        if self.flights[slot].datagram.tcp.is_some() {
+            self.segments.get(slot).is_forced = false;
+        }
+    }
+
+    /// Has the sender of a lost segment told of that. A fault's reset goes to its receiver instead.
     #[cold]
     pub(super) fn lose_segment(&mut self, slot: u32, timeline: &mut Timeline) {
         let Carried { mut segment, is_head: false, .. } = self.unload_segment(slot) else { return };
         let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
+        if let Some(peer) = datagram.to.filter(|_| segment.is_forced) {
+            self.segments.lost.push((peer, segment, datagram.sent));
+            return timeline.schedule(
+                timeline.now(),
+                follow(id, Branch::End, 0),
+                Task::Stream(peer, StreamTask::Loss),
+            );
+        }
         // Its repetition has the same id, so that what follows has the same ids with and without the loss. A lossy link
         // would lose that id for ever.
         segment.repeats = Some(if self.is_lost_on_link(slot) { follow(id, Branch::Copy, 0) } else { id });
@@ -59,6 +72,7 @@ impl Network {
         let (id, datagram) = (whole.id, crate::Datagram { length: at, ..whole.datagram });
         let head = self.flights.add(follow(id, Branch::Forge, 0), datagram, whole.receiver, &segment.payload);
         self.segments.load(head, segment, true);
+        self.flights[head].inner_ports = self.flights[slot].inner_ports;
         let kind = RecordKind::StreamFault(head, StreamFault::Split(at));
         timeline.record_datagram(&self.flights[head], Some(id), datagram.from, decided, kind);
 
@@ -68,12 +82,5 @@ impl Network {
             time = self.take_place(head, timeline.now(), time);
         }
         self.arrive_at(time, head, timeline);
-    }
-
-    /// Whether a partition keeps the sender of this flight from hearing that it has reached `receiver`.
-    pub(in crate::world) fn is_way_back_cut(&self, slot: u32, receiver: NodeId) -> bool {
-        let sender = self.flights[slot].datagram.from;
-        self.cuts.block(receiver, sender)
-            && (!self.spared(slot).contains(Faults::PARTITION) || self.cuts.block_by_script(receiver, sender))
     }
 }

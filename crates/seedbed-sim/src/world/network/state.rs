@@ -89,6 +89,11 @@ impl Network {
         slot
     }
 
+    #[inline]
+    pub(crate) fn set_inner_ports(&mut self, slot: u32, ports: [u16; 2]) {
+        self.flights[slot].inner_ports = ports;
+    }
+
     /// Sends the datagram on its way with the base latency.
     #[inline]
     pub(crate) fn transmit(&mut self, slot: u32, timeline: &mut Timeline) {
@@ -139,6 +144,7 @@ impl Network {
 
     #[inline]
     pub(crate) fn arrive_at(&self, time: VirtualTime, slot: u32, timeline: &mut Timeline) {
+        self.flights[slot].due.set(Some(time));
         timeline.schedule(time, self.flights[slot].id, Task::Arrive(slot));
     }
 
@@ -178,6 +184,7 @@ impl Network {
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
         let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, original.receiver, &payload);
         self.flights[copy].is_copy = true;
+        self.flights[copy].inner_ports = self.flights[slot].inner_ports;
         self.flights[slot].gate_copies += u32::from(decided);
         // Later datagrams can overtake a strategy's copy. If it stood in for its original, they would have been reordered.
         if decided && self.keeps_order(slot) {

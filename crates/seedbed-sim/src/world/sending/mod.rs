@@ -1,7 +1,10 @@
 //! How a datagram leaves its sender and gets its fate. From here until [`World::arrive`] it is named by its `slot` in the
 //! network's table of flights.
 
+mod departure;
 mod groups;
+
+pub(super) use departure::Departure;
 
 use super::network::unheard::Kind;
 use super::routes::TakenPort;
@@ -16,8 +19,8 @@ impl World {
     /// Starts the flight of a datagram that the node has sent while it handled `event`. Its id descends from `cause`.
     #[inline]
     pub(super) fn send(&mut self, node: NodeId, event: EventId, cause: EventId, send: Send) {
-        let Self { timeline, network, routes, impairments, turns, .. } = self;
-        let Send { source, destination, label, payload, wants_errors } = send;
+        let Self { timeline, routes, turns, .. } = self;
+        let Send { source, destination, label, payload, options } = send;
         let made_for = routes.made_for(destination);
         let id = turns.next_id(cause, Branch::Send, made_for);
         let (to, payload) = (routes.owner_given(destination, made_for), turns.bytes().get(payload));
@@ -31,22 +34,19 @@ impl World {
             }
             source = routes.address_like(node, destination);
         }
-        let mut datagram =
+        let datagram =
             Datagram { from: node, to, source, destination, label, length, sent: timeline.now(), tcp: None };
         if to.is_none() && routes.is_group(destination, node) {
             return self.send_to_group(id, event, cause, datagram, send.payload);
         }
-        let receiver = routes.receiver(&datagram);
-        let mapping_ends = if impairments.are_any() {
-            network.leave_receiver_open(&mut datagram, routes, impairments);
-            let spared = network.spared_for(&datagram, receiver);
-            impairments.translate_source(&mut datagram, spared, routes)
-        } else {
-            None
-        };
+        let Departure { datagram, receiver, inner_ports, mapping_ends, expires } =
+            self.depart(datagram, options.hops, false);
+        let Self { timeline, network, routes, turns, .. } = self;
         routes.note_source(source, &datagram);
-        let slot = network.start_flight(id, cause, datagram, receiver, payload, timeline);
-        if wants_errors {
+        let slot =
+            network.start_flight(id, cause, datagram, receiver, turns.bytes().get(send.payload), timeline);
+        network.set_inner_ports(slot, inner_ports);
+        if options.wants_errors {
             network.report_errors(slot, source.port());
         }
         if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
@@ -55,7 +55,11 @@ impl World {
         if made_for.is_none() {
             self.check_stray(destination);
         }
-        self.decide_fate(slot, event);
+        if expires {
+            self.network.lose(slot, Loss::Unreachable, false, &mut self.timeline);
+        } else {
+            self.decide_fate(slot, event);
+        }
         self.follow_taken_port();
         self.count_datagram(node, length as usize);
     }
@@ -74,7 +78,7 @@ impl World {
         let handovers = self.network.hand_over(&slots, member);
         let mut is_any_caught = false;
         for slot in slots {
-            is_any_caught |= self.network.readdress(slot, member, &self.routes, &mut self.timeline);
+            is_any_caught |= self.network.readdress(slot, port, &self.routes, &mut self.timeline);
         }
         self.record_handovers(&handovers, member, is_any_caught);
     }
@@ -116,7 +120,7 @@ impl World {
         if self.network.apply_gates(slot, &self.routes, &mut self.timeline) {
             return self.record_gates(position);
         }
-        if self.network.is_lost_on_link(slot) {
+        if self.network.meets_loss_of_link(slot) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
         }
         if self.network.flight(slot).receiver.is_none() {

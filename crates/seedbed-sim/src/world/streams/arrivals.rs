@@ -4,7 +4,7 @@ use crate::dice::{Branch, follow};
 use crate::prefetch::prefetch;
 use crate::queue::{Due, StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::{Ends, Segment};
+use crate::streams::{Ends, Segment, SegmentKind};
 use crate::world::network::carried::Carried;
 use crate::world::state::World;
 use crate::world::turns::{Handled, InputKind};
@@ -29,11 +29,16 @@ impl World {
         if let Some(port) = flight.local_port.filter(|_| local.is_ipv4()) {
             local = (self.routes.address(node).ip().to_canonical(), port).into();
         }
-        let mut receipt = None;
+        let ends = Ends { local, remote, is_internal: false };
+        let (mut receipt, was_tracked) = (None, self.is_tracked(node, ends));
         let has_news = self.run_stack(node, id, |stack| {
-            stack.receive(Ends { local, remote, is_internal: false }, &carried.segment);
+            stack.receive(ends, &carried.segment);
             receipt = stack.take_receipt();
         });
+        if self.is_tracked(node, ends) != was_tracked {
+            // The NAT has seen the connection begin or end, although nothing need leave in reply.
+            self.address_segment(node, &Segment::new(ends, SegmentKind::Receipt, 0, None));
+        }
         let is_followed = carried.is_followed;
         self.acknowledge(slot, node, carried, receipt);
 
@@ -92,11 +97,10 @@ impl World {
                 && self.has_power(sender)
                 && self.routes.leads_to(segment.ends.local, sender)
         });
-        if let Some(receipt) = receipt.as_ref().filter(|_| self.impairments.are_any()) {
-            // It keeps its NAT's mapping alive.
-            self.address_segment(receiver, receipt);
-            self.follow_taken_port();
-        }
+        // It keeps its NAT's mapping alive.
+        let is_plain = |it: &Segment, world: &Self| it.hops.is_none() && !world.impairments.are_any();
+        let receipt = receipt.filter(|it| is_plain(it, self) || !self.address_segment(receiver, it).expires);
+        self.follow_taken_port();
         // What has held a segment up does not hold up its acknowledgement too.
         let way_there = self.now() - sent;
         let round_trip = way_there + way_there.min(self.network.latencies_between((receiver, sender)).end);

@@ -1,6 +1,7 @@
 //! The faults that only TCP has.
 
 use crate::Faults;
+use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use crate::strategy::Move;
 use crate::streams::{SegmentKind, Stack};
@@ -44,9 +45,23 @@ impl World {
         let ends = segment.ends;
         if fault == StreamFault::SmallBuffers {
             segment.has_small_buffers = true;
+            self.streams.latest_shrinking = Some(id);
             self.with_stack(node, |stack| stack.shrink_buffers(ends));
         } else {
             self.change_stack_from_afar(node, id, StreamNews::Reset, |stack| stack.reset(|it| it == ends));
+        }
+    }
+
+    /// Gives every connection its usual buffers again.
+    pub(in crate::world) fn end_small_buffers(&mut self) {
+        let Some(cause) = self.streams.latest_shrinking.take() else { return };
+        self.network.segments.end_small_buffers();
+        self.streams.leaving.iter_mut().for_each(|leaving| leaving.segment.has_small_buffers = false);
+        for node in (0..self.nodes.len() as u32).map(NodeId) {
+            if self.turns.processes.stack(node).is_some() {
+                let cause = follow(cause, Branch::End, 2);
+                self.change_stack_from_afar(node, cause, StreamNews::Acknowledgement, Stack::restore_buffers);
+            }
         }
     }
 

@@ -34,10 +34,15 @@ impl World {
         let news = match task {
             StreamTask::Loss => {
                 let lost = Vec::from_iter(self.network.segments.take_lost(node));
-                let hand_back =
-                    |stack: &mut Stack| lost.into_iter().for_each(|it| stack.landed(it.0, it.1, None));
-                self.run_stack(node, id, hand_back);
-                None
+                let hand_back = |stack: &mut Stack| {
+                    for (segment, sent) in lost {
+                        match segment.is_forced {
+                            true => _ = stack.take_forced_reset(&segment),
+                            false => stack.landed(segment, sent, None),
+                        }
+                    }
+                };
+                self.run_stack(node, id, hand_back).then_some(StreamNews::Reset)
             }
             StreamTask::Alarm => {
                 if self.streams.alarms.get(&node).is_none_or(|&time| time > self.now()) {

@@ -19,6 +19,8 @@ pub(crate) struct Streams {
     leaving: VecDeque<Leaving>,
     /// The time of each machine's latest alarm to have been queued.
     alarms: FxHashMap<NodeId, VirtualTime>,
+    /// The latest dial that got small buffers, unless that fault has ended since.
+    latest_shrinking: Option<EventId>,
 }
 
 /// A segment that is about to start its flight.

@@ -3,7 +3,8 @@
 use super::Leaving;
 use crate::dice::{Branch, follow, mix};
 use crate::record::{LogRecord, RecordKind};
-use crate::streams::{Segment, SegmentKind, Stack};
+use crate::streams::{Ends, Segment, SegmentKind, Stack};
+use crate::world::sending::Departure;
 use crate::world::state::World;
 use crate::{Datagram, Faults, Loss};
 use seedbed_format::streams::TcpHeader;
@@ -84,7 +85,7 @@ impl World {
         let Some(Leaving { node, id, cause, event, segment }) = self.streams.leaving.pop_front() else {
             return false;
         };
-        let (datagram, receiver) = self.address_segment(node, &segment);
+        let Departure { datagram, receiver, inner_ports, expires, .. } = self.address_segment(node, &segment);
         if segment.kind == SegmentKind::Data {
             self.timeline.log.occurrences.allow(self.scheduler.allowance.faults & Faults::SPLIT);
         }
@@ -94,9 +95,12 @@ impl World {
         let slot =
             self.network.start_flight(id, cause, datagram, receiver, &segment.payload, &mut self.timeline);
         self.network.segments.load(slot, segment, false);
+        self.network.set_inner_ports(slot, inner_ports);
         self.record_stream();
         if self.impairments.send_error(node).is_some() {
             self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
+        } else if expires {
+            self.network.lose(slot, Loss::Unreachable, false, &mut self.timeline);
         } else {
             self.decide_fate(slot, event);
             self.network.join_to_latest(slot);
@@ -113,13 +117,13 @@ impl World {
         true
     }
 
-    /// Takes a segment out through its sender's NAT, and returns it as the network sees it, with its receiver.
-    pub(super) fn address_segment(&mut self, from: NodeId, segment: &Segment) -> (Datagram, Option<NodeId>) {
+    /// Takes a segment out through its sender's NAT.
+    pub(super) fn address_segment(&mut self, from: NodeId, segment: &Segment) -> Departure {
         let header = TcpHeader {
             sequence: segment.sequence as u32,
             acknowledged: segment.acknowledged.unwrap_or(0) as u32,
         };
-        let mut datagram = Datagram {
+        let datagram = Datagram {
             from,
             to: self.routes.owner_over(segment.ends.remote, true),
             source: segment.ends.local,
@@ -129,12 +133,12 @@ impl World {
             sent: self.now(),
             tcp: Some(header),
         };
-        let receiver = self.routes.receiver(&datagram);
-        if self.impairments.are_any() {
-            self.network.leave_receiver_open(&mut datagram, &self.routes, &self.impairments);
-            let spared = self.network.spared_for(&datagram, receiver);
-            self.impairments.translate_source(&mut datagram, spared, &mut self.routes);
-        }
-        (datagram, receiver)
+        let is_established = self.is_tracked(from, segment.ends);
+        self.depart(datagram, segment.hops, is_established)
+    }
+
+    /// Whether the node's NAT gives these ends the time of an established connection.
+    pub(super) fn is_tracked(&mut self, node: NodeId, ends: Ends) -> bool {
+        self.impairments.tracks_connections(node) && self.with_stack(node, |stack| stack.is_established(ends))
     }
 }

@@ -1,147 +1,13 @@
-//! Scripted lives of a connection. Every flight takes 10 ms, so each is the same for every seed.
+//! Scripted lives of a connection.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Bounds, Impairment, Link, Links, Nat, NatKind, tcp};
-use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use seedbed::{Bounds, Impairment, Links, Nat, NatKind, tcp};
 
-use Order::*;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Order {
-    Listen,
-    /// Binds the port without asking to share it.
-    Bind,
-    Accept,
-    Dial(SocketAddr),
-    DialFromOwnPort(SocketAddr),
-    /// Starts so many dials, and leaves them open.
-    Crowd(SocketAddr, usize),
-    /// Makes and closes so many connections to its own listener, by two addresses in turn.
-    Churn(usize),
-    /// One write of each length.
-    Send(Vec<usize>),
-    Receive,
-    ReceiveAll,
-    Finish,
-    Close,
-    KeepAlive,
-    SwitchKeepAlive(bool),
-    GiveUpAfter(Duration),
-    SendDatagram(SocketAddr),
-    ReceiveDatagram,
-}
-
-/// Carries out orders with blocking calls, and reports a count or an error for each.
-#[derive(Default)]
-struct Puppet {
-    listener: Option<Socket>,
-    stream: Option<Socket>,
-    crowd: Vec<Socket>,
-}
-
-impl Puppet {
-    fn obey(&mut self, order: Order, own: SocketAddr) -> io::Result<usize> {
-        let new = || Socket::new(Domain::IPV4, Type::STREAM, None);
-        let on_own_port = || {
-            let socket = new()?;
-            socket.set_reuse_port(true)?;
-            socket.bind(&own.into()).map(|()| socket)
-        };
-        let stream = || self.stream.as_ref().unwrap();
-        match order {
-            Listen => self.listener.insert(on_own_port()?).listen(8)?,
-            Bind => new()?.bind(&own.into())?,
-            Accept => self.stream = Some(self.listener.as_ref().unwrap().accept()?.0),
-            Dial(peer) => self.stream.insert(new()?).connect(&peer.into())?,
-            DialFromOwnPort(peer) => self.stream.insert(on_own_port()?).connect(&peer.into())?,
-            Crowd(peer, count) => {
-                for _ in 0..count {
-                    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
-                    socket.connect(&peer.into()).expect_err("it is in progress");
-                    self.crowd.push(socket);
-                }
-            }
-            Churn(count) => {
-                let listener = TcpListener::bind("0.0.0.0:7000")?;
-                for address in ["127.0.0.1:7000", "127.0.0.2:7000"].into_iter().cycle().take(count) {
-                    drop(TcpStream::connect(address)?);
-                    listener.accept()?;
-                }
-            }
-            Send(lengths) => return lengths.iter().map(|&length| stream().write(&vec![7; length])).sum(),
-            Receive => return stream().read(&mut [0; 1000]),
-            ReceiveAll => return stream().read_to_end(&mut Vec::new()),
-            SendDatagram(peer) => return UdpSocket::bind(own)?.send_to(&[7], peer),
-            ReceiveDatagram => return UdpSocket::bind(own)?.recv(&mut [0]),
-            Finish => stream().shutdown(Shutdown::Write)?,
-            Close => self.stream = None,
-            KeepAlive => stream().set_tcp_keepalive(
-                &TcpKeepalive::new().with_time(secs(1)).with_interval(secs(1)).with_retries(2),
-            )?,
-            SwitchKeepAlive(is_on) => stream().set_keepalive(is_on)?,
-            GiveUpAfter(time) => stream().set_tcp_user_timeout(Some(time))?,
-        }
-        Ok(0)
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Done(String);
-
-impl BlockingNode for Puppet {
-    type Config = ();
-    type Command = Order;
-    type Event = Done;
-
-    fn main((): (), link: Link<Blocking<Self>>) {
-        let mut puppet = Self::default();
-        loop {
-            let outcome = puppet.obey(link.blocking_command(), link.address());
-            link.emit(&Done(
-                outcome.map_or_else(|error| format!("{:?}", error.kind()), |count| count.to_string()),
-            ));
-        }
-    }
-}
-
-type Stage = Sim<Blocking<Puppet>>;
-
-#[track_caller]
-fn expect(sim: &mut Stage, node: NodeId, answer: &str, after: Duration) -> Outcome {
-    let start = sim.now();
-    let Done(said) = sim.wait(event!(Done(_)).on(node)).within(after + secs(1))?.event;
-    sim.check_eq("the answer and its time", (said.as_str(), sim.now() - start), (answer, after))
-}
-
-#[track_caller]
-fn ask(sim: &mut Stage, node: NodeId, order: Order, answer: &str, after: Duration) -> Outcome {
-    sim.command(node, order);
-    expect(sim, node, answer, after)
-}
-
-const AT_ONCE: Duration = Duration::ZERO;
-
-fn start(sim: &mut Stage) -> (NodeId, NodeId, SocketAddr) {
-    sim.set_links(Links { latency: millis(10)..millis(10), ..Links::default() });
-    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
-    (ada, bob, sim.view().address(bob))
-}
-
-fn connect(sim: &mut Stage, ada: NodeId, bob: NodeId) -> Outcome {
-    ask(sim, bob, Listen, "0", AT_ONCE)?;
-    ask(sim, ada, Dial(sim.view().address(bob)), "0", millis(20))?;
-    ask(sim, bob, Accept, "0", millis(10))
-}
-
-fn connected(sim: &mut Stage) -> Outcome<(NodeId, NodeId)> {
-    let (ada, bob, _) = start(sim);
-    connect(sim, ada, bob).map(|()| (ada, bob))
-}
+use super::puppet::Order::*;
+use super::puppet::*;
 
 #[seedbed::test(seeds = 1)]
 fn a_dial_is_refused_by_a_machine_with_power_and_else_times_out(sim: &mut Stage) -> Outcome {
@@ -459,6 +325,7 @@ fn a_nat_has_separate_ports_for_tcp_and_udp(sim: &mut Stage) -> Outcome {
     sim.command(ada, DialFromOwnPort(port));
     sim.command(dialler, DialFromOwnPort(outside));
     sim.wait(event!(Done(count) if count == "0").times(2)).within(millis(21))?;
+    assert_eq!([sim.view().node_at_udp(port), sim.view().node_at_tcp(port)], [Some(talker), Some(dialler)]);
     ask(sim, ada, SendDatagram(port), "1", AT_ONCE)?;
     ask(sim, talker, ReceiveDatagram, "1", millis(10))?;
     ask(sim, talker, SendDatagram(outside), "1", AT_ONCE)?;
@@ -511,4 +378,35 @@ fn a_start_doubles_with_each_round_trip_and_is_slow_again_after_a_rest(sim: &mut
     ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;
     ask(sim, ada, Close, "0", AT_ONCE)?;
     ask(sim, bob, ReceiveAll, "120000", millis(50) + Duration::from_nanos(1))
+}
+
+#[seedbed::test(seeds = 1)]
+fn accepting_needs_a_descriptor_even_if_nobody_has_dialled(sim: &mut Stage) -> Outcome {
+    let (ada, ..) = start(sim);
+    ask(sim, ada, Listen, "0", AT_ONCE)?;
+    sim.command(ada, UseUpDescriptors);
+    sim.command(ada, Accept);
+    sim.wait(event!(Done(said) if said != "0")).within(secs(1)).map(drop)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_bound_dial_takes_over_a_closed_connection_that_its_peer_keeps_open(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    ask(sim, ada, DialFromOwnPort(address), "0", millis(20))?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    ask(sim, ada, DialFromOwnPort(address), "AddrNotAvailable", AT_ONCE)?;
+    sim.run_for(secs(1))?;
+    sim.command(ada, DialFromOwnPort(address));
+    sim.wait(event!(Done(said) if said == "0")).within(millis(100)).map(drop)
+}
+
+#[seedbed::test(seeds = 30, faults = [small_buffers])]
+fn small_buffers_end_with_calm(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    sim.command(bob, ReceiveAll);
+    sim.command(ada, Send(vec![2_000_000]));
+    sim.run_for(millis(55))?;
+    sim.calm();
+    sim.wait(event!(Done(said) if said == "2000000")).within(secs(2)).map(drop)
 }

@@ -1,0 +1,54 @@
+//! What the faults of TCP do to a machine's connections.
+
+use super::connection::{Connection, Phase};
+use super::segment::{Ends, Segment, SegmentKind, Wake};
+use super::stack::Stack;
+
+fn is_live(connection: &Connection) -> bool {
+    !matches!(connection.phase, Phase::TimeWait | Phase::Closed)
+}
+
+impl Stack {
+    /// Resets the connections with such ends, at both ends.
+    pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
+        for id in self.connections.ids_where(|connection| is_live(connection) && is_wanted(connection.ends)) {
+            self.change(id, |connection, out| {
+                let reset = Segment::new(connection.ends, SegmentKind::Rst, connection.sent, None);
+                connection.emit(Segment { is_forced: true, ..reset }, out);
+                connection.take_reset(out);
+            });
+        }
+        self.settle();
+    }
+
+    /// Ends the connection whose other end a fault has reset, and says whether there is one. It is known by its
+    /// numbers, since a NAT may no longer lead to it.
+    pub fn take_forced_reset(&mut self, reset: &Segment) -> bool {
+        let ids = self
+            .connections
+            .ids_where(|it| is_live(it) && !it.ends.is_internal && it.is_from_this_peer(reset));
+        ids.first().map(|&id| self.change(id, Connection::take_reset)).is_some()
+    }
+
+    /// Gives the smallest buffers to the connection with these ends.
+    pub fn shrink_buffers(&mut self, ends: Ends) {
+        if let Some(id) = self.connections.between(ends, None) {
+            self.change(id, |connection, _| connection.has_small_buffers = true);
+        }
+    }
+
+    /// Undoes that for every connection, and tells its writers and its peer of the room.
+    pub fn restore_buffers(&mut self) {
+        for id in self.connections.ids_where(|connection| connection.has_small_buffers) {
+            self.change(id, |connection, out| {
+                let was_writable = connection.status().is_writable;
+                connection.has_small_buffers = false;
+                connection.free_room(0, out);
+                if !was_writable {
+                    connection.wake(Wake::Writers, out);
+                }
+            });
+        }
+        self.settle();
+    }
+}

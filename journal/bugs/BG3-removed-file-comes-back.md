@@ -1,6 +1,6 @@
 # BG3. If an image has a file in `/run` or `/dev/shm`, a loss of power brings back its other files that the node has removed and synced
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the recent changes to the network, the disk and executables, a model.
 
@@ -15,3 +15,7 @@ The image also has `/run/secrets/key`, which the program never touches.
 By reading, a renamed file comes back under its old name too, and a node that wrongly removes a file which its next boot needs passes.
 
 Class: wrong failure. Trigger: a loss of power, with an image that has a file in `/run` or `/dev/shm`.
+
+**Fix.** Only the image's files in those directories are put back.
+
+**Test.** `a_loss_of_power_restores_only_those_files_of_an_image_that_were_in_memory`.

@@ -1,6 +1,6 @@
 # BG4. A hard link within `/dev/shm` gives `EXDEV` once the directory of a former name of the file is removed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the recent changes to the network, the disk and executables, a model.
 
@@ -14,3 +14,7 @@ In the same state a link from there to `/tmp` wrongly succeeds.
 **Cause.** The fix of AA14. `link` in `seedbed-kernel/src/files/names.rs` asks `Tree::file_system_of` about the file's inode. That follows `parent`, the directory in which it was last given a name, and answers with the root if that is gone.
 
 Class: wrong failure. Trigger: rare. Hard links in `/dev/shm` or `/run`, with no fault.
+
+**Fix.** An inode keeps the file system in which it was made.
+
+**Test.** `a_file_stays_in_its_file_system_when_a_former_directory_is_gone`.

@@ -13,13 +13,13 @@ pub(crate) fn is_in_memory(path: &str) -> bool {
 impl Tree {
     /// The top directory of the file system that holds this inode. No move or link leads from one to another.
     pub fn file_system_of(&self, inode: InodeId) -> InodeId {
-        let tops = IN_MEMORY.map(|path| self.inode_at(path));
-        self.upwards_from(inode).find(|&above| tops.contains(&Some(above))).unwrap_or(InodeId::ROOT)
+        let is_top = IN_MEMORY.iter().any(|path| self.inode_at(path) == Some(inode));
+        if is_top { inode } else { self.inodes.get(&inode).map_or(InodeId::ROOT, |inode| inode.file_system) }
     }
 }
 
 impl Disk {
-    /// Empties those directories in the durable tree. An image that has files there is installed again.
+    /// Empties those directories in the durable tree.
     pub(super) fn lose_memory(&mut self) {
         for top in IN_MEMORY.map(|path| self.durable.inode_at(path)).into_iter().flatten() {
             if let Some(Content::Directory(entries)) =
@@ -28,6 +28,14 @@ impl Disk {
                 entries.clear();
             }
         }
-        self.image.take_if(|_| self.image_paths.iter().any(|path| is_in_memory(path)));
+    }
+
+    /// Puts back the image's files in those directories, which are empty.
+    pub(super) fn restore_image_in_memory(&mut self) {
+        let lost = Vec::from_iter(self.image_files.iter().copied().filter(|(path, ..)| is_in_memory(path)));
+        for (path, bytes, modified) in lost {
+            // It fails only if the node has put a file in place of such a directory.
+            _ = self.install_packed(path, bytes, modified);
+        }
     }
 }

@@ -61,7 +61,7 @@ impl Default for Disk {
             full_until: VirtualTime::ZERO,
             unwritten: Default::default(),
             image: None,
-            image_paths: Vec::new(),
+            image_files: Vec::new(),
         }
     }
 }
@@ -108,7 +108,7 @@ impl Disk {
         if self.image != Some(image.name) {
             self.remove_image();
             for (path, bytes) in image.files {
-                self.image_paths.push(path);
+                self.image_files.push((path, bytes, image.modified));
                 self.install_packed(path, bytes, image.modified)?;
             }
             self.image = Some(image.name);
@@ -118,7 +118,7 @@ impl Disk {
         Ok(())
     }
 
-    fn install_packed(
+    pub(super) fn install_packed(
         &mut self,
         path: &'static str,
         bytes: &'static [u8],
@@ -143,7 +143,7 @@ impl Disk {
     /// Removes the files that are still as the image has them, and the directories that this leaves empty.
     fn remove_image(&mut self) {
         self.image = None;
-        for mut path in std::mem::take(&mut self.image_paths) {
+        for (mut path, ..) in std::mem::take(&mut self.image_files) {
             while let Some((parent, name)) = path.rsplit_once('/').filter(|_| !DIRECTORIES.contains(&path)) {
                 if let Some((directory, inode)) =
                     self.visible.inode_at(parent).zip(self.visible.inode_at(path))

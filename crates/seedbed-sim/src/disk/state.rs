@@ -6,7 +6,6 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 
 use super::tree::{Change, Inode, InodeId, Tree};
-use super::unwritten::Unwritten;
 use super::update::DiskUpdate;
 
 #[derive(Clone)]
@@ -26,9 +25,27 @@ pub(crate) struct Disk {
     pub(super) next_freeing: u64,
     pub(super) full_until: VirtualTime,
     pub(super) unwritten: Unwritten,
-    /// The name of the latest image whose files it was given, and their paths.
+    /// The name of the latest image whose files it was given, and their paths, bytes and times.
     pub(super) image: Option<&'static str>,
-    pub(super) image_paths: Vec<&'static str>,
+    pub(super) image_files: Vec<(&'static str, &'static [u8], Duration)>,
+}
+
+/// The files with bytes of a failed sync, as the node saw them after some number of operations.
+/// Every later operation is still unsynced, so what it saw after any of those can be worked out again.
+#[derive(Clone, Default)]
+pub(super) struct Unwritten {
+    pub files: Tree,
+    pub operations: u64,
+}
+
+impl Unwritten {
+    pub fn is_empty(&self) -> bool {
+        self.files.inodes.is_empty()
+    }
+
+    pub fn forget(&mut self, file: InodeId) {
+        self.files.inodes.remove(&file);
+    }
 }
 
 impl Disk {
@@ -100,6 +117,7 @@ impl Disk {
         self.unsynced.clear();
         self.released.clear();
         (self.operations, self.next_freeing, self.unwritten) = Default::default();
+        self.restore_image_in_memory();
     }
 
     /// Frees those that have no durable name, and that no unsynced operation concerns.
@@ -120,6 +138,7 @@ impl Disk {
 
     /// Adds an inode that has no name yet.
     pub(super) fn add_inode(&mut self, inode: Inode) -> InodeId {
+        let inode = Inode { file_system: self.visible.file_system_of(inode.parent), ..inode };
         self.latest_inode.0 += 1;
         self.durable.inodes.insert(self.latest_inode, inode.clone());
         self.visible.inodes.insert(self.latest_inode, inode);

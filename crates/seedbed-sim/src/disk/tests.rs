@@ -507,3 +507,37 @@ fn no_crash_leaves_a_durable_directory_out_of_reach_or_inside_itself() {
         assert!(all[..4].iter().all(|&durable| machine.disk.visible.contains(durable)), "seed {seed}");
     }
 }
+
+#[test]
+fn a_loss_of_power_restores_only_those_files_of_an_image_that_were_in_memory() {
+    let mut machine = Machine::default();
+    let boot = |machine: &mut Machine| {
+        let files = &mut [("/job", &b"x"[..]), ("/run/secrets/key", b"x")].into_iter();
+        machine
+            .turn(|disk| {
+                disk.install_image(Image { name: "image", modified: Duration::ZERO, files }, "/node")
+            })
+            .unwrap();
+    };
+    boot(&mut machine);
+    machine.turn(|files| files.unlink(entry(ROOT, "job")));
+    machine.sync(ROOT);
+    machine.lose_power(0);
+    boot(&mut machine);
+    assert_eq!(["job", "run/secrets/key"].map(|path| machine.disk.read_file(path)), [None, some("x")]);
+}
+
+#[test]
+fn a_file_stays_in_its_file_system_when_a_former_directory_is_gone() {
+    let mut machine = Machine::default();
+    let run = machine.turn(|files| files.find(ROOT, b"run").unwrap());
+    let staging = directory(&mut machine, run, "staging");
+    machine.turn(|files| {
+        let file = files.create(Content::File(Pages::default()), 0o600, run);
+        [run, staging].into_iter().for_each(|directory| files.link(entry(directory, "file"), file));
+        files.unlink(entry(staging, "file"));
+        files.unlink(entry(run, "staging"));
+        files.release(staging);
+        assert_eq!(files.file_system_of(file), run);
+    });
+}

@@ -28,6 +28,8 @@ pub struct Inode {
     pub parent: InodeId,
     /// That name.
     pub name: Vec<u8>,
+    /// The top directory of the file system in which it was made.
+    pub(super) file_system: InodeId,
     /// How often the scenario has replaced its bytes.
     pub installs: u32,
     /// When it was created.
@@ -64,6 +66,7 @@ impl Inode {
             links: 0,
             parent,
             name,
+            file_system: InodeId::ROOT,
             installs: 0,
             created: now,
             accessed: now,

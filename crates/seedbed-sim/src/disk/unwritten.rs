@@ -1,25 +1,7 @@
 //! The files in which a failed sync has left bytes that are visible, and that are neither durable nor unsynced.
 
-use super::state::Disk;
-use super::tree::{Change, InodeId, Tree};
-
-/// Those files as the node saw them after some number of operations. Every later operation is still unsynced, so what it
-/// saw after any of those can be worked out again.
-#[derive(Clone, Default)]
-pub(super) struct Unwritten {
-    files: Tree,
-    operations: u64,
-}
-
-impl Unwritten {
-    pub fn is_empty(&self) -> bool {
-        self.files.inodes.is_empty()
-    }
-
-    pub fn forget(&mut self, file: InodeId) {
-        self.files.inodes.remove(&file);
-    }
-}
+use super::state::{Disk, Unwritten};
+use super::tree::{Change, InodeId};
 
 fn file_of(change: &Change) -> Option<InodeId> {
     if let Change::Data(file, ..) | Change::Attribute(file, _) = *change { Some(file) } else { None }

@@ -12,3 +12,6 @@ Status: fixed
 majority that answers. Asking all was not chosen, since the cluster promises to carry on while one is out of space.
 
 **Test.** `a_leader_takes_only_what_a_majority_has_room_for`, which failed before.
+
+The refusal now says "a coordinator's disk". The outside check matched the old words, so it was run with the new ones. Its promises on low and
+full disks then held.

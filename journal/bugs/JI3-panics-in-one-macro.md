@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A panic in such a macro cannot be listed.
 
-**Test.** `a_macros_call_has_a_site_only_while_its_body_cannot_fail_twice_alike`. The former expected failure demanded two ids, and is deleted.
+**Test.** `a_macros_call_has_a_site_only_while_its_body_cannot_fail_twice_alike`. What is left is [EI1](EI1-one-group-for-a-macro.md).

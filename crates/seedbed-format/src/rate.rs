@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_bug_whose_rate_is_unchanged_passes_at_most_once_in_a_thousand_times() {
-        for rate in [0.9, 0.3, 0.05, 0.001] {
+        for rate in (20..100).map(|percent| f64::from(percent) / 100.0).chain([0.05, 0.001]) {
             for failures in [3, 4, 5, 20] {
                 assert!(chance_of_a_false_pass(rate, failures) <= 0.001, "{rate}, {failures}");
             }

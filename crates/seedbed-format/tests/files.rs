@@ -63,6 +63,14 @@ const KEPT_4: &[u8] = include_bytes!("samples/kept-4.seedbed");
 const CONFIRMED_4: &[u8] = include_bytes!("samples/confirmed-4.seedbed");
 const UNFINISHED_4: &[u8] = include_bytes!("samples/unfinished-4.seedbed");
 
+const SAMPLES_5: [&[u8]; 4] = [
+    include_bytes!("samples/pass-5.seedbed"),
+    include_bytes!("samples/fail-5.seedbed"),
+    include_bytes!("samples/diverged-5.seedbed"),
+    include_bytes!("samples/inconclusive-5.seedbed"),
+];
+const LONG_5: &[u8] = include_bytes!("samples/long-5.seedbed");
+
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
 }
@@ -150,6 +158,13 @@ fn each_sample_of_version_4_is_written_back_whole() {
 }
 
 #[test]
+fn each_sample_of_version_5_is_written_back_whole() {
+    for file in SAMPLES_5.into_iter().chain([LONG_5]) {
+        assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (5, body(file)));
+    }
+}
+
+#[test]
 fn what_version_4_added_still_means_what_it_meant() {
     let artifact = |file| Trace::decode(file).unwrap().artifact().unwrap().clone();
 
@@ -186,6 +201,7 @@ fn the_samples_still_mean_what_they_meant() {
     assert_meaning(SAMPLES_2);
     assert_meaning(SAMPLES_3);
     assert_meaning(SAMPLES_4);
+    assert_meaning(SAMPLES_5);
 }
 
 fn assert_meaning(samples: [&[u8]; 4]) {
@@ -215,7 +231,7 @@ fn assert_meaning(samples: [&[u8]; 4]) {
 
 #[test]
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
-    for file in [LONG, LONG_2, LONG_3, LONG_4] {
+    for file in [LONG, LONG_2, LONG_3, LONG_4, LONG_5] {
         let trace = Trace::decode(file).unwrap();
         let artifact = trace.artifact().unwrap();
         assert_eq!(

@@ -325,6 +325,7 @@ mod tests {
             let alone = ["Ping", "Pong"].map(|name| in_order(arm, &[name], "")[0]);
             assert_ne!(alone[0], alone[1], "{arm}");
             assert_eq!(in_order(arm, &["Ping", "Pong"], ""), alone, "{arm}");
+            assert_ne!(in_order(&arm.replace("it", "renamed"), &["Ping", "Pong"], ""), alone, "{arm}");
         }
     }
 

@@ -20,7 +20,7 @@ pub trait Port: Driver {
         destination: SocketAddr,
         payload: &[u8],
         label: Label,
-        options: crate::SendOptions,
+        options: crate::effects::SendOptions,
     );
 
     /// The length of the prefix that the node's address shares with its subnet.

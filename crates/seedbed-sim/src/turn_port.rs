@@ -44,7 +44,7 @@ impl Port for TurnPort<'_> {
         destination: SocketAddr,
         payload: &[u8],
         label: Label,
-        options: crate::SendOptions,
+        options: crate::effects::SendOptions,
     ) {
         let payload = self.effects.bytes.store(payload);
         self.effects.list.push(Effect::Send(Send { source, destination, label, payload, options }));

@@ -3,6 +3,8 @@
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 
 use seedbed_node::Message;
@@ -13,7 +15,7 @@ use tokio::runtime::{Handle, Runtime};
 
 use super::link::{Link, Linked};
 use super::scheduler::{self, Main, PROCESSORS, with_threads};
-use crate::entry::{exit, with_kernel};
+use crate::entry::exit;
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -80,20 +82,27 @@ impl<T: TokioNode> Launch for Tokio<T> {
     }
 }
 
+/// How many threads the runtime's blocking pool has started. Each boot has its own statics.
+static POOL_THREADS: AtomicU32 = AtomicU32::new(0);
+
 /// What `#[tokio::main]` does, except that the scheduler deals with the return of [`TokioNode::run`].
 ///
 /// The runtime and the task are boxed, to keep them out of the frames that are copied at each turn.
 fn main<T: TokioNode>(config: &[u8]) {
     #[inline(never)]
     fn runtime() -> Box<Runtime> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let name = || {
+            POOL_THREADS.fetch_add(1, Relaxed);
+            "tokio-rt-worker".into()
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name_fn(name).build();
         Box::new(runtime.expect("the seal answers every call that a runtime needs"))
     }
     #[inline(never)]
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
             let mut run = pin!(T::run(decode(config), Link::new()));
-            let (threads, mut before) = (|| with_kernel(|kernel, _| kernel.threads_started()), 0);
+            let (threads, mut before) = (|| POOL_THREADS.load(Relaxed), 0);
             let poll = |context: &mut Context<'_>| {
                 before = threads();
                 run.as_mut().poll(context)

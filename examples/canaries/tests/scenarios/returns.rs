@@ -202,6 +202,7 @@ impl TokioNode for Forgetter {
         match way.as_str() {
             "job" => drop(tokio::task::spawn_blocking(emit_later)),
             "thread" => drop(thread::Builder::new().name("tokio-main".into()).spawn(emit_later)),
+            "idle-thread" => drop(thread::spawn(thread::park)),
             _ => drop(tokio::task::spawn_blocking(|| ())),
         }
         if way == "task-after-the-job" {
@@ -224,6 +225,12 @@ fn a_job_of_the_pool_outlives_run_but_keeps_no_task_alive() {
         let (ending, events) = events(&mut runner, &run("forgets", &[("way", way)]));
         assert_eq!((ending.conclusion, events.len()), (Conclusion::Passed, emitted), "{way}");
     }
+}
+
+#[test]
+fn a_thread_of_its_own_does_not_hide_a_task_that_run_has_left() {
+    let conclusion = attempt(&mut runner(), &run("forgets", &[("way", "idle-thread")])).conclusion;
+    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
 }
 
 /// Starts a thread that emits, and gives up because it finds no key in the place that its configuration names.

@@ -1,6 +1,6 @@
 # BH5. A lock that an ended thread has left locked passes if another thread has started since, or if the node may stay busy
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause.** By reading: `hosted/holders.rs` keeps `History::shares` by `ThreadId`, which is reused, so the ticker becomes an idle holder. And in `waits.rs`, `is_deadlock_beside_idlers` excuses a lock with no holder while `is_in_mid_step`, which a polling node always is.
 
 Class: wrong pass. It takes a leaked lock, in a node that starts threads as it goes or is never idle.
+
+**Fix.** What a thread holds when it ends passes to a holder that stands for all ended threads. A mutex with that holder is not excused by a thread in mid-step.
+
+**Test.** `a_lock_that_an_ended_thread_holds_is_a_deadlock` in the canaries. It was not run without the fix; the tester's case showed the bug.

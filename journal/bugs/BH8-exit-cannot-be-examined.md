@@ -1,6 +1,6 @@
 # BH8. A correct node with a `DashMap` is inconclusive if it exits under `preempt`, since the search for deadlocks panics
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause.** By reading, and not confirmed by a backtrace: `hosted/holders.rs`, `Lock::parked_on`. Where the lock's waiter bits are already clear, it searches on, takes zeros for a note, and calls `probe::read(0)`. With the simulator's assertions on, that panics before the probe can catch a fault.
 
 Class: wrong failure (inconclusive on every try). It takes `preempt` and an exit.
+
+**Fix.** A note with no address is passed over.
+
+**Test.** `a_node_may_exit_while_a_stalled_thread_hands_a_lock_on` in the canaries is the tester's case. It needs a build with assertions to fail, and was not run without the fix.

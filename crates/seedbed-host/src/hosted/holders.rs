@@ -21,6 +21,8 @@ const WRITER: u64 = 8;
 const READERS: [u64; 2] = [16, 20];
 /// The token with which it wakes a thread that has been given the lock.
 const HANDOFF: u64 = 1;
+/// Stands for any thread that has ended, since its own number may be reused.
+pub(super) const ENDED: ThreadId = ThreadId(u32::MAX);
 
 /// How a lock's word shows that it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +83,7 @@ impl Lock {
             };
             woken_with <= HANDOFF
                 && ([0, WRITER].contains(&wanted) || READERS.contains(&wanted))
+                && lock_noted_at(at).address != 0
                 && read::<u8>(lock_noted_at(at).address) & waiter_bits != 0
         };
         let nearest = (futex & !7) - size_of::<Note>() as u64;
@@ -207,6 +210,7 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
         Vec::from_iter(locks.keys().map(parked_on))
     });
     slice();
+    let has_ended = with_coroutines(|all| all.iter().all(|(id, _)| id != thread)) == Some(true);
     with_watched(|locks| {
         for ((&lock, history), parked) in locks.iter_mut().zip(parked.unwrap_or_default()) {
             if history.is_stale {
@@ -223,6 +227,9 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
                     history.add(lock, thread, share.wrapping_neg());
                     history.add(lock, heir, share);
                 }
+            }
+            if has_ended && let Some(share) = history.shares.remove(&thread) {
+                history.add(lock, ENDED, share);
             }
         }
     });

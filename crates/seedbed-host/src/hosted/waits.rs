@@ -275,8 +275,11 @@ fn is_deadlock_beside_idlers(
     let mut holders: BTreeMap<Lock, Vec<ThreadId>> = Option::from_iter(holders)?;
     let mut meanings: BTreeMap<ThreadId, Meaning> = Option::from_iter(meanings)?;
     if is_in_mid_step(kernel) {
+        let is_leaked = |lock: Lock| {
+            lock.kind == Kind::Mutex && holders::of(lock).is_some_and(|it| it.contains_key(&holders::ENDED))
+        };
         for meaning in meanings.values_mut() {
-            if meaning.lock().is_some_and(|lock| holders[&lock].is_empty())
+            if meaning.lock().is_some_and(|lock| holders[&lock].is_empty() && !is_leaked(lock))
                 || *meaning == Meaning::End(Vec::new())
             {
                 *meaning = Meaning::Idle;

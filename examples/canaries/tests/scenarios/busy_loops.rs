@@ -368,7 +368,7 @@ impl BlockingNode for Caller {
 #[seedbed::scenario(params(length = 0, polls = false, kills = false))]
 fn ends_during_calls(sim: &mut Sim<Blocking<Caller>>) -> Outcome {
     let config = (sim.param("length")?, sim.param("polls")?);
-    sim.allow_busy_nodes(true);
+    sim.allow_busy_nodes(config.1);
     let ada = sim.start("ada", config);
     sim.run_for(millis(300))?;
     if sim.param("kills")? {

@@ -85,6 +85,11 @@ fn do_job(job: &str) {
             let _held = one.lock();
             thread::spawn(move || drop(one.lock())).join().unwrap();
         }
+        "leaks a lock" => {
+            thread::spawn(move || std::mem::forget(one.lock())).join().unwrap();
+            repeat(|| thread::sleep(millis(7)));
+            drop(one.lock());
+        }
         "yields" => repeat(thread::yield_now),
         "spins" => repeat(|| _ = hint::black_box(Instant::now())),
         "polls" => {
@@ -217,4 +222,55 @@ fn a_node_that_never_idles_never_passes() {
 fn a_node_that_may_stay_busy_passes_unless_it_has_a_deadlock() {
     let of = |jobs| findings(&mut runner(), 0, &[("jobs", jobs), ("may_stay_busy", "true")]).unwrap();
     assert_eq!([of("polls"), of("yields"), of("polls,crosses locks")], [vec![], vec![], vec!["no-deadlock"]]);
+}
+
+#[test]
+fn a_lock_that_an_ended_thread_holds_is_a_deadlock() {
+    for jobs in ["leaks a lock", "leaks a lock,polls"] {
+        let found = findings(&mut runner(), 0, &[("jobs", jobs), ("may_stay_busy", "true")]);
+        assert_eq!(found.unwrap(), ["no-deadlock"], "{jobs}");
+    }
+}
+
+/// Has correct readers and writers of one key, and exits at a command.
+struct Mapper;
+
+impl BlockingNode for Mapper {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let map = Arc::new(dashmap::DashMap::<u8, u8>::from_iter([(1, 1)]));
+        let nap = move || {
+            link.emit(&());
+            thread::sleep(millis(3))
+        };
+        for reads in [true, true, true, false, false] {
+            let map = map.clone();
+            thread::spawn(move || {
+                loop {
+                    if reads {
+                        let _held = map.get(&1);
+                        nap()
+                    } else {
+                        let _held = map.get_mut(&1);
+                        nap()
+                    }
+                    nap()
+                }
+            });
+        }
+        link.blocking_command();
+        std::process::exit(0);
+    }
+}
+
+#[seedbed::test(seeds = 80)]
+fn a_node_may_exit_while_a_stalled_thread_hands_a_lock_on(sim: &mut Sim<Blocking<Mapper>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", ());
+    sim.allow(Faults::PREEMPT);
+    sim.command_within(ada, (), millis(0)..millis(200));
+    sim.run_for(millis(200))
 }

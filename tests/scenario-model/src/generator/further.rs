@@ -154,7 +154,7 @@ impl Author {
     }
 
     fn property(&mut self) -> Condition {
-        match self.rng.u32(..7) {
+        match self.rng.u32(..6 + u32::from(self.reads_clock)) {
             6 => {
                 let from = self.time() * self.pick(&[1, 10]) + self.rng.u64(..2);
                 Condition::Clock(from, from + 1_000_000)

@@ -64,6 +64,7 @@ fn draw(seed: u64, writers: &[(u32, Writer)]) -> Script {
         tokio_percent: [0, 0, 50, 100][rng.usize(..4)],
         with_faults,
         rng,
+        reads_clock: seed % 4 < 2,
         started: bystanders,
         script: Script::default(),
         gates: Vec::new(),
@@ -77,6 +78,8 @@ fn draw(seed: u64, writers: &[(u32, Writer)]) -> Script {
 
 struct Author {
     rng: Rng,
+    /// Whether a state may read the clock. Other seeds keep their scripts, on which tests depend.
+    reads_clock: bool,
     /// What times are multiples of.
     unit: Nanos,
     /// How many idle nodes come first, so that the others have high numbers.

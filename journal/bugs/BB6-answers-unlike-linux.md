@@ -21,3 +21,5 @@ A tester of the clients and connectors, a model, found it. Four were other teste
 Class: broken promise. The trigger is plain use of rare calls.
 
 Three more are fixed: the flags of `msync`, populating a page without the access, and `mlock` of a hole. `advice_about_locked_pages` compares them with Linux.
+
+A tester of that fix compared four more corners once, and they differ too: `mlock` of `PROT_NONE` pages, `mlock` with a length of -1, `mremap` of a partly locked range, and `MADV_DONTNEED_LOCKED`.

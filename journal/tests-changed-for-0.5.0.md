@@ -1,0 +1,57 @@
+# Tests that the fixes of 0.5.0 changed
+
+A model that wrote none of these changes read them, and did not run them, from commit d4388d52 up to 2d681c09.
+
+| Test | Bug | Change | As strict? |
+| --- | --- | --- | --- |
+| `they_agree_on_rare_seeds_of_the_whole_generator` | AA2 | The generator's new kind of property changes two in seven of its draws of one | **Not shown.** The six pinned seeds may have lost their rare cases |
+| The open case `panics-in-a-macro.sh` | JI3 | Deleted. A unit test demands an unknown site in place of two ids | **No.** The case was right, and would still fail. No list excuses those panics now |
+| `a_short_scenario_fails_a_loop_of_calls…` | AA5 | All three cases allow busy nodes | **No.** Only the poller needs that. The loop of 2 s now passes even if it is never seen to end |
+| `a_bug_that_needs_another_fault…`, `a_bug_that_needs_nothing…` | AC1, AC2 | `--bisect` skips a commit that it called good | As exact, but a weaker promise, which AC2 records. The old rule passed half a fix |
+| `a_statement_in_an_arm_has_a_digest…` | JI1 | No longer demands that an id outlives renaming the arm's variable | **No.** The promise was given up, and nothing asserts the new rule |
+| `a_bug_that_most_searches_find…` | AB5 | A bound of 1 in 1,000 at 80 rates became a demand for 15 passes | **In part.** The bound was right, and another test checks it at only four rates |
+| `…needs_fifteen_to_confirm_its_fix` | AB5 | 15 searches in place of 3 | Stricter |
+| `the_examples_of_a_group_are_a_sample…` | T1 | Over 20 examples in place of 20 | For the sample, yes. The count is no longer exact |
+| The model of scenarios | AA2, AA7, AS1, K22 | It follows the manual's new rules, and allows a failure for each side of an `or` | Yes, but it leaves the number of those failures to the real log, as for other repeats |
+| Three other tests of `busy_loops` | AA5, JI2 | Nodes that never idle are declared busy | Yes. An undeclared poller must no longer pass |
+| `a_trigger_that_the_run_did_not_last_to_judge…` | AA7 | Replaced by two tests | Yes. It expected the wrong pass |
+| `returns` | TD1 | Two tests of the hand-over went with it, and the adapter joins | Yes. A node that does not join must fail |
+| `polish/tests.rs` | JK1 | Five tests went with early polishing | Yes. Tests of the commands demand 107 for a divergence |
+| `only_a_disk_that_stays_slow…` | BC2 | The allowance begins sooner, and has ended after 16 quick syncs in place of one | Yes. It expected the bug |
+| `only_a_key_of_this_cluster_can_be_revoked` | AA27 | A coordinator's key is no longer refused | Yes. A new test revokes one |
+| `a_writer_blocks_while_both_buffers_are_full` | AD2 | 50 ms in place of 10 | Yes. The time is exact, and the old one had no slow start |
+| `a_group_that_one_night_missed_by_luck…` | AM4 | 106 in place of 100 | Yes. It blamed a build without a trial |
+| Two tests of the ids of 0.3.0 | AA9 | Such an id excuses nothing | Stricter |
+| `a_partial_reply_holds…`, `a_late_handshake_must_be_refused`, two counts in `claims.rs` | TH4, AN3, AN4 | More is demanded, and less counts as exercise | Stricter |
+| The tests of the profile and of `rerun` | AB8, AF4 | Overflow checks stay on, and `--include-ignored` is demanded | Yes. Both expected the bug |
+| `known::sometimes` | K47 | The unseen name is in an array, since constants are now read | Yes |
+| Pinned ids, a window's cause and the format's version | AE4, JI4, K22 | New values | Yes. No sample of format 5 is kept yet |
+| The open cases `wrapped-statement.sh` and `locked-pages.sh` | JI4, JL3 | Now ordinary tests | Yes, though JI4's no longer meets the compiler's own columns |
+| `.ci/faults` | AB1, AB11 | Three more schedules. They run side by side from 2.5 cores each, where it was 4 | Yes. The old ones keep their seeds, limits and workloads |
+| `.ci/run`, `.ci/optimised` | AB18, BA12 | A failure of npm, or a missing feature, is red | Stricter |
+| The mutant `no-create-if-absent`, the seeded histories and other fixtures | | They follow changed code | Yes. No assertion changed |
+
+No suite, list of known failures or kept regression changed.
+
+## Afterwards
+
+The authors were asked to mend each row that is not as strict. The case of JI3 is back under EI1, and the bounds of `rate.rs`, the assertion on arms and the exact count are restored.
+
+These came later, and were read by a developer who had not written them:
+
+| Test or case | Bug | Change | As strict? |
+| --- | --- | --- | --- |
+| `a_slow_follower_does_not_keep_the_leader_from_purging_its_log` | AI6 | Writes past the 64 MiB that a log keeps for a snapshot | Yes. The first form denied that allowance, and failed under load |
+| The kept regression of `sigp-discv5` | AC2 | Has a list of three of the suite's known groups | Yes. Those were accepted without a list before |
+| The tester's case of BA9 | BA9 | Calls `node_at_tcp`, as the upgrade step says | Yes |
+| The outside recorder's judge | AI4 | Matches the refusal's new words | Yes. It still demands 106 of `fetch` for unstarted runs, which is AM6 |
+
+Two changes have had no second reader. The scenario `long` now fixes its node, where it raised its check's bound (XA2). `every_interface_agrees_on_every_pair_of_objections` expects 106 for a `sometimes` that ran out of time (AM5).
+
+## Tests that were not seen to fail
+
+For these, the evidence is the tester's case, which failed before the fix.
+
+- The new tests of ids and of confirming a fix: AE1, AC1 to AC3, AA3, AA9, AE4, AL3, XA2 and the others of that kind.
+- Those of reports and commands: AE5, K22, AF3, AF4, AF6, AF7, AF10, AM2, AM5, AM6, AP2, AP3, BB8 and BB9. AP2 and AP3 have no case.
+- Those of AA30, AI8, BC1, BC3, BC4, BC5, AQ8, AH7, BA12 and BH1.

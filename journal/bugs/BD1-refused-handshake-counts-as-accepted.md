@@ -1,6 +1,6 @@
 # BD1. A correct node that reports no handshakes is blamed for not answering a handshake that it rightly refused
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `DeliveryHandled::delivered` in `checks/delivery_handled.rs` asks `is_surely_open` and `answered_by` apart, and each can be true of a different challenge. So a copy of an old handshake, which answers a spent or closed challenge, counts as valid while a newer challenge is open. The node's next answer, under the session that it had all along, then "shows" that it accepted the copy.
 
-**Test.** Expected to fail: `tests/open-bugs/BD1/run`.
+**Fix.** The challenge that the handshake answers must itself be surely open.
+
+**Test.** `a_copy_of_an_old_handshake_is_not_made_valid_by_a_newer_challenge`, and `no_handshake_events`.
 
 Class: wrong failure. It takes a late or repeated handshake while a newer challenge is open, which the default faults give.

@@ -1,6 +1,6 @@
 # BD10. A script that pauses or crashes a correct node as a handshake reaches it fails `valid-handshake-accepted`
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `ValidHandshakeAccepted::see` settles what a plain node owes (`self.owed`) at the instant of delivery. A pause or a crash that cuts the node's turn neither defers nor drops it: only `self.deferred` is excused.
 
-**Test.** Expected to fail: `tests/open-bugs/BD10/run`.
+**Fix.** A pause puts the duty off until the instant of resumption, and a crash ends it.
+
+**Test.** `a_pause_in_mid_turn_puts_the_acceptance_off_and_a_crash_excuses_it`.
 
 Class: wrong failure. It takes plain use of a script.

@@ -1,6 +1,6 @@
 # BD2. If the parts of a reply leave at several instants, a correct asker is blamed for its partial reply
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `ComingAnswers::empty_outbox` in `checks/coming_answers.rs` follows an answer of which only the first part has left. Its later parts are unknown, but `interrupt_by_unknown` passes over them, since every answer counts as followed. `lacks_records` in `partial_replies.rs` then takes no answer to have begun but one whose first part came, and demands that part, though the node has lawfully started again with another answer.
 
-**Test.** Expected to fail: `tests/open-bugs/BD2/run`.
+**Fix.** An answer counts as known only if all its parts left at one instant. So the records of a partial reply are not placed if a peer paces its parts. Such a reply still may not be empty, or count as none.
+
+**Test.** `an_answer_whose_parts_left_one_by_one_may_be_the_one_that_is_kept`.
 
 Class: wrong failure. It takes paced parts or a pause between them, a lost part, and a second answer.

@@ -1,6 +1,6 @@
 # BD5. If a tapped peer paces its parts, a correct node is said to have taken another request's reply
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `judge` in `checks/reply_matches_request.rs` fails a request if its first answer is later than the sending of the datagram that ended it. A tap dates an answer by its last part, so any earlier part that arrives last looks like a stray.
 
-**Test.** Expected to fail: `tests/open-bugs/BD5/run`.
+**Fix.** Once a tapped peer has been seen to pace its parts, its answer need only come before the end of the request.
+
+**Test.** `a_tapped_peer_may_send_its_parts_one_by_one`.
 
 Class: wrong failure. It takes paced parts, a tap, and reordering.

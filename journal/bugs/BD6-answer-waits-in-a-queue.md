@@ -1,6 +1,6 @@
 # BD6. A tapped node whose replies wait 5 ms to be sent fails `answer-true`, if its table changes meanwhile
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `AnswerTrue::judge` in `checks/answer_true.rs` compares the answer with the table at the instant of `Answered`, which a tap emits on sending. It allows for a change since the request only during a stall.
 
-**Test.** Expected to fail: `tests/open-bugs/BD6/run`.
+**Fix.** If a tapped node does not answer as a datagram of the asker's arrives, it may have used its table and record as they were at any time since the request began. A peer may also have died meanwhile, so `answer-true/dead-peers` does not judge such an answer.
+
+**Test.** `the_table_may_change_while_a_tapped_nodes_answer_waits_to_be_sent`.
 
 Class: wrong failure. It takes a tapped node that sends later than it chooses its records.

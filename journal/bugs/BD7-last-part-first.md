@@ -1,6 +1,6 @@
 # BD7. If a peer sends the parts of a reply out of their numbered order, a correct asker is blamed for its partial reply
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `lacks_records` in `checks/partial_replies.rs` puts the answer's first and last records in the parts labelled first and last, while `sure_places` goes by the order sent. Saying that labels must follow that order would also close this.
 
-**Test.** Expected to fail: `tests/open-bugs/BD7/run`.
+**Fix.** Both go by the order sent.
+
+**Test.** `records_are_in_the_order_sent_whatever_the_numbers_of_the_parts`.
 
 Class: wrong failure, and a minor one. It takes such a peer and a lost part.

@@ -1,6 +1,6 @@
 # BD8. After a pause, an answer is paired with an earlier request's reply, and the asker is blamed for ignoring a reply that never came
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `ComingAnswers::empty_outbox` in `checks/coming_answers.rs` pairs the reports and the replies of one instant whenever their numbers are equal. It does not allow for earlier answers that have been reported and not yet sent.
 
-**Test.** Expected to fail: `tests/open-bugs/BD8/run`.
+**Fix.** Once a node has reported more answers to a peer than it sent, none to that peer is followed until a `command_deadline` of the node's unpaused time has passed with no new one.
+
+**Test.** `an_answer_is_not_paired_with_a_reply_that_was_waiting_to_be_sent`.
 
 Class: wrong failure. It takes a peer with a queue for its replies, a pause, and a lost reply.

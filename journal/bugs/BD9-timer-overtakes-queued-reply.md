@@ -1,6 +1,6 @@
 # BD9. A tapped node that handles datagrams 2 ms late is blamed if its request times out in those 2 ms
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** On `RequestOver`, `DeliveryHandled::see` in `checks/delivery_handled.rs` lets a timer overtake a reply only if `has_just_read`. `lacks_records` gives a node that `may_lag` its `command_deadline` for a part, but a whole reply gets no such time.
 
-**Test.** Expected to fail: `tests/open-bugs/BD9/run`.
+**Fix.** A timer may overtake a whole reply within `command_deadline`, if the node may lag and did not pay its last debt as the datagram arrived. A tapped node that acts at once is held to that, as before.
+
+**Test.** `a_timer_may_overtake_a_reply_in_a_node_that_acts_late`.
 
 Class: wrong failure. It takes a reply that arrives just before its request's deadline.

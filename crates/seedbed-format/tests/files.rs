@@ -189,7 +189,16 @@ fn the_decisions_that_version_4_added_keep_their_bytes() {
     let faults = [StreamFault::Split(9), StreamFault::Reset, StreamFault::SmallBuffers];
     assert_eq!(compact::encode(&faults.map(Fate::Stream)), [5, 0, 9, 5, 1, 5, 2]);
     assert_eq!(compact::encode(&NatKind::PortPreserving), [4]);
-    let habits = [Silence, EndlessChallenges, FalseAddress, WrongDistances, WrongTotals, OneSubnet, Flood];
+    let habits = [
+        Silence,
+        EndlessChallenges,
+        FalseAddress,
+        WrongDistances,
+        WrongTotals,
+        OneSubnet,
+        Flood,
+        WrongSignatures,
+    ];
     for (habit, position) in habits.into_iter().zip(0..) {
         assert_eq!(compact::encode(&Impairment::Misconduct(habit)), [4, position]);
     }

@@ -22,6 +22,8 @@ pub enum Misconduct {
     OneSubnet,
     /// It sends far more than any peer needs to.
     Flood,
+    /// It signs its handshakes wrongly.
+    WrongSignatures,
 }
 
 impl Misconduct {
@@ -34,6 +36,7 @@ impl Misconduct {
         Self::WrongTotals,
         Self::OneSubnet,
         Self::Flood,
+        Self::WrongSignatures,
     ];
 }
 
@@ -48,6 +51,7 @@ impl fmt::Display for Misconduct {
             Self::WrongTotals => "giving its replies wrong totals",
             Self::OneSubnet => "offering many records from one subnet",
             Self::Flood => "flooding a peer",
+            Self::WrongSignatures => "signing its handshakes wrongly",
         })
     }
 }

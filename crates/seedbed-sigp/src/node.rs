@@ -14,7 +14,7 @@ use seedbed::discovery::{
 use seedbed::{Link, Sim, Tokio, TokioNode};
 use seedbed_discv5::record::second_address;
 use seedbed_discv5::{Reporter, TableReporter};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::client::{Client, Own};
 use crate::release::{Change, Release};
@@ -149,6 +149,14 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
                 }
             }
         };
+        // Nor do other commands. One record stands for all the updates that came during a sync.
+        let (updates, mut latest) = watch::channel(Vec::new());
+        let save = async {
+            while latest.changed().await.is_ok() {
+                let payload = latest.borrow_and_update().clone();
+                R::set_record(&node.service, &node.reporter.publish_record(Some(&payload)).await);
+            }
+        };
         let obey = async {
             loop {
                 match link.command().await {
@@ -157,9 +165,7 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
                         tokio::spawn(node.clone().look_up(Some(ticket), target));
                     }
                     Command::Learn(records) => learn(&records),
-                    Command::UpdateRecord(payload) => {
-                        R::set_record(&node.service, &node.reporter.publish_record(Some(&payload)).await);
-                    }
+                    Command::UpdateRecord(payload) => _ = updates.send_replace(payload),
                 }
             }
         };
@@ -176,7 +182,7 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
                 look_at_all();
             }
         };
-        tokio::join!(listen, obey, async { tokio::join!(watch, overhear) });
+        tokio::join!(listen, obey, async { tokio::join!(watch, overhear, save) });
     }
 
     /// Offers a record to the table unless it holds one as new, which the crate would replace. Returns its id if so.

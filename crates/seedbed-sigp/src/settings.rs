@@ -16,9 +16,6 @@ const IP_LIMIT: SubnetLimit = SubnetLimit { prefix_v4: 24, prefix_v6: None, per_
 /// How often the crate looks for bans that have ended.
 const UNBAN_INTERVAL: Duration = secs(300);
 
-/// More peers than a table holds among 5,000 nodes.
-const LARGE_TABLE: u32 = 200;
-
 /// No run fills a cache of this many sessions, so the kit need not follow how full it is.
 const LARGE_CACHE: usize = 1000;
 
@@ -69,8 +66,6 @@ impl Settings {
         // The crate states no limit. It restarts a request's timer at each challenge, new session and part, and
         // queues requests behind challenges, so this allows ten times what its documentation suggests.
         let request_deadline = 10 * trying;
-        // `Costs` allows two for each entry of the table anyway.
-        let pings_per_minute = 60_000_u128.div_ceil(self.ping_interval.as_millis().max(1)) as u32;
         Profile {
             learns_address,
             dual_stack: families == Families::Both,
@@ -111,7 +106,7 @@ impl Settings {
                 ..Upkeep::NONE
             },
             costs: Costs {
-                requests_per_minute: 120 + LARGE_TABLE * pings_per_minute.saturating_sub(2),
+                requests_per_minute: 120,
                 timers_per_minute: 400,
                 memory_growth: 64 << 10,
                 ..Costs::DEFAULT

@@ -132,6 +132,9 @@ impl BadPeer {
                 let wants_peers = self.known.len() < PEERS_WANTED && self.ticks.is_multiple_of(3);
                 let query = if wants_peers { Query::FindNodes(vec![256, 255, 254]) } else { Query::Ping };
                 if let Some(peer) = self.peer_in_turn(1) {
+                    if cx.misconduct() == Some(Misconduct::WrongSignatures) {
+                        self.personas[0].forget_session(&peer.id);
+                    }
                     self.personas[0].ask(cx, &peer, query);
                 }
             }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use seedbed_node::Label;
 use seedbed_node::discovery::{Event, Query, kind};
+use seedbed_node::{Label, Misconduct};
 
 use crate::cipher::{Key, Nonce, derive_keys};
 use crate::curve::{KeyPair, identity_proof};
@@ -61,6 +61,10 @@ impl Persona {
         };
         self.requests.truncate(REQUESTS_KEPT - 1);
         self.requests.push_front((nonce, peer.clone(), query));
+    }
+
+    pub fn forget_session(&mut self, peer: &Id) {
+        self.sessions.remove(peer);
     }
 
     /// Sends an answer, or its `part`th part.
@@ -124,15 +128,19 @@ impl Persona {
         let ((_, peer, query), data) = (self.requests.remove(place)?, &challenge.header_bytes);
         let ephemeral = KeyPair::new(cx.random());
         let [write, read] = derive_keys(&ephemeral.agree(&peer.key)?, data, &self.record.id, &peer.id);
+        // Whoever poses as another node must sign with some other key.
+        let is_false = cx.misconduct() == Some(Misconduct::WrongSignatures);
+        let (signer, kind) =
+            if is_false { (&ephemeral, kind::FalseHandshake) } else { (&self.key, kind::Handshake) };
         let auth = Auth::Handshake(Handshake {
             source: self.record.id,
-            signature: self.key.sign(&identity_proof(data, &ephemeral.public(), &peer.id)),
+            signature: signer.sign(&identity_proof(data, &ephemeral.public(), &peer.id)),
             ephemeral: ephemeral.public(),
             record: self.record.bytes.clone(),
         });
         let message = Message { request_id: &cx.random::<8>(), body: self.body_of(&query) };
         let packet = Packet::encrypt(header(cx, auth), &write, &message);
-        cx.send(from, &packet.encode(&peer.id), kind::Handshake);
+        cx.send(from, &packet.encode(&peer.id), kind);
         self.sessions.insert(peer.id, Session { write, read });
         Some(())
     }

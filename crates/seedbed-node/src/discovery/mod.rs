@@ -37,6 +37,8 @@ pub mod kind {
         Challenge,
         /// The answer to a challenge. It is first sent while that challenge is being handled.
         Handshake,
+        /// A handshake that a bad peer has signed wrongly, and that is right in every other way.
+        FalseHandshake,
         /// A liveness request.
         Ping,
         /// The reply to a `Ping`.

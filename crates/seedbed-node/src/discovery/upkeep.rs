@@ -59,7 +59,8 @@ impl Upkeep {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Costs {
     /// How many requests and handshakes it sends to live peers in a minute with no commands. It may send two
-    /// more for each entry of its table, and one for each new record that a peer's ping or pong announces.
+    /// more for each entry of its table, or as many as [`Upkeep::checks_peers_within`] calls for, and one for each new
+    /// record that a peer's ping or pong announces.
     pub requests_per_minute: u32,
     /// How many of its timers fire in a minute. Two more may fire for each datagram that it sends.
     pub timers_per_minute: u32,

@@ -282,6 +282,10 @@ impl Fixture {
         self.forge_as(from, to, kind::Message)
     }
 
+    pub fn greet_falsely(&mut self, peer: NodeId, node: NodeId) -> &mut Fixture {
+        self.forge(peer, node).see(Observation::FalselyGreeted { node, peer })
+    }
+
     pub fn forge_as(&mut self, from: NodeId, to: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
         self.judge.history.disturbances.note_pair(from, to, OfPair::Forged, self.judge.history.now);
         self.judge.history.handle_forgery(from, to, kind);
@@ -309,6 +313,11 @@ impl Fixture {
 
     pub fn filter(&mut self, node: NodeId, admits: fn(&Record) -> bool) {
         self.judge.history[node].table_filter = Some(std::rc::Rc::new(admits));
+    }
+
+    pub fn set_profile(&mut self, node: NodeId, profile: Profile) -> &mut Fixture {
+        self.judge.history[node].profile = profile.into();
+        self
     }
 
     /// Gives a node a type of its own.

@@ -47,9 +47,11 @@ impl Hazards {
                 disturb(judge, to, from, OfPair::Rebound);
             }
             Happening::Delivered(datagram, _) => {
-                let forged = self.forged.remove(&seen.id);
+                let (&Datagram { from, source, .. }, is_false) =
+                    (datagram, datagram.label.kind == kind::FalseHandshake);
+                let kind = if is_false { kind::Handshake } else { datagram.label.kind };
+                let forged = self.forged.remove(&seen.id).or(is_false.then_some(None));
                 if judge.history.has_defences {
-                    let (&Datagram { from, source, .. }, kind) = (datagram, datagram.label.kind);
                     judge.history.count_arrival(Arrival {
                         from,
                         to: node,
@@ -59,11 +61,14 @@ impl Hazards {
                     });
                 }
                 if let Some(third) = forged {
-                    if datagram.label.kind == kind::Handshake {
+                    if kind == kind::Handshake {
                         judge.history.forged_handshake(node, datagram.from);
                     }
-                    judge.history.handle_forgery(datagram.from, node, datagram.label.kind);
+                    judge.history.handle_forgery(datagram.from, node, kind);
                     self.deceive(node, [Some(datagram.from), third], judge);
+                    if is_false && judge.history.member(from).and(judge.history.member(node)).is_some() {
+                        judge.see(Observation::FalselyGreeted { node, peer: from });
+                    }
                     return false;
                 }
                 // A session belongs to an address, so it breaks when a NAT gives its node another.

@@ -135,14 +135,17 @@ impl Judge {
                 }
             }
             WireEvent::ReplyArrived { peer, wire_id, ref records } => {
-                if let Some(request) = self.history.reply_arrived(node, peer, wire_id, records.len())
+                if let Some(request) = self.history.reply_arrived(node, peer, wire_id)
                     && self.unanswered_on_wire.close(
                         node,
                         |&open| open == (peer, wire_id),
                         &mut self.findings,
                     )
                 {
-                    self.see_end(node, &request, &Reply::Complete(records.clone()), true);
+                    // A node may stop reading once it has a full answer, to which the peer may have added its own record.
+                    let full = self.history[node].profile.answer_size;
+                    let read = if records.len().saturating_sub(1) <= full { records.len() } else { full };
+                    self.see_end(node, &request, &Reply::Complete(records.iter().take(read).collect()), true);
                 }
             }
         }

@@ -102,6 +102,11 @@ pub(super) enum Observation<'a> {
         to: NodeId,
         kind: OfPair,
     },
+    /// The node is about to handle a handshake that this peer has signed wrongly.
+    FalselyGreeted {
+        node: NodeId,
+        peer: NodeId,
+    },
     /// A datagram is held back. How late it will be is not known until it is `Released`.
     Held {
         from: NodeId,
@@ -169,6 +174,7 @@ impl Observation<'_> {
             | ReadLate { node, .. }
             | Muted { node, .. }
             | Sampled { node, .. }
+            | FalselyGreeted { node, .. }
             | Commanded { node, .. }
             | Emitted { node, .. }
             | SeenAsking { node, .. }

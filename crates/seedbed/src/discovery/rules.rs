@@ -69,6 +69,7 @@ rules! {
     PartialReplyKept: DeliveryHandled, "partial", "the parts that arrive of a reply are kept";
     WaitsForReply: DeliveryHandled, "timeout", "a request does not time out early";
     StaleHandshakeRefused: SessionsSound, "stale", "a repeated or late handshake is refused";
+    FalseHandshakeRefused: SessionsSound, "signature", "a wrongly signed handshake is refused";
     SessionKept: SessionsSound, "kept", "a working session is kept";
     LookupAsksWell: LookupSound, "requests", "a lookup asks the right nodes for the right distances";
     LookupResultSound: LookupSound, "result", "a lookup returns only what it found";
@@ -145,7 +146,7 @@ impl Rule {
                 answers
             }
             HandshakeAccepted => handshakes,
-            StaleHandshakeRefused => handshakes || answers,
+            StaleHandshakeRefused | FalseHandshakeRefused => handshakes || answers,
             NonceUnique => encryptions,
             LookupFindsClosest | LookupAsksWell | LookupKeepsMoving | WaitsForReply | LookupsWary
             | RequestIsSent => own_requests,

@@ -1,11 +1,13 @@
 //! The answers that are on their way to open requests, and which of their parts have arrived.
 //!
 //! A node's reports of answers are paired with the replies that it sends to that peer at the same instant, in order. From
-//! then on a part is known by its bytes. If the two do not pair up, those answers are not followed.
+//! then on a part is known by its bytes. If the two do not pair up, or earlier replies may still be waiting to leave,
+//! those answers are not followed.
 
 use super::History;
 use crate::discovery::history::{NodeMap, Request, Upcoming};
 use crate::discovery::observation::MemberDatagram;
+use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, PeerTag, RequestId, kind};
 use seedbed_node::{Label, VirtualTime};
@@ -56,6 +58,9 @@ impl Coming {
 #[derive(Default)]
 struct Outbox {
     of: Option<(NodeId, VirtualTime)>,
+    /// The node's unpaused clock, and the time on it by which these answers must have left.
+    unpaused: VirtualTime,
+    due: VirtualTime,
     /// Who asked, and if that request is open, its id and the answer's place.
     answers: Vec<(NodeId, Option<(RequestId, usize)>)>,
     parts: Vec<Part>,
@@ -66,6 +71,8 @@ struct Outbox {
 pub(super) struct ComingAnswers {
     by_asker: NodeMap<Vec<Coming>>,
     outbox: Outbox,
+    /// Until when, on its unpaused clock, a node may have reported answers to an asker that it has yet to send.
+    backlogs: FxHashMap<(NodeId, NodeId), VirtualTime>,
 }
 
 impl ComingAnswers {
@@ -156,18 +163,23 @@ impl ComingAnswers {
         if self.outbox.of != Some((node, history.now)) {
             self.empty_outbox();
             self.outbox.of = Some((node, history.now));
+            self.outbox.unpaused = history[node].unpaused(history.now);
+            self.outbox.due = self.outbox.unpaused + history[node].profile.command_deadline;
         }
         &mut self.outbox
     }
 
     fn empty_outbox(&mut self) {
-        let Outbox { of, answers, parts, key } = &mut self.outbox;
+        let Outbox { of, unpaused, due, answers, parts, key } = &mut self.outbox;
         let Some((peer, sent_at)) = of.take() else { return };
         answers.sort_by_key(|&(asker, _)| asker);
         for answers in answers.chunk_by(|one, next| one.0 == next.0) {
             let asker = answers[0].0;
             let replies = replies(parts.iter().filter(|part| part.to == asker));
-            if replies.len() == answers.len() {
+            let had_backlog = self.backlogs.remove(&(peer, asker)).is_some_and(|until| *unpaused <= until);
+            if replies.len() < answers.len() + usize::from(had_backlog) {
+                self.backlogs.insert((peer, asker), *due);
+            } else if replies.len() == answers.len() {
                 let followed = answers.iter().zip(replies).filter_map(|(&(_, open), parts)| {
                     let (request, answer) = open?;
                     Some(Coming {
@@ -218,14 +230,15 @@ fn interrupt_others(all: &mut [Coming], index: usize, request: &Request) {
     }
 }
 
-/// A part has arrived that can be of any answer of the peer's that is not followed.
+/// A part has arrived that can be of any answer of the peer's that is not followed in full.
 fn interrupt_by_unknown(all: &mut [Coming], node: NodeId, peer: NodeId, history: &History) {
     for index in 0..all.len() {
         let Some(request) = history[node].request(all[index].request).filter(|_| all[index].peer == peer)
         else {
             continue;
         };
-        let is_followed = |answer| all.iter().any(|it| (it.request, it.answer) == (request.id, answer));
+        let is_followed =
+            |answer| all.iter().any(|it| (it.request, it.answer) == (request.id, answer) && it.is_all_sent());
         if let Some(latest) = (0..request.answers.len()).rfind(|&answer| !is_followed(answer)) {
             all[index].is_interrupted = true;
             all[index].is_superseded |= all[index].answer < latest;

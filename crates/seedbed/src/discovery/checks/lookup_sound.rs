@@ -163,8 +163,12 @@ fn bad_result(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &Histo
     found.iter().map(|record| record.peer()).find_map(|peer| {
         let (cause, flaw) = if is_repeated(peer) {
             ("a lookup returned a node twice", "twice")
-        } else if lookup.may_be_misled && history.is_foreign(peer) && member.profile.reports.wire {
-            // A tap cannot read what passes under a made-up id.
+        } else if lookup.may_be_misled
+            && history.is_foreign(peer)
+            && member.profile.reports.wire
+            && (lookup.unanswered.contains(&peer) || !member.unread.is_empty())
+        {
+            // A part does not show under which made-up id it came, and a tap may be unable to read the request too.
             return None;
         } else if must_have_answered && !lookup.heard_from.contains(&peer) {
             ("a lookup returned a node that did not answer", "though it never answered")

@@ -68,30 +68,29 @@ fn lacks_records(
     let names_own = |answer: &Answer| answer.records.iter().any(is_own);
     let lacks_some_of = |coming: &Coming| {
         let answer @ Answer { records, .. } = &answers[coming.answer];
-        let filled = || coming.parts.iter().filter(has_brought);
+        let filled = coming.parts.iter().filter(has_brought);
         let mut due =
             coming.parts.iter().zip(sure_places(coming, records, history)).filter(|(part, _)| is_due(part));
-        kept.len() + usize::from(names_own(answer)) < filled().count().min(records.len())
-            || (filled().any(|part| part.label.part == 1) && records.iter().next().is_some_and(is_lost))
-            || (filled().any(|part| part.label.part == part.label.parts)
-                && records.iter().last().is_some_and(is_lost))
+        kept.len() + usize::from(names_own(answer)) < filled.count().min(records.len())
+            || coming.parts.first().filter(has_brought).and(records.iter().next()).is_some_and(is_lost)
+            || coming.parts.last().filter(has_brought).and(records.iter().last()).is_some_and(is_lost)
             || due.any(|(_, places)| records.iter().take(places.end).skip(places.start).any(is_lost))
     };
     let is_emptied = kept.is_empty()
         && followed.iter().flat_map(|coming| &coming.parts).any(|part| has_brought(&part))
         && answers.iter().all(|answer| !answer.records.is_empty() && !names_own(answer));
-    // The node may have kept any one answer, and nothing is known of one that was not followed.
+    // The node may have kept any one answer, and nothing is known of one that was not followed in full.
+    let are_all_known = followed.len() == answers.len() && followed.iter().all(Coming::is_all_sent);
     let mut begun =
         followed.iter().filter(|coming| coming.parts.iter().any(|part| part.arrived_at.is_some()));
-    is_emptied
-        || (followed.len() == answers.len() && !ended.request.over_parts_limit && begun.all(lacks_some_of))
+    is_emptied || (are_all_known && !ended.request.over_parts_limit && begun.all(lacks_some_of))
 }
 
 /// For each part, the places in the answer of the records that it must hold.
 fn sure_places(coming: &Coming, records: &RecordTags, history: &History) -> Vec<Range<usize>> {
     let lengths = Vec::from_iter(records.iter().map(|record| history.records.least_length(record)));
     let ahead = most_held(coming.parts.iter(), lengths.iter());
-    if !coming.is_all_sent() || ahead.last() != Some(&records.len()) {
+    if ahead.last() != Some(&records.len()) {
         return Vec::new();
     }
     let behind = most_held(coming.parts.iter().rev(), lengths.iter().rev());

@@ -29,8 +29,11 @@ impl Checker for ReplyMatchesRequest {
 fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
     let is_excused = || history.is_excused(Rule::ReplyMatchesRequest, node, peer, request.started);
-    let may_be_unreported =
-        !records.is_empty() && history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started);
+    // A tap reports an answer at its last part, so later than a peer that paces its parts has sent the others.
+    let is_reported_late = history[peer].profile.reports.wire && history[peer].paces_parts;
+    let may_be_unreported = !records.is_empty()
+        && (request.answers.is_empty() || request.progress.unfinished_answers != 0)
+        && (is_reported_late || history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started));
     if request.wire_id.is_none() || !history[peer].profile.reports.answers || may_be_unreported {
         // Whatever the nodes report, the simulator knows whether anything came.
         if !request.progress.heard && !is_excused() {
@@ -50,7 +53,7 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
         "with no other open request of that id"
     };
     let cause = ("a request took another's reply", circumstance);
-    let sent_at = history.cause_sent_at(node, request.peer);
+    let sent_at = if is_reported_late { history.now } else { history.cause_sent_at(node, request.peer) };
     // An answer is known by the instant at which it left, unless its parts can have left later.
     let has_none_arrived = !request.answers.iter().any(|answer| answer.has_arrived)
         && history[peer].answers_at_once == Some(true)
@@ -167,5 +170,26 @@ mod tests {
         };
         first_part_taken(true).undecided();
         first_part_taken(false).fails(STRAY);
+    }
+
+    #[test]
+    fn a_stall_excuses_nothing_once_the_whole_answer_has_left() {
+        let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+        let request = fixture.ask(ADA, BOB);
+        let [first, ..] = fixture.stall(BOB, millis(50)).answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+        fixture.deliver(&first).end(request, Reply::Partial(records([4]))).fails(STRAY);
+    }
+
+    #[test]
+    fn a_tapped_peer_may_send_its_parts_one_by_one() {
+        for (arriving, reply) in [(&[1, 0][..], complete([1, 2])), (&[0], Reply::Partial(records([1])))] {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let (request, label) = (fixture.ask(ADA, BOB), seedbed_node::Label::new(kind::Nodes));
+            let first = fixture.send(BOB, ADA, label.part(1, 2), vec![]);
+            let last =
+                fixture.wait(millis(1)).answer(request, [1, 2]).send(BOB, ADA, label.part(2, 2), vec![]);
+            arriving.iter().for_each(|&part| _ = fixture.deliver([&first, &last][part]));
+            fixture.end(request, reply).holds();
+        }
     }
 }

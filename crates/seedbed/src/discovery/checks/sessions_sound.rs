@@ -1,24 +1,43 @@
-//! `sessions-sound`: a challenge is good for one handshake and for a limited time, and a working session is kept.
+//! `sessions-sound`: a challenge is good for one truly signed handshake and for a limited time, and a working session is kept.
 //!
-//! The first two rules are the converse of `valid-handshake-accepted`. Without the third, a node that forgets every
+//! The first rules are the converse of `valid-handshake-accepted`. Without the last, a node that forgets every
 //! session would pass, at twice the traffic.
 
 use super::checker::Checker;
 use super::names::Check;
 use super::{EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
+use crate::discovery::history::HandledHandshake;
 use crate::discovery::observation::{MemberDatagram, canonical};
+use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Digest, Event, kind};
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, Event, PeerTag, kind};
 use std::net::SocketAddr;
 
 const CHECK: Check = Check::SessionsSound;
 
 #[derive(Default)]
-pub(super) struct SessionsSound;
+pub(super) struct SessionsSound {
+    /// If the latest datagram was a wrongly signed handshake: when it arrived, at which node, and from which peer.
+    false_handshake: Option<(VirtualTime, NodeId, NodeId)>,
+    /// For each node that may lag, and each peer.
+    unaccepted: FxHashMap<(NodeId, NodeId), Unaccepted>,
+}
+
+/// The handshakes from one peer that a node has not been seen to accept.
+#[derive(Default)]
+struct Unaccepted {
+    /// How many may have been in time.
+    timely: u32,
+    /// The last that was not, and when it arrived.
+    late: Option<(HandledHandshake, VirtualTime)>,
+}
 
 impl Checker for SessionsSound {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        self.follow_false_handshake(seen, history, findings);
         match seen {
             Observation::Delivered { datagram: MemberDatagram { from, to, label, payload, .. }, .. }
                 if label.kind == kind::Handshake
@@ -29,13 +48,23 @@ impl Checker for SessionsSound {
                 if handshake.is_some_and(|handshake| handshake.is_repeated || handshake.is_late) {
                     findings.exercise(Rule::StaleHandshakeRefused);
                 }
+                if history[to].may_lag {
+                    let unaccepted = self.unaccepted.entry((to, from)).or_default();
+                    match handshake.filter(|handshake| handshake.is_late) {
+                        Some(late) => unaccepted.late = Some((late, history.now)),
+                        None => unaccepted.timely += 1,
+                    }
+                }
             }
             // A tap sees no new keys when a handshake is accepted twice, but it sees the answer to the request inside.
             Observation::Emitted {
                 node,
-                event: &(Event::HandshakeAccepted { peer } | Event::Answered { peer, .. }),
+                event: event @ &(Event::HandshakeAccepted { peer } | Event::Answered { peer, .. }),
             } => {
-                if let Some(handshake) = history.answering(node, peer).and_then(|handling| handling.handshake)
+                let is_acceptance = matches!(event, Event::HandshakeAccepted { .. });
+                let queued = if is_acceptance { self.accept_queued(node, peer, history) } else { None };
+                if let Some(handshake) =
+                    history.answering(node, peer).and_then(|handling| handling.handshake).or(queued)
                     && let Some((cause, flaw)) = match (handshake.is_repeated, handshake.is_late) {
                         (true, _) => Some(("a challenge was answered twice", "had been answered already")),
                         (_, true) => Some(("an expired challenge was answered", "had expired")),
@@ -59,6 +88,61 @@ impl Checker for SessionsSound {
             {
                 findings.exercise(Rule::SessionKept);
             }
+            _ => {}
+        }
+    }
+}
+
+impl SessionsSound {
+    /// Notes an acceptance, and gives the late handshake that alone can account for it.
+    fn accept_queued(&mut self, node: NodeId, peer: PeerTag, history: &History) -> Option<HandledHandshake> {
+        let (member, peer) = (&history[node], history.node_of(peer)?);
+        let unaccepted = self.unaccepted.get_mut(&(node, peer))?;
+        if unaccepted.timely > 0 {
+            unaccepted.timely -= 1;
+            return None;
+        }
+        let (late, arrived_at) = unaccepted.late.take()?;
+        // A forged copy of a timely handshake is not counted, and a node that was held up may have its timers yet to run.
+        let is_in_doubt = history.challenges.may_be_open(node, peer, member.unpaused(history.now))
+            || member.has_just_read(arrived_at, history.now)
+            || [Excuses::HELD_UP, Excuses::OUT_OF_ORDER]
+                .into_iter()
+                .any(|it| history.is_excused(it, node, None, arrived_at));
+        (history.now <= arrived_at + member.profile.command_deadline && !is_in_doubt).then_some(late)
+    }
+
+    #[inline(always)]
+    fn follow_false_handshake(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        const RULE: Rule = Rule::FalseHandshakeRefused;
+        match seen {
+            Observation::FalselyGreeted { node, peer }
+                if RULE.judges(&history[node].profile)
+                    && !history.is_excused(RULE, node, None, history.now) =>
+            {
+                findings.exercise(RULE);
+                self.false_handshake = Some((history.now, node, peer));
+            }
+            Observation::Delivered { .. } | Observation::ReadLate { .. } | Observation::Woke { .. } => {
+                self.false_handshake = None
+            }
+            Observation::Emitted {
+                node,
+                event: &(Event::HandshakeAccepted { peer } | Event::Answered { peer, .. }),
+            } => {
+                let is_it = |&mut (at, to, from): &mut (_, _, NodeId)| {
+                    (at, to, history[from].tag()) == (history.now, node, Some(peer))
+                };
+                if let Some((.., peer)) = self.false_handshake.take_if(is_it) {
+                    let (name, peer_name) = (&history[node].name, &history[peer].name);
+                    let message = format!(
+                        "{name} accepted a handshake in {peer_name}'s name that another key had signed"
+                    );
+                    findings.fail(CHECK, "a wrongly signed handshake was accepted", [node, peer], message);
+                }
+            }
+            // Every forgery disturbs its link before it is handled.
+            Observation::Disturbed { to, .. } => _ = self.false_handshake.take_if(|(_, node, _)| *node == to),
             _ => {}
         }
     }
@@ -176,5 +260,33 @@ mod tests {
         let mut fixture = Fixture::of(super::CHECK);
         let handshake = fixture.handshake(ADA, BOB);
         accept(fixture.deliver(&handshake)).undecided();
+    }
+
+    #[test]
+    fn a_node_that_acts_late_must_refuse_a_late_handshake_too() {
+        let accepted = |has_timely_one| {
+            let profile = Profile { reports: Reports::TAPPED, command_deadline: millis(100), ..PROFILE };
+            let mut fixture = Fixture::with(super::CHECK, profile);
+            let [timely, late] = [(); 2].map(|()| fixture.handshake(ADA, BOB));
+            if has_timely_one {
+                fixture.deliver(&timely);
+            }
+            accept(
+                fixture.wait(5 * PROFILE.challenge_expires_within).deliver(&late).wait(millis(2)).wake(BOB),
+            );
+            fixture
+        };
+        accepted(false).fails("an expired challenge was answered");
+        // A tap shows an acceptance only when the keys are first used.
+        accepted(true).holds();
+    }
+
+    #[test]
+    fn a_wrongly_signed_handshake_must_be_refused() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.greet_falsely(ADA, BOB).holds();
+        let handshake = fixture.handshake(ADA, BOB);
+        accept(fixture.deliver(&handshake)).holds();
+        accept(fixture.greet_falsely(ADA, BOB)).fails("a wrongly signed handshake was accepted");
     }
 }

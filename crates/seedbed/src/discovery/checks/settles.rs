@@ -147,7 +147,12 @@ impl Usage {
     fn asked(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
         let member = &history[node];
         self.period.requests += 1;
-        let limit = member.profile.costs.requests_per_minute as usize + 2 * member.table_peak;
+        // It may make the checks on its peers that it has promised.
+        let upkeep = &member.profile.upkeep;
+        let interval = upkeep.checks_peers_within.filter(|_| upkeep.time_per_check.is_zero());
+        let per_peer =
+            interval.map_or(0, |it| PERIOD.as_millis().div_ceil(it.as_millis().max(1))).max(2) as usize;
+        let limit = member.profile.costs.requests_per_minute as usize + per_peer * member.table_peak;
         if self.period.requests > limit && !member.has_commanded_lookup() {
             let message =
                 format!("{} sent more than {limit} requests within a minute, with no command", member.name);
@@ -301,5 +306,19 @@ mod tests {
         fixture.holds();
         (0..3).for_each(|_| pinged_and_asks(&mut fixture));
         fixture.fails("a node's traffic does not settle");
+    }
+
+    #[test]
+    fn a_promise_of_frequent_checks_allows_those_for_each_peer_and_no_more() {
+        let pinged = |times| {
+            let upkeep = Upkeep { checks_peers_within: Some(secs(1)), ..Upkeep::NONE };
+            let costs = Costs { requests_per_minute: 10, ..Costs::DEFAULT };
+            let mut fixture = Fixture::with(super::CHECK, Profile { upkeep, costs, ..PROFILE });
+            let ping = fixture.store(ADA, BOB, 1).calm().send(ADA, BOB, kind::Ping, vec![]);
+            (0..times).for_each(|_| _ = fixture.deliver(&ping));
+            fixture
+        };
+        pinged(70).undecided();
+        pinged(75).fails("a node's traffic does not settle");
     }
 }

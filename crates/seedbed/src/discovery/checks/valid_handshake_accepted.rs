@@ -83,6 +83,12 @@ impl Checker for ValidHandshakeAccepted {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         let now = history.now;
+        // Either can cut a turn short. The duty then waits for the resumption, or ends with the boot.
+        if let Observation::Paused { node, .. } | Observation::Crashed { node } = seen
+            && let Some(owed) = self.owed.take_if(|owed| owed.challenger == node)
+        {
+            self.deferred.open(node, owed, Duration::ZERO, history, findings);
+        }
         match seen {
             Observation::Delivered { datagram, astray, .. } => {
                 self.settle(history, findings);
@@ -450,5 +456,22 @@ mod tests {
         let challenge = fixture.wait(secs(1)).send(BOB, ADA, kind::Challenge, vec![]);
         let again = fixture.deliver(&challenge).send(ADA, BOB, kind::Handshake, vec![1; 200]);
         fixture.deliver(&again).wait(secs(2)).undecided();
+    }
+
+    #[test]
+    fn a_pause_in_mid_turn_puts_the_acceptance_off_and_a_crash_excuses_it() {
+        let arrived = || {
+            let mut fixture = Fixture::of(super::CHECK);
+            let handshake = fixture.handshake(ADA, BOB);
+            fixture.deliver(&handshake);
+            fixture
+        };
+        arrived()
+            .pause(BOB, millis(100))
+            .emit(BOB, Event::HandshakeAccepted { peer: tag(ADA) })
+            .wait(secs(1))
+            .holds();
+        arrived().pause(BOB, millis(100)).wait(micros(1)).fails(REFUSED);
+        arrived().crash(BOB, false).wait(secs(1)).holds();
     }
 }

@@ -48,7 +48,7 @@ impl From<Rule> for Excuses {
             LookupFindsSomeone | LookupKeepsMoving | SavesPeers => Excuses(&[BLIND_TAP]),
             // After a stall, it is unknown what the node is handling and when it began to wait.
             WaitsForReply => Excuses(&[STALL, BLIND_TAP]),
-            PartialReplyKept => Excuses(&[STALL]),
+            PartialReplyKept | FalseHandshakeRefused => Excuses(&[STALL]),
             LookupFindsClosest => Excuses(&[HIDDEN_REQUESTS]),
             SessionPeerStored => Excuses(&[PEER_AWAY]),
             RefreshesTable | ChecksPeers => Excuses(&[KEPT_FROM_UPKEEP]),

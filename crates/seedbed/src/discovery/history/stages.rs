@@ -28,6 +28,8 @@ pub(crate) struct Progress {
     pub outside_packet_at: Option<VirtualTime>,
     /// The peer has answered this very request.
     pub(super) answered: bool,
+    /// How many more first parts than last parts a tapped peer has sent for this very request.
+    pub unfinished_answers: i32,
     /// A part of a split reply has been repeated, by the network or by a second answer.
     pub part_copied: bool,
 }

@@ -295,10 +295,12 @@ impl History {
             origin == Origin::Lookup(lookup)
                 // A reply that is not ours may end its request without ever being whole.
                 && !self.is_foreign(peer)
-                // So may one that is longer than the node reads.
-                && self.node_of(peer).is_none_or(|peer| self[peer].profile.answer_size <= profile.answer_size)
                 && wire.unanswered.contains(&(peer, wire_id))
-                && wire.find(peer, wire_id).is_some_and(|seen| self.is_awaited(node, seen))
+                && wire.find(peer, wire_id).is_some_and(|seen| {
+                    // So may the first parts of one that is longer than the node reads.
+                    let may_be_long = |peer| self[peer].profile.answer_size > profile.answer_size;
+                    self.is_awaited(node, seen) && !(seen.total.is_some() && self.node_of(peer).is_some_and(may_be_long))
+                })
         };
         young.filter(is_open).count()
     }
@@ -323,16 +325,8 @@ impl History {
     ///
     /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
     /// to act on the reply.
-    pub fn reply_arrived(
-        &mut self,
-        node: NodeId,
-        peer: PeerTag,
-        wire_id: Digest,
-        records: usize,
-    ) -> Option<Request> {
-        // A node may stop reading once it has a full answer, to which the peer may have added its own record.
-        let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?)
-            && records.saturating_sub(1) <= self[node].profile.answer_size;
+    pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
+        let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?);
         self[node].wire.unanswered.retain(|&asked| asked != (peer, wire_id));
         let (now, seen) = (self.now, self[node].wire.find_mut(peer, wire_id)?);
         seen.answered_at.get_or_insert(now);
@@ -599,5 +593,54 @@ mod tests {
             .emit(ADA, Event::Wire(WireEvent::ChallengeSent { peer: tag(DEE) }));
         let queued = fixture.wait(REPLY_TIMEOUT / 2).ask(ADA, DEE);
         fixture.wait(REPLY_TIMEOUT / 2).wake(ADA).end(queued, Reply::Missing).undecided();
+    }
+
+    #[test]
+    fn the_first_records_of_a_long_reply_bind() {
+        let named = |named: &[NodeId]| {
+            let mut fixture = Fixture::with(Check::LookupFindsClosest, Profile { answer_size: 1, ..PROFILE });
+            let lookup = fixture.look_up(ADA, BOB);
+            let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+            end_lookup(fixture.reply_on_wire(request, named), lookup);
+            fixture
+        };
+        named(&[CAL, DEE, ADA]).fails(LEFT_OUT);
+        named(&[DEE, ADA, CAL]).holds();
+    }
+
+    #[test]
+    fn a_request_to_a_peer_with_longer_answers_is_open_until_a_part_arrives() {
+        let asked_twice = |has_part| {
+            let profile = Profile { lookup_parallelism: Some(1), reports: Reports::TAPPED, ..PROFILE };
+            let mut fixture = Fixture::with(Check::LookupSound, profile.clone());
+            fixture.set_profile(DEE, Profile { answer_size: 32, ..profile }).look_up(ADA, BOB);
+            let number = RequestId::of_wire_id(fixture.ask_on_wire(ADA, DEE, towards_bob(DEE)).wire_id()).0;
+            let label = seedbed_node::Label::new(kind::Nodes).part(1, 2).request(number);
+            let part = fixture.send(DEE, ADA, label, vec![0; 300]);
+            if has_part {
+                fixture.deliver(&part);
+            }
+            fixture.ask_on_wire(ADA, CAL, towards_bob(CAL));
+            fixture
+        };
+        asked_twice(true).holds();
+        asked_twice(false).fails("a lookup has too many requests open");
+    }
+
+    #[test]
+    fn a_made_up_id_may_be_returned_only_if_it_can_have_been_asked() {
+        const MADE_UP: NodeId = NodeId(77);
+        let returned = |before: fn(&mut Fixture) -> &mut Fixture| {
+            let mut fixture =
+                Fixture::with(Check::LookupSound, Profile { reports: Reports::TAPPED, ..DILIGENT });
+            let lookup = fixture.disown(DEE).look_up(ADA, BOB);
+            let part = fixture.send(DEE, ADA, kind::Nodes, vec![]);
+            before(fixture.deliver(&part))
+                .emit(ADA, Event::LookupEnded { lookup, found: records_of(&[MADE_UP]) });
+            fixture
+        };
+        returned(|fixture| fixture.emit(ADA, opener(MADE_UP))).holds();
+        returned(|fixture| fixture.chat(ADA, DEE)).holds();
+        returned(|fixture| fixture).fails("a lookup returned a node that did not answer");
     }
 }

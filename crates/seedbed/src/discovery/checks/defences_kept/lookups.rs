@@ -5,7 +5,7 @@
 use crate::discovery::checks::checker::Checker;
 use crate::discovery::checks::names::Check;
 use crate::discovery::checks::{EndedRequest, Findings, History, Observation, Rule};
-use crate::discovery::history::{Lookup, NodeMap, Question};
+use crate::discovery::history::{NodeMap, Question};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Event, Origin, PeerTag, RecordTags, WireEvent, kind};
@@ -53,8 +53,8 @@ impl Checker for Lookups {
                     report(FILTERED, node, peer, history, findings);
                 }
             }
-            Observation::LookupOver { node, lookup, found } => {
-                must_filter_result(node, lookup, found, self.met.get_mut(node), history, findings)
+            Observation::LookupOver { node, found, .. } => {
+                must_filter_result(node, found, self.met.get_mut(node), history, findings)
             }
             _ => {}
         }
@@ -94,11 +94,9 @@ pub(super) fn misplaced<'a>(
     reply.records().into_iter().flat_map(RecordTags::iter).map(|record| record.peer()).filter(is_misplaced)
 }
 
-/// Whether only a reply to a lookup can have led the node to ask a peer now that is not in its table.
+/// Whether only a reply to a lookup can have led the node to ask a peer now that it has never met.
 fn is_for_lookup(node: NodeId, history: &History) -> bool {
-    let member = &history[node];
-    member.lookups().first().is_some_and(|oldest| member.evicted_at < Some(oldest.started))
-        && history.prompted_by(node).is_none_or(|(_, kind)| kind == kind::Nodes)
+    history[node].has_open_lookup() && history.prompted_by(node).is_none_or(|(_, kind)| kind == kind::Nodes)
 }
 
 /// Whether the node's lookups must pass over every record of this peer.
@@ -111,7 +109,6 @@ fn is_filtered(node: NodeId, peer: PeerTag, history: &History) -> bool {
 
 fn must_filter_result(
     node: NodeId,
-    lookup: &Lookup,
     found: &RecordTags,
     met: &FxHashSet<PeerTag>,
     history: &History,
@@ -119,7 +116,6 @@ fn must_filter_result(
 ) {
     let member = &history[node];
     if member.profile.defences.filters_lookups
-        && member.evicted_at < Some(lookup.started)
         && let Some(peer) = found
             .iter()
             .map(|record| record.peer())

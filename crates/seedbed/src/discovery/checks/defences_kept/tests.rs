@@ -224,3 +224,13 @@ fn a_datagram_may_be_awaited_if_a_request_to_its_sender_leaves_as_it_arrives() {
         .emit(ADA, Event::Answered { peer: tag(BOB), wire_id: Digest::of(&[]), records: records([]) })
         .holds();
 }
+
+#[test]
+fn the_eviction_of_another_peer_does_not_excuse_a_lookups_filter() {
+    let defences = Defences { filters_table: true, filters_lookups: true, ..Defences::NONE };
+    let mut fixture = defended(Check::DefencesKept, defences);
+    fixture.filter(ADA, |record| record.id.tag() != tag(BOB));
+    let lookup = fixture.store(ADA, DEE, 1).look_up(ADA, CAL);
+    fixture.evict(ADA, DEE).emit(ADA, Event::LookupEnded { lookup, found: records_of(&[BOB]) });
+    fixture.fails("a lookup took a record that the filter rejects");
+}

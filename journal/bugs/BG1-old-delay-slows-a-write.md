@@ -1,6 +1,6 @@
 # BG1. One delayed or held segment slows a later long write by seconds, even a minute after `calm`
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the recent changes to the network, the disk and executables, a model.
 
@@ -16,5 +16,9 @@ The sender sits idle although all that it has sent has been delivered. Linux sen
 **Cause.** The fix of AD2. `Connection::take_acknowledgement` in `seedbed-sim/src/streams/receiving.rs` takes half of the *smoothed* `round_trip` for an acknowledgement's way back.
 That includes the time for which earlier segments were delayed or held. It starts as the first sample, and loses only an eighth with each later one.
 `acknowledge` in `world/streams/arrivals.rs` has the right way back: "What has held a segment up does not hold up its acknowledgement too".
+
+**Fix.** A receipt comes with its own way back, which is at most the latency of the link.
+
+**Test.** `a_segment_that_was_held_does_not_slow_a_later_start`.
 
 Class: wrong failure. Trigger: an ordinary fault. `delay` or a gate meets a connection, which later writes more than its window before a deadline.

@@ -11,8 +11,8 @@ use crate::stub::Stop;
 const CRASH_SIGNALS: [i32; 7] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT, libc::SIGSYS];
 
-/// How an uncaught error ends Node.js, Python and Java, and how a panic ends Go and Rust.
-const ERROR_STATUSES: [u8; 3] = [1, 2, 101];
+/// A program that one of these has asked to stop may exit with 128 and its number.
+const STOP_SIGNALS: [i32; 3] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM];
 
 /// A fault, and the registers with which it was raised.
 pub(crate) type Fault = (Stop, Registers);
@@ -20,7 +20,7 @@ pub(crate) type Fault = (Stop, Registers);
 pub(crate) struct Crashes {
     /// The statuses with which the program exits on purpose.
     meant: Vec<u8>,
-    /// For each thread, the fault whose handler it has entered and not returned from.
+    /// For each thread, the fault whose handler it has entered and not left.
     handled: RefCell<BTreeMap<u64, Fault>>,
 }
 
@@ -37,11 +37,10 @@ impl Crashes {
         self.handled.borrow_mut().remove(&thread);
     }
 
-    /// The fault that this end is the handling of. A program may jump out of a handler, and then say that it exits with 0.
+    /// The fault that this end is the handling of.
     pub fn fault_behind(&self, exit: Exit) -> Option<Fault> {
-        let is_meant = exit == Exit::Status(0) && self.meant.contains(&0);
         let is_from_outside = matches!(exit, Exit::Signal(number) if !CRASH_SIGNALS.contains(&number.into()));
-        self.handled.borrow().values().next().copied().filter(|_| !is_meant && !is_from_outside)
+        self.handled.borrow().values().next().copied().filter(|_| !is_from_outside)
     }
 
     /// Whether a crash ends a process in this way, and the scenario has not said that this program means it.
@@ -49,9 +48,7 @@ impl Crashes {
         match exit {
             Exit::Signal(number) => CRASH_SIGNALS.contains(&number.into()),
             Exit::Status(status) if self.meant.contains(&status) => false,
-            Exit::Status(status) => {
-                ERROR_STATUSES.contains(&status) || CRASH_SIGNALS.contains(&(i32::from(status) - 128))
-            }
+            Exit::Status(status) => status != 0 && !STOP_SIGNALS.contains(&(i32::from(status) - 128)),
         }
     }
 }

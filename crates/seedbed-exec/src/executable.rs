@@ -81,8 +81,8 @@ impl Executable {
 
     /// Says that the program exits with this status on purpose. The scenario must still let the node exit.
     ///
-    /// Runtimes end an uncaught error or a panic with 1, 2 or 101, and wrappers a crash with 128 and its signal's number.
-    /// Without this call, those statuses fail `no-escape`. With it, such a crash passes for an exit.
+    /// Runtimes end an uncaught error with all sorts of statuses. So without this call, each fails `no-escape`, apart from 0, and
+    /// 128 plus the number of `SIGHUP`, `SIGINT` or `SIGTERM`. With it, a crash that ends so passes for an exit.
     #[must_use]
     pub fn may_exit_with(mut self, status: u8) -> Self {
         self.meant_statuses.push(status);

@@ -49,6 +49,11 @@ impl HandlerStack {
         pointer.wrapping_sub(self.start).wrapping_sub(1) < self.size
     }
 
+    /// Whether a thread whose stack pointer is here has jumped out of the handler that has this frame.
+    pub fn has_left(&self, frame: u64, pointer: u64) -> bool {
+        self.holds(frame) != self.holds(pointer) || pointer > frame + size_of::<Frame>() as u64
+    }
+
     fn seen_from(self, pointer: u64) -> Self {
         let flags = if self.holds(pointer) { libc::SS_ONSTACK } else { 0 };
         Self { flags: if self.size == 0 { libc::SS_DISABLE } else { flags }, padding: 0, ..self }

@@ -68,7 +68,7 @@ struct Thread {
     process: &'static Process,
     id: u64,
     context: Context,
-    /// Where the frame of the handler of its fault is, until it returns through that.
+    /// Where the frame of the handler of its fault is, until it returns through that or jumps out.
     fault_frame: Option<u64>,
 }
 
@@ -116,7 +116,12 @@ impl Thread {
             if self.fault_frame.is_none() {
                 self.process.crashes.leave_handler(self.id);
             }
-            match self.run(&mut spun_for) {
+            let stop = self.run(&mut spun_for);
+            let Context { registers, handler_stack, .. } = &self.context;
+            if self.fault_frame.take_if(|frame| handler_stack.has_left(*frame, registers.rsp)).is_some() {
+                self.process.crashes.leave_handler(self.id);
+            }
+            match stop {
                 None => self.proxy.wait_in_spin(),
                 Some(stop) if stop.signal != libc::SIGSYS => self.take_fault(stop),
                 Some(stop) if stop.architecture != ARCHITECTURE => {

@@ -7,6 +7,7 @@
 #include <immintrin.h>
 #include <poll.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -315,6 +316,15 @@ static void report(int number, siginfo_t *info, void *context) {
   signal(number, SIG_DFL), raise(number);
 }
 static void reported_crash(void) { handle(SIGSEGV, report, 0), crash(); }
+static sigjmp_buf before_probe;
+static void end_probe(int number, siginfo_t *info, void *context) { siglongjmp(before_probe, 1); }
+static void probe_and_quit(void) {
+  static char room[1 << 16];
+  sigaltstack(&(stack_t){.ss_sp = room, .ss_size = sizeof room}, 0);
+  handle(SIGSEGV, end_probe, atoi(argument) ? SA_ONSTACK : 0);
+  if (!sigsetjmp(before_probe, 1)) crash();
+  _exit(0);
+}
 static void raise_own(void) { raise(atoi(argument)); }
 static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
@@ -466,6 +476,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(equal_store), CASE(probe_stack),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
   CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors), CASE(reported_crash), CASE(raise_own),
+  CASE(probe_and_quit),
 };
 
 int main(void) {

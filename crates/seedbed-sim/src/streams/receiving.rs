@@ -152,10 +152,7 @@ impl Connection {
         self.acknowledged = acknowledged;
         self.note_progress(out.now);
         if !self.ends.is_internal {
-            // A receipt has had no flight.
-            let way_back =
-                self.round_trip.filter(|_| segment.kind == SegmentKind::Receipt).unwrap_or_default() / 2;
-            self.slow_start.note_acknowledgement(acknowledged, out.now + way_back);
+            self.slow_start.note_acknowledgement(acknowledged, out.now + out.way_back);
         }
         if self.has_finished() {
             self.wake(Wake::All, out);

@@ -129,6 +129,8 @@ pub enum Wake {
 #[derive(Clone, Default)]
 pub(super) struct Output {
     pub now: VirtualTime,
+    /// How long the receipt that is being taken would have been in flight.
+    pub way_back: std::time::Duration,
     pub segments: VecDeque<Segment>,
     pub news: VecDeque<(Owner, Wake)>,
 }

@@ -156,6 +156,13 @@ impl Stack {
         self.settle();
     }
 
+    /// Takes a receipt, which stands for an acknowledgement that would have taken this long to come back.
+    pub fn receive_receipt(&mut self, ends: Ends, receipt: &Segment, way_back: Duration) {
+        self.out.way_back = way_back;
+        self.receive(ends, receipt);
+        self.out.way_back = Duration::ZERO;
+    }
+
     fn dispatch(&mut self, ends: Ends, segment: &Segment) {
         let known = self.connections.between(ends, segment.hints[1]).map(|id| (id, &self.connections[id]));
         if let Some((stranded, _)) = known.filter(|(_, connection)| connection.is_stranded) {

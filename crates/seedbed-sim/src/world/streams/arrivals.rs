@@ -103,15 +103,15 @@ impl World {
         self.follow_taken_port();
         // What has held a segment up does not hold up its acknowledgement too.
         let way_there = self.now() - sent;
-        let round_trip = way_there + way_there.min(self.network.latencies_between((receiver, sender)).end);
+        let way_back = way_there.min(self.network.latencies_between((receiver, sender)).end);
         self.change_stack_from_afar(sender, id, StreamNews::Acknowledgement, |stack| {
             if let Some(receipt) = &receipt {
-                stack.receive(segment.ends, receipt);
+                stack.receive_receipt(segment.ends, receipt, way_back);
             }
             if !is_head && !receipt.is_some_and(|receipt| receipt.is_selective) {
                 // No id is delivered twice.
                 segment.repeats = Some(follow(id, Branch::Copy, 0));
-                stack.landed(segment, sent, Some(round_trip));
+                stack.landed(segment, sent, Some(way_there + way_back));
             }
         });
     }

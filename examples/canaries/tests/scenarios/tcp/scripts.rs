@@ -371,6 +371,17 @@ fn a_reset_cuts_off_what_a_slow_start_has_yet_to_send(sim: &mut Stage) -> Outcom
 }
 
 #[seedbed::test(seeds = 1)]
+fn a_segment_that_was_held_does_not_slow_a_later_start(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    let gate = sim.hold(packet!(tcp::Data));
+    ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;
+    ask(sim, ada, Close, "0", AT_ONCE)?;
+    sim.run_for(secs(10))?;
+    sim.release(gate);
+    ask(sim, bob, ReceiveAll, "60000", millis(100))
+}
+
+#[seedbed::test(seeds = 1)]
 fn a_start_doubles_with_each_round_trip_and_is_slow_again_after_a_rest(sim: &mut Stage) -> Outcome {
     let (ada, bob) = connected(sim)?;
     ask(sim, ada, Send(vec![60_000]), "60000", AT_ONCE)?;

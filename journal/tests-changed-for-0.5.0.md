@@ -46,7 +46,7 @@ These came later, and were read by a developer who had not written them:
 | The tester's case of BA9 | BA9 | Calls `node_at_tcp`, as the upgrade step says | Yes |
 | The outside recorder's judge | AI4 | Matches the refusal's new words | Yes. It still demands 106 of `fetch` for unstarted runs, which is AM6 |
 
-Two changes have had no second reader. The scenario `long` now fixes its node, where it raised its check's bound (XA2). `every_interface_agrees_on_every_pair_of_objections` expects 106 for a `sometimes` that ran out of time (AM5).
+These have had no second reader. The comparison with Linux uses `rto_min 15s` in place of 60 s, waits after a `SynAck`, and settles after `listen` (AD6, AJ11). The model of scenarios forgets a NAT's mappings at a move (AA13). One expectation changed in each of `going_on` (AA10) and `kept_promises` (AA23), and any that came with AB6 and BD1 to BD10. The scenario `long` now fixes its node, where it raised its check's bound (XA2). `every_interface_agrees_on_every_pair_of_objections` expects 106 for a `sometimes` that ran out of time (AM5).
 
 ## Tests that were not seen to fail
 
@@ -55,3 +55,4 @@ For these, the evidence is the tester's case, which failed before the fix.
 - The new tests of ids and of confirming a fix: AE1, AC1 to AC3, AA3, AA9, AE4, AL3, XA2 and the others of that kind.
 - Those of reports and commands: AE5, K22, AF3, AF4, AF6, AF7, AF10, AM2, AM5, AM6, AP2, AP3, BB8 and BB9. AP2 and AP3 have no case.
 - Those of AA30, AI8, BC1, BC3, BC4, BC5, AQ8, AH7, BA12 and BH1.
+- Those of AE8, AA6, K47, AS4, BH5, BH8, BA2, BA6, BA9 to BA11, AA14, AJ13, BG3 and BG4.

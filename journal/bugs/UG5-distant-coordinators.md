@@ -1,6 +1,6 @@
-# UG5: Coordinators that are 600 ms apart never serve
+# UG5. Coordinators stop serving at a round trip of 750 ms, or one that grows to 600 ms
 
-Status: limit
+Status: open
 
 **Found by** a tester of the fleet.
 
@@ -15,3 +15,13 @@ A new connection and its first call take four round trips, and get 3 s where the
 dead waits for it (K40), so passing congestion could stop a cluster for good. And some limit on a connection there must be, since rejoining waits that long for a paused peer.
 
 **Test.** `coordinators_that_are_further_apart_than_the_usual_election_timeout_serve`. Its relay also delays each new connection as TCP's handshake would, which the earlier case did not.
+
+## What is left
+
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+
+- **Class:** Hang
+- **Trigger:** Rare
+- **Fix tried, or shown impossible:** Partly
+- **Left to try:** A setting for the timeouts
+- **Evidence:** Read

@@ -378,7 +378,8 @@ fn a_segment_that_was_held_does_not_slow_a_later_start(sim: &mut Stage) -> Outco
     ask(sim, ada, Close, "0", AT_ONCE)?;
     sim.run_for(secs(10))?;
     sim.release(gate);
-    ask(sim, bob, ReceiveAll, "60000", millis(100))
+    // The rest takes three round trips.
+    ask(sim, bob, ReceiveAll, "60000", millis(60) + Duration::from_nanos(1))
 }
 
 #[seedbed::test(seeds = 1)]

@@ -17,7 +17,12 @@ A node that never idles by design needs `allow_busy_nodes`. That turns only `inc
 
 | Design | Result |
 | --- | --- |
-| Acquit at the first idle moment | Tried, and JI2's node still passed in the generated test: while the sleeper holds the lock, every thread really waits. So a thread that has been busy must also be seen to wait for something other than a lock, or not go back to work twice |
+| Acquit at the first idle moment | Tried, and JI2's node still passed in the generated test: while the sleeper holds the lock, every thread really waits. |
+| Acquit a busy thread at a lock unless it goes back to work twice | Shipped for a while. It missed yielders and rare holders ([BH2](bugs/BH2-loop-that-polls-a-lock.md)), and a pool of two that gets its jobs in pairs was inconclusive |
+| Acquit it if the lock's holder runs the same code | Not built. That is a guess, and would give a pass |
+| Follow who wakes whom from the lock on | Not built. A pool's worker that finds a second job goes from the lock straight to work, just as a poller does |
+| Acquit it once it sleeps, once a thread from its queue rests with the lock, or after 12 s without work | Chosen. Each is an observation. The same worker may always be first back at the lock, so the other workers are held back for 500 ms, up to four times |
+| Let an exit acquit | Shipped for a while ([BH3](bugs/BH3-exit-hides-a-loop.md)). The other threads are now run on without the one that exited. They may be waiting for that one, so they can only make the run inconclusive |
 | Run on in steps of 1 ms, as before | By reading, that stretches each pause fivefold, so a node that works for a third of each tick would never be idle. It gets its own timers instead |
 | Report a stuck boot at its kill | By reading, the failure would fall among the entries of a restart |
 | Look for deadlocks after every turn | Not tried. It takes a backtrace of each thread, and a deadlock lasts until the stop anyway |

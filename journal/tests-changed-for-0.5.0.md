@@ -36,6 +36,7 @@ No suite, list of known failures or kept regression changed.
 ## Afterwards
 
 The authors were asked to mend each row that is not as strict. The case of JI3 is back under EI1, and the bounds of `rate.rs`, the assertion on arms and the exact count are restored.
+In `a_short_scenario_fails_a_loop_of_calls…`, only the poller is allowed to be busy.
 
 These came later, and were read by a developer who had not written them:
 

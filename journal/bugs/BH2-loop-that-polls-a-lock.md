@@ -1,6 +1,6 @@
 # BH2. An endless loop that polls a lock passes if another thread sometimes sleeps under that lock
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,8 @@ Status: open
 **Cause.** By reading: `hosted/waits.rs`, `workers_at_locks`, needs `busy_stretches > 0`, and a yielder never makes 10,000 calls in one stretch. So the first idle moment acquits it in `examination.rs`, `run_until_idle`. For the spinner, `Restless` is sampled only at idle moments and needs three of them in 12 s, while the other rule needs 6 s since the last. Two idle moments meet neither.
 
 Class: wrong pass. It takes a polling loop and a lock that is held over a sleep, with no fault.
+
+**Fix.** The kernel notes for each thread when it last worked, yielded or served a busy node. A wait for a lock then counts as rest only by [observation](../stuck-nodes.md#what-else-was-tried-or-weighed).
+A stopped node whose worker has wanted a lock for under 12 s gets its timers until then.
+
+**Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.

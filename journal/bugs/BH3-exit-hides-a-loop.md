@@ -1,6 +1,6 @@
 # BH3. An endless loop passes if its node exits
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,8 @@ Status: open
 **Cause.** `local_nodes.rs`, `examine`: `fate if has_ended => fate` ignores `is_busy`. The generated test leaves out those two stops, with `&STOPS[..9]`.
 
 Class: wrong pass, or at least an unlisted limit. It takes a graceful shutdown.
+
+**Fix.** After an exit, a return from `main` or a panic, the other threads are run on if any has work in hand. One that stays busy makes the run inconclusive, since it may be waiting for the thread that has gone.
+A thread that exits has itself left its loop. That it was a runtime with an endless task cannot be seen, since a poller that has had its last command makes the same calls.
+
+**Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.

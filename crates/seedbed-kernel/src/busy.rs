@@ -90,6 +90,11 @@ impl Kernel {
         self.busy.has_left_run = true;
     }
 
+    /// Whether that has been said.
+    pub fn has_left_run(&self) -> bool {
+        self.busy.has_left_run
+    }
+
     /// What has become of the input that such a boot is offered before it is refused.
     pub fn offer(&self) -> Offer {
         self.busy.offer
@@ -99,11 +104,6 @@ impl Kernel {
     #[inline]
     pub fn present_loop(&self) -> Option<Loop> {
         self.busy.present_loop().or_else(|| self.threads.has_one_held_up().then_some(Loop::Busy))
-    }
-
-    /// In how many of the node's busy stretches the thread has taken part.
-    pub fn busy_stretches(&self, thread: crate::threads::table::ThreadId) -> u32 {
-        self.busy.stretches_of(thread)
     }
 
     /// Whether the object is to seem ready, though it is not.
@@ -182,6 +182,11 @@ impl Kernel {
                 format!("{} system calls", own.calls),
             ));
         }
+        let work = self.threads.own_work();
+        work.calls = (busy.stretch, if work.calls.0 == busy.stretch { work.calls.1 + 1 } else { 1 });
+        if work.calls.1 >= CALLS_PER_PAUSE || !pause_min.is_zero() {
+            work.done_at = Some(self.now);
+        }
         if !busy.work.calls.is_multiple_of(CALLS_PER_PAUSE) {
             return Ok(());
         }
@@ -190,7 +195,7 @@ impl Kernel {
             polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE) as u32,
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.work.calls - FREE_CALLS) / CALLS_PER_PAUSE) as u32),
         };
-        let pause = pause.max(pause_min);
+        let pause = pause.max(pause_min).max(std::mem::take(&mut work.next_pause));
         busy.spent += pause;
         let start = busy.until.max(self.now);
         busy.until = start.max(self.now + pause);

@@ -15,7 +15,7 @@ use crate::streams::SharedStack;
 use crate::turn::{Fate, Nodes, Turn};
 use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{NodeId, Signal};
+use seedbed_format::{NodeId, Signal, VirtualTime};
 
 struct LocalNode {
     program: Option<Program>,
@@ -28,6 +28,7 @@ struct LocalNode {
     has_ended: bool,
     /// The latest turn after which it was busy, or else its boot, with its own timer as the input.
     model_turn: Option<Box<Turn<'static>>>,
+    latest_turn: VirtualTime,
 }
 
 impl LocalNode {
@@ -60,6 +61,7 @@ impl Nodes for LocalNodes {
             timers: 0,
             has_ended: true,
             model_turn: None,
+            latest_turn: VirtualTime::ZERO,
         };
         node.install_files(|_| true);
         self.nodes.push(node);
@@ -93,11 +95,12 @@ impl Nodes for LocalNodes {
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
-        let LocalNode { program, hosted, disk, stack, timers, has_ended, model_turn } =
+        let LocalNode { program, hosted, disk, stack, timers, has_ended, model_turn, latest_turn } =
             &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let Self { memo, effects, .. } = self;
         effects.clear();
+        *latest_turn = now;
 
         let stalls = self.stalls.take();
         let mut port = TurnPort {
@@ -132,12 +135,7 @@ impl Nodes for LocalNodes {
     }
 
     fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
-        match self.look_for_deadlock(node) {
-            failure @ Fate::Fails(_) => failure,
-            fate if self.nodes[node.index()].has_ended => fate,
-            Fate::Idles if !is_busy && self.boot_of(node).workers_at_locks().is_empty() => Fate::Idles,
-            _ => self.run_apart(node, may_stay_busy, host),
-        }
+        self.fate(node, is_busy, may_stay_busy, host)
     }
 
     fn may_be_deadlocked(&self, node: NodeId) -> bool {

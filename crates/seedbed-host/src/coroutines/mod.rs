@@ -242,12 +242,24 @@ impl Coroutines {
     /// No coroutine may be running.
     #[inline]
     pub(crate) unsafe fn save_frames(&mut self) {
-        if let (Some(frames), [Some(Coroutine { continuation: Some(main), .. }), ..]) =
+        if let (Some(frames), [Some(Coroutine { continuation, top, .. }), ..]) =
             (&mut self.frames, &self.live[..])
         {
+            let pointer = match continuation {
+                Some(main) => main.stack_pointer(),
+                // It has just been abandoned, at some depth.
+                None if self.running == Some(ThreadId::MAIN) => 0,
+                // No other node runs between any later turns.
+                None => *top,
+            };
             // SAFETY: the caller's promise.
-            unsafe { frames.save(main.stack_pointer()) };
+            unsafe { frames.save(pointer) };
         }
+    }
+
+    /// Notes that no thread runs any more, and says whether the turn was cut short in one.
+    pub(crate) fn forget_running(&mut self) -> bool {
+        self.running.take().is_some()
     }
 
     /// Where a suspended thread is.

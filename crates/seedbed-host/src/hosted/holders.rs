@@ -96,6 +96,16 @@ impl Lock {
             && read::<u32>(record.wrapping_sub(self.parking.futex)) != 0
     }
 
+    /// Whether its byte is that of a mutex with waiters. A condition, which points to its mutex, may begin with the same.
+    pub(super) fn could_be_a_wanted_mutex(self) -> bool {
+        self.address != 0 && read::<u8>(self.address) & !1 == 0b10
+    }
+
+    /// The queue that the thread with this record is in, or was last.
+    fn queue_of(self, record: u64) -> u64 {
+        read::<Note>(record.wrapping_sub(self.parking.note)).key
+    }
+
     /// Whether `parking_lot` has taken that thread out of its queue, and has only yet to wake it.
     pub(super) fn is_waking(self, record: u64) -> bool {
         matches!(self.kind, Kind::ParkingMutex | Kind::ParkingRwLock) && !self.has_parked(record)
@@ -143,6 +153,8 @@ struct History {
     allocation: u64,
     /// The threads that have run since it was last free.
     have_run: BTreeSet<ThreadId>,
+    /// Whether a parked thread has been moved to its queue.
+    has_taken_over_waiters: bool,
 }
 
 impl History {
@@ -205,8 +217,10 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
     let parked = with_watched(|locks| {
         let records = with_coroutines(|all| Vec::from_iter(all.records())).unwrap_or_default();
         let others = records.iter().copied().filter(|&(other, _)| other != thread);
-        let parked_on =
-            |lock: &Lock| Vec::from_iter(others.clone().filter(|&(_, record)| lock.has_parked(record)));
+        let parked_on = |lock: &Lock| {
+            let parked = others.clone().filter(|&(_, record)| lock.has_parked(record));
+            Vec::from_iter(parked.map(|(other, record)| (other, record, lock.queue_of(record))))
+        };
         Vec::from_iter(locks.keys().map(parked_on))
     });
     slice();
@@ -222,7 +236,9 @@ pub(super) fn watch(thread: ThreadId, slice: impl FnOnce()) {
             }
             history.have_run.insert(thread);
             history.have_run.retain(|_| history.state != 0);
-            for (heir, record) in parked {
+            for (heir, record, queue) in parked {
+                history.has_taken_over_waiters |=
+                    queue != lock.address && lock.queue_of(record) == lock.address;
                 if let Some(share) = lock.handed_to(record) {
                     history.add(lock, thread, share.wrapping_neg());
                     history.add(lock, heir, share);
@@ -243,6 +259,11 @@ pub(super) fn of(lock: Lock) -> Option<BTreeMap<ThreadId, u64>> {
 /// The threads that could have been sent a guard of that lock.
 pub(super) fn possible_heirs(lock: Lock) -> Option<BTreeSet<ThreadId>> {
     recall(lock, |history| history.have_run.clone())
+}
+
+/// Whether it has been seen to be a mutex, to which a condition has passed a waiter.
+pub(super) fn has_taken_over_waiters(lock: Lock) -> Option<bool> {
+    recall(lock, |history| history.has_taken_over_waiters)
 }
 
 /// A number that is higher for a scope that was opened later.

@@ -9,6 +9,7 @@ mod holders;
 mod link;
 pub(crate) mod locals;
 pub(crate) mod pthread;
+pub(crate) mod rests;
 mod scheduler;
 mod scopes;
 mod tokio_node;

@@ -78,7 +78,7 @@ impl Scheduler {
                 }
                 if !had_returned
                     && with_threads(|all| all.has_returned)
-                    && !with_port(|_, port| port.may_exit())
+                    && !with_port(|kernel, port| port.may_exit() || kernel.has_left_run())
                 {
                     break;
                 }
@@ -132,6 +132,9 @@ pub(super) fn outlive_main() {
 /// socket open, for which its machine would go on answering.
 #[cold]
 fn end_after_return(is_later_turn: bool) -> bool {
+    if with_kernel(|kernel, _| kernel.has_left_run()) {
+        return with_port(|_, port| !is_later_turn && port.exit(Exit::Status(0)));
+    }
     if is_later_turn && with_port(|_, port| port.has_had_effect()) {
         fault::refuse("went on after its `main` had returned", String::new);
     }

@@ -4,7 +4,7 @@
 //! tells them apart. A node is examined once nothing can wake any of its threads, and when it stops. It has a deadlock
 //! unless each wanted lock's [holders] merely idle or work, or wait for threads that do.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::Failure;
@@ -33,6 +33,10 @@ const PARKING_RWLOCKS: [&str; 5] = [
 const PARKING_RWLOCK_FILES: [(&str, &str); 2] =
     [("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
 const PARKING_MUTEX_FILE: (&str, &str) = ("parking_lot-", "/raw_mutex.rs");
+const PARKING_CONDITION_FILE: (&str, &str) = ("parking_lot-", "/condvar.rs");
+/// These take their mutex back in a function that has no name. Only that makes a plain wait for this value.
+const C_CONDITIONS: [&str; 3] = ["pthread_cond_wait", "pthread_cond_timedwait", "pthread_cond_clockwait"];
+const C_MUTEX_CONTENDED: u32 = 2;
 const PARKING_ONCE: &str = "::call_once_slow";
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
@@ -42,6 +46,9 @@ const SCOPE_FILE: &str = "/std/src/thread/scoped.rs";
 seal_state! {
     /// Why a node that has been stuck may have been in a deadlock, if that could not be told.
     pub(crate) static DOUBT: OnceCell<String> = OnceCell::new();
+    static C_ONCE: OnceCell<Option<usize>> = OnceCell::new();
+    /// For each backtrace, since finding them reads every symbol.
+    static FUNCTIONS: RefCell<BTreeMap<Vec<u8>, Vec<String>>> = RefCell::new(BTreeMap::new());
 }
 
 /// Whether the build has `parking_lot`'s feature `send_guard`. Without it, a guard stays with the thread that took it.
@@ -97,6 +104,48 @@ fn has_circle_of_joins(threads: &[Waiter<'_>]) -> bool {
     threads.iter().any(|thread| chain_from(thread).nth(threads.len()).is_some())
 }
 
+/// The functions between the kernel and the node's own code.
+fn waiting_functions(backtrace: &Backtrace) -> Vec<String> {
+    let read = || backtrace.functions_within(&LOCK_LIBRARIES);
+    FUNCTIONS.borrow_mut().entry(backtrace.to_bytes()).or_insert_with(read).clone()
+}
+
+fn is_in_parking_mutex(backtrace: &Backtrace) -> bool {
+    waiting_functions(backtrace).iter().any(|name| name.ends_with("::lock_slow"))
+        || backtrace.is_in_any(&[PARKING_MUTEX_FILE])
+}
+
+fn is_in_parking_condition(backtrace: &Backtrace) -> bool {
+    let is_named = waiting_functions(backtrace).iter().any(|name| name.ends_with("::wait_until_internal"));
+    (is_named || backtrace.is_in_any(&[PARKING_CONDITION_FILE])) && !is_in_parking_mutex(backtrace)
+}
+
+/// Whether `pthread_once` itself made the call. It waits in a function that has no name, but also calls the routine.
+fn waits_for_c_once(backtrace: &Backtrace) -> bool {
+    unsafe extern "C" {
+        fn _Unwind_FindEnclosingFunction(return_address: usize) -> usize;
+    }
+    fn library_functions(backtrace: &Backtrace) -> impl Iterator<Item = usize> {
+        let frames = backtrace.addresses().filter(|&at| !executable::contains(at));
+        // SAFETY: it only looks the address up.
+        frames.map(|at| unsafe { _Unwind_FindEnclosingFunction(at + 1) })
+    }
+    extern "C" fn note_caller() {
+        _ = C_ONCE.set(library_functions(&Backtrace::capture()).next());
+    }
+    if C_ONCE.get().is_none() {
+        // SAFETY: the word is initialised, and outlives the call.
+        unsafe { libc::pthread_once(&mut { libc::PTHREAD_ONCE_INIT }, note_caller) };
+    }
+    // The first is where the handler of the trapped call returns to.
+    library_functions(backtrace).nth(1).is_some_and(|caller| C_ONCE.get() == Some(&Some(caller)))
+        && backtrace
+            .addresses()
+            .skip_while(|&at| executable::contains(at))
+            .nth(1)
+            .is_some_and(|at| !executable::contains(at))
+}
+
 /// A suspended thread.
 struct Waiter<'a> {
     state: ThreadState<'a>,
@@ -118,8 +167,8 @@ impl<'a> Waiter<'a> {
                 // This is how the runtime idles. Any other wait is that of a task which blocks the thread.
                 Some(Wait::Descriptors) if is_main && coroutines.has_run_returned => Meaning::Finished,
                 Some(Wait::End(other)) => Meaning::End(vec![other]),
-                Some(Wait::Futex { address, .. }) => {
-                    Self::meaning_of_futex(address, records[&state.id], &backtrace)
+                Some(Wait::Futex { address, plain, .. }) => {
+                    Self::meaning_of_futex(address, plain, records[&state.id], &backtrace)
                 }
                 _ => Meaning::Idle,
             };
@@ -128,8 +177,8 @@ impl<'a> Waiter<'a> {
         kernel.threads().map(examine).collect()
     }
 
-    fn meaning_of_futex(address: u64, record: u64, backtrace: &Backtrace) -> Meaning {
-        let functions = backtrace.functions_within(&LOCK_LIBRARIES);
+    fn meaning_of_futex(address: u64, plain: Option<u32>, record: u64, backtrace: &Backtrace) -> Meaning {
+        let functions = waiting_functions(backtrace);
         let is_in = |ends: &[&str]| functions.iter().any(|name| ends.iter().any(|end| name.ends_with(end)));
         let lock = |kind, address| Meaning::Lock(Lock { kind, address, parking: Parking::default() });
         let parked = |kind| Meaning::Lock(Lock::parked_on(kind, record, address));
@@ -140,14 +189,19 @@ impl<'a> Waiter<'a> {
             lock(Kind::RwLock, address)
         } else if is_in(&["pthread_rwlock_rdlock", "pthread_rwlock_wrlock"]) {
             lock(Kind::PthreadRwLock, (address & !7) - 8)
-        } else if is_in(&["::lock_contended", "pthread_mutex_lock"]) {
+        } else if is_in(&["::lock_contended", "pthread_mutex_lock"])
+            || plain == Some(C_MUTEX_CONTENDED) && is_in(&C_CONDITIONS)
+        {
             lock(Kind::Mutex, address)
-        } else if is_in(&["Once::call", "Once>::call"]) {
+        } else if is_in(&["Once::call", "Once>::call"]) || plain.is_some() && waits_for_c_once(backtrace) {
             lock(Kind::Once, address)
-        } else if is_in(&["::lock_slow"]) || backtrace.is_in_any(&[PARKING_MUTEX_FILE]) {
+        } else if is_in_parking_mutex(backtrace) {
             parked(Kind::ParkingMutex)
         } else if is_in(&PARKING_RWLOCKS) || backtrace.is_in_any(&PARKING_RWLOCK_FILES) {
             parked(Kind::ParkingRwLock)
+        } else if is_in_parking_condition(backtrace) {
+            let lock = Lock::parked_on(Kind::ParkingMutex, record, address);
+            if lock.could_be_a_wanted_mutex() { Meaning::Lock(lock) } else { Meaning::Idle }
         } else if is_in(&[PARKING_ONCE]) {
             parked(Kind::ParkingOnce)
         } else if is_in(&[SCOPE]) || backtrace.ends_in(SCOPE_FILE) {
@@ -155,6 +209,12 @@ impl<'a> Waiter<'a> {
         } else {
             Meaning::Idle
         }
+    }
+
+    /// Present if it is in a condition of `parking_lot`, and seems to want the lock. A signal moves it to that queue unwoken.
+    fn has_been_signalled(&self) -> Option<bool> {
+        let lock = self.meaning.lock().filter(|_| is_in_parking_condition(&self.backtrace))?;
+        Some(holders::has_taken_over_waiters(lock) == Some(true))
     }
 
     /// Its meaning, with the threads of the innermost scope that it has open if it waits for those.
@@ -177,7 +237,7 @@ impl<'a> Waiter<'a> {
     /// Whether the guards of the lock that it wants can be sent to another thread.
     fn wants_movable_guard(&self) -> bool {
         let is_dashmap = || {
-            let functions = self.backtrace.functions_within(&LOCK_LIBRARIES);
+            let functions = waiting_functions(&self.backtrace);
             functions.iter().any(|name| executable::crate_of(name) == "dashmap")
                 || self.backtrace.is_in_any(&PARKING_RWLOCK_FILES[1..])
         };
@@ -238,21 +298,18 @@ pub(crate) unsafe fn describe(kernel: &Kernel, coroutines: &mut Coroutines) -> V
     unsealed(|| lines(&unsafe { Waiter::all(kernel, coroutines) }))
 }
 
-/// The threads that want a lock and have been busy, each with its number of [busy stretches](Kernel::busy_stretches).
+/// The threads that want a lock, each with that and its backtrace.
 ///
 /// # Safety
 /// As for [`Coroutines::backtrace`].
-pub(crate) unsafe fn workers_at_locks(kernel: &Kernel, coroutines: &mut Coroutines) -> BTreeMap<u32, u32> {
-    let is_worker = |thread: &ThreadState<'_>| {
-        matches!(thread.wait, Some(Wait::Futex { .. })) && kernel.busy_stretches(thread.id) > 0
-    };
-    if coroutines.is_empty() || !kernel.threads().any(|thread| is_worker(&thread)) {
-        return BTreeMap::new();
-    }
+pub(super) unsafe fn lock_queues(
+    kernel: &Kernel,
+    coroutines: &mut Coroutines,
+) -> BTreeMap<ThreadId, (Lock, Vec<u8>)> {
     // SAFETY: the caller's promise.
-    let threads = unsealed(|| unsafe { Waiter::all(kernel, coroutines) });
-    let workers = threads.iter().filter(|it| is_worker(&it.state) && it.meaning.lock().is_some());
-    workers.map(|it| (it.state.id.0, kernel.busy_stretches(it.state.id))).collect()
+    let threads = unsafe { Waiter::all(kernel, coroutines) };
+    let queuing = threads.iter().filter(|it| it.has_been_signalled() != Some(false));
+    queuing.filter_map(|it| Some((it.state.id, (it.meaning.lock()?, it.backtrace.to_bytes())))).collect()
 }
 
 /// It is `None` until the attempt has been executed again, and an error if that cannot be told.
@@ -321,9 +378,12 @@ pub(crate) unsafe fn find_deadlock(
     // SAFETY: the caller's promise.
     let mut threads = unsafe { Waiter::all(kernel, coroutines) };
     let records = BTreeMap::from_iter(coroutines.records());
-    for Waiter { state: ThreadState { id, .. }, meaning, .. } in &mut threads {
-        if kernel.can_wake(*id) || meaning.lock().is_some_and(|lock| lock.is_waking(records[id])) {
-            *meaning = Meaning::Idle;
+    for thread in &mut threads {
+        let id = thread.state.id;
+        // A timeout does not spare a thread that has been signalled its wait for the lock.
+        let is_free = thread.has_been_signalled().map_or_else(|| kernel.can_wake(id), |has| !has);
+        if is_free || thread.meaning.lock().is_some_and(|lock| lock.is_waking(records[&id])) {
+            thread.meaning = Meaning::Idle;
         }
     }
     let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());

@@ -60,8 +60,8 @@ pub(crate) struct Busy {
     pub(crate) start: Work,
     /// The same for every thread, once calls take time.
     starts: BTreeMap<ThreadId, Start>,
-    /// For each thread, in how many earlier stretches of work it ran while calls took time.
-    stretches: BTreeMap<ThreadId, u32>,
+    /// How often the node has been idle.
+    pub(crate) stretch: u64,
     /// Whether any thread has run in this turn.
     has_run: bool,
     /// The threads that are in a pause, and so are not idle.
@@ -85,7 +85,6 @@ struct Start {
     work: Work,
     /// If not, `work` is settled when the thread wakes.
     is_awake: bool,
-    has_worked: bool,
     /// Whether its latest wait was one that no other thread can end.
     has_slept: bool,
     /// Whether another thread has ever ended a wait of its. That is not known until it has waited.
@@ -104,10 +103,9 @@ impl Busy {
     pub fn begin_turn(&mut self) {
         if self.paused.is_empty() {
             (self.work, self.polls_at_pause) = (Work::default(), 0);
+            self.stretch += 1;
             if !self.starts.is_empty() {
-                for (thread, start) in std::mem::take(&mut self.starts) {
-                    *self.stretches.entry(thread).or_default() += u32::from(start.has_worked);
-                }
+                self.starts.clear();
             }
         }
         (self.start, self.has_run) = (self.work, false);
@@ -156,13 +154,6 @@ impl Busy {
     /// Forgets a thread that has ended, since another may get its number.
     pub fn forget(&mut self, thread: ThreadId) {
         self.starts.remove(&thread);
-        self.stretches.remove(&thread);
-    }
-
-    /// In how many stretches of work the thread has run while calls took time.
-    pub fn stretches_of(&self, thread: ThreadId) -> u32 {
-        let is_in_latest = self.starts.get(&thread).is_some_and(|start| start.has_worked);
-        self.stretches.get(&thread).copied().unwrap_or_default() + u32::from(is_in_latest)
     }
 
     fn start_of(&self, thread: ThreadId) -> Work {
@@ -174,9 +165,6 @@ impl Busy {
     pub fn begin_slice(&mut self, thread: ThreadId) {
         self.is_looping = !(self.paused.is_empty() && self.stalled.is_empty()) && self.resume_loop(thread);
         (self.start, self.has_run) = (self.start_of(thread), true);
-        if let Some(start) = self.starts.get_mut(&thread) {
-            start.has_worked = true;
-        }
     }
 
     #[cold]

@@ -44,7 +44,11 @@ fn clock_nanosleep(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 fn sleep_for(kernel: &mut Kernel, duration: Duration) -> Outcome {
     let deadline = kernel.threads.deadline(kernel.now, Some(duration)).expect("a sleep has a deadline");
-    if deadline <= kernel.now { Ok(0) } else { Err(kernel.threads.block(Wait::Sleep, Some(deadline))) }
+    if deadline <= kernel.now {
+        return Ok(0);
+    }
+    kernel.threads.own_work().rest();
+    Err(kernel.threads.block(Wait::Sleep, Some(deadline)))
 }
 
 fn sched_yield(kernel: &mut Kernel, _: &mut Call<'_>) -> Outcome {
@@ -61,7 +65,10 @@ impl Threads {
         let yields = self.running().yields.wrapping_add(1);
         if yields.is_multiple_of(YIELDS_PER_SLEEP) {
             let micros = 1 << (yields / YIELDS_PER_SLEEP).saturating_sub(1).min(DOUBLINGS_MAX);
-            self.block(Wait::Sleep, Some(now + Duration::from_micros(micros)));
+            let end = Some(now + Duration::from_micros(micros));
+            self.block(Wait::Sleep, end);
+            self.yields_until = self.yields_until.max(end);
+            self.own_work().done_at = Some(now);
         } else {
             self.is_yielding = true;
         }

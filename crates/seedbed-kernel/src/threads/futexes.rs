@@ -53,14 +53,16 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>, bits: u32) -> Outcome {
     if has_passed(deadline, kernel.now) {
         return Err(Errno::ETIMEDOUT.into());
     }
-    Err(kernel.threads.block(Wait::Futex { address, bits }, deadline))
+    kernel.note_futex_wait(address);
+    let plain = (operation as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT).then_some(expected as u32);
+    Err(kernel.threads.block(Wait::Futex { address, bits, plain }, deadline))
 }
 
 /// Linux does not promise which of the waiters it wakes, so they are drawn. It wakes one even if asked for none.
 fn wake(kernel: &mut Kernel, call: &mut Call<'_>, bits: u32) -> u64 {
     let [address, _, count, ..] = call.arguments;
     let is_named =
-        |wait| matches!(wait, Wait::Futex { address: at, bits: own } if at == address && own & bits != 0);
+        |wait| matches!(wait, Wait::Futex { address: at, bits: own, .. } if at == address && own & bits != 0);
     let mut woken = 0;
     while woken < (count as i32).max(1)
         && let Some(id) = kernel.threads.draw(call.host, |_, thread| thread.wait.is_some_and(is_named))

@@ -14,6 +14,7 @@ pub(crate) mod table;
 #[cfg(test)]
 mod tests;
 mod timer;
+mod work;
 
 pub(crate) use calls::CALLS;
 pub use states::ThreadState;

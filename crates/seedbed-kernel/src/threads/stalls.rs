@@ -4,13 +4,8 @@ use super::table::{ThreadId, Threads, Wait};
 use crate::Kernel;
 
 impl Threads {
-    /// Whether a thread is stalled, or sleeps only because it keeps yielding. On Linux it would be running.
     pub fn has_one_held_up(&self) -> bool {
-        self.all.iter().any(|(_, thread)| match thread.wait {
-            Some(Wait::Stall | Wait::EndOfAnyStall) => true,
-            Some(Wait::Sleep) => thread.yields > 0,
-            _ => false,
-        })
+        self.all.iter().any(|(_, thread)| thread.is_held_up())
     }
 
     /// Lets a stalled thread carry on.

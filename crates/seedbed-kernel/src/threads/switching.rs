@@ -23,6 +23,7 @@ impl Kernel {
         let other = threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding);
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
+        threads.slices_of_workers += u64::from(threads.own_work().done_at.is_some());
         busy.begin_slice(threads.running);
         Some(threads.running)
     }

@@ -47,6 +47,8 @@ pub enum Wait {
         address: u64,
         /// The bits.
         bits: u32,
+        /// The value that a plain `FUTEX_WAIT` expected.
+        plain: Option<u32>,
     },
     /// For a signal that it has blocked.
     Signal,
@@ -84,9 +86,39 @@ pub(super) struct Thread {
     pub(super) epoll_created: VirtualTime,
     /// Present if a pause has interrupted that call, with the time at which the pause ended.
     pub(super) resumption: Option<(Resumption, VirtualTime)>,
+    pub(super) work: OwnWork,
+}
+
+/// A thread's part in keeping its node busy.
+#[derive(Default)]
+pub(crate) struct OwnWork {
+    /// When it was last busy, unless it has rested since.
+    pub done_at: Option<VirtualTime>,
+    pub rests: u64,
+    /// The latest of its node's busy stretches in which it has made calls that took time, and how many.
+    pub calls: (u64, u64),
+    /// The futex on which it last waited.
+    pub futex: u64,
+    /// The least length of its next busy pause.
+    pub next_pause: Duration,
+}
+
+impl OwnWork {
+    pub(super) fn rest(&mut self) {
+        self.rests += u64::from(self.done_at.take().is_some());
+    }
 }
 
 impl Thread {
+    /// Whether it is stalled, or sleeps only because it keeps yielding. On Linux it would be running.
+    pub(super) fn is_held_up(&self) -> bool {
+        match self.wait {
+            Some(Wait::Stall | Wait::EndOfAnyStall) => true,
+            Some(Wait::Sleep) => self.yields > 0,
+            _ => false,
+        }
+    }
+
     pub(super) fn can_run(&self, now: VirtualTime) -> bool {
         self.wait.is_none() || self.wakes_at.is_some_and(|time| time <= now)
     }
@@ -103,6 +135,9 @@ pub(crate) struct Threads {
     pub(super) started: u64,
     /// Whether the running thread has offered the processor to the others.
     pub(super) is_yielding: bool,
+    /// When the last sleep ends that a thread was given for yielding.
+    pub(super) yields_until: Option<VirtualTime>,
+    pub(super) slices_of_workers: u64,
     /// How many processors the node is told that it has.
     pub(super) processors: u32,
     pub(super) timer: Timer,
@@ -116,6 +151,8 @@ impl Default for Threads {
             running: ThreadId::MAIN,
             started: 1,
             is_yielding: false,
+            yields_until: None,
+            slices_of_workers: 0,
             processors: 1,
             timer: Timer::default(),
         }
@@ -129,6 +166,11 @@ impl Threads {
 
     pub(super) fn running(&mut self) -> &mut Thread {
         &mut self.all[self.running.index()]
+    }
+
+    /// That of the running thread.
+    pub fn own_work(&mut self) -> &mut OwnWork {
+        &mut self.running().work
     }
 
     /// The deadline of the call being made. It stays the same when a blocked call is repeated.
@@ -164,6 +206,9 @@ impl Threads {
         thread.wait = Some(wait);
         thread.wakes_at = deadline.filter(|&deadline| deadline != VirtualTime::NEVER);
         thread.yields = 0;
+        if wait == Wait::Sync {
+            thread.work.rest();
+        }
         Stop::Blocked
     }
 

@@ -14,24 +14,37 @@ use crate::fixture::{run, runner};
 
 const SOUND: [&str; 8] =
     ["works", "yields a while", "sleeps", "listens", "locks", "locks fairly", "pools", "ends"];
+/// Sound ones too. Whenever their node is idle, a thread that has been busy wants a lock.
+const SOUND_AT_LOCKS: [&str; 4] =
+    ["feeds a pool", "feeds a pool in batches", "has fed a pool", "works and sleeps under a lock"];
 const DEADLOCKS: [&str; 3] = ["crosses locks", "locks twice", "joins under a lock"];
 /// These take seconds to judge, apart from the first.
 const LOOPS: [&str; 4] = ["yields", "spins", "polls", "rallies beside a sleeper"];
+/// Loops that stand still whenever another thread rests under their lock.
+const LOOPS_AT_LOCKS: [&str; 4] = [
+    "polls a lock",
+    "polls a lock that is mostly held",
+    "polls a lock through a server",
+    "polls a lock through new threads",
+];
 
-/// Has a thread for each job of its configuration. A command makes it exit, or panic.
+/// Has a thread for each job of its configuration. A command makes it exit, return or panic.
 struct Crew;
 
 impl BlockingNode for Crew {
     type Config = String;
-    type Command = bool;
+    type Command = String;
     type Event = ();
 
     fn main(jobs: String, link: Link<Blocking<Self>>) {
         for job in jobs.split(',').map(String::from) {
             thread::spawn(move || do_job(&job));
         }
-        assert!(link.blocking_command(), "as told");
-        std::process::exit(0);
+        match link.blocking_command().as_str() {
+            "exit" => std::process::exit(0),
+            "panic" => panic!("as told"),
+            _ => {}
+        }
     }
 }
 
@@ -40,6 +53,44 @@ fn repeat(mut round: impl FnMut() + Send + 'static) {
         loop {
             round();
         }
+    });
+}
+
+fn make_calls() {
+    (0..15_000).for_each(|_| _ = hint::black_box(Instant::now()));
+}
+
+/// Starts workers that share a receiver, and returns what gives them so many jobs.
+fn start_pool(workers: usize) -> impl Fn(usize) {
+    let (sender, receiver) = mpsc::channel();
+    for receiver in std::iter::repeat_n(Arc::new(Mutex::new(receiver)), workers) {
+        repeat(move || {
+            let () = receiver.lock().unwrap().recv().unwrap();
+            make_calls();
+        });
+    }
+    move |jobs| (0..jobs).for_each(|_| sender.send(()).unwrap())
+}
+
+fn poll_a_lock(way: &str, lock: &'static Mutex<()>) {
+    let (free, held) = if way.ends_with("mostly held") { (1, 20) } else { (30, 2) };
+    repeat(move || {
+        thread::sleep(millis(free));
+        let _held = lock.lock();
+        thread::sleep(millis(held));
+    });
+    let look: Box<dyn Fn() + Send> = if way.ends_with("a server") {
+        let [(ask, asked), (answer, answered)] = [(); 2].map(|()| mpsc::channel());
+        repeat(move || answer.send(asked.recv().map(|()| drop(lock.lock())).unwrap()).unwrap());
+        Box::new(move || ask.send(()).map(|()| answered.recv().unwrap()).unwrap())
+    } else if way.ends_with("new threads") {
+        Box::new(move || thread::spawn(|| drop(lock.lock())).join().unwrap())
+    } else {
+        Box::new(move || drop(lock.lock()))
+    };
+    repeat(move || {
+        look();
+        (0..160).for_each(|_| thread::yield_now());
     });
 }
 
@@ -76,9 +127,29 @@ fn do_job(job: &str) {
                 repeat(move || receiver.lock().unwrap().recv().unwrap());
             }
         }
+        "feeds a pool" | "feeds a pool in batches" | "has fed a pool" => {
+            let (workers, jobs) =
+                if job.ends_with("batches") { (2, 2) } else { (4, usize::from(job == "feeds a pool")) };
+            let feed = start_pool(workers);
+            feed(workers);
+            repeat(move || {
+                thread::sleep(millis(100));
+                feed(jobs);
+            });
+        }
+        "works and sleeps under a lock" => {
+            for lock in std::iter::repeat_n(Arc::new(parking_lot::FairMutex::new(())), 3) {
+                repeat(move || drop((lock.lock(), thread::sleep(millis(2)), make_calls())));
+            }
+        }
+        _ if LOOPS_AT_LOCKS.contains(&job) => poll_a_lock(job, one),
         "crosses locks" => {
             repeat(move || take_both(one, other));
             repeat(move || take_both(other, one));
+        }
+        "deadlocks much later" => {
+            thread::sleep(secs(2));
+            take_both(one, one);
         }
         "locks twice" => take_both(one, one),
         "joins under a lock" => {
@@ -132,7 +203,7 @@ fn stops_a_crew(sim: &mut Sim<Blocking<Crew>>) -> Outcome {
             "crash" => sim.crash(ada),
             "pause" => sim.pause(ada),
             "signal" => sim.signal(ada, Signal::Terminate),
-            "exit" | "panic" => sim.command(ada, stop == "exit"),
+            "exit" | "panic" | "return" => sim.command(ada, stop.to_owned()),
             "missed wait" => _ = sim.wait(event!(())).named("known").within(millis(1))?,
             "assertion" => panic!("the scenario is wrong"),
             _ => {}
@@ -215,6 +286,35 @@ fn a_node_that_never_idles_never_passes() {
             Ok(checks) => assert_eq!(checks, ["no-escape"]),
             Err(why) => assert!(why.contains("ada was stopped in a busy loop"), "{why}"),
         }
+    }
+}
+
+const ENDS: [&str; 6] = ["exit", "return", "panic", "", "kill", "pause"];
+
+#[test]
+fn neither_a_lock_nor_an_exit_hides_a_loop() {
+    let (runner, jobs) = (&mut runner(), LOOPS_AT_LOCKS.into_iter().chain(["yields"]));
+    let jobs = jobs.flat_map(|job| [job; ENDS.len()]).chain(["spins"]);
+    let is_hidden = |&(seed, job): &(u64, &str)| {
+        let found = findings_beside_sound_jobs(runner, seed, job, &ENDS);
+        !found.is_err_and(|why| why.contains("ada was stopped in a busy loop"))
+    };
+    assert_eq!(Vec::from_iter((0..).zip(jobs).filter(is_hidden)), []);
+}
+
+#[test]
+fn a_sound_node_passes_though_it_ends_at_work_or_its_workers_queue_for_a_lock() {
+    let (runner, jobs) = (&mut runner(), SOUND_AT_LOCKS.into_iter().chain(["works", "yields a while"]));
+    for (seed, job) in (0..).zip(jobs.flat_map(|job| [job; ENDS.len()])) {
+        assert_eq!(findings_beside_sound_jobs(runner, seed, job, &ENDS), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn a_pool_is_run_on_only_until_its_workers_are_seen_to_rest() {
+    for seed in 0..5 {
+        let parameters = [("jobs", "feeds a pool,deadlocks much later"), ("length", "290000")];
+        assert_eq!(findings(&mut runner(), seed, &parameters), Ok(Vec::new()));
     }
 }
 

@@ -124,7 +124,7 @@ fn seedbed_node_fails(fault: Box<Fault>) -> ! {
     abandon()
 }
 
-/// Ends the activation where it is. The boot must get no further input.
+/// Ends the activation where it is. The code that was running must never be resumed.
 pub(crate) fn abandon() -> ! {
     SEALED.set(true);
     IS_OUTSIDE.set(false);

@@ -12,7 +12,10 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 28] = [
+const DEADLOCKS: [(&str, Main, &str); 31] = [
+    ("parking-after-a-signal", |_| parking_after_a_signal(false), "thread <unnamed> waits for a lock"),
+    ("c-after-a-signal", |link| c_condition(link, true), "thread <unnamed> waits for a lock"),
+    ("c-once", c_once_within_itself, "thread main waits for a lock"),
     ("scope-beside-an-idler", |link| (idle(), scoped_under_lock(link)).1, "its scoped threads"),
     ("inner-scope", |link| nested_scopes(link, true), "its scoped threads"),
     ("map-twice", |link| map_entry_taken_twice(link, false), "thread main waits for a lock"),
@@ -71,7 +74,10 @@ const DEADLOCKS: [(&str, Main, &str); 28] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 17] = [
+const IDLERS: [(&str, Main); 20] = [
+    ("parking-conditions", parking_conditions),
+    ("c-condition", |link| c_condition(link, false)),
+    ("idler-in-c-once", idler_in_c_once),
     ("idler-in-scope", idler_scoped_under_lock),
     ("outer-scope", |link| nested_scopes(link, false)),
     ("worked-pool", worked_parking_pool),
@@ -92,7 +98,8 @@ const IDLERS: [(&str, Main); 17] = [
 ];
 
 pub fn programs() -> impl Iterator<Item = (&'static str, Main)> {
-    let failing: [(_, Main); 3] = [
+    let failing: [(_, Main); 4] = [
+        ("timely-signal", |_| parking_after_a_signal(true)),
         ("sent-guard", |link| map_entry_taken_twice(link, true)),
         ("panic", |_| thread::spawn(|| panic!("as planned")).join().unwrap()),
         ("overflow", |_| thread::spawn(|| recurse().to_string()).join().unwrap()),
@@ -157,6 +164,78 @@ fn c_locked_twice(_: ProgramLink) -> String {
     let mut lock = libc::PTHREAD_MUTEX_INITIALIZER;
     // SAFETY: the lock is initialised, and stays in place.
     unsafe { libc::pthread_mutex_lock(&mut lock) + libc::pthread_mutex_lock(&mut lock) }.to_string()
+}
+
+/// Has a thread `wait` under a lock, which this one wants after it has called `wake`.
+fn want_a_waiters_lock<G>(wait: impl FnOnce() + Send + 'static, wake: impl FnOnce() -> G) -> String {
+    static OUTER: Mutex<()> = Mutex::new(());
+    thread::spawn(|| drop((OUTER.lock(), wait())));
+    thread::sleep(seedbed::millis(1));
+    let _inner = wake();
+    format!("{:?}", OUTER.lock())
+}
+
+fn parking_after_a_signal(has_timeout: bool) -> String {
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    static CONDITION: parking_lot::Condvar = parking_lot::Condvar::new();
+    let wait = move || match has_timeout {
+        true => _ = CONDITION.wait_for(&mut LOCK.lock(), seedbed::secs(1 << 20)),
+        false => CONDITION.wait(&mut LOCK.lock()),
+    };
+    want_a_waiters_lock(wait, || (LOCK.lock(), CONDITION.notify_one()))
+}
+
+#[seedbed::test(seeds = 1, fails = "no-deadlock")]
+fn a_timeout_frees_no_thread_that_has_been_signalled(sim: &mut Sim<Blocking<super::Program>>) -> Outcome {
+    sim.start("ada", "timely-signal".into());
+    sim.run_for(seedbed::secs(1))
+}
+
+/// A condition holds its lock's address, whose lowest byte may look like a lock that is held.
+fn parking_conditions(link: ProgramLink) -> String {
+    static GATE: RwLock<()> = RwLock::new(());
+    static LOCKS: [parking_lot::Mutex<()>; 256] = [const { parking_lot::Mutex::new(()) }; 256];
+    for lock in LOCKS.iter().filter(|&lock| std::ptr::from_ref(lock).addr() % 256 < 4) {
+        thread::spawn(|| drop((GATE.read(), parking_lot::Condvar::new().wait(&mut lock.lock()))));
+    }
+    thread::sleep(seedbed::millis(1));
+    link.emit(&"idle".into());
+    format!("{:?}", GATE.write())
+}
+
+fn c_condition(link: ProgramLink, is_signalled: bool) -> String {
+    static mut LOCK: libc::pthread_mutex_t = libc::PTHREAD_MUTEX_INITIALIZER;
+    static mut CONDITION: libc::pthread_cond_t = libc::PTHREAD_COND_INITIALIZER;
+    // SAFETY: both are initialised, and stay in place.
+    unsafe {
+        let take = || libc::pthread_mutex_lock(&raw mut LOCK);
+        let wait = move || _ = (take(), libc::pthread_cond_wait(&raw mut CONDITION, &raw mut LOCK));
+        want_a_waiters_lock(wait, || match (take(), is_signalled) {
+            (_, true) => _ = libc::pthread_cond_signal(&raw mut CONDITION),
+            (_, false) => link.emit(&"idle".into()),
+        })
+    }
+}
+
+fn c_once(routine: extern "C" fn()) -> String {
+    static mut ONCE: libc::pthread_once_t = libc::PTHREAD_ONCE_INIT;
+    // SAFETY: it is initialised, and stays in place.
+    unsafe { libc::pthread_once(&raw mut ONCE, routine) }.to_string()
+}
+
+fn c_once_within_itself(_: ProgramLink) -> String {
+    extern "C" fn again() {
+        c_once(again);
+    }
+    c_once(again)
+}
+
+fn idler_in_c_once(link: ProgramLink) -> String {
+    extern "C" fn wait() {
+        parking_lot::Condvar::new().wait(&mut parking_lot::Mutex::new(()).lock());
+    }
+    (0..2).for_each(|_| _ = thread::spawn(|| c_once(wait)));
+    idle_for_good(link)
 }
 
 /// One worker idles with the lock, and the others wait for it.

@@ -49,7 +49,9 @@ impl Stack {
     pub fn has_staged_traffic(&self) -> bool {
         self.staged.iter().any(|staged| match *staged {
             Staged::Segment(_) | Staged::Bytes(..) => true,
-            Staged::Close(id) => self.connections.get(id).is_some_and(|it| it.phase == Phase::Open),
+            Staged::Close(id) | Staged::ShutWriting(id) => {
+                self.connections.get(id).is_some_and(|it| it.phase == Phase::Open)
+            }
             _ => false,
         })
     }
@@ -165,17 +167,29 @@ impl Stack {
         self.connections.get_mut(id)?.failure.take()
     }
 
-    pub fn configure(&mut self, id: ConnectionId, settings: Settings) {
-        self.change(id, |connection, out| connection.configure(settings, out.now));
+    /// Takes a socket's new options. Its own later calls need most of them at once.
+    pub fn configure(&mut self, id: ConnectionId, new: Settings) {
+        let Settings { keepalive, patience, resets_on_close, .. } = self.connections[id].settings;
+        self.change(id, |connection, _| connection.settings = Settings { keepalive, patience, ..new });
+        if resets_on_close != new.resets_on_close {
+            self.stage_unless_internal(id, Staged::SwitchLinger(id));
+        }
+        let is_changing = |it: &Staged| matches!(*it, Staged::SetTimers(other, ..) if other == id);
+        if (keepalive, patience) != (new.keepalive, new.patience) || self.staged.iter().any(is_changing) {
+            self.stage_unless_internal(id, Staged::SetTimers(id, new.keepalive, new.patience));
+        }
     }
 
     /// Writes some bytes, for which there must be [room](Status::room).
     pub fn write(&mut self, id: ConnectionId, bytes: Vec<u8>) {
         let withheld = self.call(id, |connection, out| {
-            let waiting = connection.write(bytes, out);
-            let withheld = if connection.ends.is_internal { 0 } else { waiting };
-            connection.withheld += withheld;
-            withheld
+            let (sent, waiting) = (connection.sent, connection.write(bytes, out));
+            if connection.ends.is_internal {
+                return 0;
+            }
+            connection.staged_bytes += connection.sent - sent;
+            connection.withheld += waiting;
+            waiting
         });
         if withheld > 0 {
             self.stage(Staged::Bytes(id, withheld));
@@ -198,7 +212,7 @@ impl Stack {
             self.stage_unless_internal(id, Staged::ShutReading(id));
         }
         if writing {
-            self.call(id, Connection::finish);
+            self.stage_unless_internal(id, Staged::ShutWriting(id));
         }
     }
 

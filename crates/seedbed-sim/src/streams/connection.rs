@@ -37,7 +37,7 @@ pub struct Settings {
     pub is_writing_shut: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Keepalive {
     pub idle: Duration,
     pub interval: Duration,
@@ -118,6 +118,8 @@ pub(super) struct Connection {
     /// The first number that the peer has not acknowledged, and the first that has not been sent.
     pub acknowledged: u64,
     pub sent: u64,
+    /// How many of the numbers between those are in segments that are still staged.
+    pub staged_bytes: u64,
     /// The first number that the peer is not known to have room for.
     pub send_limit: u64,
     pub slow_start: SlowStart,
@@ -172,6 +174,7 @@ impl Connection {
             failure: None,
             acknowledged: first,
             sent: first + 1,
+            staged_bytes: 0,
             send_limit: 0,
             slow_start: SlowStart::new(first + 1),
             unsent: VecDeque::new(),

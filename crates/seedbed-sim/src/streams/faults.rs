@@ -24,9 +24,15 @@ impl Stack {
     /// Ends the connection whose other end a fault has reset, and says whether there is one. It is known by its
     /// numbers, since a NAT may no longer lead to it.
     pub fn take_forced_reset(&mut self, reset: &Segment) -> bool {
-        let ids = self
-            .connections
-            .ids_where(|it| is_live(it) && !it.ends.is_internal && it.is_from_this_peer(reset));
+        // An end that is still in its handshake knows only its own number.
+        let is_meant = |it: &Connection| match it.phase {
+            Phase::SynSent => reset.acknowledged == Some(it.sent),
+            _ => it.is_from_this_peer(reset),
+        };
+        for listener in &mut self.listeners {
+            listener.cookies.retain(|_, cookie| reset.acknowledged != Some(cookie.acknowledged));
+        }
+        let ids = self.connections.ids_where(|it| is_live(it) && !it.ends.is_internal && is_meant(it));
         ids.first().map(|&id| self.change(id, Connection::take_reset)).is_some()
     }
 

@@ -1,6 +1,6 @@
 //! The stack's tables, and its side towards the network.
 
-use super::connection::{Connection, Finish, Phase, Settings};
+use super::connection::{Connection, Finish, Keepalive, Phase, Settings};
 use super::listener::{Cookie, Listening};
 use super::segment::{ConnectionId, Ends, Output, Owner, Segment, SegmentKind, Wake};
 use super::table::Connections;
@@ -40,6 +40,11 @@ pub(super) enum Staged {
     /// It has read so many bytes of a connection.
     Read(ConnectionId, usize),
     ShutReading(ConnectionId),
+    ShutWriting(ConnectionId),
+    /// It has set a connection's keepalive and patience.
+    SetTimers(ConnectionId, Option<Keepalive>, Option<Duration>),
+    /// It has changed whether closing a connection resets it.
+    SwitchLinger(ConnectionId),
     Accept(Owner),
     /// It has closed a connection's socket.
     Close(ConnectionId),
@@ -213,9 +218,9 @@ impl Stack {
                 return;
             };
             listener.queue.push_back(id);
-            let settings = listener.listening.settings;
+            let (settings, has_socket) = (listener.listening.settings, !listener.is_ending);
             self.change(id, |connection, _| connection.settings = settings);
-            self.out.news.push_back((owner, Wake::Readers));
+            self.out.news.extend(has_socket.then_some((owner, Wake::Readers)));
         }
         self.change(id, |connection, out| connection.receive(segment, out));
     }
@@ -266,8 +271,18 @@ impl Stack {
 
     pub(super) fn apply(&mut self, staged: Staged) {
         match staged {
-            Staged::Segment(segment) => self.outbox.push_back(segment),
-            Staged::Bytes(id, _) | Staged::Read(id, _) | Staged::ShutReading(id)
+            Staged::Segment(segment) => {
+                if let Some(connection) = segment.hints[0].and_then(|id| self.connections.get_mut(id)) {
+                    connection.staged_bytes =
+                        connection.staged_bytes.saturating_sub(segment.payload.len() as u64);
+                }
+                self.outbox.push_back(segment);
+            }
+            Staged::Bytes(id, _)
+            | Staged::Read(id, _)
+            | Staged::ShutReading(id)
+            | Staged::ShutWriting(id)
+            | Staged::SetTimers(id, ..)
                 if self.connections.get(id).is_none() => {}
             Staged::Bytes(id, count) => self.change(id, |connection, out| {
                 connection.withheld = connection.withheld.saturating_sub(count);
@@ -275,6 +290,10 @@ impl Stack {
             }),
             Staged::Read(id, count) => self.change(id, |connection, out| connection.free_room(count, out)),
             Staged::ShutReading(id) => self.change(id, |connection, _| connection.is_reading_shut = true),
+            Staged::ShutWriting(id) => self.change(id, Connection::finish),
+            Staged::SetTimers(id, keepalive, patience) => {
+                self.change(id, |connection, out| connection.set_timers(keepalive, patience, out.now))
+            }
             Staged::Close(id) => self.finish_closing(id),
             Staged::Accept(owner) => {
                 self.listener(owner)
@@ -289,7 +308,7 @@ impl Stack {
                     .for_each(|it| it.is_starting = false);
             }
             Staged::StopListening(owner) => self.remove_listener(owner),
-            Staged::Alarm => {}
+            Staged::Alarm | Staged::SwitchLinger(_) => {}
         }
     }
 
@@ -364,8 +383,13 @@ impl Stack {
                     .into_iter()
                     .for_each(|it| it.unread.resize(it.unread.len() + count, 0));
             }
+            Staged::SwitchLinger(id) => {
+                self.connections.get_mut(id).into_iter().for_each(|it| it.settings.resets_on_close ^= true);
+            }
             Staged::Alarm
             | Staged::ShutReading(_)
+            | Staged::ShutWriting(_)
+            | Staged::SetTimers(..)
             | Staged::Close(_)
             | Staged::Accept(_)
             | Staged::Listen

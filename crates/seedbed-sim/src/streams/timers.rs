@@ -1,6 +1,6 @@
 //! When a connection sends something again, probes its peer or gives up. The times are Linux's defaults.
 
-use super::connection::{Connection, Failure, Phase, Retries, Settings};
+use super::connection::{Connection, Failure, Keepalive, Phase, Retries};
 use super::segment::{FRAME, Output, Segment, SegmentKind};
 use seedbed_format::VirtualTime;
 use seedbed_node::{millis, secs};
@@ -76,13 +76,18 @@ impl Connection {
     }
 
     /// Takes its socket's new options.
-    pub(super) fn configure(&mut self, settings: Settings, now: VirtualTime) {
-        match (self.settings.keepalive, settings.keepalive) {
+    pub(super) fn set_timers(
+        &mut self,
+        keepalive: Option<Keepalive>,
+        patience: Option<Duration>,
+        now: VirtualTime,
+    ) {
+        match (self.settings.keepalive, keepalive) {
             (None, Some(_)) => self.keepalive_since = now,
             (Some(old), Some(new)) if old.idle != new.idle => self.keepalive_since = VirtualTime::ZERO,
             _ => {}
         }
-        self.settings = settings;
+        (self.settings.keepalive, self.settings.patience) = (keepalive, patience);
     }
 
     /// Whether it has had to repeat a segment twice. Linux then sends nothing new until it has an acknowledgement.
@@ -148,7 +153,7 @@ impl Connection {
     }
 
     fn next_keepalive(&self) -> Option<(VirtualTime, Duty)> {
-        let is_idle = self.phase == Phase::Open && self.acknowledged == self.sent;
+        let is_idle = self.phase == Phase::Open && self.acknowledged + self.staged_bytes == self.sent;
         let keepalive = self.settings.keepalive.filter(|_| is_idle)?;
         if self.unanswered_probes == 0 {
             return Some((self.quiet_since.max(self.keepalive_since) + keepalive.idle, Duty::Probe));

@@ -30,6 +30,7 @@ pub enum Order {
     ReceiveAll,
     Finish,
     Close,
+    ResetOnClose,
     KeepAlive,
     SwitchKeepAlive(bool),
     GiveUpAfter(Duration),
@@ -99,6 +100,7 @@ impl Puppet {
             ReceiveDatagram => return UdpSocket::bind(own)?.recv(&mut [0]),
             Finish => stream().shutdown(Shutdown::Write)?,
             Close => self.stream = None,
+            ResetOnClose => stream().set_linger(Some(Duration::ZERO))?,
             KeepAlive => stream().set_tcp_keepalive(
                 &TcpKeepalive::new().with_time(secs(1)).with_interval(secs(1)).with_retries(2),
             )?,

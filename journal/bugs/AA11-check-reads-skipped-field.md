@@ -11,3 +11,5 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 - **Evidence:** Read
 
 No fix has been tried yet. The manual offers leaving a field out of `Debug` as the way to carry a cache or a handle, and a derived `PartialEq` would refuse those.
+
+`tests/open-bugs/scenarios/hidden-field.sh` shows it.

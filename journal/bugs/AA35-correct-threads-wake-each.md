@@ -8,4 +8,4 @@ Status: open
 [the rule no longer acquits](../stuck-nodes.md). The test is the job `nudges` of `busy_loops::threads_that_are_busy_in_turn_are_in_no_endless_loop` in the canaries, which failed before the fix.
 
 **What is left.** A timeout of `epoll_wait` still does not count, since a runtime's timers go on beside a task that never ends. And a bounded loop around `spin_loop` of 100,000 rounds takes 65 ms, where Linux needs 4
-([TO6](TO6-counting-spin-takes-minutes.md)). No fix was tried for either, and neither has a case.
+([TO6](TO6-counting-spin-takes-minutes.md)). No fix was tried for either. `tests/open-bugs/scenarios/bounded-spin.sh` shows the second.

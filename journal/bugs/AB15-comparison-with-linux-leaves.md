@@ -20,3 +20,5 @@ The independent model of scenarios has no TCP, IPv6, multicast, homes or names e
 - **What would settle it:** Thousands of seeds, with small backlogs among the other steps
 
 No fix has been tried yet.
+
+`tests/open-bugs/scenarios/writable-again.sh` shows one of them.

@@ -22,3 +22,5 @@ Smaller oddities that were never explained.
 - **What would settle it:** See the row's section
 
 No fix has been tried yet.
+
+`tests/open-bugs/scenarios/order-of-addresses.sh` shows one of them.

@@ -1,10 +1,18 @@
-# ER2. A run's last overlapping triggers, and a monitor's alarms that are set after its windows close, are not judged
+# ER2. Triggers that go on overlapping after the scenario has ended are judged for only 16 more rounds
 
-Status: open
+Status: limit
 
-Found by a second reader of the fixes, a model. It was only read.
+**Found by** a second reader of the fixes, a model, by reading.
 
-AA7's fix prolongs a run 16 times for the responses that are owed, and not at all for a monitor's later alarms, which may be mere
-ticks. What is left to try is to report those that were cut off.
+**How it showed.** An event after the scenario's return made a monitor set a deadline. The run ended before that, and passed.
+
+**Cause.** AA7's fix prolonged a run for responses, and not for a monitor's later alarms, which may be mere ticks.
+
+**Fix.** An alarm that is set at an event now prolongs the run as a response does. Such runs get longer, so their hashes change. One that is set at another alarm is a tick. So are the discovery kit's, since its duties always overlap.
+
+**Test.** `an_alarm_that_an_event_sets_after_the_return_is_judged` in `seedbed-sim`, which failed before the fix, and the model of scenarios.
+
+**What is left.** A heartbeat, or a tick, has a deadline pending at every moment, so a run that waited for them all would never end, and one that failed for the last would fail every correct node.
+Whatever is cut off was triggered after the scenario and all its windows had ended. The case is `tests/open-bugs/scenarios/overlapping-triggers.sh`.
 
 Class: wrong pass.

@@ -1,6 +1,6 @@
 # K2. A "complete" search passes a bug that needs a narrow window of times
 
-Status: open
+Status: limit
 
 It is fixed for runtimes, for tears, and for a plain `Node` that hides deadlines behind one timer. Every order is now tried at other times. What is left is that times are sampled, [which no search can avoid](../other-times.md#what-is-left).
 
@@ -44,10 +44,5 @@ The tests of the last two limits fail with their fixes switched off. `other_time
 
 ## What is left
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Wrong pass
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** Impossible in general
-- **Left to try:** More samples; do not say "complete"
-- **Evidence:** Read
+A latency has millions of values, and code may act on any one of them with no sign on either side. So no search that only runs the code can close this. "Complete" is said of orders, and the result says how many other times were tried.
+`tests/open-bugs/scenarios/narrow-window.sh` shows a window of 20 µs that is missed.

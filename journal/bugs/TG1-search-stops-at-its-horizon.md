@@ -1,6 +1,6 @@
 # TG1. A "complete" search passes a bug that needs a narrow window of times
 
-Status: open
+Status: limit
 
 The tester's cases are fixed, and so are a long timer, a long chain and a tick. Every order is now tried at other times. What is left is that times are sampled, [which no search can avoid](../other-times.md#what-is-left).
 
@@ -40,10 +40,5 @@ first been visited. That could rule out an order, and is mended. No scenario was
 
 ## What is left
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Wrong pass
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** Impossible in general
-- **Left to try:** More samples; do not say "complete"
-- **Evidence:** Read
+A latency has millions of values, and code may act on any one of them with no sign on either side. So no search that only runs the code can close this. "Complete" is said of orders, and the result says how many other times were tried.
+`tests/open-bugs/scenarios/narrow-window.sh` shows a window of 20 µs that is missed.

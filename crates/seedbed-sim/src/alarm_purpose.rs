@@ -15,9 +15,9 @@ pub(crate) struct Alarm {
 pub(crate) enum Purpose {
     /// It opens or closes a window, and always prolongs the run.
     WindowEdge,
-    /// A user's monitor set it. It prolongs the run if it is pending when the scenario returns, or at a window's edge.
-    MonitorDeadline,
-    /// It ends the time for a response. It also prolongs the run if it is pending when that would end.
+    /// It may repeat for ever. It prolongs the run if it is pending when the scenario returns, or at a window's edge.
+    Tick,
+    /// It ends the time for a response to an event. It also prolongs the run if it is pending when that would end.
     Response,
     /// It only makes a condition or a window check again, and never prolongs the run.
     Wake,

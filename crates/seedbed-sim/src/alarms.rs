@@ -28,7 +28,7 @@ impl Alarms {
         }
         let is_awaited = match purpose {
             Purpose::WindowEdge => true,
-            Purpose::MonitorDeadline | Purpose::Response => !self.scenario_returned,
+            Purpose::Tick | Purpose::Response => !self.scenario_returned,
             Purpose::Wake => false,
         };
         self.serial += 1;

@@ -1,5 +1,6 @@
 //! What a node did in a turn.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 
 use seedbed_format::schedule::Stall;
@@ -80,12 +81,22 @@ pub(crate) struct StallReport {
     pub backtrace: Span,
 }
 
+/// What the answer to a node's call may depend on, and the scenario can change.
+#[derive(Clone, Copy)]
+pub(crate) enum Reliance {
+    DiskContents,
+    DiskSpace,
+    SendError,
+}
+
 /// What came of a turn.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Effects {
     /// In the order in which the node made them.
     pub list: Vec<Effect>,
     pub bytes: Bytes,
+    /// For each [`Reliance`], how many effects came before the latest such call.
+    reliances: [Cell<Option<usize>>; 3],
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
     /// Present if the node was not idle when the turn ended.
@@ -105,6 +116,16 @@ impl Effects {
         self.busy_loop.filter(|_| !self.has_exited())
     }
 
+    #[inline]
+    pub fn note_reliance(&self, what: Reliance) {
+        self.reliances[what as usize].set(Some(self.list.len()));
+    }
+
+    /// Whether there was such a call after the first so many effects.
+    pub fn rely_after(&self, count: usize, what: Reliance) -> bool {
+        self.reliances[what as usize].get() >= Some(count)
+    }
+
     pub fn has_exited(&self) -> bool {
         matches!(self.list.last(), Some(Effect::Exit(_)))
     }
@@ -113,6 +134,7 @@ impl Effects {
     pub fn clear(&mut self) {
         self.list.clear();
         self.bytes.clear();
+        self.reliances = Default::default();
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
         (self.unread_since, self.busy_loop) = (None, None);
     }

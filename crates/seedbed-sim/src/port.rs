@@ -23,6 +23,11 @@ pub trait Port: Driver {
         options: crate::effects::SendOptions,
     );
 
+    /// The error with which a send fails that the node makes now, if it does.
+    fn send_error(&self) -> Option<SendError> {
+        self.conditions().send_error
+    }
+
     /// The length of the prefix that the node's address shares with its subnet.
     fn prefix(&self) -> u8;
 

@@ -4,13 +4,13 @@ use std::fmt::{Display, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use seedbed_format::schedule::Stall;
+use seedbed_format::schedule::{SendError, Stall};
 use seedbed_format::{EventId, Exit, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport, ValueType};
 
 use crate::dice::mix;
 use crate::disk::{Files, SyncScope};
-use crate::effects::{Effect, Effects, Send, StallReport};
+use crate::effects::{Effect, Effects, Reliance, Send, StallReport};
 use crate::memo::Memo;
 use crate::points::PointCounts;
 use crate::port::{Conditions, Port};
@@ -82,6 +82,11 @@ impl Port for TurnPort<'_> {
         self.conditions
     }
 
+    fn send_error(&self) -> Option<SendError> {
+        self.effects.note_reliance(Reliance::SendError);
+        self.conditions.send_error
+    }
+
     fn refuse_datagram(&mut self) {
         self.effects.refused = true;
     }
@@ -113,6 +118,7 @@ impl Port for TurnPort<'_> {
     }
 
     fn files(&mut self, calendar: Duration) -> Files<'_> {
+        self.effects.note_reliance(Reliance::DiskContents);
         self.disk.files(self.effects, self.now, calendar)
     }
 
@@ -155,7 +161,7 @@ impl Transport for TurnPort<'_> {
     }
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
-        if self.conditions.send_error.is_none() {
+        if self.send_error().is_none() {
             self.send_from(self.boot.address, to, payload, label, Default::default());
         }
     }

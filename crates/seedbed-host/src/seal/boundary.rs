@@ -38,6 +38,10 @@ impl Port for Boundary<'_> {
         self.0.conditions()
     }
 
+    fn send_error(&self) -> Option<seedbed_sim::SendError> {
+        self.0.send_error()
+    }
+
     fn prefix(&self) -> u8 {
         self.0.prefix()
     }

@@ -144,7 +144,7 @@ pub(super) fn send(
     check_sendable(kernel, id, to, length, mtu, &settings)?;
 
     if !kernel.network.is_local(to.ip)
-        && let Some(error) = call.host.port().and_then(|port| port.conditions().send_error)
+        && let Some(error) = call.host.port().and_then(|port| port.send_error())
     {
         return Err(Stop::Failed(match error {
             SendError::NoRoute => Errno::ENETUNREACH,

@@ -7,7 +7,7 @@ use super::pages::PAGE;
 use super::provision::Image;
 use super::state::Disk;
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use crate::effects::{Effect, Effects};
+use crate::effects::{Effect, Effects, Reliance};
 use seedbed_format::VirtualTime;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
@@ -80,6 +80,7 @@ impl Files<'_> {
 
     /// Whether changes that need more space fail.
     pub fn is_full(&self) -> bool {
+        self.effects.note_reliance(Reliance::DiskSpace);
         self.now < self.disk.full_until
     }
 

@@ -127,6 +127,13 @@ impl Faults {
         <Self as Flags>::all()
     }
 
+    /// These faults, with a mark that is no fault and that no list of names has.
+    #[doc(hidden)]
+    #[must_use]
+    pub const fn marked(self) -> Self {
+        Self(self.0 | 1 << 63)
+    }
+
     /// The fault whose constant has this name, such as `"DROP"`.
     pub fn from_name(name: &str) -> Option<Self> {
         <Self as Flags>::from_name(name)
@@ -139,7 +146,7 @@ impl Faults {
 
     /// Each of these faults.
     pub fn iter(&self) -> impl Iterator<Item = Self> + use<> {
-        Flags::iter(self)
+        self.iter_names().map(|(_, fault)| fault)
     }
 
     /// One bit for each fault.

@@ -2,6 +2,7 @@
 
 use super::handle::Sim;
 use crate::disk::assert_is_file_path;
+use crate::effects::Reliance;
 use crate::{DiskFault, Launch};
 use seedbed_format::NodeId;
 use std::time::Duration;
@@ -15,6 +16,8 @@ impl<L: Launch> Sim<L> {
     pub fn write_file(&mut self, node: NodeId, path: &str, contents: impl AsRef<[u8]>) {
         note!(self, "write_file({node:?}, {path})");
         assert_is_file_path(path);
+        self.finish_pending_work();
+        self.refuse_if_too_late(node, Reliance::DiskContents);
         self.act_between_turns(|world| world.write_file(node, path, contents.as_ref()));
     }
 
@@ -32,8 +35,12 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Makes the node's writes to files fail with `ENOSPC` for this long, if they need more space.
+    ///
+    /// It fails `checks-complete` in the middle of a turn of the node's that goes on to write.
+    #[track_caller]
     pub fn fill_disk(&mut self, node: NodeId, duration: Duration) {
         note!(self, "fill_disk({node:?}, {duration:?})");
+        self.refuse_if_too_late(node, Reliance::DiskSpace);
         self.disturb_disk(node, DiskFault::Full, duration);
     }
 

@@ -13,6 +13,7 @@ use seedbed_format::{
 use super::reached::Reached;
 use super::{missed_events, monitors, wait_names};
 use crate::dice::{Branch, Dice, follow};
+use crate::effects::Reliance;
 use crate::entries::Entries;
 use crate::process::Launch;
 use crate::prompter::Prompting;
@@ -288,6 +289,25 @@ impl<L: Launch> Sim<L> {
         if self.proceed().is_ok() {
             self.inside(|sim| action(&mut sim.world));
             self.dispatch();
+        }
+    }
+
+    /// Fails if the action that is being taken would change a call in the rest of the node's turn, since that has been answered.
+    #[track_caller]
+    pub(super) fn refuse_if_too_late(&mut self, node: NodeId, what: Reliance) {
+        if self.proceed().is_ok() && self.world.rest_of_turn_relies_on(node, what) {
+            let message = format!(
+                "{} is in the middle of a turn, and the calls in the rest of it have had their answers; act before that turn, \
+                 or finish it first with `sim.run_for(Duration::ZERO)?`, after a `resume` if the node is paused",
+                self.view().name(node)
+            );
+            let location = std::panic::Location::caller().into();
+            _ = self.fail(
+                "checks-complete",
+                "an action came too late for a call that follows it",
+                message,
+                location,
+            );
         }
     }
 

@@ -2,7 +2,8 @@
 
 use super::Gate;
 use super::handle::Sim;
-use crate::world::{Lasts, Treatment};
+use crate::effects::Reliance;
+use crate::world::{Lasts, Treatment, World};
 use crate::{Launch, Packets};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::{Damage, Forgery, Impairment, Redeployment};
@@ -29,10 +30,15 @@ impl<L: Launch> Sim<L> {
 
     /// Skews the node's calendar, limits its path's MTU, puts it behind a NAT or makes its sends fail, until
     /// [`restore`](Self::restore). This replaces the scenario's earlier impairment of that kind.
+    ///
+    /// A change to its sends fails `checks-complete` in the middle of a turn of the node's that goes on to send.
+    #[track_caller]
     pub fn impair(&mut self, node: NodeId, impairment: Impairment) {
         note!(self, "impair({node:?}, {impairment:?})");
         let id = self.action_id();
-        self.act(|world| world.impairments.begin(node, id, impairment, Lasts::Scripted, &mut world.timeline));
+        self.change_impairments(node, |world| {
+            world.impairments.begin(node, id, impairment, Lasts::Scripted, &mut world.timeline)
+        });
     }
 
     /// Says that a node is not under test: it is another team's, or a bad peer. To cover its first boot, call this with
@@ -58,10 +64,20 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Ends every impairment of the node. The NAT of its [home](crate::Place::Home) stays.
+    #[track_caller]
     pub fn restore(&mut self, node: NodeId) {
         note!(self, "restore({node:?})");
         self.action_id();
-        self.act(|world| world.impairments.end_all(node, &mut world.timeline));
+        self.change_impairments(node, |world| world.impairments.end_all(node, &mut world.timeline));
+    }
+
+    #[track_caller]
+    fn change_impairments(&mut self, node: NodeId, change: impl FnOnce(&mut World)) {
+        let error = self.world.impairments.send_error(node);
+        self.act(change);
+        if self.world.impairments.send_error(node) != error {
+            self.refuse_if_too_late(node, Reliance::SendError);
+        }
     }
 
     /// Makes the node's NAT forget its mappings, so that the node's next datagram gets another public port, unless

@@ -152,7 +152,13 @@ impl<E: 'static> Monitors<E> {
     /// Sounds the next alarm. The clock must have reached its time.
     pub fn sound_alarm(&mut self, view: View<'_>) {
         let alarm = self.alarms.pop().expect("an alarm is due");
+        let earlier = self.requests.len();
         self.call(alarm.monitor, view, |monitor, review| monitor.on_alarm(alarm.token, review));
+        for request in &mut self.requests[earlier..] {
+            if let Request::SetAlarm(_, purpose @ Purpose::Response) = request {
+                *purpose = Purpose::Tick;
+            }
+        }
     }
 
     /// Tells the monitors that the run is about to end.

@@ -5,10 +5,11 @@ use super::nodes::Timer;
 use super::state::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::Branch;
-use crate::effects::Effect;
+use crate::effects::{Effect, Reliance};
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::HandledEvent;
+use seedbed_format::NodeId;
 
 impl World {
     /// Applies the turn's effects up to the next one that is logged, and says whether there was one.
@@ -36,6 +37,12 @@ impl World {
         self.scheduler.after_event(handled.id, &self.network, &mut self.timeline);
         self.free_input(handled.input);
         self.stop_runaway(handled.node, handled.id)
+    }
+
+    /// Whether the rest of the node's turn, which may be waiting through a pause, has relied on that.
+    pub fn rest_of_turn_relies_on(&self, node: NodeId, what: Reliance) -> bool {
+        self.turns.rest_relies_on(node, what)
+            || self.nodes.rest_of_turn(node).is_some_and(|it| it.relies_on(what))
     }
 
     /// Frees what the input of a turn holds, once the turn is over.

@@ -223,6 +223,7 @@ impl World {
         if let Some(since) = self.turns.unread_since() {
             self.nodes.note_late_read(node, since..turn.now);
         }
+        self.record_stalls(node);
         is_accepted
     }
 

@@ -37,10 +37,18 @@ impl World {
         self.turns.processes.plan_stalls(stalls);
     }
 
-    /// Logs and records a stall that took effect while `node` was handling `cause`, and schedules its end.
+    /// Records the stalls of the turn that has just run. They have changed what the node's code did, even if a crash cuts them off.
+    #[inline]
+    pub(super) fn record_stalls(&mut self, node: NodeId) {
+        if self.scheduler.allowance.faults.contains(Faults::PREEMPT) {
+            self.turns.stalls().for_each(|it| self.scheduler.record_stall(node, it.event, it.stall));
+        }
+    }
+
+    /// Logs a stall that took effect while `node` was handling `cause`, and schedules its end.
     pub(super) fn begin_stall(&mut self, node: NodeId, cause: EventId, report: StallReport) {
-        let Self { timeline, nodes, turns, scheduler, .. } = self;
-        let StallReport { event, stall, thread: number, name, backtrace } = report;
+        let Self { timeline, nodes, turns, .. } = self;
+        let StallReport { stall, thread: number, name, backtrace, .. } = report;
         let id = turns.next_id(cause, Branch::Stall, None);
         let name = turns.bytes().text(name).to_owned();
         let description = postcard::to_stdvec(&(&name, stall)).expect("it is plain data");
@@ -48,7 +56,6 @@ impl World {
             [&description, turns.bytes().get(backtrace)].map(|bytes| timeline.log.bytes.store(bytes));
         timeline.record(id, Some(cause), node, true, RecordKind::Stall { description, backtrace });
         timeline.schedule(timeline.now() + stall.duration, id, Task::EndStall(node));
-        scheduler.record_stall(node, event, stall);
         nodes.stalled(node).push(StalledThread { id, number, name, cause, effect_ids: EffectIds::default() });
     }
 

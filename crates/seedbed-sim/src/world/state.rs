@@ -166,7 +166,7 @@ impl World {
 
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
-        let faults = faults.with_prerequisites();
+        let faults = faults.intersection(Faults::every()).with_prerequisites();
         self.scheduler.allow(faults, &mut self.timeline);
         self.impairments.end_unless(faults, &mut self.timeline);
         if !faults.contains(Faults::SMALL_BUFFERS) {

@@ -3,7 +3,7 @@
 use super::stuck_nodes::StuckNodes;
 use crate::bytes::{Bytes, Span};
 use crate::dice::{Branch, follow};
-use crate::effects::{Effect, Effects};
+use crate::effects::{Effect, Effects, Reliance, StallReport};
 use crate::host::Host;
 use crate::local_nodes::LocalNodes;
 use crate::points::PointCounts;
@@ -64,6 +64,10 @@ pub(crate) struct InterruptedTurn {
 impl InterruptedTurn {
     pub fn input(&self) -> InputKind {
         self.turn.handled.input
+    }
+
+    pub fn relies_on(&self, what: Reliance) -> bool {
+        self.effects.rely_after(self.turn.applied, what)
     }
 }
 
@@ -177,6 +181,19 @@ impl Turns {
     /// Numbers the next effects on from a saved numbering.
     pub(super) fn continue_numbering(&mut self, saved: EffectIds) {
         self.effect_ids = saved;
+    }
+
+    /// The stalls that took effect in the latest turn.
+    pub(super) fn stalls(&self) -> impl Iterator<Item = &StallReport> {
+        self.effects
+            .list
+            .iter()
+            .filter_map(|it| if let Effect::Stall(report) = it { Some(report) } else { None })
+    }
+
+    /// Whether the open turn is this node's, and the rest of it has relied on that.
+    pub(super) fn rest_relies_on(&self, node: NodeId, what: Reliance) -> bool {
+        self.open.is_some_and(|turn| turn.handled.node == node && self.effects.rely_after(turn.applied, what))
     }
 
     /// The points that the latest turn passed.

@@ -58,6 +58,34 @@ fn a_cancelled_alarm_prolongs_the_run_no_further() {
 }
 
 #[test]
+fn an_alarm_that_an_event_sets_after_the_return_is_judged() {
+    /// Gives each event a deadline, and fails at that of a raised alarm.
+    struct Deadlines;
+
+    impl Monitor<Event> for Deadlines {
+        fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
+            if let Happening::Event(&Event::Alarm(is_raised)) = seen.what {
+                review.set_alarm(seen.time + secs(2), is_raised.into());
+            }
+        }
+
+        fn on_alarm(&mut self, is_raised: u64, review: &mut Review<'_>) {
+            if is_raised == 1 {
+                review.fail("lowered", "it stayed raised", "", &[]);
+            }
+        }
+    }
+
+    let failure = fails(|sim| {
+        sim.monitor(Deadlines);
+        let ada = sim.start("ada", ());
+        (0..3).for_each(|second| sim.command(ada, Command::Set(secs(second), vec![second == 2])));
+        sim.run_for(seedbed_node::millis(1))
+    });
+    assert_eq!(failure.check, "lowered");
+}
+
+#[test]
 fn an_alarm_that_repeats_prolongs_the_run_once() {
     struct Ticker;
 

@@ -305,7 +305,7 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
 
 fn pass_on_news(judge: &mut Judge, review: &mut Review<'_>) {
     for alarm in judge.findings.alarms_set.drain(..) {
-        review.set_alarm(alarm.at, token(alarm));
+        review.set_tick(alarm.at, token(alarm));
     }
     for alarm in judge.findings.alarms_cancelled.drain(..) {
         review.cancel_alarm(alarm.at, token(alarm));

@@ -81,7 +81,7 @@ impl Network {
         partitions: 1,
         families: FamilyMix::Both,
         subnets: 0,
-        faults: Faults::all().union(HOSTILE_FAULTS),
+        faults: Faults::all().union(HOSTILE_FAULTS).marked(),
         shape: Shape::Any,
         checks: CheckSet::ALL,
     };
@@ -202,7 +202,8 @@ fn names(faults: Faults) -> String {
 
 impl std::fmt::Display for FaultList {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.0 {
+        match self.0.intersection(Faults::every()) {
+            _ if self.0 == Network::STOCK.faults => f.pad("stock"),
             faults if faults.is_all() => f.pad("all"),
             faults if faults.contains(Faults::all()) => {
                 f.pad(&format!("all,{}", names(faults - Faults::all())))
@@ -219,10 +220,11 @@ impl std::str::FromStr for FaultList {
     fn from_str(list: &str) -> Result<FaultList, String> {
         let named = |name| match name {
             "all" => Ok(Faults::all()),
+            "stock" => Ok(Network::STOCK.faults),
             "none" => Ok(Faults::empty()),
             _ => Faults::from_name(&name.to_uppercase()).ok_or_else(|| {
                 format!(
-                    "there is no fault `{name}`; choose `all`, `none`, or from {}",
+                    "there is no fault `{name}`; choose `stock`, `all`, `none`, or from {}",
                     names(Faults::every())
                 )
             }),
@@ -244,6 +246,8 @@ mod tests {
         {
             assert_eq!(FaultList(faults).to_string().parse::<FaultList>().unwrap().0, faults);
         }
+        let stock = Network::STOCK.faults;
+        assert_eq!(FaultList(stock).to_string().parse::<FaultList>().unwrap().0, stock);
         assert!("drop,restrat".parse::<FaultList>().is_err_and(|error| error.contains("`restrat`")));
     }
 

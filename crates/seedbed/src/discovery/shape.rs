@@ -144,11 +144,11 @@ impl FromStr for Shape {
 impl Network {
     /// These values, less the faults and the work that the traits leave out. Nothing that is off is switched on.
     pub(super) fn shaped(&self, traits: Traits, mut dice: Dice) -> Network {
-        let mut network = self.clone();
+        let mut network = Network { faults: self.faults.intersection(Faults::every()), ..self.clone() };
         if traits.contains(Traits::SOME_FAULTS) {
             // Without prompts a strategy can aim at little, so they stay.
             network.faults =
-                self.faults.iter().filter(|&fault| dice.chance(1, 2) || fault == Faults::PROMPT).collect();
+                network.faults.iter().filter(|&fault| dice.chance(1, 2) || fault == Faults::PROMPT).collect();
             for amount in [&mut network.churn, &mut network.rolling, &mut network.partitions] {
                 *amount *= dice.below(2) as u32;
             }
@@ -237,6 +237,7 @@ mod tests {
             Network { faults, ..Network::STOCK }.shaped(Traits::empty(), Dice::new(0, "test")).faults
         };
         assert_eq!(fixed(Faults::all() | Faults::DAMAGE), Faults::all() | Faults::DAMAGE);
+        assert_eq!(fixed(Faults::all() | HOSTILE_FAULTS), Faults::all() | HOSTILE_FAULTS);
         assert_eq!(fixed(Network::STOCK.faults), Faults::all());
     }
 }

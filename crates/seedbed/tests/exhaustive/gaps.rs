@@ -51,6 +51,10 @@ fn leaving_something_open(sim: &mut Sim<Scribe>) -> Outcome {
             sim.command(ada, Handle('!'));
         }
         "closed port" => _ = sim.start_as::<Tokio<Prober>>("prober", ()),
+        "closed port after a part" => sim.search_within(|sim| {
+            sim.start_as::<Tokio<Prober>>("prober", ());
+            sim.run_for(millis(1))
+        })?,
         "backlog" => {
             sim.allow(Faults::RESTART);
             sim.declare(VirtualTime::ZERO + millis(10), Action::Pause { node: ada, duration: millis(50) });
@@ -83,6 +87,7 @@ fn what_a_search_cannot_vary_is_a_gap() {
         ("brief damage", "allows `damage`"),
         ("misdelivered copy", "that a gate copies"),
         ("closed port", "closed port"),
+        ("closed port after a part", "closed port"),
         ("backlog", "two turns that a node takes in a row"),
         ("hidden race", "two timers"),
         ("rounding", "rounds a timer"),

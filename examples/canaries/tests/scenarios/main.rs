@@ -21,6 +21,7 @@ mod pauses;
 mod processes;
 mod processor;
 mod refusals;
+mod rest_of_turn;
 mod returns;
 mod seal;
 mod sending;

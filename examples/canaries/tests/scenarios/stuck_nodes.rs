@@ -81,7 +81,7 @@ fn poll_a_lock(way: &str, lock: &'static Mutex<()>) {
     });
     let look: Box<dyn Fn() + Send> = if way.ends_with("a server") {
         let [(ask, asked), (answer, answered)] = [(); 2].map(|()| mpsc::channel());
-        repeat(move || answer.send(asked.recv().map(|()| drop(lock.lock())).unwrap()).unwrap());
+        repeat(move || asked.iter().map(|()| drop(lock.lock())).for_each(|()| answer.send(()).unwrap()));
         Box::new(move || ask.send(()).map(|()| answered.recv().unwrap()).unwrap())
     } else if way.ends_with("new threads") {
         Box::new(move || thread::spawn(|| drop(lock.lock())).join().unwrap())

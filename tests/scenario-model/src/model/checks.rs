@@ -122,7 +122,7 @@ impl Model<'_> {
                 }
                 Observer::Window(guard) => {
                     if alarm && guard.has_edge_at(self.now) {
-                        self.await_deadlines(true);
+                        self.await_deadlines();
                     }
                     self.update_window(guard, end, alarm)?.map_or(Observer::Nobody, Observer::Window)
                 }
@@ -135,12 +135,12 @@ impl Model<'_> {
         Ok(())
     }
 
-    /// Has the run wait for every response that is owed, and perhaps for the monitors' alarms.
-    fn await_deadlines(&mut self, of_monitors: bool) {
+    /// Has the run wait for every response that is owed, and for the monitors' alarms.
+    fn await_deadlines(&mut self) {
         for observer in &mut self.checks.observers {
             match observer {
                 Observer::Responses(responses) => responses.prolong_run(),
-                Observer::Monitor(answers) if of_monitors => {
+                Observer::Monitor(answers) => {
                     answers.questions.iter_mut().for_each(|question| question.prolongs_run = true)
                 }
                 _ => {}
@@ -153,7 +153,7 @@ impl Model<'_> {
         let end = |checks: &Checks| checks.observers.iter().filter_map(Observer::needs_run_until).max();
         for round in 0..=16 {
             if round > 0 {
-                self.await_deadlines(false);
+                self.await_deadlines();
             }
             while self.step(Limit::Before(end(&self.checks).unwrap_or(0).max(self.now)))? {}
         }

@@ -79,7 +79,7 @@ fn dial(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, name: &Name) -> 
             "",
         ));
     }
-    let send_error = call.host.port().and_then(|port| port.conditions().send_error);
+    let send_error = call.host.port().and_then(|port| port.send_error());
     if kernel.network.is_group(destination) || !is_internal && send_error == Some(SendError::NoRoute) {
         return Err(Errno::ENETUNREACH.into());
     }

@@ -117,6 +117,12 @@ impl NodeTable {
         })
     }
 
+    /// What a pause has kept of the node's turn.
+    pub fn rest_of_turn(&self, node: NodeId) -> Option<&InterruptedTurn> {
+        let (_, first) = self.states[node.index()].waiting.front()?;
+        if let Waiting::RestOfTurn(turn) = first { Some(turn) } else { None }
+    }
+
     /// A node for which one of the scenario's commands or signals waits, and which will or will not resume.
     pub fn paused_with_an_order(&self, will_resume: bool) -> Option<NodeId> {
         let is_order =

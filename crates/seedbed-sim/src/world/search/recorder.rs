@@ -141,6 +141,8 @@ pub(super) struct Aftermath {
 pub(super) struct Sends {
     /// For each link that keeps order, the latest datagrams that were sent on it.
     pub(super) latest: BTreeMap<(NodeId, NodeId), Latest>,
+    /// The datagrams whose latencies it varies. They may arrive after the searched part.
+    pub(super) searched: BTreeSet<EventId>,
     /// The addresses that led to no node when a searched datagram left for them.
     pub(super) unowned: BTreeSet<SocketAddr>,
     /// For each link and latency, the latest datagram to which a gate gave that latency.

@@ -2,8 +2,8 @@
 
 use super::anchors::{Anchor, Described};
 use super::recorder::{Held, Latest, Recorder};
+use crate::dice::{Branch, follow};
 use crate::faults::Faults;
-use crate::process::ClosedPort;
 use crate::record::RecordKind;
 use crate::strategy::{Move, copy_id};
 use crate::world::network::{Handover, TICK};
@@ -57,7 +57,9 @@ impl World {
         }
         let is_mixed =
             |it: &Handover| !it.is_alone && it.slots.iter().any(|&slot| self.network.keeps_order(slot));
-        if recorder.is_searching && (is_any_caught || handovers.iter().any(is_mixed)) {
+        let mut moved = handovers.iter().flat_map(|it| &it.slots).map(|&slot| self.network.flight(slot).id);
+        let is_searched = recorder.is_searching || moved.any(|id| recorder.sends.searched.contains(&id));
+        if is_searched && (is_any_caught || handovers.iter().any(is_mixed)) {
             recorder.path.gaps.insert(BEFORE_MAPPING.into());
         }
     }
@@ -113,9 +115,12 @@ impl Recorder {
         }
     }
 
-    pub(super) fn note_closed_port(&mut self, node: NodeId, closed: ClosedPort, world: &World) {
+    pub(super) fn note_closed_port(&mut self, node: NodeId, news: EventId, world: &World) {
+        let closed = world.network.closed_ports.get(news);
         let Some(peer) = world.routes.owner(closed.destination) else { return };
-        if self.is_searching && !world.network.latencies_between((peer, node)).is_empty() {
+        let is_searched =
+            self.is_searching || self.sends.searched.iter().any(|&it| follow(it, Branch::End, 0) == news);
+        if is_searched && !world.network.latencies_between((peer, node)).is_empty() {
             self.path.gaps.insert("it cannot vary how long the news of a closed port takes".into());
         }
     }
@@ -199,6 +204,7 @@ impl Recorder {
                     ..Pending::START
                 };
                 self.expected.insert(arrival, Described::root(event));
+                self.sends.searched.insert(arrival);
             };
         if !is_dropped {
             expect(id, if is_delayed { [most + TICK, longest] } else { [least, most] }, ahead);

@@ -321,7 +321,7 @@ impl Recorder {
             }
             Task::Sync(node) | Task::Boot(node) | Task::Resume(node) => event.at(Some(node)),
             Task::PortClosed(node) => {
-                self.note_closed_port(node, world.network.closed_ports.get(due.id), world);
+                self.note_closed_port(node, due.id, world);
                 event
             }
             Task::Stream(..) => event,

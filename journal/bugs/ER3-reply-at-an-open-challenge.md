@@ -1,10 +1,14 @@
 # ER3. The stock checks excuse a node that ignores a reply which meets its open challenge
 
-Status: open
+Status: fixed
 
-Found by a second reader of the fixes, a model. It was only read.
+**Found by** a second reader of the fixes, a model. It was only read.
 
-AN7's fix leaves this excuse, since the `discv5` crate drops its session when it challenges. What is left to try is to grant it
-only to a profile that declares that.
+**Cause.** Any open challenge excused a node from every reply of that peer, because the `discv5` crate drops its session when it challenges. Requests had the same excuse.
 
-Class: wrong pass.
+**Fix.** The excuse is that the node may lack the keys, so it ends where the node has shown that it has them: a request has succeeded since the pair's last handshake, and
+it has challenged no message since. A node that drops the session declares `drops_session_on_challenging`, as the ready adapter does.
+
+Granting the excuse by that field alone was rejected. Any node may be unable to read a message, as after crossed handshakes, and need not challenge twice.
+
+**Test.** `an_open_challenge_excuses_only_what_the_node_may_be_unable_to_read` is the first case of it, and failed without the fix.

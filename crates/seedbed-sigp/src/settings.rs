@@ -78,6 +78,7 @@ impl Settings {
             challenge_lifetime: self.request_timeout,
             // tokio rounds its timers up to whole milliseconds.
             challenge_expires_within: self.request_timeout + millis(5),
+            drops_session_on_challenging: true,
             session_lifetime: self.session_timeout,
             session_limit: Some(self.session_limit).filter(|&limit| limit < LARGE_CACHE),
             // An opener and a handshake may each time out, and leave a challenge to expire.

@@ -46,6 +46,9 @@ pub struct Profile {
     /// Whether a new challenge to a peer takes the place of an unexpired one, as the specification had it before August
     /// 2026. Such a node refuses the answer to the first, so a repeated opener can fail a request.
     pub replaces_challenges: bool,
+    /// Whether the node forgets its session with a peer when it challenges that peer, as the `discv5` crate does. It may
+    /// then ignore what arrives under those keys while the challenge is open.
+    pub drops_session_on_challenging: bool,
     /// The shortest that the node keeps a session after using it, if nothing disturbs the two nodes.
     pub session_lifetime: Duration,
     /// How many sessions the node keeps, if that is so few that a run can fill its cache.
@@ -116,6 +119,7 @@ impl Profile {
         challenge_lifetime: Duration::from_secs(1),
         challenge_expires_within: Duration::from_secs(60),
         replaces_challenges: false,
+        drops_session_on_challenging: false,
         session_lifetime: Duration::from_secs(30),
         session_limit: None,
         settling: Duration::from_secs(3),

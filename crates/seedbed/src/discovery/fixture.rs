@@ -124,7 +124,7 @@ impl Packet {
 pub(super) struct Asked {
     from: NodeId,
     to: NodeId,
-    id: RequestId,
+    pub id: RequestId,
     at: VirtualTime,
 }
 

@@ -44,7 +44,11 @@ impl Config {
 
 impl DiscoveryConfig for Config {
     fn profile(&self) -> Profile {
-        Profile { reports: Reports { table: false, ..Reports::TAPPED }, ..Profile::DEFAULT }
+        Profile {
+            reports: Reports { table: false, ..Reports::TAPPED },
+            drops_session_on_challenging: true,
+            ..Profile::DEFAULT
+        }
     }
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record {

@@ -26,7 +26,12 @@ struct Config {
 impl DiscoveryConfig for Config {
     fn profile(&self) -> Profile {
         let reports = Reports { table: false, ..Reports::TAPPED };
-        Profile { challenge_lifetime: self.challenge_lifetime, reports, ..Profile::DEFAULT }
+        Profile {
+            challenge_lifetime: self.challenge_lifetime,
+            drops_session_on_challenging: true,
+            reports,
+            ..Profile::DEFAULT
+        }
     }
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record {

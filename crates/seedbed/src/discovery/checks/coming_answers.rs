@@ -85,6 +85,11 @@ impl ComingAnswers {
         self.outbox(node, history).key = Some(key);
     }
 
+    /// The key with which the node has last encrypted at this instant, if it says.
+    pub fn key(&self, node: NodeId, history: &History) -> Option<Digest> {
+        self.outbox.key.filter(|_| self.outbox.of == Some((node, history.now)))
+    }
+
     pub fn answered(&mut self, node: NodeId, asker: PeerTag, wire_id: Digest, history: &History) {
         let Some(asker_node) = history.node_of(asker) else { return };
         let open = history.request_answered(node, asker, wire_id).and_then(|(_, request)| {

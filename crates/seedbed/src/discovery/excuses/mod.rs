@@ -119,6 +119,8 @@ impl Excuses {
     pub const FORGED: Excuses = Excuses(&[FORGERY]);
     /// Its tap can read a reply whose session its cache has dropped.
     pub const DROPPED_SESSION: Excuses = Excuses(&[&[node(&[Crowded], OwnSettling)]]);
+    /// Its cache may have dropped their session, or the peer may have another for another address of it.
+    pub const OTHER_SESSION: Excuses = Excuses(&[&[node(&[Crowded], OwnSettling), pair(&[Rebound], Since)]]);
     /// Peers may know it by another address.
     pub const MOVED: Excuses = Excuses(&[&[node(&[Moved], Since)]]);
     /// A check on the peer may have failed unseen, after which a node may stop checking on it.

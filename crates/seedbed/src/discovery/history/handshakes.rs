@@ -20,6 +20,8 @@ pub(super) struct Handshakes {
     crossed_opener: bool,
     /// When the node last challenged the peer.
     pub(super) challenged_at: Option<VirtualTime>,
+    /// When it last did so for what can have been a message of their session.
+    lacked_keys_at: Option<VirtualTime>,
     /// The start and address of its last request to the peer, if that succeeded.
     pub(super) worked: Option<(VirtualTime, SocketAddr)>,
 }
@@ -38,8 +40,12 @@ impl Sessions {
         self.of_mut(node, peer).accepted_at = Some(now);
     }
 
-    pub fn challenge_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
-        self.of_mut(node, peer).challenged_at = Some(now);
+    pub fn challenge_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime, may_lack_keys: bool) {
+        let handshakes = self.of_mut(node, peer);
+        handshakes.challenged_at = Some(now);
+        if may_lack_keys {
+            handshakes.lacked_keys_at = Some(now);
+        }
     }
 
     pub fn request_ended(
@@ -91,6 +97,13 @@ impl Sessions {
         let (own, peers) = (self.of(node, peer), self.of(peer, node));
         let accepted_at = own.accepted_at.max(peers.accepted_at);
         !own.crossed_opener && own.sent_at.max(peers.sent_at) <= accepted_at && accepted_at <= Some(time)
+    }
+
+    /// The start and address of a request of `node` that succeeded under the keys that both nodes still use.
+    pub fn proven(&self, node: NodeId, peer: NodeId) -> Option<(VirtualTime, SocketAddr)> {
+        let Handshakes { worked, lacked_keys_at, .. } = self.of(node, peer);
+        let changed_at = self.keys_made_at(node, peer).max(self.keys_made_at(peer, node)).max(lacked_keys_at);
+        worked.filter(|&(at, _)| changed_at < Some(at))
     }
 
     pub(super) fn of(&self, node: NodeId, peer: NodeId) -> Handshakes {

@@ -2,10 +2,12 @@
 
 use super::History;
 use crate::discovery::excuses::Excuses;
+use crate::discovery::observation::{MemberDatagram, canonical};
 use crate::discovery::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::PeerTag;
+use seedbed_node::discovery::kind;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -25,6 +27,25 @@ impl History {
         let fetches = self[node].wire.fetches(peer).map(|(fetch, _)| fetch);
         let mut later = fetches.skip_while(|fetch| !fetch.progress.was_in_handshake).skip(1);
         self.answering(node, peer).is_some_and(|reply| later.any(|fetch| fetch.id.0 == reply.label.request))
+    }
+
+    /// Whether the receiver of a message must hold its keys, even if it has challenged the sender.
+    pub fn has_keys_for(&self, MemberDatagram { from, to, source, sent_at, .. }: MemberDatagram<'_>) -> bool {
+        let member = &self[to];
+        !member.profile.drops_session_on_challenging
+            && self.sessions.proven(to, from).is_some_and(|(at, addr)| {
+                (member.booted_at.max(self[from].booted_at)..sent_at).contains(&at)
+                    && canonical(addr) == canonical(*source)
+                    && self.now - at < member.profile.session_lifetime
+                    && !self.is_excused(Excuses::OTHER_SESSION, to, from, at)
+            })
+    }
+
+    /// Whether `node` is handling a datagram in the name of `peer` that no session of theirs could decrypt.
+    pub(super) fn is_handling_unreadable(&self, node: NodeId, peer: NodeId) -> bool {
+        let is_forged = self.handled_by(node).is_none();
+        self.prompted_by(node).is_some_and(|(from, kind)| from == peer && (is_forged || kind == kind::Opener))
+            && !self.is_excused(Excuses::OUT_OF_ORDER, node, None, self.now)
     }
 
     /// When the session of `node` with `peer` at this address last worked, if the node must still have had it at `time`.

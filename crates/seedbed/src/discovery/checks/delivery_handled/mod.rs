@@ -1,0 +1,434 @@
+//! `delivery-handled`: a node acts on each request and each whole reply that reaches it, and waits for the reply.
+//!
+//! The checks on whole requests must excuse a disturbed pair. This one judges single steps, by what is known to have
+//! arrived, so it holds during any faults.
+
+mod leaving;
+mod old_keys;
+
+use super::checker::Checker;
+use super::coming_answers::ComingAnswers;
+use super::duties::Duties;
+use super::names::Check;
+use super::partial_replies::must_keep_parts;
+use super::{EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::excuses::Excuses;
+use crate::discovery::history::{NodeMap, Upcoming};
+use crate::discovery::observation::{MemberDatagram, canonical};
+use leaving::LeavingReplies;
+use old_keys::OldKeys;
+use rustc_hash::FxHashSet;
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, Event, PeerTag, Reply, RequestId, kind};
+
+const CHECK: Check = Check::DeliveryHandled;
+
+/// What a datagram obliges its receiver to do. Challenging the sender will do instead, since the node may be unable to
+/// read it.
+#[derive(Clone, Copy)]
+struct Owed {
+    peer: NodeId,
+    act: Act,
+    /// The number of the request's id on the wire, if that is known and the node has yet to report an answer with it.
+    unanswered_id: Option<RequestId>,
+    sent_at: VirtualTime,
+    arrived_at: VirtualTime,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Act {
+    Answer,
+    /// Answer the request that a handshake carries.
+    AnswerHandshake,
+    Complete(RequestId),
+}
+
+/// Whether a node is held to what a datagram asks.
+#[derive(Clone, Copy, PartialEq)]
+enum Binds {
+    Yes,
+    /// Only once the node shows that it has accepted this handshake.
+    IfAccepted,
+    No,
+}
+
+impl Owed {
+    fn rule(&self) -> Rule {
+        if matches!(self.act, Act::Complete(_)) { Rule::ReplyAccepted } else { Rule::RequestAnswered }
+    }
+}
+
+pub(super) struct DeliveryHandled {
+    /// What the node that got the latest datagram owes. Most nodes pay at once, so it becomes a duty only later.
+    latest: Option<(NodeId, Owed, Binds)>,
+    duties: Duties<Owed>,
+    /// The last handshake from each peer, if the node has neither answered it nor shown that it accepted it.
+    unaccepted: NodeMap<Vec<Owed>>,
+    /// The handshakes that carry no request.
+    replying_handshakes: FxHashSet<Digest>,
+    coming: ComingAnswers,
+    leaving: LeavingReplies,
+    old_keys: OldKeys,
+    /// When each node last got what can be a part of a reply from a peer that is not ours.
+    foreign_part_at: NodeMap<Option<VirtualTime>>,
+    /// Whether each node paid its last debt as the datagram arrived.
+    was_prompt: NodeMap<bool>,
+    /// The node whose timer fired last, and when.
+    woken: Option<(NodeId, VirtualTime)>,
+}
+
+impl Default for DeliveryHandled {
+    fn default() -> Self {
+        let (latest, unaccepted, replying_handshakes, coming, foreign_part_at, was_prompt, woken) =
+            Default::default();
+        DeliveryHandled {
+            latest,
+            duties: Duties::new(CHECK),
+            unaccepted,
+            replying_handshakes,
+            coming,
+            leaving: LeavingReplies::default(),
+            old_keys: OldKeys::default(),
+            foreign_part_at,
+            was_prompt,
+            woken,
+        }
+    }
+}
+
+impl Checker for DeliveryHandled {
+    #[inline(always)]
+    fn prefetch(&self, upcoming: Upcoming) {
+        self.coming.prefetch(upcoming);
+    }
+
+    #[inline(always)]
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        match seen {
+            Observation::Delivered { datagram, again, astray } => {
+                self.defer_latest(history, findings);
+                if !history.is_excused(Excuses::TIMER_MAY_OVERTAKE, datagram.to, None, history.now) {
+                    self.delivered(datagram, again, astray, history, findings);
+                } else if datagram.label.kind == kind::Nodes {
+                    self.coming.forget_from(datagram.to, datagram.from);
+                }
+            }
+            Observation::Woke { node } => {
+                self.woken = Some((node, history.now));
+                self.defer_latest(history, findings);
+            }
+            Observation::Crashed { .. } => self.defer_latest(history, findings),
+            Observation::Sent(datagram) => self.sent(datagram, history, findings),
+            Observation::Emitted { node, event } => match *event {
+                Event::Encrypted { key, .. } => self.coming.encrypted(node, key, history),
+                Event::HandshakeAccepted { peer } => {
+                    self.accepted(node, peer, history.now, history, findings)
+                }
+                Event::Answered { peer, wire_id, .. } => {
+                    self.coming.answered(node, peer, wire_id, history);
+                    self.answered(node, peer, RequestId::of_wire_id(wire_id), history);
+                    // To read what followed a handshake, a node must have accepted it.
+                    if !history[node].profile.reports.handshakes
+                        && let Some(request) = history.answering(node, peer)
+                    {
+                        self.accepted(node, peer, request.sent_at, history, findings);
+                    }
+                }
+                _ => {}
+            },
+            Observation::RequestOver(ended) if !ended.inferred => {
+                let followed = Vec::from_iter(
+                    self.coming
+                        .take(ended.node, ended.request.id)
+                        .filter(|coming| !ended.reply.is_complete() && coming.parts[0].label.parts > 1),
+                );
+                must_keep_parts(ended, &followed, history, findings);
+                // A timer may end the request at the very instant that its reply is read, or while that waits in a queue.
+                let member = &history[ended.node];
+                let may_queue = member.may_lag && !*self.was_prompt.get_mut(ended.node);
+                let is_paid = |owed: &Owed| {
+                    owed.act == Act::Complete(ended.request.id)
+                        && (ended.reply.is_complete()
+                            || may_queue
+                            || member.has_just_read(owed.arrived_at, history.now))
+                };
+                self.pay(ended.node, is_paid, history, findings);
+                if self.woken == Some((ended.node, history.now)) {
+                    must_have_waited(ended, *self.foreign_part_at.get_mut(ended.node), history, findings);
+                }
+            }
+            Observation::Booted { node, .. } => {
+                self.coming.forget_all(node);
+                self.leaving.forget(node);
+                self.unaccepted.get_mut(node).clear();
+            }
+            _ => {}
+        }
+        if !seen.begins().is_empty() {
+            self.release(seen, history, findings);
+        }
+        if let Some((node, owed)) = self.duties.overdue(seen, history, findings) {
+            // A node may send its parts one by one, for as long as the request can be open.
+            let may_be_leaving = owed.rule() == Rule::RequestAnswered
+                && (history.now <= owed.arrived_at + history[owed.peer].profile.request_deadline
+                    || history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at));
+            match self.leaving.time_left(node, owed.peer, history).filter(|_| may_be_leaving) {
+                Some(time) => self.duties.open(node, owed, time, history, findings),
+                None => report(node, owed, history, findings),
+            }
+        }
+    }
+}
+
+impl DeliveryHandled {
+    /// Drops what a node owes, if the disturbance that is beginning excuses it.
+    fn release(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        let is_excused = |owed: &Owed| history.begins_excuse(owed.rule(), seen);
+        let may_be_overtaken = history.begins_excuse(Excuses::TIMER_MAY_OVERTAKE, seen);
+        self.latest
+            .take_if(|(debtor, owed, _)| *debtor == seen.node() && (may_be_overtaken || is_excused(owed)));
+        self.duties.close_all(seen.node(), is_excused, findings);
+    }
+
+    #[inline(always)]
+    fn sent(&mut self, datagram: MemberDatagram<'_>, history: &History, findings: &mut Findings) {
+        let MemberDatagram { from, to, label, payload, .. } = datagram;
+        match label.kind {
+            kind::Challenge => {
+                self.coming.forget_from(from, to);
+                self.old_keys.challenged(from, to, history, findings);
+                self.pay(from, |owed| owed.peer == to, history, findings);
+            }
+            kind::Handshake => {
+                self.old_keys.handshake_sent(from, to, self.coming.key(from, history), history);
+                if history.may_be_replying(from, to) {
+                    self.replying_handshakes.insert(Digest::of(payload));
+                }
+            }
+            kind::Pong | kind::Nodes | kind::TalkReply => {
+                self.coming.sent(datagram, history);
+                if !self.leaving.sent(datagram, history) {
+                    return;
+                }
+                let is_paid = |owed: &Owed| {
+                    owed.peer == to && owed.rule() == Rule::RequestAnswered && owed.unanswered_id.is_none()
+                };
+                if let Some((debtor, owed @ Owed { act: Act::AnswerHandshake, .. }, Binds::Yes)) = self.latest
+                    && (debtor, owed.arrived_at) == (from, history.now)
+                    && is_paid(&owed)
+                    && let Some(key) = self.coming.key(from, history)
+                {
+                    self.old_keys.answered(from, to, key, owed.sent_at, history);
+                }
+                self.pay(from, is_paid, history, findings);
+            }
+            _ => {}
+        }
+    }
+
+    /// Notes that the node's next whole reply to this peer can be the answer to the request with this id.
+    fn answered(&mut self, node: NodeId, peer: PeerTag, id: RequestId, history: &History) {
+        let latest = self.latest.iter_mut().filter(|(debtor, ..)| *debtor == node).map(|(_, owed, _)| owed);
+        for owed in latest.chain(self.duties.of_mut(node)).chain(self.unaccepted.get_mut(node)) {
+            owed.unanswered_id.take_if(|&mut asked| asked == id && history[owed.peer].tag() == Some(peer));
+        }
+    }
+
+    fn delivered(
+        &mut self,
+        datagram: MemberDatagram<'_>,
+        again: bool,
+        astray: bool,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let MemberDatagram { from: peer, to: node, label, sent_at, source, payload, .. } = datagram;
+        // A node may say nothing of a packet that it cannot read while its last challenge is unanswered.
+        // That may be one which it failed to send. Nor does a challenge show, if it goes to an address's new owner.
+        let (member, now) = (&history[node], history.now);
+        let may_be_unreadable = || label.kind == kind::Opener || !history.has_keys_for(datagram);
+        let may_ignore = |rule: Rule| {
+            astray
+                || (history.challenges.may_be_open(node, peer, member.unpaused(now)) && may_be_unreadable())
+                || history.is_excused(rule, node, None, now)
+        };
+        if !history[peer].is_ours && [kind::Nodes, kind::Message].contains(&label.kind) {
+            *self.foreign_part_at.get_mut(node) = Some(now);
+        }
+        let can_answer = member.is_ready() && Rule::RequestAnswered.judges(&member.profile);
+        let mut may_be_mistaken = false;
+        let (act, binds) = match label.kind {
+            kind::Opener | kind::Ping | kind::FindNodes | kind::TalkRequest => {
+                // A node may limit its challenges to one address, whose last owner may have used them up.
+                let may_lack_room =
+                    history.challenges.may_be_open_at(node, canonical(*source), member.unpaused(now))
+                        && may_be_unreadable();
+                let is_owed = can_answer && !again && !may_lack_room && !may_ignore(Rule::RequestAnswered);
+                (Act::Answer, if is_owed { Binds::Yes } else { Binds::No })
+            }
+            kind::Handshake => {
+                // The next handshake that a slow node accepts may be the one before this.
+                for earlier in self.unaccepted.get_mut(node).extract_if(.., |earlier| earlier.peer == peer) {
+                    may_be_mistaken |=
+                        member.may_lag && now <= earlier.arrived_at + member.profile.command_deadline;
+                }
+                let is_owed = can_answer
+                    && !astray
+                    && !self.replying_handshakes.contains(&Digest::of(payload))
+                    && (member.profile.reports.handshakes
+                        || history
+                            .challenges
+                            .answered_by(node, Digest::of(payload), now)
+                            .is_some_and(|it| it.is_surely_open(peer, canonical(*source))));
+                (Act::AnswerHandshake, if is_owed { Binds::IfAccepted } else { Binds::No })
+            }
+            kind::Pong | kind::Nodes | kind::TalkReply if may_ignore(Rule::ReplyAccepted) => {
+                return self.coming.forget_from(node, peer);
+            }
+            kind::Pong | kind::Nodes | kind::TalkReply => {
+                let Some(request) = self.coming.arrived(datagram, history) else { return };
+                (Act::Complete(request), Binds::Yes)
+            }
+            _ => return,
+        };
+        let is_asked = !matches!(act, Act::Complete(_)) && label.kind != kind::Opener && !may_be_mistaken;
+        let unanswered_id = is_asked.then(|| history.id_carried_by(datagram)).flatten();
+        let owed = Owed { peer, act, unanswered_id, sent_at, arrived_at: now };
+        if binds == Binds::Yes {
+            findings.exercise(owed.rule());
+        }
+        self.latest = Some((node, owed, binds));
+    }
+
+    /// Holds a node to the request in the peer's last handshake, if that had been sent by this time. A tap shows
+    /// that a handshake was accepted only when its keys are first used, which may be for a retry.
+    fn accepted(
+        &mut self,
+        node: NodeId,
+        peer: PeerTag,
+        sent_by: VirtualTime,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let binds = |owed: &Owed| {
+            history[owed.peer].tag() == Some(peer)
+                && owed.sent_at <= sent_by
+                && !history.is_excused(Rule::RequestAnswered, node, None, owed.arrived_at)
+        };
+        if let Some((debtor, owed, state @ Binds::IfAccepted)) = &mut self.latest
+            && *debtor == node
+            && binds(owed)
+            && history.handled_by(node).is_some()
+        {
+            *state = Binds::Yes;
+            return findings.exercise(Rule::RequestAnswered);
+        }
+        for owed in self.unaccepted.get_mut(node).extract_if(.., |owed| binds(owed)) {
+            if !history.is_excused(Excuses::OTHER_HANDSHAKE, node, owed.peer, owed.arrived_at) {
+                findings.exercise(Rule::RequestAnswered);
+                self.duties.open(node, owed, history[node].profile.command_deadline, history, findings);
+            }
+        }
+    }
+
+    /// A slow node may pay several debts with one act. But an act on a datagram as it arrives pays for that one alone, or
+    /// a retry would hide that the first was ignored.
+    fn pay(
+        &mut self,
+        node: NodeId,
+        is_paid: impl Fn(&Owed) -> bool,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let latest = self.latest.take_if(|(debtor, owed, _)| *debtor == node && is_paid(owed));
+        let is_prompt = latest.is_some_and(|(_, owed, _)| owed.arrived_at == history.now);
+        let member = &history[node];
+        let was_held_up = |owed: &Owed| {
+            member.has_just_read(owed.arrived_at, history.now)
+                || history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at)
+        };
+        let is_settled = |owed: &Owed| is_paid(owed) && (!is_prompt || was_held_up(owed));
+        if self.duties.close_all(node, is_settled, findings) || latest.is_some() {
+            *self.was_prompt.get_mut(node) = is_prompt;
+        }
+        self.unaccepted.get_mut(node).retain(|owed| !is_settled(owed));
+    }
+
+    fn defer_latest(&mut self, history: &History, findings: &mut Findings) {
+        match self.latest.take() {
+            Some((node, owed, Binds::Yes)) => {
+                self.duties.open(node, owed, history[node].profile.command_deadline, history, findings);
+            }
+            Some((node, owed, Binds::IfAccepted)) => self.unaccepted.get_mut(node).push(owed),
+            Some((.., Binds::No)) | None => {}
+        }
+    }
+}
+
+fn report(
+    node: NodeId,
+    Owed { peer, act, arrived_at, .. }: Owed,
+    history: &History,
+    findings: &mut Findings,
+) {
+    let (name, peer_name) = (&history[node].name, &history[peer].name);
+    let (cause, message) = match act {
+        Act::AnswerHandshake => (
+            "the request in a handshake was ignored",
+            format!(
+                "{name} accepted the handshake that arrived from {peer_name} at {arrived_at}, and sent no whole answer with the id of the request in it"
+            ),
+        ),
+        Act::Answer => (
+            "a request arrived and was ignored",
+            format!(
+                "{name} sent neither a challenge nor a whole answer with its id for a request or opener that arrived from {peer_name} at {arrived_at}"
+            ),
+        ),
+        Act::Complete(RequestId(id)) => (
+            "a whole reply arrived and was ignored",
+            format!(
+                "{name}'s request {id} was not completed, though all of {peer_name}'s reply had arrived at {arrived_at}"
+            ),
+        ),
+    };
+    findings.fail(CHECK, cause, [node, peer], message);
+}
+
+/// Fails if a timer ended the request sooner than the profile says that the node waits.
+fn must_have_waited(
+    ended: &EndedRequest<'_>,
+    foreign_part_at: Option<VirtualTime>,
+    history: &History,
+    findings: &mut Findings,
+) {
+    let &EndedRequest { node, request, reply: Reply::Missing, peer, .. } = ended else { return };
+    let member = &history[node];
+    // When one request times out, a node may give up on all its requests to that peer. One that is not ours can keep an
+    // old request alive for any length of time, by sending more parts.
+    let has_lately_sent_part =
+        foreign_part_at.is_some_and(|at| history.now <= at + member.profile.request_deadline);
+    if (history.is_foreign(request.peer) && has_lately_sent_part)
+        || history.prompted_by(node).is_some()
+        || !Rule::WaitsForReply.judges(&member.profile)
+        || member.may_have_waited_before(request)
+        || history.is_excused(Rule::WaitsForReply, node, None, request.started)
+    {
+        return;
+    }
+    findings.exercise(Rule::WaitsForReply);
+    let (waited, timeout) = (history.now - request.started, member.profile.reply_timeout);
+    if waited < timeout {
+        let message = format!(
+            "{} gave up its request {} to {} after {waited:?}; its timeout is {timeout:?}",
+            member.name,
+            request.id.0,
+            history.name_of(request.peer),
+        );
+        findings.fail(CHECK, "a request timed out too soon", [node].into_iter().chain(peer), message);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,8 +1,10 @@
 //! Compiles the programs, and packs each into an image. The tests of Go and Node.js are ignored where those are not installed.
 
-use std::env;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
+use std::{env, io};
 
 use seedbed_image::Image;
 
@@ -10,7 +12,7 @@ fn main() {
     println!("cargo::rerun-if-changed=programs");
     let mut images = vec![
         compile("c", &["cc", "-O2", "-pthread"], "programs/cases.c"),
-        compile("static-c", &["cc", "-O2", "-pthread", "-static", "-s"], "programs/cases.c"),
+        compile("static-c", &["cc", "-O2", "-pthread", "-static", "-DSTATIC", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
     ];
     for (name, place) in [("with-directory", "/app/source/c/cases.c"), ("with-file", "/app/source")] {
@@ -18,6 +20,7 @@ fn main() {
             Image::new(name).file("/bin/program", compiled("static-c")).file(place, "programs/cases.c"),
         );
     }
+    images.push(Image::new("linked").file("/app", tree_with_links().unwrap()));
     if find("go").is_some() {
         images.push(compile("go", &["go", "build"], "programs/echo.go"));
     }
@@ -32,6 +35,21 @@ fn main() {
         assert!(command.status().is_ok_and(|status| status.success()), "cannot compile {name}.c");
         println!("cargo::rustc-link-arg-tests={}", library.display());
     }
+}
+
+/// A directory as a package manager lays it out.
+fn tree_with_links() -> io::Result<PathBuf> {
+    let top = compiled("linked");
+    _ = fs::remove_dir_all(&top);
+    ["bin", "store", "empty"].into_iter().try_for_each(|name| fs::create_dir_all(top.join(name)))?;
+    fs::copy(compiled("c"), top.join("store/program"))?;
+    fs::write(top.join("store/key"), "example")?;
+    for (path, mode) in [("store/key", 0o600), ("empty", 0o700)] {
+        fs::set_permissions(top.join(path), Permissions::from_mode(mode))?;
+    }
+    symlink(top.join("store"), top.join("current"))?;
+    symlink("../current/program", top.join("bin/program"))?;
+    Ok(top)
 }
 
 fn compiled(name: &str) -> PathBuf {

@@ -1,13 +1,11 @@
-# AA4. Every exit of an executable is one group with an unknown site. No list hides one, but none can be listed
+# AA4. An executable's exit has an unknown site if it is silent or its stack cannot be followed, so it cannot be listed
 
 Status: open
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a model. It is no wrong pass, since no list hides such an exit. The trigger is plain use.
 
-- **Class:** Wrong answer
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Put the status and last words in the cause
-- **Evidence:** Run by hand. It is no wrong pass
+**Fixed.** An exit after a complaint has the site of its stack, its status and [its last words](BJ5-assertions-share-a-group.md). The test is `an_abort_or_an_exit_has_the_id_of_its_stack_and_its_last_words`, which was not run without the fix.
 
-No fix has been tried yet.
+**What is left.** Every silent return from `main` has one stack, so a site would let one listed exit hide another. Go's stacks, and those of stripped interpreters, are not followed. Their last words alone have not been tried.
+
+**Case.** `tests/open-bugs/programs/exits-are-one-group.sh`.

@@ -1,6 +1,6 @@
 # AL10. As a container's first process, seedbed keeps a zombie for each node of each attempt that it ends
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** under a shell, none is left.
 - **Cause:** `seedbed-host/src/server/watch.rs:75` kills the attempt. Its children pass to process 1, and seedbed never waits for them. A worker should slowly use up its container's limit on processes (not run).
 
-No fix has been tried yet.
+**Fix.** As the first process, the command forks. The parent passes signals on and waits for every orphan, also those of a server that was killed.
+
+**Test.** `an_orphan_that_has_ended_is_waited_for`, in the command's tests. Its script fails with the command from before the fix. The tester's case was run again, and passes.

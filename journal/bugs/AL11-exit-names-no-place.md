@@ -1,6 +1,6 @@
 # AL11. The message of an exit names no file and no function
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** a crash there names `give_up`.
 - **Cause:** `end_process` (`seedbed-exec/src/threads.rs:394`) does not call `last_words`. AA4 is about the group of such an exit.
 
-No fix has been tried yet.
+**Fix.** An exit or a refusal names the innermost frame outside the C library. For an interpreter that is a function of the interpreter, and `seedbed log` has what it printed.
+
+**Test.** `each_escape_is_named`. It failed before the fix. The tester's case was run again, and passes.

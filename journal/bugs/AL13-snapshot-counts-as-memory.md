@@ -1,6 +1,6 @@
 # AL13. Taking a snapshot makes untouched memory count, so a fix is `STALE`
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** with 30 MiB reserved, no attempt meets the limit. I did not wait for its whole confirmation.
 - **Cause:** `write_pages` (`seedbed-exec/src/snapshots.rs:80`) reads every writable page. That maps Linux's page of zeros there. The next measurement counts them all, as in AL9.
 
-No fix has been tried yet.
+**Fix.** That of [AL9](AL9-pages-only-read.md).
+
+**Test.** `pages_that_were_only_read_take_no_memory`, which takes no snapshot. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # AL14. Go 1.26's `io.Copy` from a TCP connection to a file or another connection is refused
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** a copy to a buffer passes. So does a relay that Go 1.19 has built.
 - **Cause:** before it tries `splice`, Go asks for a larger pipe with `F_SETPIPE_SZ`. `seedbed-kernel/src/io.rs:199` refuses that. The page allows for refusals of "whatever the model lacks", but does not list this one.
 
-No fix has been tried yet.
+**Fix.** `F_SETPIPE_SZ` is modelled. Go then finds that `splice` fails, and copies by itself.
+
+**Test.** `a_pipe_of_another_size`. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # AL4. A stripped Go 1.26 program with cgo sees the real processor
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -14,4 +14,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Cause:** Go 1.26 leaves the table's origin zero. `of_go` (`seedbed-image/src/traps.rs:99`) then takes the start of `.text`. With cgo, C code comes first, so every function is decoded from a wrong place.
 - **Elsewhere:** I shifted that origin in copies of an HTTP server and packed them. 27 of 64 lost a trap in Go's runtime or standard library. The wrong ranges are also used beside symbols, so they could patch a byte inside another instruction. I saw no such patch.
 
-No fix has been tried yet.
+**Fix.** The origin comes from the runtime's `moduledata`, and counts only if the table then ends where that says. The guess is gone. A stripped Go program whose table cannot be read, as one from before Go 1.18, is refused when it is packed.
+
+**Test.** `the_functions_of_go_count_from_where_its_runtime_says`, which needs no Go. It was not run without the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # AL5. A C program that calls `pthread_exit` aborts
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** the thread returns instead.
 - **Cause:** `seedbed-image/src/libraries.rs:54` packs only what the loader lists. glibc opens `libgcc_s.so.1` by itself. The page warns of `dlopen`, but this program never calls that.
 
-No fix has been tried yet.
+**Fix.** An image with glibc gets the `libgcc_s.so.1` from beside it, unless it has one. That adds about 120 KB.
+
+**Test.** `a_thread_that_ends_by_unwinding`. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # AL7. Every file of an image has mode 755, so a program refuses its own key
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** the program finds the file, and accepts it on Linux.
 - **Cause:** the index holds no modes, and `seedbed-sim/src/disk/provision.rs:127` gives each file 755.
 
-No fix has been tried yet.
+**Fix.** The index has each file's and directory's mode, so empty directories are kept too. A change of mode has the image packed again.
+
+**Test.** `links_and_modes_are_kept_and_go_with_their_image`. It failed before the fix. The tester's case was run again, and passes.

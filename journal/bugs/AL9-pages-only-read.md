@@ -1,6 +1,6 @@
 # AL9. Pages that were only read count as held, so the run is `inconclusive`
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
@@ -13,4 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** no scan.
 - **Cause:** `resident_pages` (`seedbed-exec/src/address_space.rs:479`) asks `mincore`, which counts the shared page of zeros.
 
-No fix has been tried yet.
+**Fix.** The stub reads its own `/proc/self/statm`, whose count leaves the page of zeros out. That also ends the guess at how many of an image's pages were copied.
+
+**Test.** `pages_that_were_only_read_take_no_memory`. It failed before the fix. The tester's case was run again, and passes.

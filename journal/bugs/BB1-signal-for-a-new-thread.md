@@ -1,6 +1,6 @@
 # BB1. A correct musl program "touched invalid memory" if it cancels a thread that it has just started
 
-Status: open
+Status: fixed
 
 A tester of the clients and connectors, a model, found it.
 
@@ -17,3 +17,7 @@ at site unknown, so it cannot be listed as known. A program that starts a thread
 `Proxy::begin`. A signal that is already pending is taken before that, as for a Rust node. `deliver` (`seedbed-host/src/entry/signals.rs`) then calls the program's handler as an address in the simulator's own process.
 
 Class: wrong failure. The trigger is plain use.
+
+**Fix.** The kernel gives an executable's signals only to the program's own calls, and never to the Rust code around it. That covers an adapter's code too.
+
+**Test.** `a_signal_for_a_thread_that_has_not_run_yet`. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # BB10. An executable with no section headers sees the real processor
 
-Status: open
+Status: fixed
 
 A tester of the clients and connectors, a model, found it, from another tester's reading.
 
@@ -16,3 +16,7 @@ It is packed and runs, and the host's own processor is named in the event log.
 **Cause.** `unwindable` (`seedbed-image/src/traps.rs`) finds `.eh_frame` only by its section, so no trap is set.
 
 Class: broken promise, by a wrong answer. The trigger is plain use of an uncommon kind of file.
+
+**Fix.** The unwinding information is also found through its segment, and Go's table through the loaded segments. A file with no sections and no known function, which has the bytes of such an instruction, is refused when it is packed.
+
+**Test.** `a_program_without_section_headers_gets_its_traps_or_is_refused`. It failed before the fix. The tester's case was run again, and passes.

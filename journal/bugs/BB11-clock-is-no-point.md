@@ -1,6 +1,6 @@
 # BB11. `preempt` never stalls an executable at a reading of the clock, so a race around one passes
 
-Status: open
+Status: fixed
 
 A tester of the clients and connectors, a model, found it, from another tester's reading.
 
@@ -17,3 +17,7 @@ network, disk, clocks and faults" (`docs/executables.md`). That page does say th
 whether or not `preempt` is allowed, and only counts them afterwards.
 
 Class: wrong pass. The trigger is plain use with `preempt`.
+
+**Fix.** Readings from the mailbox count as points, and the program is granted only those before the next planned stall. That one is a real call, and the thread goes on with the time from before its stall. Other readings still cost no stop. A reading that is a call is now one `ClockRead` point, as in a Rust node.
+
+**Test.** `a_stall_finds_a_race_around_a_reading_of_the_clock`. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # BB5. What an executable has written without a line's end is lost if it is killed or the run ends, so a check on it passes
 
-Status: open
+Status: fixed
 
 A tester of the clients and connectors, a model, found it, from another tester's lead.
 
@@ -16,3 +16,7 @@ just lives until the run ends.
 **Cause.** `Process::print` (`seedbed-exec/src/process.rs`) holds an unfinished line. Only an exit or a refusal calls `end_lines`.
 
 Class: wrong pass, though a narrow one. The trigger is plain use, with a message that lacks its newline.
+
+**Fix.** The simulator keeps the unfinished line, as a pipe would, and emits it when the process or the run ends. A window that closes earlier judges it as it stands. Emitting it whenever the program waits would have split a line that is written in parts, or shown it twice. An adapter of your own is left: [FX2](FX2-adapter-misses-the-last-line.md).
+
+**Test.** `last_lines` in `examples/executables`. It failed before the fix. The tester's case was run again, and passes.

@@ -1,6 +1,6 @@
 # BB6. An executable's `poll` and `pwritev2` on its output, and `fchmodat`, get another answer than on Linux, with no refusal
 
-Status: open
+Status: fixed
 
 A tester of the clients and connectors, a model, found it. Four were other testers' leads.
 
@@ -23,3 +23,7 @@ Class: broken promise. The trigger is plain use of rare calls.
 Three more are fixed: the flags of `msync`, populating a page without the access, and `mlock` of a hole. `advice_about_locked_pages` compares them with Linux.
 
 A tester of that fix compared four more corners once, and they differ too: `mlock` of `PROT_NONE` pages, `mlock` with a length of -1, `mremap` of a partly locked range, and `MADV_DONTNEED_LOCKED`.
+
+**Fix.** The output is never readable. `preadv2` and `pwritev2` without an offset work on any descriptor, and reject flags that are not modelled. An executable's `/proc/self/fd` leads to its open files. The four corners of locked pages follow Linux.
+
+**Test.** `the_output_is_a_pipe`, `paths_that_name_descriptors` and `odd_ranges_of_locked_pages`. They failed before the fix. The tester's case was run again, and passes.

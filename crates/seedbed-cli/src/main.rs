@@ -13,6 +13,7 @@ mod compare;
 mod debug;
 mod diff;
 mod exit;
+mod first_process;
 mod fleet;
 mod init;
 mod keep;
@@ -96,6 +97,7 @@ fn is_bisecting() -> bool {
 }
 
 fn execute() -> ExitCode {
+    first_process::leave_orphans_to_a_parent();
     let Cli { command, json } = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() {
             out::remove_reports_named_in(&Vec::from_iter(std::env::args_os()));

@@ -17,8 +17,8 @@ use seedbed_kernel::{Errno, MappedFile, Memory, Sysno};
 use seedbed_sim::disk::InodeId;
 
 use crate::images::{self, Image};
-use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED, SCRATCH_SIZE};
-use crate::stub::{Call, SCRATCH, Stub};
+use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED};
+use crate::stub::{Call, Stub};
 use crate::transcript::Transcript;
 
 pub(crate) const PAGE: u64 = 4096;
@@ -54,6 +54,14 @@ impl Region {
     fn allows(&self) -> i32 {
         if self.backing == Backing::PastTheEnd { PROT_NONE } else { self.access }
     }
+
+    /// What it can do without a stop. The first store into a page that follows a file is trapped.
+    fn untrapped(&self) -> i32 {
+        match self.backing {
+            Backing::Copy { is_detached: false } => real_access(self.access) as i32 & !PROT_WRITE,
+            _ => self.allows(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,8 +71,10 @@ enum Backing {
     Stack,
     /// Anonymous memory that keeps its bytes whatever the advice.
     Shared,
-    /// A copy of one of the node's own files.
-    Copy,
+    /// A copy of one of the node's own files. It follows the file until it is stored into.
+    Copy {
+        is_detached: bool,
+    },
     /// The pages that lie beyond a file's end.
     PastTheEnd,
     /// A file of the image. Adding `distance` to an address gives that of its byte in the simulator.
@@ -82,7 +92,7 @@ pub(crate) struct AddressSpace {
     regions: RefCell<RangeMap<u64, Region>>,
     /// The files that the program has mapped. Adding the number to an address gives its offset in the file.
     files: RefCell<RangeMap<u64, (InodeId, u64)>>,
-    /// The mapped pages that are or have been writable. No other takes memory of its own.
+    /// The mapped pages that are or have been writable.
     ever_writable: RefCell<RangeSet<u64>>,
     /// Nothing is ever swapped out, but a locked page cannot be discarded.
     locked: RefCell<RangeSet<u64>>,
@@ -139,12 +149,40 @@ impl AddressSpace {
 
     /// Has the process store bytes, which must be writable, before the program goes on.
     pub fn store(&self, at: u64, bytes: &[u8]) {
+        self.detach(at, bytes.len() as u64);
         self.transcript.store(&self.stub, at, bytes);
     }
 
-    /// The mapped parts of a range, each with its access.
+    /// Notes a store into these bytes, and says whether any of their pages has followed a file until now.
+    pub fn detach(&self, at: u64, length: u64) -> bool {
+        let follows =
+            |it: &Region| it.backing == Backing::Copy { is_detached: false } && it.access & PROT_WRITE != 0;
+        let range = pages(at - at % PAGE, length + at % PAGE).ok();
+        let range = range.filter(|range| {
+            length > 0 && self.regions.borrow().overlapping(range).any(|(_, it)| follows(it))
+        });
+        for (part, region) in range.iter().flat_map(|range| self.parts(range)).filter(|(_, it)| follows(it)) {
+            self.change(part, Region { backing: Backing::Copy { is_detached: true }, ..region });
+        }
+        range.is_some()
+    }
+
+    /// Whether a page of a file's mapping has been stored into. Stores into an image's pages are not trapped, so it may be unknown.
+    pub fn is_detached(&self, at: u64) -> Option<bool> {
+        match self.regions.borrow().get(&at)?.backing {
+            Backing::Image { .. } if self.ever_writable.borrow().contains(&at) => None,
+            backing => Some(backing == Backing::Copy { is_detached: true }),
+        }
+    }
+
+    fn change(&self, part: Range<u64>, region: Region) {
+        self.transcript.make(&self.stub, protection(&part, region.untrapped()));
+        self.note(part, region);
+    }
+
+    /// The mapped parts of a range, each with its access in the real process.
     pub fn accesses(&self, range: &Range<u64>) -> impl Iterator<Item = (Range<u64>, i32)> {
-        self.parts(range).into_iter().map(|(part, region)| (part, region.allows()))
+        self.parts(range).into_iter().map(|(part, region)| (part, region.untrapped()))
     }
 
     /// The mapped parts of a range.
@@ -255,9 +293,12 @@ impl AddressSpace {
     }
 
     fn map_copy(&self, range: Range<u64>, access: i32, bytes: &[u8]) {
-        self.map(range.clone(), Region { access: READ_AND_WRITE, backing: Backing::Copy });
+        self.map(
+            range.clone(),
+            Region { access: READ_AND_WRITE, backing: Backing::Copy { is_detached: true } },
+        );
         self.store(range.start, bytes);
-        self.protect(range, access);
+        self.change(range, Region { access, backing: Backing::Copy { is_detached: false } });
     }
 
     /// Where the program has mapped a file, and from which offsets.
@@ -283,9 +324,7 @@ impl AddressSpace {
     /// Changes the access to the mapped parts of a range.
     pub fn protect(&self, range: Range<u64>, access: i32) {
         for (part, region) in self.parts(&range).into_iter().filter(|(_, region)| region.access != access) {
-            let region = Region { access, ..region };
-            self.transcript.make(&self.stub, protection(&part, region.allows()));
-            self.note(part, region);
+            self.change(part, Region { access, ..region });
         }
     }
 
@@ -408,7 +447,7 @@ impl AddressSpace {
                 return Err(Errno::EFAULT.into());
             }
             // Freeing lazily would show how short of memory the real machine is.
-            libc::MADV_DONTNEED | libc::MADV_FREE => {}
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED | libc::MADV_FREE => {}
             libc::MADV_REMOVE => return Err(Failed::Refused("with MADV_REMOVE")),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=libc::MADV_POPULATE_WRITE => {
                 return answer;
@@ -418,7 +457,7 @@ impl AddressSpace {
         for (part, region) in self.parts(&range) {
             match region.backing {
                 Backing::Shared => {}
-                Backing::Copy => {
+                Backing::Copy { .. } => {
                     return Err(Failed::Refused("that discards a mapping of an executable's own file"));
                 }
                 _ => self
@@ -447,10 +486,14 @@ impl AddressSpace {
             self.unmap(kept.end..old.end);
             return Ok(at);
         }
+        let is_locked = self.first_locked(&old).is_some();
+        // A lock on a part has split the mapping.
+        if is_locked && self.locked.borrow().gaps(&old).next().is_some() {
+            return Err(Errno::EFAULT.into());
+        }
         if flags as i32 == 0 && !self.is_free(&(old.end..kept.end)) {
             return Err(Errno::ENOMEM.into());
         }
-        let is_locked = self.first_locked(&old).is_some();
         if region.backing != Backing::Zeros {
             return Err(Failed::Refused("that grows a mapping which is shared, or of a file"));
         }
@@ -496,30 +539,6 @@ impl AddressSpace {
             return None;
         };
         Some(address.wrapping_add(distance))
-    }
-
-    /// How much real memory the process takes after this many page faults, apart from the image, which all share.
-    pub fn resident_bytes(&self, faults: u64) -> usize {
-        let (mut own, mut of_image) = (0, 0);
-        for (part, region) in self.ever_writable.borrow().iter().flat_map(|range| self.parts(range)) {
-            let count = if let Backing::Image { .. } = region.backing { &mut of_image } else { &mut own };
-            *count += self.resident_pages(part);
-        }
-        // Linux does not say which of a file's pages have been copied, but each copy takes a fault.
-        (own + of_image.min(faults as usize)) * PAGE as usize
-    }
-
-    fn resident_pages(&self, range: Range<u64>) -> usize {
-        const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
-        let count_from = |start| {
-            let length = STEP.min(range.end - start);
-            self.stub.make(Call::new(Sysno::mincore, [start, length, SCRATCH]));
-            self.stub.flush();
-            self.stub.with_mailbox(|mailbox| {
-                mailbox.scratch[..(length / PAGE) as usize].iter().filter(|&page| page & 1 == 1).count()
-            })
-        };
-        range.clone().step_by(STEP as usize).map(count_from).sum()
     }
 
     fn check_access(&self, at: u64, length: usize, any_of: i32) -> Result<(), Errno> {

@@ -25,6 +25,7 @@ use seedbed_sim::{Launch, Sim};
 use serde::{Deserialize, Serialize};
 
 use crate::Executable;
+use crate::process::Reader;
 
 /// The type of such a node, as in `NodeType::of::<Tapped>` or `kit.start_as::<Tapped>`.
 pub type Tapped = Blocking<TappedNode>;
@@ -102,7 +103,7 @@ impl BlockingNode for TappedNode {
                 link.blocking_command();
                 panic!("the scenario gave a command to an executable that has no driver");
             },
-            move |_, line| link.publish("last line", &line),
+            Reader { hear: Box::new(move |_, line| link.publish("last line", &line)), emits_lines: false },
             move || Onlooker::attach(link, &identity, keyring),
         )
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crashes::Crashes;
 use crate::images::Image;
-use crate::process::Process;
+use crate::process::{Process, Reader};
 use crate::{loader, threads};
 
 const NOT_LOADED: &str = "could not be loaded";
@@ -113,7 +113,7 @@ impl Executable {
         feed: impl FnOnce(&mut PipeWriter) + Send + 'static,
         hear: impl Fn(Stream, &str) + 'static,
     ) -> ! {
-        self.run_and_watch(address, feed, hear, || {})
+        self.run_and_watch(address, feed, Reader { hear: Box::new(hear), emits_lines: false }, || {})
     }
 
     /// [`run`](Self::run), which calls `on_listening` once the program has bound a UDP socket to the port of `address`.
@@ -121,7 +121,7 @@ impl Executable {
         self,
         address: SocketAddr,
         feed: impl FnOnce(&mut PipeWriter) + Send + 'static,
-        hear: impl Fn(Stream, &str) + 'static,
+        reader: Reader,
         on_listening: impl FnOnce() + 'static,
     ) -> ! {
         let proxy = Proxy::begin();
@@ -131,8 +131,8 @@ impl Executable {
             let (name, modified) = (image.name, Duration::from_secs(index::time_of(image.name).into()));
             kernel.install_image(
                 host,
-                disk::Image { name, modified, files: &mut image.files() },
-                &self.program,
+                disk::Image { name, modified, files: &mut image.entries() },
+                &image.real_path("", &self.program),
             )
         });
         match installed {
@@ -153,11 +153,12 @@ impl Executable {
         proxy.with_kernel(|kernel, _| kernel.number_descriptors_from_zero());
         let now = proxy.with_kernel(|kernel, _| kernel.monotonic());
         let crashes = Crashes::new(self.meant_statuses.clone());
-        let process = Process::start(image, address.port(), now, crashes, Box::new(hear));
+        let process = Process::start(image, address.port(), now, crashes, reader);
+        foreign::examine_with(process);
         process.on_listening.set(Some(Box::new(on_listening)));
         // Signals are for the program's threads.
         proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));
-        threads::spawn("input", process, move |_| feed(&mut writer))
+        threads::spawn("input", process, move |_, _| feed(&mut writer))
             .expect("a new process has threads to spare");
         proxy.with_kernel(|kernel, _| kernel.block_signals(0));
 

@@ -2,12 +2,13 @@
 
 use std::arch::asm;
 use std::ops::Range;
-use std::slice;
+use std::{fmt, slice};
 
 use elf::endian::LittleEndian;
 use elf::{ElfBytes, abi};
 use seedbed_format::suggest;
-use seedbed_image::index;
+use seedbed_image::index::{self, Entry};
+use seedbed_sim::disk::Packed;
 
 pub(crate) type Elf<'a> = ElfBytes<'a, LittleEndian>;
 
@@ -47,7 +48,7 @@ pub(crate) fn offset_in_build(address: u64) -> u64 {
 pub(crate) struct Image {
     pub name: &'static str,
     packed: &'static [u8],
-    files: Vec<(&'static str, Range<usize>)>,
+    files: Vec<(&'static str, Entry<&'static str>)>,
 }
 
 /// An address in a file of an image.
@@ -59,6 +60,13 @@ pub(crate) struct Place {
     /// The addresses of that function.
     pub extent: Range<u64>,
     pub file: Elf<'static>,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.function.iter().try_for_each(|name| write!(f, "in `{name}`, "))?;
+        write!(f, "at {:#x} of {}", self.address, self.path)
+    }
 }
 
 impl Image {
@@ -74,13 +82,38 @@ impl Image {
         Ok(Self { name, packed, files })
     }
 
+    pub fn entries(&self) -> impl Iterator<Item = (&'static str, Packed)> {
+        self.files.iter().map(|&(path, ref entry)| match *entry {
+            Entry::File(ref range, mode) => (path, Packed::File(&self.packed[range.clone()], mode)),
+            Entry::Directory(mode) => (path, Packed::Directory(mode)),
+            Entry::Link(target) => (path, Packed::Link(target)),
+        })
+    }
+
+    /// Where a path leads from a directory, with no link in it. The packer refuses links that go in a circle.
+    pub fn real_path(&self, directory: &str, path: &str) -> String {
+        let start = if path.starts_with('/') { "" } else { directory };
+        path.split('/').fold(start.into(), |directory: String, name| match name {
+            "" | "." => directory,
+            ".." => directory[..directory.rfind('/').unwrap_or(0)].into(),
+            _ => {
+                let path = format!("{directory}/{name}");
+                match self.files.iter().find(|(own, _)| *own == path) {
+                    Some((_, Entry::Link(target))) => self.real_path(&directory, target),
+                    _ => path,
+                }
+            }
+        })
+    }
+
     pub fn files(&self) -> impl Iterator<Item = (&'static str, &'static [u8])> {
-        self.files.iter().map(|(path, range)| (*path, &self.packed[range.clone()]))
+        self.entries()
+            .filter_map(|(path, it)| if let Packed::File(bytes, _) = it { Some((path, bytes)) } else { None })
     }
 
     pub fn check_program(&self, program: &str) -> Result<(), String> {
-        let name = self.name;
-        let (_, bytes) = self.files().find(|&(path, _)| path == program).ok_or_else(|| {
+        let (name, real) = (self.name, self.real_path(".", program));
+        let (_, bytes) = self.files().find(|&(path, _)| path == real).ok_or_else(|| {
             let programs =
                 self.files().filter(|(path, bytes)| !path.contains(".so") && parse(bytes).is_some());
             let programs = Vec::from_iter(programs.map(|(path, _)| path));

@@ -45,9 +45,9 @@ pub(crate) fn emulate(proxy: &Proxy, space: &AddressSpace, registers: &mut Regis
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = answer.map(u64::from);
         }
         Mnemonic::Xgetbv => (registers.rax, registers.rdx) = halves(proxy.saved_states()),
-        Mnemonic::Rdtsc => (registers.rax, registers.rdx) = halves(proxy.cycle_counter()),
+        Mnemonic::Rdtsc => (registers.rax, registers.rdx) = halves(proxy.cycle_counter(&mut { space })),
         Mnemonic::Rdtscp => {
-            ((registers.rax, registers.rdx), registers.rcx) = (halves(proxy.cycle_counter()), 0)
+            ((registers.rax, registers.rdx), registers.rcx) = (halves(proxy.cycle_counter(&mut { space })), 0)
         }
         Mnemonic::Rdpid => set_result(registers, &instruction, 0),
         Mnemonic::Rdrand | Mnemonic::Rdseed => {

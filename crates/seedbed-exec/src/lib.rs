@@ -20,13 +20,14 @@
 //! threads and faults that a Rust node has.
 
 mod address_space;
-mod crash_site;
 mod crashes;
+mod deadlocks;
 #[cfg(feature = "discv5")]
 pub mod discv5;
 mod executable;
 mod images;
 mod instructions;
+mod last_words;
 mod lines;
 mod loader;
 mod mailbox;
@@ -36,6 +37,7 @@ mod registers;
 mod signals;
 mod snapshots;
 mod spins;
+mod stack;
 mod stub;
 mod threads;
 mod transcript;

@@ -6,6 +6,7 @@ use seedbed_host::{Blocking, BlockingNode, Link};
 use seedbed_sim::Events;
 
 use crate::Executable;
+use crate::process::Reader;
 
 /// Starts an [`Executable`] as it is, as in `Sim<Lines>` or `sim.start_as::<Lines>`.
 ///
@@ -21,10 +22,11 @@ impl BlockingNode for LinesNode {
     type Event = String;
 
     fn main(executable: Executable, link: Link<Lines>) {
-        executable.run(
+        executable.run_and_watch(
             link.address(),
             move |input| while input.write_all((link.blocking_command() + "\n").as_bytes()).is_ok() {},
-            move |_, line| link.emit(&line.into()),
+            Reader { hear: Box::new(move |_, line| link.emit(&line.into())), emits_lines: true },
+            || {},
         )
     }
 }

@@ -1,16 +1,18 @@
 //! What the threads of one boot share.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::mem::offset_of;
 use std::time::Duration;
 
 use bytemuck::pod_read_unaligned;
-use seedbed_host::foreign::give_up;
+use seedbed_host::foreign::{Proxy, give_up};
 use seedbed_kernel::{Stream, Sysno};
 
 use crate::address_space::AddressSpace;
 use crate::crashes::Crashes;
 use crate::images::{Image, Place};
+use crate::registers::Registers;
 use crate::stub::{Call, SCRATCH, Stub};
 
 /// A longer line is heard in parts.
@@ -20,6 +22,13 @@ const FAULTS_PER_MEASUREMENT: u64 = 2048;
 
 type Hear = Box<dyn Fn(Stream, &str)>;
 
+/// What reads the program's output.
+pub(crate) struct Reader {
+    pub hear: Hear,
+    /// Whether that emits each line as it is. The simulator can then do so for a line that the node never ends.
+    pub emits_lines: bool,
+}
+
 pub(crate) struct Process {
     pub space: AddressSpace,
     pub image: Image,
@@ -28,13 +37,15 @@ pub(crate) struct Process {
     pub on_listening: Cell<Option<Box<dyn FnOnce()>>>,
     /// When it began, by the node's monotonic clock.
     pub started_at: Duration,
-    /// How many of the program's threads have not ended.
-    pub threads: Cell<u32>,
+    /// The ids of the program's threads that have not ended, each with the address that is cleared when it does.
+    pub exit_words: RefCell<BTreeMap<u64, u64>>,
+    /// The registers with which each last called `futex`.
+    pub futex_calls: RefCell<BTreeMap<u64, Registers>>,
     pub crashes: Crashes,
     /// The thread whose vector registers the stub holds, and those of the others, by their ids.
     occupant: Cell<Option<u64>>,
-    saved: RefCell<std::collections::BTreeMap<u64, Vec<u8>>>,
-    hear: Hear,
+    saved: RefCell<BTreeMap<u64, Vec<u8>>>,
+    reader: Reader,
     unfinished_lines: [RefCell<Vec<u8>>; 2],
     faults_at_measurement: Cell<u64>,
 }
@@ -46,7 +57,7 @@ impl Process {
         port: u16,
         started_at: Duration,
         crashes: Crashes,
-        hear: Hear,
+        reader: Reader,
     ) -> &'static Self {
         let stub = Stub::start().unwrap_or_else(|error| {
             give_up(&format!("this machine cannot start a process for an executable: {error}"))
@@ -57,11 +68,12 @@ impl Process {
             port,
             started_at,
             on_listening: Cell::default(),
-            threads: 1.into(),
+            exit_words: RefCell::default(),
+            futex_calls: RefCell::default(),
             crashes,
             occupant: Cell::default(),
             saved: RefCell::default(),
-            hear,
+            reader,
             unfinished_lines: Default::default(),
             faults_at_measurement: Cell::default(),
         }))
@@ -86,32 +98,46 @@ impl Process {
         });
     }
 
-    /// Forgets the thread that has just run, and returns how many are left.
-    pub fn end_thread(&self, thread: u64) -> u32 {
+    /// Forgets the thread that has just run, and returns the address that is to be cleared.
+    pub fn end_thread(&self, thread: u64) -> u64 {
         self.occupant.set(None);
         self.saved.borrow_mut().remove(&thread);
-        self.threads.update(|count| count - 1);
-        self.threads.get()
+        self.futex_calls.borrow_mut().remove(&thread);
+        self.exit_words.borrow_mut().remove(&thread).expect("a thread ends once")
     }
 
-    pub fn print(&self, stream: Stream, bytes: &[u8]) {
+    pub fn print(&self, proxy: &Proxy, stream: Stream, bytes: &[u8]) {
         for part in bytes.split_inclusive(|&byte| byte == b'\n').flat_map(|line| line.chunks(LINE_MAX)) {
             let line = &self.unfinished_lines[stream as usize];
-            line.borrow_mut().extend(part);
-            if part.ends_with(b"\n") || line.borrow().len() >= LINE_MAX {
-                self.end_line(stream);
+            if part.ends_with(b"\n") || line.borrow().len() + part.len() >= LINE_MAX {
+                self.end_line(proxy, stream, part);
+            } else {
+                line.borrow_mut().extend(part);
+                self.report_unfinished(proxy, stream, Some(part));
             }
         }
     }
 
-    fn end_line(&self, stream: Stream) {
-        let line = self.unfinished_lines[stream as usize].take();
-        String::from_utf8_lossy(&line).lines().for_each(|line| (self.hear)(stream, line));
+    fn end_line(&self, proxy: &Proxy, stream: Stream, rest: &[u8]) {
+        let mut line = self.unfinished_lines[stream as usize].take();
+        if !line.is_empty() {
+            self.report_unfinished(proxy, stream, None);
+        }
+        line.extend(rest);
+        String::from_utf8_lossy(&line).lines().for_each(|line| (self.reader.hear)(stream, line));
+    }
+
+    fn report_unfinished(&self, proxy: &Proxy, stream: Stream, more: Option<&[u8]>) {
+        if self.reader.emits_lines {
+            proxy.with_kernel(|_, host| {
+                host.port().map(|port| port.report_unfinished_line(stream as u8, more))
+            });
+        }
     }
 
     /// Passes on what has been printed without a line's end, since the program is ending.
-    pub fn end_lines(&self) {
-        [Stream::Output, Stream::Error].into_iter().for_each(|stream| self.end_line(stream));
+    pub fn end_lines(&self, proxy: &Proxy) {
+        [Stream::Output, Stream::Error].into_iter().for_each(|stream| self.end_line(proxy, stream, &[]));
     }
 
     pub fn place(&self, address: u64) -> Option<Place> {
@@ -120,13 +146,8 @@ impl Process {
 
     /// Where an instruction is, in words that begin with "at" or "in".
     pub fn describe(&self, address: u64) -> String {
-        match self.place(address) {
-            Some(Place { path, address, function: Some(name), .. }) => {
-                format!("in `{name}`, at {address:#x} of {path}")
-            }
-            Some(Place { path, address, .. }) => format!("at {address:#x} of {path}"),
-            None => format!("at {address:#x}, which is in no file"),
-        }
+        self.place(address)
+            .map_or_else(|| format!("at {address:#x}, which is in no file"), |it| it.to_string())
     }
 
     /// Counts the process's memory against the attempt's limit, and returns it if it has been measured anew.
@@ -139,7 +160,7 @@ impl Process {
         let before = self.faults_at_measurement.get();
         (before == 0 || faults >= before + FAULTS_PER_MEASUREMENT).then(|| {
             self.faults_at_measurement.set(faults);
-            let bytes = self.space.resident_bytes(faults);
+            let bytes = stub.own_bytes();
             stub.child.count_memory(bytes);
             bytes
         })

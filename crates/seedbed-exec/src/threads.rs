@@ -7,17 +7,18 @@ use bytemuck::{bytes_of, pod_read_unaligned};
 use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS};
 use seedbed_format::Exit;
 use seedbed_host::foreign::{Proxy, give_up, outside};
-use seedbed_kernel::{Delivery, Errno, Sysno};
+use seedbed_kernel::{Delivery, Errno, Kernel, Refusal, Stream, Sysno};
 use seedbed_sim::Bounds;
 
 use crate::address_space::{AddressSpace, Failed};
 use crate::crashes::Fault;
+use crate::last_words::LastWords;
 use crate::process::Process;
 use crate::registers::Registers;
 use crate::signals::{self, HandlerStack};
 use crate::spins::{self, Look};
 use crate::stub::Stop;
-use crate::{instructions, mapped_files, snapshots};
+use crate::{instructions, mapped_files, snapshots, stack};
 
 const PROXYS_STACK_SIZE: usize = 1 << 20;
 const NOT_SIMULATED: &str = "made a system call that is not simulated";
@@ -46,20 +47,13 @@ struct Context {
     registers: Registers,
     /// The base of `fs`.
     pointer: u64,
-    cleared_at_exit: u64,
     robust_list: u64,
     handler_stack: HandlerStack,
 }
 
 impl Context {
     fn new(registers: Registers) -> Self {
-        Self {
-            registers,
-            pointer: 0,
-            cleared_at_exit: 0,
-            robust_list: 0,
-            handler_stack: HandlerStack::default(),
-        }
+        Self { registers, pointer: 0, robust_list: 0, handler_stack: HandlerStack::default() }
     }
 }
 
@@ -70,13 +64,14 @@ struct Thread {
     context: Context,
     /// Where the frame of the handler of its fault is, until it returns through that or jumps out.
     fault_frame: Option<u64>,
+    last_words: LastWords,
 }
 
-/// Starts a thread of the node.
+/// Starts a thread of the node, which is never stalled in its Rust code.
 pub(crate) fn spawn(
     name: &str,
     process: &'static Process,
-    code: impl FnOnce(&'static Process) + Send + 'static,
+    code: impl FnOnce(Proxy, &'static Process) + Send + 'static,
 ) -> io::Result<()> {
     struct Shared(&'static Process);
     // SAFETY: one thread of a node runs at a time, and none loses the processor while it has borrowed part of the process.
@@ -85,12 +80,14 @@ pub(crate) fn spawn(
     thread::Builder::new()
         .name(name.into())
         .stack_size(PROXYS_STACK_SIZE)
-        .spawn(|| code({ shared }.0))
+        .spawn(|| code(Proxy::begin(), { shared }.0))
         .map(drop)
 }
 
 pub(crate) fn run_main(proxy: Proxy, process: &'static Process, registers: Registers) -> ! {
-    Thread::new(proxy, process, Context::new(registers)).serve();
+    let main = Thread::new(proxy, process, Context::new(registers));
+    process.exit_words.borrow_mut().insert(main.id, 0);
+    main.serve();
     loop {
         thread::park();
     }
@@ -99,14 +96,16 @@ pub(crate) fn run_main(proxy: Proxy, process: &'static Process, registers: Regis
 impl Thread {
     fn new(proxy: Proxy, process: &'static Process, context: Context) -> Self {
         let id = proxy.with_kernel(|kernel, _| kernel.thread_number(kernel.running_thread()));
-        Self { proxy, process, id, context, fault_frame: None }
+        Self { proxy, process, id, context, fault_frame: None, last_words: LastWords::default() }
     }
 
     /// Returns when the thread has ended.
     fn serve(mut self) {
         let mut spun_for = 0;
         loop {
-            while let Some(delivery) = self.proxy.with_kernel(|kernel, _| kernel.take_signal()) {
+            while let Some(delivery) =
+                self.proxy.with_kernel(|kernel, _| kernel.as_program(Kernel::take_signal))
+            {
                 let info = pod_read_unaligned(&bytes_of(&delivery.info())[..size_of::<Stop>()]);
                 if !self.deliver(&delivery, info) {
                     self.end_process(Exit::Signal(delivery.signal as u8));
@@ -148,12 +147,17 @@ impl Thread {
     /// find, if it has done nothing else since.
     fn run(&mut self, spun_for: &mut u64) -> Option<Stop> {
         self.occupy();
-        let (clocks, free_reads) = self.proxy.with_kernel(|kernel, host| {
+        let mut followed = Ok(());
+        let clocks = self.proxy.with_kernel(|kernel, host| {
             kernel.follow_mapped_files(host, |file, before, now| {
                 mapped_files::follow(&self.process.space, file, before, now)
+                    .map_err(|why| followed = Err(why))
+                    == Ok(true)
             });
-            ([kernel.monotonic(), kernel.calendar()], kernel.calls_without_pause())
+            [kernel.monotonic(), kernel.calendar()]
         });
+        followed.unwrap_or_else(|why| self.refuse(NOT_SIMULATED, why));
+        let free_reads = self.proxy.free_clock_reads();
         let AddressSpace { stub, transcript, .. } = &self.process.space;
         if clocks[0] > self.process.started_at + BOOT_MAX {
             transcript.abandon(stub);
@@ -166,7 +170,7 @@ impl Thread {
         let stop = transcript.run(stub, &mut registers, |registers| self.run_past_ticks(registers, spun_for));
         self.context.registers = registers;
         let reads = free_reads.saturating_sub(stub.with_mailbox(|mailbox| mailbox.free_clock_reads) as u32);
-        self.proxy.with_kernel(|kernel, _| kernel.count_clock_reads(reads));
+        self.proxy.count_clock_reads(reads);
         stop.inspect(|_| stub.child.count_call())
     }
 
@@ -221,6 +225,10 @@ impl Thread {
 
     fn answer(&mut self, number: Sysno) {
         let arguments = self.context.registers.arguments();
+        self.last_words.note_call(number);
+        if number == Sysno::futex {
+            self.process.futex_calls.borrow_mut().insert(self.id, self.context.registers);
+        }
         self.context.registers.rax = match self.answer_itself(number, arguments) {
             Some(Ok(result)) => result,
             Some(Err(Failed::With(errno))) => -i64::from(errno.into_raw()) as u64,
@@ -248,7 +256,13 @@ impl Thread {
     /// Has the node's kernel answer a call. `None` means that it is to be made anew.
     fn pass_on(&self, number: Sysno, arguments: [u64; 6]) -> Option<u64> {
         let stream = || self.proxy.with_kernel(|kernel, _| kernel.stream_of(arguments[0]));
-        let print = |bytes: &[u8]| self.process.print(stream().expect("the call has printed"), bytes);
+        let print = |bytes: &[u8]| {
+            let stream = stream().expect("the call has printed");
+            if let Stream::Error = stream {
+                self.last_words.add(bytes);
+            }
+            self.process.print(&self.proxy, stream, bytes)
+        };
         let answer = self.proxy.call(number, arguments, &mut &self.process.space, &print);
         if self.proxy.with_kernel(|kernel, host| kernel.has_changed_shared_file(host)) {
             self.refuse(
@@ -256,7 +270,15 @@ impl Thread {
                 &format!("{} of a file that has been mapped with MAP_SHARED", number.name()),
             );
         }
-        answer.unwrap_or_else(|refusal| self.refuse(refusal.action, &refusal.detail)).map(i64::cast_unsigned)
+        match answer {
+            Ok(result) => result.map(i64::cast_unsigned),
+            Err(refusal) if refusal.action == Refusal::ABORT => {
+                let site =
+                    stack::site(self.process, self.context.registers).map(|it| self.last_words.narrow(&it));
+                self.proxy.crash(refusal.action, &self.detail_at("", self.caller()), None, site.as_deref())
+            }
+            Err(refusal) => self.refuse(refusal.action, &refusal.detail),
+        }
     }
 
     /// Answers the calls about the process itself, which the node's kernel leaves to its host.
@@ -273,9 +295,9 @@ impl Thread {
             Sysno::mremap => space.mremap(arguments),
             Sysno::madvise => space.madvise(arguments),
             Sysno::msync => space.msync(arguments),
-            Sysno::mlock => space.mlock(arguments, true),
-            Sysno::mlock2 => space.mlock2(arguments),
-            Sysno::munlock => space.mlock(arguments, false),
+            Sysno::mlock => space.mlock(first, second, 0),
+            Sysno::mlock2 => space.mlock(first, second, access as u32),
+            Sysno::munlock => space.munlock(first, second),
             Sysno::mlockall => space.mlockall(first as i32),
             Sysno::munlockall => Ok(space.munlockall()),
             Sysno::brk => Ok(space.brk(first)),
@@ -285,7 +307,7 @@ impl Thread {
             Sysno::tkill => Ok(self.pass_on(Sysno::tgkill, [0, first, second, 0, 0, 0])?),
             Sysno::arch_prctl => self.arch_prctl(first, second),
             Sysno::set_tid_address => {
-                self.context.cleared_at_exit = first;
+                self.process.exit_words.borrow_mut().insert(self.id, first);
                 Ok(self.id)
             }
             Sysno::set_robust_list => {
@@ -329,16 +351,18 @@ impl Thread {
         let given = |flag, word| (flags as i32 & flag != 0).then_some(word);
         let context = Context {
             pointer: given(CLONE_SETTLS, pointer).unwrap_or(self.context.pointer),
-            cleared_at_exit: given(CLONE_CHILD_CLEARTID, childs_word).unwrap_or(0),
             ..Context::new(Registers { rax: 0, rsp: stack, ..self.context.registers })
         };
         let (serial, id) = self.proxy.with_kernel(|kernel, _| {
             (kernel.threads_started(), kernel.process_id() + kernel.threads_started())
         });
-        let serve = move |process| Self::new(Proxy::begin(), process, context).serve();
+        let serve = move |proxy, process| Self::new(proxy, process, context).serve();
         spawn(&format!("thread-{serial}"), self.process, serve).or(Err(Errno::EAGAIN))?;
         self.process.save_vectors_for(id);
-        self.process.threads.update(|count| count + 1);
+        self.process
+            .exit_words
+            .borrow_mut()
+            .insert(id, given(CLONE_CHILD_CLEARTID, childs_word).unwrap_or(0));
         for word in [given(CLONE_PARENT_SETTID, parents_word), given(CLONE_CHILD_SETTID, childs_word)]
             .into_iter()
             .flatten()
@@ -349,12 +373,12 @@ impl Thread {
     }
 
     fn exit(self) {
-        let (space, Context { cleared_at_exit, robust_list, registers, .. }) =
-            (&self.process.space, self.context);
+        let (space, Context { robust_list, registers, .. }) = (&self.process.space, self.context);
         if space.get::<u64>(robust_list).is_ok_and(|first| first != robust_list) {
             self.refuse(NOT_SIMULATED, "exit, while it held a robust mutex");
         }
-        if self.process.end_thread(self.id) == 0 {
+        let cleared_at_exit = self.process.end_thread(self.id);
+        if self.process.exit_words.borrow().is_empty() {
             self.end_process(Exit::Status(registers.rdi as u8));
         }
         self.proxy.with_kernel(|kernel, _| kernel.block_signals(u64::MAX));
@@ -364,6 +388,9 @@ impl Thread {
     }
 
     fn take_fault(&mut self, mut stop: Stop) {
+        if stop.signal == libc::SIGSEGV && self.process.space.detach(stop.address, 1) {
+            return;
+        }
         if stop.signal == libc::SIGSEGV && self.process.space.is_past_a_files_end(stop.address) {
             stop = Stop::new(libc::SIGBUS, libc::BUS_ADRERR, stop.address);
         }
@@ -402,9 +429,8 @@ impl Thread {
     }
 
     /// The detail of a failure, with where the thread is. The program's last words come before the failure.
-    fn last_words(&self, detail: &str, at: u64) -> String {
-        self.process.end_lines();
-        let place = self.process.describe(at);
+    fn detail_at(&self, detail: &str, place: String) -> String {
+        self.process.end_lines(&self.proxy);
         if detail.is_empty() { place } else { format!("{detail}, {place}") }
     }
 
@@ -413,12 +439,21 @@ impl Thread {
         if let Some(fault) = crashes.fault_behind(exit) {
             self.crash_of(fault);
         }
-        self.process.end_lines();
-        self.proxy.exit(exit, crashes.may_be_one(exit))
+        self.process.end_lines(&self.proxy);
+        self.proxy.exit(exit, crashes.may_be_one(exit), || {
+            // Every return from `main` has one stack, so an exit without a word has no site.
+            let stack =
+                stack::site(self.process, self.context.registers).filter(|_| !self.last_words.is_empty());
+            (self.caller(), stack.map(|stack| self.last_words.narrow(&format!("{stack} {exit:?}"))))
+        })
+    }
+
+    fn caller(&self) -> String {
+        stack::describe_caller(self.process, self.context.registers)
     }
 
     fn refuse(&self, action: &str, detail: &str) -> ! {
-        self.proxy.refuse(action, &self.last_words(detail, self.context.registers.rip), None)
+        self.proxy.refuse(action, &self.detail_at(detail, self.caller()), None)
     }
 
     fn crash(&self, action: &str, detail: &str) -> ! {
@@ -435,7 +470,12 @@ impl Thread {
 
     fn crash_at(&self, at: Registers, action: &str, detail: &str) -> ! {
         let function = self.process.place(at.rip).and_then(|place| place.function);
-        let site = crate::crash_site::of(self.process, at);
-        self.proxy.crash(action, &self.last_words(detail, at.rip), function, site.as_deref())
+        let site = stack::site(self.process, at);
+        self.proxy.crash(
+            action,
+            &self.detail_at(detail, self.process.describe(at.rip)),
+            function,
+            site.as_deref(),
+        )
     }
 }

@@ -6,6 +6,8 @@ use crate::MAILBOX;
 use crate::linux::CLOCK_GETTIME;
 
 const BILLION: u64 = 1_000_000_000;
+const CALENDAR: u64 = 0;
+const MONOTONIC: u64 = 1;
 
 // The least of a shared object that glibc, musl and Go accept.
 global_asm!(
@@ -54,20 +56,22 @@ unsafe fn call(number: u64, first: u64, second: u64) -> i64 {
     result
 }
 
-/// A reading counts as a call, so a loop that watches the clock is a busy wait. The one that may take time is really made.
-unsafe fn read(clock: *const u64) -> u64 {
-    match (*MAILBOX).free_clock_reads {
-        0 => _ = call(CLOCK_GETTIME, 0, [0u64; 2].as_mut_ptr() as u64),
-        _ => (*MAILBOX).free_clock_reads -= 1,
+/// A reading counts as a call, so a loop that watches the clock is a busy wait. One that may take time or be stalled is really made.
+unsafe fn read(clock: u64) -> u64 {
+    if (*MAILBOX).free_clock_reads == 0 {
+        let mut time = [0u64; 2];
+        call(CLOCK_GETTIME, clock, time.as_mut_ptr() as u64);
+        return time[0] * BILLION + time[1];
     }
-    clock.read_volatile()
+    (*MAILBOX).free_clock_reads -= 1;
+    if clock == CALENDAR { (*MAILBOX).calendar } else { (*MAILBOX).monotonic }
 }
 
 unsafe extern "C" fn clock_gettime(clock: i32, time: *mut [u64; 2]) -> i64 {
     let nanos = match clock {
         // `CLOCK_REALTIME` and `CLOCK_MONOTONIC`, each with its variants.
-        0 | 5 => read(&raw const (*MAILBOX).calendar),
-        1 | 4 | 6 | 7 => read(&raw const (*MAILBOX).monotonic),
+        0 | 5 => read(CALENDAR),
+        1 | 4 | 6 | 7 => read(MONOTONIC),
         _ => return call(CLOCK_GETTIME, clock as u64, time as u64),
     };
     *time = [nanos / BILLION, nanos % BILLION];
@@ -75,14 +79,14 @@ unsafe extern "C" fn clock_gettime(clock: i32, time: *mut [u64; 2]) -> i64 {
 }
 
 unsafe extern "C" fn gettimeofday(time: Option<&mut [u64; 2]>, zone: Option<&mut [i32; 2]>) -> i64 {
-    let nanos = read(&raw const (*MAILBOX).calendar);
+    let nanos = read(CALENDAR);
     time.into_iter().for_each(|time| *time = [nanos / BILLION, nanos % BILLION / 1000]);
     zone.into_iter().for_each(|zone| *zone = [0; 2]);
     0
 }
 
 unsafe extern "C" fn time(time: Option<&mut u64>) -> u64 {
-    let seconds = read(&raw const (*MAILBOX).calendar) / BILLION;
+    let seconds = read(CALENDAR) / BILLION;
     time.into_iter().for_each(|time| *time = seconds);
     seconds
 }

@@ -1,12 +1,13 @@
 //! Gathering the files of images.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use crate::error::Error;
-use crate::index::{self, Index, PAGE, Writer};
-use crate::sources::Sources;
+use crate::index::{self, Entry, Index, PAGE, Writer};
+use crate::sources::{Sources, State};
+use crate::tree::{Files, Tree, mode_of};
 use crate::{bytecode, libraries, traps};
 
 /// This leaves room for the code in the largest build that a fleet takes.
@@ -19,9 +20,6 @@ pub struct Image {
     sources: Vec<(String, PathBuf)>,
 }
 
-/// Where on this machine each file of an image comes from.
-type Files = BTreeMap<String, PathBuf>;
-
 impl Image {
     /// An empty image, which scenarios will ask for by this name.
     pub fn new(name: &str) -> Self {
@@ -30,7 +28,8 @@ impl Image {
 
     /// Puts a file or a whole directory at the absolute path `place`. A relative `source` starts from the package's directory.
     ///
-    /// Symbolic links are followed. Each program or library brings its loader and the libraries that it is linked with, as
+    /// Modes are kept. So is a symbolic link within a directory, if the image has what it leads to. Any other is followed.
+    /// Each program or library brings its loader and the libraries that it is linked with, as
     /// this machine would find them. A library that is only opened with `dlopen` must be named.
     #[must_use]
     pub fn file(mut self, place: &str, source: impl Into<PathBuf>) -> Self {
@@ -38,20 +37,19 @@ impl Image {
         self
     }
 
-    fn gather(&self, sources: &mut Sources) -> Result<Files, Error> {
-        let mut files = Files::new();
+    fn gather(&self, sources: &mut Sources) -> Result<Tree, Error> {
         for (place, source) in &self.sources {
             let is_odd = |name| ["", ".", ".."].contains(&name);
             if !place.starts_with('/') || place.contains('\0') || place.split('/').skip(1).any(is_odd) {
                 return Err(Error::BadPlace(place.clone()));
             }
-            walk(place, source, &mut files, sources)?;
             // A directory may well hold a library for each of several processors, as npm's packages do.
             if source.is_file() {
                 libraries::check_processor(source)?;
             }
         }
-        let given = files.clone();
+        let mut tree = Tree::of(&self.sources, sources)?;
+        let (given, files) = (tree.files.clone(), &mut tree.files);
         for (place, source) in &given {
             let needed = match libraries::of(source) {
                 // The same goes for several C libraries. If such a file is used, its loader says what it lacks.
@@ -69,37 +67,15 @@ impl Image {
                 }
             }
         }
-        let mut directories =
-            files.keys().flat_map(|place| place.match_indices('/').map(|(end, _)| &place[..end]));
-        match directories.find(|&directory| files.contains_key(directory)) {
-            Some(both) => Err(Error::TwoFiles(both.into())),
-            None => Ok(files),
+        if let Some((place, library)) = libraries::unwinder_for(files) {
+            files.entry(place).or_insert(library);
         }
+        // A library that has been given as a link needs no copy.
+        tree.files.retain(|place, _| {
+            given.contains_key(place) || !matches!(tree.others.get(place), Some(Entry::Link(_)))
+        });
+        tree.check().map(|()| tree)
     }
-}
-
-fn walk(place: &str, source: &Path, files: &mut Files, sources: &mut Sources) -> Result<(), Error> {
-    let failed = Error::at(source);
-    let kind = fs::metadata(source).map_err(&failed)?.file_type();
-    if kind.is_file() {
-        return match files.insert(place.into(), source.into()) {
-            None => Ok(()),
-            Some(_) => Err(Error::TwoFiles(place.into())),
-        };
-    }
-    if !kind.is_dir() {
-        return Err(failed(io::Error::other("it is neither a file nor a directory")));
-    }
-    sources.insert(source.into(), None);
-    for entry in fs::read_dir(source).map_err(&failed)? {
-        let name = entry.map_err(&failed)?.file_name();
-        let text = name.to_str().ok_or_else(|| failed(io::Error::other(format!("{name:?} is not UTF-8"))))?;
-        // Packages leave links to what is not installed.
-        if source.join(&name).try_exists().map_err(Error::at(&source.join(&name)))? {
-            walk(&format!("{place}/{text}"), &source.join(&name), files, sources)?;
-        }
-    }
-    Ok(())
 }
 
 /// What decides the bytes that are stored for a file.
@@ -125,7 +101,7 @@ impl Origin {
         let digest = blake3::hash(&bytes);
         match &self.compiled_from {
             Some((source, time)) => bytecode::set_time(&mut bytes, source, *time),
-            None => traps::set(&mut bytes),
+            None => traps::set(&mut bytes).map_err(Error::at(&self.file))?,
         }
         Ok((bytes, digest))
     }
@@ -142,8 +118,8 @@ pub(crate) fn pack(images: impl IntoIterator<Item = Image>) -> Result<(Vec<u8>, 
     }
     check_size(&gathered)?;
     let (mut writer, mut stored, mut index) = (Writer::new(), BTreeMap::new(), Index::new());
-    for (name, files) in &gathered {
-        let listed: &mut Vec<_> = index.entry(name.clone()).or_default();
+    for (name, Tree { files, others, .. }) in &gathered {
+        let mut listed = others.clone();
         for (place, source) in files {
             let (range, digest) = match stored.entry(Origin::of(name, files, place)?) {
                 btree_map::Entry::Occupied(known) => known.into_mut(),
@@ -152,16 +128,19 @@ pub(crate) fn pack(images: impl IntoIterator<Item = Image>) -> Result<(Vec<u8>, 
                     new.insert((writer.add(&bytes), digest))
                 }
             };
-            sources.insert(source.clone(), Some(*digest));
-            listed.push((place.clone(), range.clone()));
+            let mode = mode_of(source)?;
+            sources.insert((source.clone(), State::File(digest.to_string(), mode)));
+            listed.insert(place.clone(), Entry::File(range.clone(), mode));
         }
+        index.insert(name.clone(), Vec::from_iter(listed));
     }
     Ok((writer.finish(&index), sources))
 }
 
-fn check_size(images: &BTreeMap<String, Files>) -> Result<(), Error> {
-    let origins =
-        images.iter().flat_map(|(name, files)| files.keys().map(|place| Origin::of(name, files, place)));
+fn check_size(images: &BTreeMap<String, Tree>) -> Result<(), Error> {
+    let origins = images
+        .iter()
+        .flat_map(|(name, Tree { files, .. })| files.keys().map(|place| Origin::of(name, files, place)));
     let mut size = 0;
     for Origin { file, .. } in origins.collect::<Result<BTreeSet<_>, _>>()? {
         size += fs::metadata(&file).map_err(Error::at(&file))?.len().next_multiple_of(PAGE as u64);

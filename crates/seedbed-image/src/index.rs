@@ -6,14 +6,27 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// The size of a page.
 pub const PAGE: usize = 4096;
 
 /// Where an image has the libraries that were found for its programs. Loaders differ in where they look, so they are told.
 pub const LIBRARIES: &str = "/lib";
 
-/// By the name of each image, the paths of its files and where their bytes are.
-pub type Index<Text> = BTreeMap<Text, Vec<(Text, Range<usize>)>>;
+/// By the name of each image, its paths in order, and what is at each.
+pub type Index<Text> = BTreeMap<Text, Vec<(Text, Entry<Text>)>>;
+
+/// What an image has at a path.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Entry<Text> {
+    /// Where a file's bytes are, and its mode.
+    File(Range<usize>, u32),
+    /// A directory's mode.
+    Directory(u32),
+    /// A symbolic link's target.
+    Link(Text),
+}
 
 /// When all the files of an image were modified, in seconds since 1970: some time from 2008 to 2025. Real times would differ
 /// between machines, and with one time for all images, a cache would take an upgraded file for the old one.

@@ -16,6 +16,7 @@
 
 mod bytecode;
 mod error;
+mod go;
 mod image;
 #[doc(hidden)]
 pub mod index;
@@ -25,6 +26,7 @@ mod sources;
 mod tests;
 #[doc(hidden)]
 pub mod traps;
+mod tree;
 
 use std::path::PathBuf;
 use std::{env, fs};

@@ -11,6 +11,8 @@ use elf::file::Class;
 use elf::{ElfStream, abi, to_str};
 
 use crate::error::Error;
+use crate::index::LIBRARIES;
+use crate::tree::Files;
 
 /// The loader for a library, which names none.
 const USUAL_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -66,9 +68,16 @@ pub(crate) fn of(path: &Path) -> Result<Vec<(String, PathBuf)>, Error> {
         let Some((library, _)) = line.trim().rsplit_once(" (") else { continue };
         let (name, source) = library.split_once(" => ").unwrap_or((library, library));
         if source.contains('/') {
-            let place = Path::new(crate::index::LIBRARIES).join(name);
+            let place = Path::new(LIBRARIES).join(name);
             needed.push((place.to_string_lossy().into(), source.into()));
         }
     }
     Ok(needed)
+}
+
+/// The library that glibc opens by itself for `pthread_exit`, `pthread_cancel` and `backtrace`, if the image has glibc.
+pub(crate) fn unwinder_for(files: &Files) -> Option<(String, PathBuf)> {
+    const NAME: &str = "libgcc_s.so.1";
+    let source = files.get(&format!("{LIBRARIES}/libc.so.6"))?.with_file_name(NAME);
+    source.is_file().then(|| (format!("{LIBRARIES}/{NAME}"), source))
 }

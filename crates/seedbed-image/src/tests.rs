@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use crate::index::{Entry, Index};
 use crate::{Image, image, index};
 
 fn compile(directory: &Path, name: &str, code: &str, flags: &[&str]) -> PathBuf {
@@ -22,11 +23,18 @@ fn image_of(source: &Path) -> Image {
     Image::new("mine").file("/bin/node", source)
 }
 
+/// The packed bytes, and what the image has at a path.
+fn entry(image: Image, path: &str) -> (Vec<u8>, Entry<String>) {
+    let (packed, _) = image::pack([image]).unwrap();
+    let index: Index<String> =
+        postcard::from_bytes(&packed[index::place(packed.as_chunks().0.first_chunk().unwrap())]).unwrap();
+    (packed, index["mine"].iter().find(|(place, _)| *place == path).unwrap().1.clone())
+}
+
 /// The bytes that an image has at a path.
 fn packed(image: Image, path: &str) -> Vec<u8> {
-    let (packed, _) = image::pack([image]).unwrap();
-    let index = index::decode(&packed[index::place(packed.as_chunks().0.first_chunk().unwrap())]);
-    packed[index["mine"].iter().find(|(place, _)| *place == path).unwrap().1.clone()].into()
+    let (packed, Entry::File(range, _)) = entry(image, path) else { panic!("{path} is no file") };
+    packed[range].into()
 }
 
 #[test]
@@ -113,7 +121,7 @@ fn a_link_to_nothing_is_left_out_and_a_circle_of_links_is_an_error() {
     std::os::unix::fs::symlink("absent", directory.path().join("dangling")).unwrap();
     assert_eq!(packed(image.clone(), "/app/file"), b"text");
 
-    std::os::unix::fs::symlink(".", directory.path().join("circle")).unwrap();
+    std::os::unix::fs::symlink("circle", directory.path().join("circle")).unwrap();
     assert!(error([image]).contains("Too many levels of symbolic links"));
 }
 
@@ -156,4 +164,69 @@ fn the_whole_package_is_watched_but_not_what_cargo_builds_in_it() {
     }
     let watched = crate::sources::package_entries(&package, &package.join("target/out")).unwrap();
     assert_eq!(watched, ["node.c", "src"].map(|name| package.join(name)));
+}
+
+/// The offsets at which packing changes a program.
+fn traps(program: &Path) -> Vec<usize> {
+    let (before, after) = (fs::read(program).unwrap(), packed(image_of(program), "/bin/node"));
+    (0..before.len()).filter(|&at| before[at] != after[at]).collect()
+}
+
+/// Does to the file's header what `sstrip` does.
+fn remove_section_headers(program: &Path) {
+    let mut bytes = fs::read(program).unwrap();
+    [40..48, 60..64].into_iter().for_each(|field| bytes[field].fill(0));
+    fs::write(program, bytes).unwrap();
+}
+
+#[test]
+fn a_program_without_section_headers_gets_its_traps_or_is_refused() {
+    const CODE: &str = r#"int main(void) { __asm__("cpuid"); }"#;
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile(directory.path(), "node", CODE, &[]);
+    remove_section_headers(&program);
+    assert_eq!(traps(&program).len(), 1);
+
+    let program = compile(directory.path(), "node", CODE, &["-Wl,--no-eh-frame-hdr"]);
+    remove_section_headers(&program);
+    assert!(error([image_of(&program)]).contains("nothing says where its functions are"));
+}
+
+#[test]
+fn a_link_is_kept_if_the_image_has_what_it_leads_to() {
+    let directory = tempfile::tempdir().unwrap();
+    let [app, shared] = ["app", "shared"].map(|name| directory.path().join(name));
+    [&app, &shared].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    fs::write(directory.path().join("outside"), "text").unwrap();
+    for (name, target) in [("here", "."), ("beside", "../shared"), ("away", "../outside")] {
+        std::os::unix::fs::symlink(target, app.join(name)).unwrap();
+    }
+    let image = Image::new("mine").file("/app", app).file("/usr/share", shared);
+    for (place, expected) in [("/app/here", "."), ("/app/beside", "/usr/share")] {
+        assert!(
+            matches!(entry(image.clone(), place).1, Entry::Link(target) if target == expected),
+            "{place}"
+        );
+    }
+    assert_eq!(packed(image, "/app/away"), b"text");
+}
+
+/// The program has what Go 1.26 leaves of a stripped one with cgo: a table without its origin, and C code before Go's.
+#[test]
+fn the_functions_of_go_count_from_where_its_runtime_says() {
+    const CODE: &str = r#"
+        int main(void) {}
+        __asm__(".text; code: nop; cpuid; ret; end:"
+            ".section .go.buildinfo, \"aw\"; .quad 1;"
+            ".section .gopclntab, \"a\"; table: .byte 0xf1, 0xff, 0xff, 0xff, 0, 0, 1, 8;"
+            ".quad 1, 0, 0, 72, 0, 0, 0, 72; .long 0, 0, end - code;"
+            ".data; .balign 8; .quad table, table + 72; .fill 18, 8, 0; .quad code, end, code");"#;
+    let directory = tempfile::tempdir().unwrap();
+    for linking in ["-pie", "-no-pie"] {
+        assert_eq!(
+            traps(&compile(directory.path(), "node", CODE, &["-s", "-O1", "-ffunction-sections", linking]))
+                .len(),
+            1
+        );
+    }
 }

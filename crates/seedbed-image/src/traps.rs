@@ -4,13 +4,16 @@
 //! which is replaced with [`TRAP`]. The same bytes also occur within other instructions, and in tables that lie among the code. So
 //! only known functions are changed, and each is decoded from its start.
 
+use std::io;
 use std::ops::Range;
 
 use elf::endian::LittleEndian;
 use elf::{ElfBytes, abi};
-use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
+use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, Mnemonic};
 use memchr::memmem;
+
+use crate::go;
 
 /// The byte that is replaced.
 pub const ESCAPE: u8 = 0x0f;
@@ -24,14 +27,30 @@ const OPCODES: [&[u8]; 3] = [&[ESCAPE, 0xa2], &[ESCAPE, 0x01, 0xd0], &[ESCAPE, 0
 type File<'a> = ElfBytes<'a, LittleEndian>;
 
 /// Sets the traps in a file, if it is a program or a library.
-pub(crate) fn set(bytes: &mut [u8]) {
-    find(bytes).into_iter().flatten().for_each(|offset| bytes[offset] = TRAP);
+///
+/// # Errors
+/// If it may need some, but its functions cannot be found.
+pub(crate) fn set(bytes: &mut [u8]) -> io::Result<()> {
+    let file = File::minimal_parse(bytes).ok().filter(|file| file.ehdr.e_machine == abi::EM_X86_64);
+    let Some(file) = file.filter(|file| [abi::ET_EXEC, abi::ET_DYN].contains(&file.ehdr.e_type)) else {
+        return Ok(());
+    };
+    let has = |section| matches!(file.section_header_by_name(section), Ok(Some(it)) if it.sh_type != abi::SHT_NOBITS);
+    let of_go = go::functions(&file);
+    let lacks_those_of_go = of_go.is_none() && has(".go.buildinfo") && !has(".symtab");
+    let functions = Vec::from_iter([unwindable(&file), named(&file), of_go].into_iter().flatten().flatten());
+    let lacks_all = functions.is_empty() && file.section_headers().is_none();
+    if (lacks_those_of_go || lacks_all) && OPCODES.iter().any(|opcode| memmem::find(bytes, opcode).is_some())
+    {
+        return Err(io::Error::other(
+            "nothing says where its functions are, so it would see the real processor; give it before it is stripped or compressed",
+        ));
+    }
+    find(&file, &functions).into_iter().flatten().for_each(|offset| bytes[offset] = TRAP);
+    Ok(())
 }
 
-fn find(bytes: &[u8]) -> Option<Vec<usize>> {
-    let file = File::minimal_parse(bytes).ok().filter(|file| file.ehdr.e_machine == abi::EM_X86_64)?;
-    let functions =
-        Vec::from_iter([unwindable(&file), named(&file), of_go(&file)].into_iter().flatten().flatten());
+fn find(file: &File<'_>, functions: &[Range<u64>]) -> Option<Vec<usize>> {
     let mut found = Vec::new();
     for segment in
         file.segments()?.iter().filter(|it| it.p_type == abi::PT_LOAD && it.p_flags & abi::PF_X != 0)
@@ -58,11 +77,26 @@ fn in_function(code: &[u8]) -> impl Iterator<Item = usize> {
     trapped.filter_map(|each| (each.ip() as usize..each.next_ip() as usize).find(|&at| code[at] == ESCAPE))
 }
 
+/// The address of `.eh_frame`, and the bytes from there on. A file may lack its section, or the segment that points to it.
+pub fn unwinding_table<'a>(file: &File<'a>) -> Option<(u64, &'a [u8])> {
+    if let Ok(Some(header)) = file.section_header_by_name(".eh_frame") {
+        return Some((header.sh_addr, file.section_data(&header).ok()?.0));
+    }
+    let index = file.segments()?.iter().find(|it| it.p_type == abi::PT_GNU_EH_FRAME)?;
+    let bases = BaseAddresses::default().set_eh_frame_hdr(index.p_vaddr);
+    let index =
+        EhFrameHdr::new(file.segment_data(&index).ok()?, gimli::LittleEndian).parse(&bases, 8).ok()?;
+    let address = index.eh_frame_ptr().direct().ok()?;
+    let mut loaded = file.segments()?.iter().filter(|it| it.p_type == abi::PT_LOAD);
+    let holder = loaded.find(|it| address.wrapping_sub(it.p_vaddr) < it.p_filesz)?;
+    Some((address, &file.segment_data(&holder).ok()?[(address - holder.p_vaddr) as usize..]))
+}
+
 /// The functions that the unwinder knows, which stripping leaves alone.
 fn unwindable(file: &File<'_>) -> Option<Vec<Range<u64>>> {
-    let header = file.section_header_by_name(".eh_frame").ok()??;
-    let frames = EhFrame::new(file.section_data(&header).ok()?.0, gimli::LittleEndian);
-    let bases = BaseAddresses::default().set_eh_frame(header.sh_addr);
+    let (address, bytes) = unwinding_table(file)?;
+    let (frames, bases) =
+        (EhFrame::new(bytes, gimli::LittleEndian), BaseAddresses::default().set_eh_frame(address));
     let (mut entries, mut functions) = (frames.entries(&bases), Vec::new());
     while let Ok(Some(entry)) = entries.next() {
         if let CieOrFde::Fde(function) = entry {
@@ -78,28 +112,4 @@ fn named(file: &File<'_>) -> Option<Vec<Range<u64>>> {
     let (symbols, _) = file.symbol_table().ok()?.or(file.dynamic_symbol_table().ok()?)?;
     let functions = symbols.iter().filter(|symbol| symbol.st_symtype() == abi::STT_FUNC);
     Some(functions.map(|symbol| symbol.st_value..symbol.st_value.saturating_add(symbol.st_size)).collect())
-}
-
-/// The functions in the table of Go's runtime, as it is from Go 1.18 on.
-fn of_go(file: &File<'_>) -> Option<Vec<Range<u64>>> {
-    /// The table's header after its first byte, which differs between releases.
-    const MAGIC: [u8; 7] = [0xff, 0xff, 0xff, 0, 0, 1, 8];
-    let section = |name| file.section_header_by_name(name).ok()?;
-    section(".go.buildinfo")?;
-    // Another linker than Go's may merge the table into the last of these.
-    let holder = [".gopclntab", ".data.rel.ro.gopclntab", ".data.rel.ro"].into_iter().find_map(section)?;
-    let data = file.section_data(&holder).ok()?.0;
-    let table_offset = memmem::find(data, &MAGIC)?.checked_sub(1)?;
-    let table = &data[table_offset..];
-    let word = |bytes: &[u8], index: usize| Some(u64::from_le_bytes(*bytes.as_chunks().0.get(index)?));
-    let (count, entries) = (word(table, 1)? as usize, table.get(word(table, 8)? as usize..)?);
-    // Where the header lacks the address from which the table counts, the build's id begins the code.
-    let origin = word(table, 3).filter(|&address| address != 0).or_else(|| {
-        let text = section(".text")?;
-        Some(text.sh_addr)
-    })?;
-    let starts = entries.as_chunks::<4>().0.iter().step_by(2).take(count.checked_add(1)?);
-    let starts =
-        Vec::from_iter(starts.map(|&offset| origin.saturating_add(u32::from_le_bytes(offset).into())));
-    Some(starts.windows(2).map(|pair| pair[0]..pair[1]).collect())
 }

@@ -15,7 +15,10 @@ pub(crate) fn takes_one_descriptor(number: Sysno) -> bool {
     matches!(
         number,
         read | readv | recvfrom | recvmsg | recvmmsg | write | writev | sendto | sendmsg | sendmmsg
-    ) || matches!(number, connect | accept | accept4 | flock | epoll_wait | epoll_pwait | epoll_pwait2)
+    ) || matches!(
+        number,
+        preadv2 | pwritev2 | connect | accept | accept4 | flock | epoll_wait | epoll_pwait | epoll_pwait2
+    )
 }
 
 /// What the kernel needs from whoever runs the node.
@@ -75,6 +78,11 @@ pub struct Refusal {
     pub action: &'static str,
     /// What differs from case to case, such as a path. It may be empty.
     pub detail: String,
+}
+
+impl Refusal {
+    /// The action of a process that sends itself `SIGABRT`.
+    pub const ABORT: &str = "aborted the process";
 }
 
 /// A system call that is being answered.

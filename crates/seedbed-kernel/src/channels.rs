@@ -8,7 +8,7 @@ use crate::calls::{Call, Outcome, Stop, refuse};
 use crate::descriptors::Object;
 use crate::kernel::{Handler, Kernel};
 use crate::memory::total_length;
-use crate::state::channels::{Channel, PIPE_CAPACITY, Peer};
+use crate::state::channels::{Channel, Peer};
 use crate::state::object_id::ObjectId;
 use crate::state::readiness::when;
 
@@ -61,6 +61,24 @@ pub(crate) fn unread_bytes(kernel: &Kernel, id: ObjectId) -> usize {
     }
 }
 
+/// `F_SETPIPE_SZ`.
+pub(crate) fn resize_pipe(kernel: &mut Kernel, id: ObjectId, asked: u32) -> Outcome {
+    /// The default of `fs.pipe-max-size`.
+    const SIZE_MAX: usize = 1 << 20;
+    let size = (asked.checked_next_power_of_two().ok_or(Errno::EINVAL)? as usize).max(libc::PIPE_BUF);
+    if size > SIZE_MAX {
+        return Err(Errno::EPERM.into());
+    }
+    if size < unread_bytes(kernel, id) {
+        return Err(Errno::EBUSY.into());
+    }
+    for end in kernel.channel(id).open_peer().into_iter().chain([id]) {
+        kernel.channel_mut(end).pipe_size = Some(size);
+        kernel.notify(end, EPOLLOUT);
+    }
+    Ok(size as u64)
+}
+
 /// The events that `poll` would report.
 pub(crate) fn readiness(kernel: &Kernel, id: ObjectId) -> i32 {
     let end = kernel.channel(id);
@@ -68,7 +86,7 @@ pub(crate) fn readiness(kernel: &Kernel, id: ObjectId) -> i32 {
     let readable = when(!end.unread.is_empty(), EPOLLIN);
     match end.options() {
         None if kernel.descriptors[id].can_read() => readable | when(end.reading_shut, EPOLLHUP),
-        None => when(used + libc::PIPE_BUF <= PIPE_CAPACITY, EPOLLOUT) | when(end.writing_shut, EPOLLERR),
+        None => when(used + libc::PIPE_BUF <= end.capacity(), EPOLLOUT) | when(end.writing_shut, EPOLLERR),
         Some(options) => {
             let has_hung_up = end.reading_shut && end.writing_shut
                 || end.follows_peer() && !end.is_connected() && !options.listening;
@@ -108,7 +126,7 @@ pub(crate) fn read(
         }
     }
     let end = kernel.channel_mut(id);
-    let (writes, was_full) = (end.unread.len(), end.unread_memory + libc::PIPE_BUF > PIPE_CAPACITY);
+    let (writes, was_full) = (end.unread.len(), end.unread_memory + libc::PIPE_BUF > end.capacity());
     // An invalid buffer loses a message, but none of a stream's bytes.
     let read = match end.unread.front() {
         None => return Ok(0),

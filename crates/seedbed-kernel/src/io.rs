@@ -12,7 +12,7 @@ use crate::network::interfaces;
 use crate::sockets;
 use crate::sockets::envelope::Envelope;
 use crate::sockets::inet_socket::InetSocket;
-use crate::state::channels::{Channel, PIPE_CAPACITY, UnixSocket};
+use crate::state::channels::{Channel, UnixSocket};
 use crate::state::object_id::ObjectId;
 use crate::{counters, files, link};
 
@@ -21,6 +21,11 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::readv, |kernel, call| read(kernel, call, &many_buffers(call)?)),
     (Sysno::write, |kernel, call| write(kernel, call, &one_buffer(call))),
     (Sysno::writev, |kernel, call| write(kernel, call, &many_buffers(call)?)),
+    (Sysno::preadv2, |kernel, call| match files::buffers_and_offset(call)? {
+        (buffers, None) => read(kernel, call, &buffers),
+        _ => files::read_at(kernel, call),
+    }),
+    (Sysno::pwritev2, pwritev2),
     (Sysno::getrandom, |_, call| {
         fill_random(call, &[Buffer { start: call.arguments[0], length: call.arguments[1] }])
     }),
@@ -82,10 +87,19 @@ pub(crate) fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]
             Ok(bytes.len() as u64)
         }
         Object::Epoll(_) | Object::Timer(_) | Object::Link => Err(Errno::EINVAL.into()),
-        _ if call.number == Sysno::writev && total_length(buffers) == 0 => Ok(0),
+        _ if matches!(call.number, Sysno::writev | Sysno::pwritev2) && total_length(buffers) == 0 => Ok(0),
         Object::Counter(_) => counters::write(kernel, call, id, buffers),
         Object::Channel(_) => Ok(channels::write(kernel, call, id, buffers, 0)? as u64),
         Object::Inet(_) | Object::Netlink(_) => sockets::send(kernel, call, buffers, &Envelope::default()),
+    }
+}
+
+/// Without an offset, anything but a file takes it for `writev`.
+fn pwritev2(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    let id = kernel.descriptors.id(call.arguments[0])?;
+    match (files::buffers_and_offset(call)?, &kernel.descriptors[id].object) {
+        ((_, Some(_)), _) | (_, Object::File(_)) => files::write_at(kernel, call),
+        ((buffers, None), _) => write(kernel, call, &buffers),
     }
 }
 
@@ -194,7 +208,15 @@ fn fcntl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (libc::F_SETFL, _) => {
             description.flags = description.flags & !SETTABLE_FLAGS | argument & SETTABLE_FLAGS
         }
-        (libc::F_GETPIPE_SZ, Object::Channel(_)) => return Ok(PIPE_CAPACITY as u64),
+        (libc::F_GETPIPE_SZ, Object::Channel(pipe @ Channel { socket: None, .. })) => {
+            return Ok(pipe.capacity() as u64);
+        }
+        (libc::F_SETPIPE_SZ, Object::Channel(Channel { socket: None, .. })) => {
+            return channels::resize_pipe(kernel, id, argument as u32);
+        }
+        (libc::F_GETPIPE_SZ | libc::F_SETPIPE_SZ, object) if !matches!(object, Object::Output(_)) => {
+            return Err(Errno::EBADF.into());
+        }
         (_, Object::File(_)) => return files::control(kernel, call, id),
         _ => return Err(refuse("used an `fcntl` command that is not simulated", command.to_string())),
     }

@@ -45,6 +45,7 @@ impl Kernel {
                 Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),
                 Object::Epoll(_) => when(self.has_events(id), EPOLLIN),
                 Object::Link => EPOLLOUT | when(!self.link.commands.is_empty(), EPOLLIN),
+                Object::Output(_) => EPOLLOUT,
                 _ => EPOLLIN | EPOLLOUT,
             })
     }

@@ -49,6 +49,11 @@ pub(crate) enum Effect {
     UnknownName(Span),
     /// The oldest thing that a call has staged in the machine's TCP.
     Staged,
+    /// More of an executable's line, or with `None` its end.
+    UnfinishedLine {
+        stream: u8,
+        more: Option<Span>,
+    },
 }
 
 /// A datagram that a node has sent.
@@ -101,6 +106,8 @@ pub(crate) struct Effects {
     pub refused: bool,
     /// Present if the node was not idle when the turn ended.
     pub busy_loop: Option<Loop>,
+    /// Whether the boot, whose first turn this is, gets a turn at the end of each pause.
+    pub hears_resumptions: bool,
     pub points: PointCounts,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
     pub unread_since: Option<VirtualTime>,
@@ -135,6 +142,7 @@ impl Effects {
         self.list.clear();
         self.bytes.clear();
         self.reliances = Default::default();
+        self.hears_resumptions = false;
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
         (self.unread_since, self.busy_loop) = (None, None);
     }

@@ -95,6 +95,16 @@ pub trait Port: Driver {
     /// Reports that the turn ends in a busy loop that may be endless.
     #[doc(hidden)]
     fn report_loop(&mut self, busy_loop: crate::effects::Loop);
+
+    /// Adds to the line that an executable has begun on one of its streams, or with `None` says that it has ended. If the
+    /// process or the run ends first, the line is emitted as a `String`.
+    #[doc(hidden)]
+    fn report_unfinished_line(&mut self, stream: u8, more: Option<&[u8]>);
+
+    /// Asks, in a boot's first turn, for a turn at the end of each pause. If no input has waited, it is given
+    /// [`Input::Streams`](crate::Input::Streams).
+    #[doc(hidden)]
+    fn hear_resumptions(&mut self);
 }
 
 /// What a node must know about a turn besides its input.

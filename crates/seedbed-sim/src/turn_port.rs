@@ -153,6 +153,15 @@ impl Port for TurnPort<'_> {
     fn report_loop(&mut self, busy_loop: crate::effects::Loop) {
         self.effects.busy_loop = Some(busy_loop);
     }
+
+    fn report_unfinished_line(&mut self, stream: u8, more: Option<&[u8]>) {
+        let more = more.map(|bytes| self.effects.bytes.store(bytes));
+        self.effects.list.push(Effect::UnfinishedLine { stream, more });
+    }
+
+    fn hear_resumptions(&mut self) {
+        self.effects.hears_resumptions = true;
+    }
 }
 
 impl Transport for TurnPort<'_> {

@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <immintrin.h>
+#include <netdb.h>
 #include <poll.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -20,6 +21,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -105,7 +107,7 @@ static void changing_file(void) {
     int at = rand() % SIZE / STEP * STEP;
     switch (rand() % 6) {
     case 0: sum += ftruncate(file, at); break;
-    case 1: if (write(ends[1], maps[0] + at, 1) == 1 && read(ends[0], &byte, 1)) maps[0][at] = step; break;
+    case 1: if (write(ends[1], maps[0] + at, 1) == 1 && read(ends[0], &byte, 1)) maps[0][at] = step % 2 ? step : byte; break;
     case 2: mprotect(maps[1], SIZE, rand() % 2 ? PROT_READ : PROT_NONE); break;
     default: sum += pwrite(file, &step, 1, at);
     }
@@ -257,7 +259,7 @@ static void threads(void) {
 
 static void *add_without_lock(void *unused) {
   long seen = counter;
-  getppid();
+  *argument == 'c' ? nanos(CLOCK_MONOTONIC) : *argument == 't' ? time(0) : getppid();
   counter = seen + 1;
   return 0;
 }
@@ -464,6 +466,57 @@ static void poll_for_signals(void) {
   show_counter();
 }
 
+static void private_write(void) {
+  int file = open("/bin/program", O_RDWR);
+  *(volatile char *)mmap(0, PAGE, PROT_WRITE, MAP_PRIVATE, file, 0) = 0x7f;
+  SHOW(write(file, "", 1));
+}
+
+static void unfinished(void) { fputs(argument, stderr); }
+static void give_up(void) { fprintf(stderr, "no %s in process %d\n", argument, getpid()), exit(1); }
+static void insist(void) { fprintf(stderr, "no %s in process %d\n", argument, getpid()), abort(); }
+static void finish_line(void) { fputs("\n", stderr); }
+
+static void *leave(void *result) { pthread_exit(result); }
+static void thread_exit(void) { printf("%d\n", pthread_join(start(leave, 0), 0)); }
+
+static int idle(void *unused) { for (;;) syscall(SYS_pause); }
+
+// Unlike glibc's `pthread_create`, musl's leaves some signals open, as this does.
+static void signal_at_birth(void) {
+  handle(SIGUSR1, on_interruption, 0);
+  int shared = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD;
+  tgkill(getpid(), clone(idle, handler_stack + sizeof handler_stack, shared, 0), SIGUSR1);
+  while (!counter) usleep(1000);
+}
+
+static void watch_cycles(void) {
+  start(raise_flag, 0);
+  for (unsigned long first = __rdtsc(); !flag && __rdtsc() - first < 10000000;) {}
+  printf("%ld\n", flag);
+}
+
+static void scan(void) {
+  volatile char *zeros = calloc(200 << 20, 1);
+  for (long at = 0; at < 200 << 20; at += 64) counter += zeros[at];
+}
+
+static void look_up(void) {
+#ifndef STATIC
+  struct addrinfo *found;
+  int error = getaddrinfo(argument, 0, &(struct addrinfo){0}, &found);
+  puts(error ? gai_strerror(error) : found->ai_family == AF_INET ? "IPv4" : "IPv6");
+#endif
+}
+
+static void status(void) {
+  struct stat status;
+  printf("%o %s\n", lstat(argument, &status) ? 0 : status.st_mode, realpath(argument, 0) ?: "absent");
+}
+
+#include "corners.c"
+#include "locks.c"
+
 #define CASE(name) {#name, name}
 static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
@@ -476,7 +529,10 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(equal_store), CASE(probe_stack),
   CASE(past_the_end), CASE(changing_file), CASE(growth), CASE(deep_stack), CASE(send_file), CASE(blocked_signals),
   CASE(hog_in_file), CASE(hog_hidden), CASE(modified), CASE(high_descriptors), CASE(reported_crash), CASE(raise_own),
-  CASE(probe_and_quit),
+  CASE(probe_and_quit), CASE(private_write), CASE(unfinished), CASE(finish_line), CASE(thread_exit), CASE(signal_at_birth),
+  CASE(watch_cycles), CASE(scan), CASE(look_up), CASE(status), CASE(lock_steps), CASE(join_first), CASE(output_as_pipe),
+  CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
+  CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
 };
 
 int main(void) {

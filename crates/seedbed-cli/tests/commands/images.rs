@@ -45,6 +45,11 @@ fn a_file_that_is_replaced_with_an_older_one_is_packed_again() {
     project.run("trivial --seed 0").exits(0);
     build();
     assert!(test().exits(0).stdout.contains("1 passed"));
+
+    sh("touch added.c");
+    test().exits(101).says("added.c has changed since it was packed, or is new");
+    sh("chmod 700 app/q");
+    test().exits(101).says("app/q has changed since it was packed");
 }
 
 #[seedbed::test(seeds = 1)]

@@ -7,6 +7,7 @@ mod cut_short;
 mod edits;
 mod false_fixes;
 mod features;
+mod first_process;
 mod fixture;
 mod follow;
 mod harness;

@@ -8,19 +8,29 @@ use seedbed_kernel::Errno;
 use super::{AddressSpace, Failed, PAGE, USABLE, pages};
 
 impl AddressSpace {
-    /// `mlock` or `munlock`. Linux changes the pages before the first hole, and then fails.
-    pub fn mlock(&self, [at, length, ..]: [u64; 6], is_locked: bool) -> Result<u64, Failed> {
-        let range = pages(at - at % PAGE, length.saturating_add(at % PAGE))?;
+    /// Linux changes the pages before the first hole, and then fails.
+    fn change_lock(&self, at: u64, length: u64, is_locked: bool) -> Result<Range<u64>, Errno> {
+        // As on Linux, a length that overflows when it is rounded up comes to nothing.
+        let range = pages(at - at % PAGE, length.wrapping_add(at % PAGE + PAGE - 1) / PAGE * PAGE)?;
         let hole = self.regions.borrow().gaps(&range).next().filter(|gap| !gap.is_empty());
         self.set_locked(range.start..hole.as_ref().map_or(range.end, |hole| hole.start), is_locked);
-        hole.map_or(Ok(0), |_| Err(Errno::ENOMEM.into()))
+        hole.map_or(Ok(range), |_| Err(Errno::ENOMEM))
     }
 
-    pub fn mlock2(&self, arguments @ [_, _, flags, ..]: [u64; 6]) -> Result<u64, Failed> {
-        if flags as u32 & !libc::MLOCK_ONFAULT != 0 {
+    pub fn munlock(&self, at: u64, length: u64) -> Result<u64, Failed> {
+        Ok(self.change_lock(at, length, false).map(|_| 0)?)
+    }
+
+    pub fn mlock(&self, at: u64, length: u64, flags: u32) -> Result<u64, Failed> {
+        if flags & !libc::MLOCK_ONFAULT != 0 {
             return Err(Errno::EINVAL.into());
         }
-        self.mlock(arguments, true)
+        let range = self.change_lock(at, length, true)?;
+        // Pages that cannot be brought in stay locked too.
+        if flags == 0 && !self.is_all(&range, |region| region.allows() != libc::PROT_NONE) {
+            return Err(Errno::ENOMEM.into());
+        }
+        Ok(0)
     }
 
     pub fn mlockall(&self, flags: i32) -> Result<u64, Failed> {

@@ -87,6 +87,13 @@ pub(crate) fn are_counted() -> bool {
     IS_COUNTING.get()
 }
 
+/// How many more points of this kind can be passed before one that stalls.
+pub(crate) fn before_stall(point: Point) -> u32 {
+    let (passed, planned) = (COUNTS.borrow().of(point), PLANNED.borrow());
+    let own = planned.iter().filter(|stall| IS_COUNTING.get() && stall.point == point);
+    own.filter_map(|stall| stall.nth.checked_sub(passed)).fold(u32::MAX, u32::min)
+}
+
 /// Passes a point, and stalls the thread if that is planned.
 #[inline]
 pub(crate) fn pass(point: Point) {

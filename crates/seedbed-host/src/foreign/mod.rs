@@ -9,6 +9,7 @@ use seedbed_format::{Exit, Failure};
 use seedbed_kernel::{Answer, Host, Kernel, Memory, Refusal, Sysno};
 use seedbed_sim::{Port, panics};
 
+pub use crate::hosted::foreign_waits::{Examiner, examine_with};
 pub use crate::seal::children::hold;
 pub use crate::seal::memory::malloc::REQUEST_MAX;
 pub use crate::seal::printing::logging::environment;
@@ -68,7 +69,10 @@ impl Proxy {
         memory: &mut dyn Memory,
         print: &dyn Fn(&[u8]),
     ) -> Result<Option<i64>, Box<Refusal>> {
-        self.pass(Point::Call);
+        let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);
+        if !is_clock_read {
+            self.pass(Point::Call);
+        }
         loop {
             let (answer, has_traffic, printed) = self.with_kernel(|kernel, host| {
                 let mut listener = Listener(host, Vec::new());
@@ -84,7 +88,7 @@ impl Proxy {
             }
             match answer {
                 Answer::Done(result) => {
-                    self.pass(Point::Return);
+                    self.pass(if is_clock_read { Point::ClockRead } else { Point::Return });
                     return Ok(Some(result));
                 }
                 Answer::Blocked => entry::suspend(),
@@ -92,6 +96,17 @@ impl Proxy {
                 Answer::Refused(refusal) => return Err(refusal),
             }
         }
+    }
+
+    /// How often the thread can read a clock before a reading takes time or is followed by a stall, and so must be a call.
+    pub fn free_clock_reads(&self) -> u32 {
+        self.with_kernel(|kernel, _| kernel.calls_without_pause()).min(points::before_stall(Point::ClockRead))
+    }
+
+    /// Counts the readings that it has made of those.
+    pub fn count_clock_reads(&self, count: u32) {
+        self.with_kernel(|kernel, _| kernel.count_clock_reads(count));
+        (0..count).for_each(|_| self.pass(Point::ClockRead));
     }
 
     fn pass(&self, point: Point) {
@@ -105,9 +120,13 @@ impl Proxy {
         points::wait_in_spin();
     }
 
-    /// What `rdtsc` gives.
-    pub fn cycle_counter(&self) -> u64 {
-        processor::cycle_counter(entry::monotonic().as_nanos() as u64)
+    /// What `rdtsc` gives. It counts as a call, so a loop that watches it lets other threads run.
+    pub fn cycle_counter(&self, memory: &mut dyn Memory) -> u64 {
+        // The thread may be stalled after that call. The counter is read afterwards, since it never goes back.
+        if let Err(refusal) = self.call(Sysno::time, [0; 6], memory, &|_| {}) {
+            self.refuse(refusal.action, &refusal.detail, None);
+        }
+        processor::cycle_counter(self.with_kernel(|kernel, _| kernel.monotonic()).as_nanos() as u64)
     }
 
     /// What `cpuid` gives, in `eax`, `ebx`, `ecx` and `edx`.
@@ -121,7 +140,13 @@ impl Proxy {
     }
 
     /// Ends the node's process. That is a failure unless the scenario lets it end, and always if it `may_be_a_crash`.
-    pub fn exit(&self, exit: Exit, may_be_a_crash: bool) -> ! {
+    /// `place` says where the thread is, and gives the site if there is one.
+    pub fn exit(
+        &self,
+        exit: Exit,
+        may_be_a_crash: bool,
+        place: impl FnOnce() -> (String, Option<String>),
+    ) -> ! {
         let is_allowed = entry::exit::is_allowed();
         let (action, detail) = match exit {
             _ if is_allowed && !may_be_a_crash => entry::exit::end_process(exit),
@@ -134,7 +159,8 @@ impl Proxy {
             Exit::Status(status) => ("exited the process", format!("status {status}")),
             Exit::Signal(number) => ("was ended by a signal of its own", format!("number {number}")),
         };
-        self.refuse(action, &detail, None)
+        let (place, site) = place();
+        self.crash(action, &format!("{detail}, {place}"), None, site.as_deref())
     }
 
     /// Fails `no-escape`. `action` completes "a node …". Without the `function` that is to blame, the failure cannot be told

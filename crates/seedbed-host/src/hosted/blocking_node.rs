@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use super::link::{Link, Linked};
 use super::pthread;
 use super::scheduler::{self, Main, PROCESSORS};
+use crate::seal::interruptibility::uninterrupted;
 
 /// A node that is an ordinary `main`. Start it as `Sim<Blocking<T>>`.
 ///
@@ -68,7 +69,7 @@ impl<T: BlockingNode> Launch for Blocking<T> {
 
     fn program(config: T::Config) -> Program {
         Program::reading(&config, |config, _| {
-            let function = |config: &[u8]| T::main(decode(config), Link::new());
+            let function = |config: &[u8]| T::main(uninterrupted(|| decode(config)), Link::new());
             scheduler::boot(
                 Main { function, stack_size: Some(pthread::STACK_SIZE), processors: T::PROCESSORS },
                 config,

@@ -39,6 +39,7 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
     let argument = Box::<Argument>::into_raw(Box::new((function, config.into())));
     with_threads(|all| all.add_main((routine, argument.cast()), stack_size));
     with_kernel(|kernel, _| kernel.set_processors(processors));
+    with_port(|_, port| port.hear_resumptions());
     let mut scheduler = Scheduler;
     scheduler.take(&Input::Boot);
     Box::new(scheduler)

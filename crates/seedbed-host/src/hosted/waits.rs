@@ -375,6 +375,9 @@ pub(crate) unsafe fn find_deadlock(
     kernel: &Kernel,
     coroutines: &mut Coroutines,
 ) -> Result<Option<Failure>, String> {
+    if let Some(failure) = super::foreign_waits::find_deadlock(kernel)? {
+        return Ok(Some(failure));
+    }
     // SAFETY: the caller's promise.
     let mut threads = unsafe { Waiter::all(kernel, coroutines) };
     let records = BTreeMap::from_iter(coroutines.records());

@@ -15,6 +15,8 @@ use crate::state::object_id::ObjectId;
 const LENGTH_MAX: u64 = (1 << 44) - 4096;
 /// The most bytes that one call moves.
 const TRANSFER_MAX: usize = 0x7fff_f000;
+/// The one of the machine's files that changes with time.
+const UPTIME: &[u8] = b"/proc/uptime";
 
 /// An offset or a length, which may not be negative.
 fn unsigned(argument: u64) -> Result<u64, Errno> {
@@ -50,13 +52,13 @@ pub(crate) fn write(kernel: &mut Kernel, call: &mut Call<'_>, _: ObjectId, buffe
 }
 
 /// `pread64`, `preadv` and `preadv2`.
-pub(super) fn read_at(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+pub(crate) fn read_at(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let (buffers, offset) = buffers_and_offset(call)?;
     read_from(kernel, call, &buffers, offset)
 }
 
 /// `pwrite64`, `pwritev` and `pwritev2`.
-pub(super) fn write_at(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+pub(crate) fn write_at(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let (buffers, offset) = buffers_and_offset(call)?;
     let given = if call.number == Sysno::pwritev2 { call.integers()[5] } else { 0 };
     let as_for_open = [(libc::RWF_APPEND, libc::O_APPEND), (libc::RWF_DSYNC | libc::RWF_SYNC, libc::O_DSYNC)];
@@ -64,9 +66,16 @@ pub(super) fn write_at(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     write_to(kernel, call, &buffers, offset, flags)
 }
 
-fn buffers_and_offset(call: &Call<'_>) -> Result<(Vec<Buffer>, Option<u64>), Errno> {
+pub(crate) fn buffers_and_offset(call: &Call<'_>) -> Result<(Vec<Buffer>, Option<u64>), Errno> {
     let [_, start, length, offset, ..] = call.arguments;
-    let is_at_position = matches!(call.number, Sysno::preadv2 | Sysno::pwritev2) && offset == u64::MAX;
+    let has_flags = matches!(call.number, Sysno::preadv2 | Sysno::pwritev2);
+    // Linux answers so for a flag that it lacks, and for `RWF_NOWAIT` where the file system does.
+    if has_flags
+        && call.integers()[5] & !(libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC | libc::RWF_APPEND) != 0
+    {
+        return Err(Errno::EOPNOTSUPP);
+    }
+    let is_at_position = has_flags && offset == u64::MAX;
     let offset = (!is_at_position).then(|| unsigned(offset)).transpose()?;
     match call.number {
         Sysno::pread64 | Sysno::pwrite64 => Ok((vec![Buffer { start, length }], offset)),
@@ -84,6 +93,10 @@ fn read_from(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer], offse
     let mut disk = kernel.disk(call.host, b"")?;
     if let Content::Device(_) = disk[inode].content {
         return Ok(call.memory.scatter_valid(buffers, &vec![0; room])? as u64);
+    }
+    if kernel.files.system_files.get(UPTIME) == Some(&inode) {
+        let text = kernel.system_file(UPTIME).expect("every machine has it");
+        return Ok(call.memory.scatter_valid(buffers, text.get(start as usize..).unwrap_or_default())? as u64);
     }
     if start < pages(&disk, inode)?.length() {
         check_alignment(kernel.descriptors[id].flags, start, buffers)?;
@@ -120,7 +133,8 @@ fn write_to(
     let start =
         if flags & libc::O_APPEND == 0 { offset.unwrap_or(kernel.file(id).offset) } else { file.length() };
     check_alignment(flags, start, buffers)?;
-    let length = kernel.write_bytes(&mut disk, call.memory, inode, start, &bytes)?;
+    let bytes = kernel.within_size_limit(start, &bytes)?;
+    let length = kernel.write_bytes(&mut disk, call.memory, inode, start, bytes)?;
     if offset.is_none() {
         kernel.file(id).offset = start + length;
     }
@@ -128,6 +142,21 @@ fn write_to(
 }
 
 impl Kernel {
+    /// Fails, with a signal, if a file would reach beyond `RLIMIT_FSIZE`.
+    fn check_size_limit(&mut self, length: u64) -> Result<(), Errno> {
+        if length > self.limits.soft(libc::RLIMIT_FSIZE) {
+            self.raise(libc::SIGXFSZ, Some(self.running_thread()));
+            return Err(Errno::EFBIG);
+        }
+        Ok(())
+    }
+
+    /// Those of the bytes that this limit lets be written at an offset.
+    fn within_size_limit<'a>(&mut self, offset: u64, bytes: &'a [u8]) -> Result<&'a [u8], Errno> {
+        self.check_size_limit(offset + 1)?;
+        Ok(&bytes[..bytes.len().min((self.limits.soft(libc::RLIMIT_FSIZE) - offset) as usize)])
+    }
+
     /// Writes as many of the bytes as there is space for, which must be some, and shows them in the file's mappings.
     fn write_bytes(
         &mut self,
@@ -215,6 +244,9 @@ pub(super) fn truncate(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         disk[inode].pages().filter(|_| kernel.descriptors[id].can_write()).ok_or(Errno::EINVAL)?;
         (disk, inode)
     };
+    if length > pages(&disk, inode)?.length() {
+        kernel.check_size_limit(length)?;
+    }
     if length > LENGTH_MAX {
         return Err(Errno::EFBIG.into());
     }
@@ -255,6 +287,9 @@ pub(super) fn allocate(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
             }
         }
         mode @ (0 | libc::FALLOC_FL_KEEP_SIZE) => {
+            if mode == 0 && end > present_length {
+                kernel.check_size_limit(end)?;
+            }
             kernel.set_attribute(&mut disk, call.memory, inode, Attribute::Reserved(offset, end))?;
             if mode == 0 && end > present_length {
                 kernel.set_attribute(&mut disk, call.memory, inode, Attribute::Length(end))?;
@@ -290,7 +325,8 @@ pub(super) fn copy(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if bytes.is_empty() {
         return Ok(0);
     }
-    let copied = kernel.write_bytes(&mut disk, call.memory, target, destination, &bytes)?;
+    let bytes = kernel.within_size_limit(destination, &bytes)?;
+    let copied = kernel.write_bytes(&mut disk, call.memory, target, destination, bytes)?;
     for (id, given, offset) in [(from, from_offset, start + copied), (to, to_offset, destination + copied)] {
         if given == 0 { kernel.file(id).offset = offset } else { call.memory.put(given, &offset)? }
     }

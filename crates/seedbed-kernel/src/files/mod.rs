@@ -22,7 +22,7 @@ mod syncs;
 use seedbed_sim::disk::{Files as Disk, InodeId};
 use syscalls::{Errno, Sysno};
 
-pub(crate) use data::{read, write};
+pub(crate) use data::{buffers_and_offset, read, read_at, write, write_at};
 pub use images::MappedFile;
 pub(crate) use state::OpenFile;
 
@@ -39,10 +39,8 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::umask, open::umask),
     (Sysno::pread64, data::read_at),
     (Sysno::preadv, data::read_at),
-    (Sysno::preadv2, data::read_at),
     (Sysno::pwrite64, data::write_at),
     (Sysno::pwritev, data::write_at),
-    (Sysno::pwritev2, data::write_at),
     (Sysno::lseek, data::seek),
     (Sysno::truncate, data::truncate),
     (Sysno::ftruncate, data::truncate),

@@ -73,6 +73,14 @@ pub(super) fn read_link(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let room = usize::try_from(room as i32).ok().filter(|&room| room > 0).ok_or(Errno::EINVAL)?;
     let target = if path.text == b"/proc/self/exe" && !kernel.files.runs_image {
         EXECUTABLE.into()
+    } else if let Some((inode, [])) = kernel.through_descriptor(&path) {
+        let disk = kernel.disk(call.host, &path.text)?;
+        let ending: &[u8] = match disk[inode].links {
+            0 => b" (deleted)",
+            _ if inode == seedbed_sim::disk::InodeId::ROOT => b"/",
+            _ => b"",
+        };
+        [&disk.path(inode), ending].concat()
     } else {
         let (disk, inode) = kernel.find(call.host, &path, LastLink::Inspect)?;
         let Content::Symlink(target) = &disk[inode].content else { return Err(Errno::EINVAL.into()) };

@@ -134,12 +134,30 @@ impl Kernel {
         path: &Path,
         last_link: LastLink,
     ) -> Result<Place, Errno> {
+        if let Some((inode, rest)) = self.through_descriptor(path) {
+            if !rest.is_empty() {
+                return walk(disk, inode, &[b".", rest].concat(), last_link, &mut { SYMLINKS_MAX });
+            }
+            if matches!(last_link, LastLink::Follow | LastLink::Create) {
+                let entry = Entry { directory: inode, name: Default::default() };
+                return Ok(Place { entry, inode: Some(inode), ends_in_slash: false });
+            }
+        }
         let start = match path.text.first() {
             None => return Err(Errno::ENOENT),
             Some(b'/') => InodeId::ROOT,
             Some(_) => self.inode_of(path.start)?.ok_or(Errno::ENOTDIR)?,
         };
         walk(disk, start, &path.text, last_link, &mut { SYMLINKS_MAX })
+    }
+
+    /// The open file that an executable's path begins by naming, and the rest of the path.
+    pub(super) fn through_descriptor<'a>(&self, path: &'a Path) -> Option<(InodeId, &'a [u8])> {
+        let text = path.text.strip_prefix(b"/proc/self/fd/").or(path.text.strip_prefix(b"/dev/fd/"));
+        let text = text.filter(|_| self.files.runs_image)?;
+        let (number, rest) = text.split_at(text.iter().take_while(|&&byte| byte != b'/').count());
+        let number: u16 = str::from_utf8(number).ok()?.parse().ok()?;
+        Some((self.inode_of(number.into()).ok()??, rest))
     }
 
     /// Follows a path that should lead to an inode. Where the disk has none, the machine may have a fixed file.

@@ -9,7 +9,7 @@ use syscalls::{Errno, Sysno};
 use super::open::PERMISSION_BITS;
 use super::paths::{LastLink, NAME_MAX, Path, check_permission, is_directory};
 use crate::abi::Timespec;
-use crate::calls::{Call, Outcome};
+use crate::calls::{Call, Outcome, refuse};
 use crate::descriptors::Object;
 use crate::kernel::Kernel;
 use crate::process::identity::USER_ID;
@@ -337,7 +337,10 @@ pub(super) fn set_times(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         call.memory.get_if_given(times)?.unwrap_or([now; 2]).map(|time| match time.nanoseconds {
             libc::UTIME_OMIT => Ok(None),
             libc::UTIME_NOW => Ok(Some(kernel.calendar())),
-            _ => time.duration().map(Some),
+            0..1_000_000_000 if time.seconds < 0 => {
+                Err(refuse("made a system call that is not simulated", "utimensat with a time before 1970"))
+            }
+            _ => Ok(Some(time.duration()?)),
         });
     let (accessed, modified) = (accessed?, modified?);
     set(kernel, call, &subject, |status| Attribute::Times {

@@ -1,5 +1,5 @@
-//! Resource limits. A node can read and change them, as servers do when they start, but only that on descriptors is
-//! enforced. An executable can also raise that on its stack.
+//! Resource limits. A node can read and change them, as servers do when they start, and those on descriptors, threads
+//! and the size of files are enforced. An executable can also raise that on its stack.
 
 use syscalls::Errno;
 

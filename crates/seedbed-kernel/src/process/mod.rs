@@ -38,9 +38,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::prlimit64, limits::prlimit),
     (Sysno::prctl, prctl),
     (Sysno::setitimer, setitimer),
-    // Priorities change nothing, since the seed picks the thread that runs. The call's 20 means a nice value of 0.
-    (Sysno::getpriority, |_, _| Ok(20)),
-    (Sysno::setpriority, no_effect),
     (Sysno::sched_getscheduler, |_, _| Ok(libc::SCHED_OTHER as u64)),
     (Sysno::sched_getparam, sched_getparam),
     // The process has no children.

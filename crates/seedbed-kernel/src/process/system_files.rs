@@ -16,11 +16,14 @@ impl Kernel {
             "/etc/hosts" => format!("127.0.0.1 localhost\n::1 localhost\n{} {name}", self.setup.address.ip()),
             // This is the node's own machine, which forwards queries to the name server.
             "/etc/resolv.conf" => "nameserver 127.0.0.1".into(),
+            "/etc/gai.conf" => "precedence ::ffff:0:0/96 100".into(),
             "/etc/machine-id" => format!("{:032x}", self.setup.machine_key()),
             "/etc/os-release" => "NAME=\"Linux\"\nID=linux".into(),
             "/etc/passwd" => format!("{USER_NAME}:x:{USER_ID}:{USER_ID}::{HOME}:/bin/sh"),
             "/proc/sys/kernel/osrelease" => RELEASE.into(),
-            "/proc/uptime" => format!("{}.00 0.00", self.monotonic().as_secs()),
+            "/proc/uptime" => {
+                format!("{}.{:02} 0.00", self.monotonic().as_secs(), self.monotonic().subsec_millis() / 10)
+            }
             "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {}", self.process_id()),
             // Runtimes such as Node.js fail without these. The process always has 1 GiB, of which 64 MiB are resident.
             "/proc/self/stat" if self.files.runs_image => {

@@ -5,13 +5,24 @@
 use std::net::IpAddr;
 
 use seedbed_sim::{NameQuery, Port};
+use simple_dns::{Packet, PacketFlag, RCODE};
 
 use super::address::{Endpoint, Protocol};
 use super::datagram::Datagram;
 use crate::kernel::Kernel;
 use crate::network::{Device, Ip};
+use crate::state::object_id::ObjectId;
 
 pub(super) const FORWARDER: Endpoint = Endpoint { ip: Ip::LOCALHOST_V4, port: 53 };
+
+/// The name that a query asks for, and the answer that there is none.
+fn denial(query: &[u8]) -> Option<(String, Vec<u8>)> {
+    let query = Packet::parse(query).ok().filter(|it| !it.has_flags(PacketFlag::RESPONSE))?;
+    let mut answer = Packet::new_reply(query.id());
+    answer.set_flags(PacketFlag::RECURSION_DESIRED | PacketFlag::RECURSION_AVAILABLE);
+    (*answer.rcode_mut(), answer.questions) = (RCODE::NameError, query.questions);
+    Some((answer.questions.first()?.qname.to_string(), answer.build_bytes_vec().ok()?))
+}
 
 impl Kernel {
     /// Whether a socket of the node takes what is sent to the forwarder's address.
@@ -21,15 +32,20 @@ impl Kernel {
 
     /// Sends a datagram for the port of DNS on to the name server, and says whether it was one for that.
     #[cold]
-    pub(super) fn forward_query(&mut self, query: &Datagram, port: &mut dyn Port) -> bool {
+    pub(super) fn forward_query(&mut self, asker: ObjectId, query: &Datagram, port: &mut dyn Port) -> bool {
         if query.to != FORWARDER || self.serves_names() {
             self.forwarded.remove(&(query.from.port, query.to.ip.unmapped()));
             return false;
         }
         let conditions = port.conditions();
         let Some(server) = conditions.name_server else {
-            port.report_unknown_name("a name at 127.0.0.1:53");
-            return false;
+            let Some((name, payload)) = denial(&query.payload) else { return false };
+            port.report_unknown_name(&name);
+            self.transmit(
+                asker,
+                Datagram { device: Device::Loopback, ..Datagram::new(FORWARDER, query.from, payload) },
+            );
+            return true;
         };
         self.forwarded.insert((query.from.port, server), query.from.ip);
         if conditions.send_error.is_none() {

@@ -50,9 +50,12 @@ fn setsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// Sets an option that every socket has.
 fn set_general(options: &mut Options, given: &Given<'_>) -> Outcome<()> {
+    /// A timeout is none if Linux cannot count it in ticks, of which it usually has 250 in a second.
+    const ENDLESS_SECONDS: u64 = i64::MAX as u64 / 250 - 1;
     let buffer_size = |asked: i32, least: usize| (BUFFER_ASKED_MAX.min(asked as u32 as usize) * 2).max(least);
     let timeout = || -> Result<_, Errno> {
-        Ok(Some(given.get::<Timeval>()?.duration().or(Err(Errno::EDOM))?).filter(|it| !it.is_zero()))
+        Ok(Some(given.get::<Timeval>()?.duration().or(Err(Errno::EDOM))?)
+            .filter(|it| !it.is_zero() && it.as_secs() < ENDLESS_SECONDS))
     };
     match (given.name, given.integer()?) {
         (SO_RCVBUF, asked) => options.receive_buffer = buffer_size(asked, RECEIVE_BUFFER_MIN),

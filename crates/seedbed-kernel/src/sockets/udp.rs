@@ -161,7 +161,7 @@ pub(super) fn send(
     let datagram =
         Datagram { device: route.device, class, hops, segment, ..Datagram::new(from, to, payload) };
     if to.port != FORWARDER.port
-        || !call.host.port().is_some_and(|port| kernel.forward_query(&datagram, port))
+        || !call.host.port().is_some_and(|port| kernel.forward_query(id, &datagram, port))
     {
         kernel.transmit(id, datagram);
     }

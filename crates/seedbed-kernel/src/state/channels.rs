@@ -9,13 +9,15 @@ use super::object_id::ObjectId;
 use crate::sockets::datagram::memory_for;
 use crate::sockets::options::Options;
 
-pub(crate) const PIPE_CAPACITY: usize = 65_536;
+const PIPE_CAPACITY: usize = 65_536;
 
 /// One end of a pipe, or a Unix socket.
 #[derive(Default)]
 pub(crate) struct Channel {
     /// A pipe has none.
     pub socket: Option<UnixSocket>,
+    /// The capacity that a pipe has been given. Both ends have it.
+    pub(crate) pipe_size: Option<usize>,
     pub(crate) peer: Peer,
     /// What the peer has written, one write after another.
     pub(crate) unread: VecDeque<Vec<u8>>,
@@ -96,7 +98,7 @@ impl Channel {
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        self.options().map_or(PIPE_CAPACITY, |options| options.send_buffer)
+        self.options().map_or(self.pipe_size.unwrap_or(PIPE_CAPACITY), |options| options.send_buffer)
     }
 
     pub(crate) fn memory_for(&self, length: usize) -> usize {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 use syscalls::{Errno, Sysno};
 
-use super::futexes;
-use super::table::{PROCESSORS_MAX, Threads, Wait};
+use super::table::{Threads, Wait};
+use super::{futexes, scheduling};
 use crate::abi::Timespec;
 use crate::calls::{Call, Outcome, Stop};
 use crate::kernel::{Handler, Kernel};
@@ -18,9 +18,11 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::clock_nanosleep, clock_nanosleep),
     (Sysno::sched_yield, sched_yield),
     (Sysno::gettid, |kernel, _| Ok(kernel.thread_number(kernel.running_thread()))),
-    (Sysno::getcpu, getcpu),
-    (Sysno::sched_getaffinity, sched_getaffinity),
-    (Sysno::sched_setaffinity, sched_setaffinity),
+    (Sysno::getcpu, scheduling::getcpu),
+    (Sysno::sched_getaffinity, scheduling::sched_getaffinity),
+    (Sysno::sched_setaffinity, scheduling::sched_setaffinity),
+    (Sysno::getpriority, scheduling::getpriority),
+    (Sysno::setpriority, scheduling::setpriority),
     (Sysno::membarrier, membarrier),
 ];
 
@@ -74,37 +76,6 @@ impl Threads {
         }
         self.running().yields = yields;
     }
-}
-
-/// The threads are dealt out to the processors in the order in which they start.
-fn getcpu(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let [processor, memory_node, ..] = call.arguments;
-    let own = kernel.threads.running().serial % u64::from(kernel.threads.processors);
-    call.memory.put_if_asked(processor, &(own as u32))?;
-    call.memory.put_if_asked(memory_node, &0u32)?;
-    Ok(0)
-}
-
-fn processor_mask(kernel: &Kernel) -> u64 {
-    u64::MAX >> (PROCESSORS_MAX - kernel.threads.processors)
-}
-
-fn sched_getaffinity(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    const SIZE: u64 = size_of::<u64>() as u64;
-    let [_, size, mask, ..] = call.arguments;
-    if size < SIZE || !size.is_multiple_of(SIZE) {
-        return Err(Errno::EINVAL.into());
-    }
-    call.memory.put(mask, &processor_mask(kernel))?;
-    Ok(SIZE)
-}
-
-/// A thread may pin itself to any processors that exist. That changes nothing, since one thread runs at a time.
-fn sched_setaffinity(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let [_, size, mask, ..] = call.arguments;
-    let mut wanted = [0; size_of::<u64>()];
-    call.memory.read(mask, &mut wanted[..(size as usize).min(size_of::<u64>())])?;
-    if u64::from_le_bytes(wanted) & processor_mask(kernel) == 0 { Err(Errno::EINVAL.into()) } else { Ok(0) }
 }
 
 /// Every thread sees every write at once, so a barrier has nothing to do.

@@ -6,6 +6,7 @@
 mod calls;
 mod futexes;
 mod pauses;
+mod scheduling;
 pub(crate) mod signals;
 mod stalls;
 mod states;

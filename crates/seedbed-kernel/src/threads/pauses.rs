@@ -1,11 +1,8 @@
 //! The calls that fail with `EINTR` once a process has been stopped and continued, although no handler runs.
-//!
-//! A resumption is no input, so a node may have no turn then. A call fails later only if it is about to succeed. Otherwise a
-//! loop that repeats it would start its timeout again, long after the pause.
 
 use seedbed_format::VirtualTime;
 use seedbed_sim::Resumption;
-use syscalls::{Errno, Sysno};
+use syscalls::Errno;
 
 use super::table::{Thread, Wait};
 use super::timer::SLACK;
@@ -29,7 +26,7 @@ impl Kernel {
     pub fn resume(&mut self, resumption: Resumption, time: VirtualTime) {
         for (_, thread) in self.threads.all.iter_mut().filter(|(_, thread)| thread.is_interrupted_by_pause())
         {
-            thread.resumption = Some((resumption, time));
+            thread.resumption = Some(resumption);
             thread.wakes_at = Some(time);
         }
         self.raise(libc::SIGCONT, None);
@@ -39,23 +36,14 @@ impl Kernel {
     #[inline]
     pub(crate) fn interrupt_after_pause(&mut self, call: &Call<'_>) -> Option<Outcome> {
         let thread = self.threads.running();
-        let (resumption, time) = thread.resumption?;
+        let resumption = thread.resumption?;
         // A runtime rounds its timeout up, so its own timer may be due before the call's.
         let is_overdue = thread.call_deadline.is_some_and(|deadline| deadline <= self.now + SLACK);
         let (moved, is_in_epoll) = (thread.call_progress.filter(|&count| count > 0), thread.is_in_epoll());
-        let has_input = receives(call.number)
-            && self.descriptors.id(call.arguments[0]).is_ok_and(|id| self.readiness(id) & libc::EPOLLIN != 0);
-        let reports_events = is_in_epoll && is_overdue && has_input;
-        let is_interrupted = match self.now <= time {
-            true => resumption == Resumption::TimersFirst || !reports_events,
-            false => has_input && !reports_events,
-        };
-        is_interrupted.then(|| moved.ok_or(Errno::EINTR.into()))
+        let has_events =
+            || self.descriptors.id(call.arguments[0]).is_ok_and(|id| self.readiness(id) & libc::EPOLLIN != 0);
+        let reports_events =
+            resumption == Resumption::EventsFirst && is_in_epoll && is_overdue && has_events();
+        (!reports_events).then(|| moved.ok_or(Errno::EINTR.into()))
     }
-}
-
-/// Whether the call waits for input from the descriptor in its first argument.
-fn receives(number: Sysno) -> bool {
-    use Sysno::*;
-    matches!(number, read | readv | recvfrom | recvmsg | recvmmsg | epoll_wait | epoll_pwait | epoll_pwait2)
 }

@@ -11,7 +11,7 @@ use syscalls::{Errno, Sysno};
 
 use super::table::{ThreadId, Wait};
 use crate::abi::Timespec;
-use crate::calls::{Answer, Call, Outcome, refuse};
+use crate::calls::{Answer, Call, Outcome, Refusal, refuse};
 use crate::kernel::{Handler, Kernel};
 use crate::memory::Memory;
 use crate::process::identity::USER_ID;
@@ -176,8 +176,11 @@ impl Kernel {
         open.map(|(index, _)| ThreadId(index as u32)).find(|&id| sent_to.is_none_or(|wanted| wanted == id))
     }
 
-    /// The next pending signal for the running thread.
+    /// The next pending signal for the running thread. The Rust code around an executable gets none, since it cannot run their handlers.
     fn next_signal(&mut self) -> Option<Addressed> {
+        if self.files.runs_image && !self.descriptors.serves_program {
+            return None;
+        }
         while let Some(unblocked) = self.signals.first(|&signal| self.is_discarded(signal)) {
             self.signals.pending.remove(&unblocked);
         }
@@ -398,7 +401,7 @@ fn send(kernel: &mut Kernel, signal: u64, thread: Option<ThreadId>) -> Outcome {
     match signal as i32 {
         // This only asks whether the receiver exists.
         0 => {}
-        libc::SIGABRT => return Err(refuse("aborted the process", "")),
+        libc::SIGABRT => return Err(refuse(Refusal::ABORT, "")),
         libc::SIGSTOP | libc::SIGTSTP => return Err(refuse("stopped itself with a signal", "")),
         _ => {
             let code = thread.map_or(libc::SI_USER, |_| libc::SI_TKILL);

@@ -54,11 +54,14 @@ impl Kernel {
     /// `EAGAIN`, if the node has too many.
     pub fn start_thread(&mut self) -> Result<ThreadId, Errno> {
         let threads = &mut self.threads;
-        if threads.all.len() == THREADS_MAX {
+        // The thread that feeds an executable its input is not one of the program's.
+        let counted = threads.all.len() as u64 - u64::from(self.files.runs_image);
+        if threads.all.len() == THREADS_MAX || counted >= self.limits.soft(libc::RLIMIT_NPROC) {
             return Err(Errno::EAGAIN);
         }
         let (name, signal_mask) = (threads.running().name.clone(), threads.running().signal_mask);
-        let thread = Thread { serial: threads.started, name, signal_mask, ..Thread::default() };
+        let scheduling = threads.running().scheduling;
+        let thread = Thread { serial: threads.started, name, signal_mask, scheduling, ..Thread::default() };
         threads.started += 1;
         Ok(ThreadId(threads.all.insert(thread) as u32))
     }

@@ -84,8 +84,9 @@ pub(super) struct Thread {
     pub(super) blocked_in: Option<Sysno>,
     /// When the epoll instance on which it last waited was created.
     pub(super) epoll_created: VirtualTime,
-    /// Present if a pause has interrupted that call, with the time at which the pause ended.
-    pub(super) resumption: Option<(Resumption, VirtualTime)>,
+    /// Present if a pause has interrupted that call.
+    pub(super) resumption: Option<Resumption>,
+    pub(super) scheduling: Scheduling,
     pub(super) work: OwnWork,
 }
 
@@ -107,6 +108,14 @@ impl OwnWork {
     pub(super) fn rest(&mut self) {
         self.rests += u64::from(self.done_at.take().is_some());
     }
+}
+
+/// What a thread has asked of the scheduler. It can read that back, but the seed picks the thread that runs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Scheduling {
+    pub(super) nice: i32,
+    /// A bit for each processor that it is to stay off.
+    pub(super) shunned: u64,
 }
 
 impl Thread {

@@ -46,7 +46,7 @@ fn check_images_of_this_test() -> Result<(), Error> {
         && let Some(changed) = image_sources::invalidate_if_changed(list.as_ref(), package.as_ref())?
     {
         return Err(Error::Input(format!(
-            "{} has changed since it was packed, but its time is too old for cargo to notice; run the tests again, which packs it anew",
+            "{} has changed since it was packed, or is new, and cargo has not noticed; run the tests again, which packs it anew",
             changed.display()
         )));
     }

@@ -33,9 +33,9 @@ impl Disk {
     /// Puts back the image's files in those directories, which are empty.
     pub(super) fn restore_image_in_memory(&mut self) {
         let lost = Vec::from_iter(self.image_files.iter().copied().filter(|(path, ..)| is_in_memory(path)));
-        for (path, bytes, modified) in lost {
+        for (path, packed, modified) in lost {
             // It fails only if the node has put a file in place of such a directory.
-            _ = self.install_packed(path, bytes, modified);
+            _ = self.install_packed(path, packed, modified);
         }
     }
 }

@@ -31,6 +31,7 @@ pub use pages::{PAGE, Pages};
 pub use provision::Image;
 pub(crate) use provision::assert_is_file_path;
 pub(crate) use state::Disk;
+pub use state::Packed;
 pub(crate) use survivors::Survivors;
 pub use tree::{Attribute, Content, Entry, Inode, InodeId, Tree};
 pub(crate) use update::DiskUpdate;

@@ -2,7 +2,7 @@
 
 use super::pages;
 use super::pages::Pages;
-use super::state::Disk;
+use super::state::{Disk, Packed};
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
 use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
@@ -23,8 +23,8 @@ pub struct Image<'a> {
     pub name: &'static str,
     /// The time of its files, since 1970.
     pub modified: Duration,
-    /// Their absolute paths, with one `/` before each name, and their contents.
-    pub files: &'a mut dyn Iterator<Item = (&'static str, &'static [u8])>,
+    /// Their absolute paths, with one `/` before each name, and what is there. A directory comes before what is in it.
+    pub files: &'a mut dyn Iterator<Item = (&'static str, Packed)>,
 }
 
 fn names(path: &str) -> impl DoubleEndedIterator<Item = &str> {
@@ -107,9 +107,9 @@ impl Disk {
     pub(super) fn install_image(&mut self, image: Image<'_>, program: &str) -> Result<(), &'static str> {
         if self.image != Some(image.name) {
             self.remove_image();
-            for (path, bytes) in image.files {
-                self.image_files.push((path, bytes, image.modified));
-                self.install_packed(path, bytes, image.modified)?;
+            for (path, packed) in image.files {
+                self.image_files.push((path, packed, image.modified));
+                self.install_packed(path, packed, image.modified)?;
             }
             self.image = Some(image.name);
         }
@@ -121,18 +121,26 @@ impl Disk {
     pub(super) fn install_packed(
         &mut self,
         path: &'static str,
-        bytes: &'static [u8],
+        packed: Packed,
         modified: Duration,
     ) -> Result<(), &'static str> {
         let (mut directory, mut end) = (InodeId::ROOT, 0);
         for name in names(path) {
             end += 1 + name.len();
             let (is_last, entry) = (end == path.len(), || Entry { directory, name: name.into() });
+            let is_directory = !is_last || matches!(packed, Packed::Directory(_));
             directory = match self.visible.find(directory, name.as_bytes()) {
-                Some(inode) if self.visible[inode].entries().is_some() == is_last => return Err(&path[..end]),
+                Some(inode) if self.visible[inode].entries().is_some() != is_directory => {
+                    return Err(&path[..end]);
+                }
                 Some(inode) => inode,
                 None if is_last => {
-                    self.install_as_of(entry(), Content::File(Pages::of_image(bytes)), 0o755, modified)
+                    let (content, mode) = match packed {
+                        Packed::File(bytes, mode) => (Content::File(Pages::of_image(bytes)), mode),
+                        Packed::Directory(mode) => (Content::Directory(BTreeMap::new()), mode),
+                        Packed::Link(target) => (Content::Symlink(target.into()), 0o777),
+                    };
+                    self.install_as_of(entry(), content, mode, modified)
                 }
                 None => self.install(entry(), Content::Directory(BTreeMap::new()), 0o755),
             };
@@ -143,14 +151,15 @@ impl Disk {
     /// Removes the files that are still as the image has them, and the directories that this leaves empty.
     fn remove_image(&mut self) {
         self.image = None;
-        for (mut path, ..) in std::mem::take(&mut self.image_files) {
+        for (mut path, packed, _) in std::mem::take(&mut self.image_files) {
             while let Some((parent, name)) = path.rsplit_once('/').filter(|_| !DIRECTORIES.contains(&path)) {
                 if let Some((directory, inode)) =
                     self.visible.inode_at(parent).zip(self.visible.inode_at(path))
                 {
-                    match &self.visible[inode].content {
-                        Content::File(pages) if pages.packed().is_some() => {}
-                        Content::Directory(entries) if entries.is_empty() => {}
+                    match (&self.visible[inode].content, packed) {
+                        (Content::File(pages), _) if pages.packed().is_some() => {}
+                        (Content::Symlink(target), Packed::Link(own)) if **target == *own.as_bytes() => {}
+                        (Content::Directory(entries), _) if entries.is_empty() => {}
                         _ => break,
                     }
                     self.apply_durably(&Change::Entries(vec![(

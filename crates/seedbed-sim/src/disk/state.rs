@@ -27,7 +27,18 @@ pub(crate) struct Disk {
     pub(super) unwritten: Unwritten,
     /// The name of the latest image whose files it was given, and their paths, bytes and times.
     pub(super) image: Option<&'static str>,
-    pub(super) image_files: Vec<(&'static str, &'static [u8], Duration)>,
+    pub(super) image_files: Vec<(&'static str, Packed, Duration)>,
+}
+
+/// What an image has at a path.
+#[derive(Clone, Copy)]
+pub enum Packed {
+    /// A file's bytes and its mode.
+    File(&'static [u8], u32),
+    /// A directory's mode.
+    Directory(u32),
+    /// A symbolic link's target.
+    Link(&'static str),
 }
 
 /// The files with bytes of a failed sync, as the node saw them after some number of operations.

@@ -512,7 +512,9 @@ fn no_crash_leaves_a_durable_directory_out_of_reach_or_inside_itself() {
 fn a_loss_of_power_restores_only_those_files_of_an_image_that_were_in_memory() {
     let mut machine = Machine::default();
     let boot = |machine: &mut Machine| {
-        let files = &mut [("/job", &b"x"[..]), ("/run/secrets/key", b"x")].into_iter();
+        let files = &mut ["/job", "/run/secrets/key"]
+            .into_iter()
+            .map(|path| (path, super::Packed::File(b"x", 0o755)));
         machine
             .turn(|disk| {
                 disk.install_image(Image { name: "image", modified: Duration::ZERO, files }, "/node")

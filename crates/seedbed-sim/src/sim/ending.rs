@@ -31,6 +31,8 @@ impl<L: Launch> Sim<L> {
         self.run_for(Duration::ZERO)?;
         self.await_alarms(&awaited)?;
         self.await_busy_loops()?;
+        self.world.nodes.unfinished_lines.end(|_| true, &mut self.world.timeline);
+        self.dispatch();
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();

@@ -1,6 +1,6 @@
 //! `never` and `always`: monitors over a window `[start, end)` of virtual time.
 
-use super::dispatch::read_log;
+use super::dispatch::{read_log, read_unfinished_lines};
 use super::handle::{Outcome, Sim};
 use crate::alarm_purpose::Purpose;
 use crate::condition::combined::Unit;
@@ -229,7 +229,12 @@ impl<E: Message> Guard<E> {
                 }
             }
             Phase::Open(start) if now < *start + self.length => self.check(seen, review),
-            Phase::Open(_) => self.close(review),
+            &mut Phase::Open(start) => {
+                read_unfinished_lines(review.view, start..start + self.length, |seen| {
+                    self.check(Some(seen), review)
+                });
+                self.close(review)
+            }
             Phase::Scheduled(_) | Phase::Closed => {}
         }
     }

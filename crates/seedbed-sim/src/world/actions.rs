@@ -69,6 +69,7 @@ impl World {
                 Waiting::Timer(..)
                 | Waiting::EndOfStall(_)
                 | Waiting::StreamNews(..)
+                | Waiting::Resumption(_)
                 | Waiting::Synced { .. }
                 | Waiting::Signal(..) => {}
             }

@@ -95,6 +95,9 @@ impl World {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
             }
             Effect::Staged => self.commit_stream_call(node, event, cause),
+            Effect::UnfinishedLine { stream, more } => {
+                nodes.unfinished_lines.note((node, stream), more.map(|it| turns.bytes().get(it)), cause, now)
+            }
             Effect::Exit(exit) => self.exit(node, cause, exit),
             Effect::Stall(report) => self.begin_stall(node, cause, report),
             Effect::Emit(event) => {

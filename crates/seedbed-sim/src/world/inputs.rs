@@ -149,6 +149,10 @@ impl World {
             Waiting::Signal(id, signal) => self.signal(node, id, signal),
             Waiting::PortClosed(id) => self.report_closed_port(node, id),
             Waiting::StreamNews(id, news) => self.give_stream_news(node, id, news),
+            Waiting::Resumption(id) if self.nodes.resumption(node).is_some() => {
+                self.start_turn(node, id, InputKind::StreamNews)
+            }
+            Waiting::Resumption(_) => {}
             Waiting::EndOfStall(id) => self.end_stall(node, id),
             Waiting::Command { id, bytes } => self.command(node, id, &bytes),
         }
@@ -215,11 +219,17 @@ impl World {
             misconduct: self.impairments.misconduct(node),
             name_server: self.name_server_for(node),
             has_backlog: self.nodes.has_backlog(node),
-            resumption: self.nodes.take_resumption(node),
+            resumption: self.nodes.resumption(node),
             memory_bound: self.usage.bounds.memory,
         };
         let turn = Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input };
         let is_accepted = self.turns.run(turn, &mut *self.host);
+        if is_accepted {
+            self.nodes.forget_resumption(node);
+        }
+        if let InputKind::Boot = handled.input {
+            self.nodes.set_hears_resumptions(node, self.turns.hears_resumptions());
+        }
         if let Some(since) = self.turns.unread_since() {
             self.nodes.note_late_read(node, since..turn.now);
         }

@@ -28,6 +28,7 @@ pub(crate) enum InputKind {
     PortClosed(Option<NodeId>),
     /// The number of the thread that carries on.
     EndOfStall(u32),
+    /// That, or the end of a pause. Either only has the node's kernel look again.
     StreamNews,
 }
 
@@ -143,6 +144,10 @@ impl Turns {
         let effect = *self.effects.list.get(turn.applied)?;
         turn.applied += 1;
         Some((turn.handled, turn.cause, effect))
+    }
+
+    pub(super) fn hears_resumptions(&self) -> bool {
+        self.effects.hears_resumptions
     }
 
     /// The bytes that the effects refer to.

@@ -99,26 +99,14 @@ fn a_pause_interrupts_only_some_calls() {
     }
 }
 
-/// The pause ends at 2 s, and nothing then wakes the node until its timeout.
 #[seedbed::test(seeds = 1)]
-fn a_call_that_times_out_long_after_a_pause_is_not_interrupted(sim: &mut Sim<Blocking<Waiter>>) -> Outcome {
+fn a_call_is_interrupted_at_the_resumption_though_no_input_comes(sim: &mut Sim<Blocking<Waiter>>) -> Outcome {
     let ada = sim.start("ada", "timed-receive".into());
     sim.run_for(secs(1))?;
     sim.pause(ada);
     sim.run_for(secs(1))?;
     sim.resume(ada);
-    sim.wait(event!(result if result == "WouldBlock")).within(secs(49)).map(drop)
-}
-
-#[seedbed::test(seeds = 1)]
-fn a_call_that_gets_a_datagram_long_after_a_pause_is_interrupted(sim: &mut Sim<Blocking<Waiter>>) -> Outcome {
-    let ada = sim.start("ada", "timed-receive".into());
-    sim.run_for(secs(1))?;
-    sim.pause(ada);
-    sim.resume(ada);
-    sim.run_for(secs(1))?;
-    sim.command(ada, ());
-    sim.wait(event!(result if result == "Interrupted")).within(secs(1)).map(drop)
+    sim.wait(event!(result if result == "Interrupted")).within(millis(1)).map(drop)
 }
 
 #[test]

@@ -108,6 +108,12 @@ fn a_stall_finds_a_race_between_its_threads(sim: &mut Sim<Lines>) -> Outcome {
     (0..30).try_for_each(|_| tell(sim, ada, "race"))
 }
 
+#[seedbed::test(seeds = 50, faults = [preempt], fails = "no-escape")]
+fn a_stall_finds_a_race_around_a_reading_of_the_clock(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    ["race clock", "race time"].repeat(15).into_iter().try_for_each(|line| tell(sim, ada, line))
+}
+
 fn places_of_stalls() -> Vec<Option<Location>> {
     let run = run("a_stall_finds_a_race_between_its_threads", &[]);
     let (mut runner, mut places) = (runner(), Vec::new());
@@ -125,7 +131,6 @@ fn places_of_stalls() -> Vec<Option<Location>> {
 }
 
 #[test]
-#[ignore = "JL4"]
 fn a_stall_is_placed_at_no_line() {
     assert_eq!(places_of_stalls().into_iter().flatten().next(), None, "a stall has a line");
 }

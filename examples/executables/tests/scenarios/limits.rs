@@ -34,6 +34,18 @@ fn the_limit_on_memory_counts_the_process() {
 }
 
 #[test]
+fn pages_that_were_only_read_take_no_memory() {
+    let mut runner = runner_with(|options| options.memory_limit = 64 << 20);
+    assert_eq!(attempt(&mut runner, &lines("static-c", "scan")).unwrap().1, ["ready", "done"]);
+}
+
+#[test]
+fn a_process_that_allows_itself_no_more_threads_gets_none() {
+    let (_, printed) = attempt(&mut runner(), &lines("c", "no_more_threads")).unwrap();
+    assert_eq!(printed[1], "Resource temporarily unavailable");
+}
+
+#[test]
 fn a_process_beyond_the_bound_on_memory_does_not_pass() {
     let error = attempt(&mut runner(), &lines("c", "hog,hog,hog")).map(drop).unwrap_err().to_string();
     assert!(error.contains("holds over 1024 MiB, and may be a runaway"), "{error}");

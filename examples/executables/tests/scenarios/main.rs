@@ -1,8 +1,12 @@
 //! Programs in several languages as nodes.
 
+mod deadlocks;
 mod faults;
 mod fixture;
+mod images;
+mod last_lines;
 mod limits;
+mod names;
 mod on_linux;
 mod refusals;
 mod repeats;

@@ -89,7 +89,6 @@ fn advice_that_cannot_be_followed() {
 }
 
 #[test]
-#[ignore = "JL3"]
 fn a_store_that_changes_nothing() {
     assert_same_as_on_linux(&["equal_store".into()]);
 }
@@ -107,4 +106,54 @@ fn advice_about_locked_pages() {
 #[test]
 fn a_poll_that_does_not_wait_lets_a_signal_through() {
     assert_same_as_on_linux(&["poll_for_signals".into()]);
+}
+
+#[test]
+fn the_output_is_a_pipe() {
+    assert_same_as_on_linux(&["output_as_pipe".into()]);
+}
+
+#[test]
+fn paths_that_name_descriptors() {
+    assert_same_as_on_linux(&["through_descriptors".into()]);
+}
+
+#[test]
+fn a_pipe_of_another_size() {
+    assert_same_as_on_linux(&["pipe_sizes".into()]);
+}
+
+#[test]
+fn odd_ranges_of_locked_pages() {
+    assert_same_as_on_linux(&["odd_locks".into()]);
+}
+
+#[test]
+fn a_limit_on_the_size_of_files() {
+    assert_same_as_on_linux(&["file_size_limit".into()]);
+}
+
+#[test]
+fn a_priority_and_an_affinity_are_read_back() {
+    assert_same_as_on_linux(&["scheduling".into()]);
+}
+
+#[test]
+fn the_uptime_moves_on() {
+    assert_same_as_on_linux(&["uptime".into()]);
+}
+
+#[test]
+fn an_endless_timeout_is_none() {
+    assert_same_as_on_linux(&["endless_timeout".into()]);
+}
+
+#[test]
+fn a_thread_that_ends_by_unwinding() {
+    assert_same_as_on_linux(&["thread_exit".into()]);
+}
+
+#[test]
+fn a_signal_for_a_thread_that_has_not_run_yet() {
+    assert_same_as_on_linux(&["signal_at_birth".into()]);
 }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::net::UdpSocket;
 
 use seedbed_exec::Executable;
-use seedbed_format::Conclusion;
+use seedbed_format::{Conclusion, Run};
 
 use crate::fixture::{attempt, lines, runner};
 
@@ -15,7 +15,7 @@ fn each_escape_is_named() {
         ("crash", "touched invalid memory (address 0x8, in `crash`"),
         ("deep_stack 16", "touched invalid memory"),
         ("abort", "aborted the process"),
-        ("quit 3", "exited the process (status 3)"),
+        ("quit 3", "exited the process (status 3, in `quit`"),
         ("child", "started a thread or a process"),
         ("unknown", "is not simulated (swapon"),
         ("shared_write", "(write of a file that has been mapped with MAP_SHARED"),
@@ -29,6 +29,24 @@ fn each_escape_is_named() {
 }
 
 #[test]
+fn what_would_silently_differ_from_linux_is_refused() {
+    let mut runner = runner();
+    let mut is_named = |case, name| {
+        let failures = runner.run(&lines("c", case)).unwrap().verdict.failures;
+        failures.first().is_some_and(|it| it.check == "no-escape" && it.message.contains(name))
+    };
+    let mut cases = vec![
+        ("private_write", "beneath a private mapping that has been writable"),
+        ("lower_limit 0", "RLIMIT_CPU"),
+        ("lower_limit 3", "RLIMIT_STACK"),
+        ("lower_limit 9", "RLIMIT_AS"),
+        ("old_time", "before 1970"),
+    ];
+    cases.retain(|&(case, name)| !is_named(case, name));
+    assert_eq!(cases, []);
+}
+
+#[test]
 fn crashes_inside_one_function_of_a_library_have_the_ids_of_their_callers() {
     let mut runner = runner();
     let mut crash =
@@ -37,6 +55,21 @@ fn crashes_inside_one_function_of_a_library_have_the_ids_of_their_callers() {
     assert!(load.len() == 1 && save.len() == 1 && load != save, "{load:?} {save:?}");
     assert_eq!(crash("c", "date,load_peers"), load);
     assert_eq!(crash("static-c", "load_peers"), [], "it is stripped");
+}
+
+#[test]
+fn an_abort_or_an_exit_has_the_id_of_its_stack_and_its_last_words() {
+    let mut runner = runner();
+    let mut ids = |case, seed| {
+        runner.run(&Run { seed, ..lines("c", case) }).unwrap().verdict.failures[0].covering_groups()
+    };
+    let mut seen = Vec::new();
+    for case in ["abort", "insist peers", "insist state", "give_up peers", "give_up state"] {
+        let own = ids(case, 1);
+        assert!(own.len() == 1 && own == ids(case, 2) && !seen.contains(&own), "{case}: {own:?}");
+        seen.push(own);
+    }
+    assert_eq!(ids("quit 1", 1), [], "it says nothing");
 }
 
 #[test]

@@ -64,6 +64,11 @@ fn a_spin_is_stopped_at_the_same_place_in_its_cycle_wherever_the_tick_falls() {
 }
 
 #[test]
+fn other_threads_run_while_one_watches_the_cycle_counter() {
+    assert_eq!(attempt(&mut runner(), &lines("c", "watch_cycles")).unwrap().1, ["ready", "1", "done"]);
+}
+
+#[test]
 fn a_long_computation_is_not_taken_for_a_spin() {
     assert_eq!(attempt(&mut runner(), &lines("c", "compute")).unwrap().1, ["ready", "100000000", "done"]);
 }

@@ -32,6 +32,8 @@ pub struct NodeState {
     pub paused: Option<Pauser>,
     /// Whether it has resumed, and may have inputs left that waited.
     pub resuming: bool,
+    /// The resumption for which a tokio puppet gets a turn, unless an input gives it one.
+    pub unheard_resumption: Option<EventId>,
     /// The rest of the turn that a pause interrupted.
     pub interrupted: Option<Turn>,
     /// What this boot remembers. It is `None` while the node is down.
@@ -115,6 +117,7 @@ impl Model<'_> {
             was_crashed_by_strategy: false,
             paused: None,
             resuming: false,
+            unheard_resumption: None,
             interrupted: None,
             memory: None,
             latest_turn: 0,
@@ -206,7 +209,8 @@ impl Model<'_> {
     pub(super) fn resume(&mut self, node: Node) -> Outcome {
         self.node_mut(node).paused = None;
         if self.node(node).is_up() {
-            self.log(Predicted::at(node, What::Resume))?;
+            let id = self.log(Predicted::at(node, What::Resume))?;
+            self.node_mut(node).unheard_resumption = self.node(node).puppet.tokio.then_some(id);
         }
         self.queue.cancel(|due| matches!(due, Due::Resume(of) if *of == node));
         self.turn = self.node_mut(node).interrupted.take();
@@ -234,6 +238,8 @@ impl Model<'_> {
             self.wake_tokio_node(real)?;
         } else if let Some(input) = self.take_waiting(node, |_| true)? {
             self.handle(node, input)?;
+        } else if let Some(id) = self.node(node).unheard_resumption.filter(|_| self.node(node).is_up()) {
+            self.begin_turn(node, id, None, Vec::new())?;
         } else {
             self.node_mut(node).resuming = false;
             self.stop_waiting(node);

@@ -114,9 +114,16 @@ impl Model<'_> {
         self.begin_turn(node, id, report, acts)
     }
 
-    fn begin_turn(&mut self, node: Node, id: EventId, report: Option<Event>, acts: Vec<Act>) -> Outcome {
+    pub(super) fn begin_turn(
+        &mut self,
+        node: Node,
+        id: EventId,
+        report: Option<Event>,
+        acts: Vec<Act>,
+    ) -> Outcome {
         self.turn = Some(Turn { node, id, began: self.now, report, acts: acts.into() });
         self.node_mut(node).latest_turn = self.checks.facts.len();
+        self.node_mut(node).unheard_resumption = None;
 
         self.review()
     }

@@ -49,10 +49,21 @@ fn only_family() -> Option<c_int> {
     })
 }
 
+/// An address of IPv4 with fewer parts or in another base, such as `127.1`.
+fn short_form(name: &str) -> Option<IpAddr> {
+    unsafe extern "C" {
+        fn inet_aton(text: *const libc::c_char, address: *mut u32) -> c_int;
+    }
+    // That function would ignore whatever follows a space.
+    let (text, mut address) = (CString::new(name).ok().filter(|_| !name.contains(char::is_whitespace))?, 0);
+    // SAFETY: it reads a C string, and writes four bytes.
+    (unsafe { inet_aton(text.as_ptr(), &mut address) } != 0).then(|| address.to_ne_bytes().into())
+}
+
 /// The address that a name spells out, if it does. One of IPv6 may end in `%` and a scope.
 fn numeric(name: &str) -> Option<Result<SocketAddr, c_int>> {
     let Some((ip, scope)) = name.split_once('%') else {
-        return Some(Ok(SocketAddr::new(name.parse().ok()?, 0)));
+        return Some(Ok(SocketAddr::new(name.parse().ok().or_else(|| short_form(name))?, 0)));
     };
     let ip: Ipv6Addr = ip.parse().ok()?;
     let is_for_one_link =

@@ -7,6 +7,7 @@ mod pauses;
 pub(super) mod stalled_thread;
 pub(crate) mod table;
 mod timers;
+mod unfinished_lines;
 pub(super) mod waiting;
 
 pub(crate) use table::NodeTable;

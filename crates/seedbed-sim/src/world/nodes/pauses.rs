@@ -67,6 +67,10 @@ impl NodeTable {
             state.keep_status(&timeline.log);
             state.pause = None;
             state.resumption = state.resumption.map(|(order, _)| (order, timeline.now()));
+            if state.hears_resumptions {
+                state.waiting.retain(|(_, waiting)| !matches!(waiting, Waiting::Resumption(_)));
+                state.waiting.push_back((timeline.now(), Waiting::Resumption(id)));
+            }
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
         }
@@ -74,8 +78,18 @@ impl NodeTable {
 
     /// What the node's turn must be told of a pause since its last.
     #[inline]
-    pub fn take_resumption(&mut self, node: NodeId) -> Option<(Resumption, VirtualTime)> {
-        self.states[node.index()].resumption.take()
+    pub fn resumption(&self, node: NodeId) -> Option<(Resumption, VirtualTime)> {
+        self.states[node.index()].resumption
+    }
+
+    /// Notes that a turn has been told.
+    #[inline]
+    pub fn forget_resumption(&mut self, node: NodeId) {
+        self.states[node.index()].resumption = None;
+    }
+
+    pub fn set_hears_resumptions(&mut self, node: NodeId, hears: bool) {
+        self.states[node.index()].hears_resumptions = hears;
     }
 
     /// Keeps the input for later if the node is paused, and says whether it did.

@@ -37,6 +37,8 @@ pub(crate) struct NodeState {
     pub pause: Option<EventId>,
     /// What its next turn is told, if it has been paused since its last.
     pub(super) resumption: Option<(crate::port::Resumption, VirtualTime)>,
+    /// Whether this boot gets a turn at the end of each pause.
+    pub(super) hears_resumptions: bool,
     /// The position at which the log ended when the scenario declared it.
     pub declared_at: usize,
     /// Whether time had passed by then, or a command had been given.
@@ -99,6 +101,7 @@ pub(crate) struct Published {
 /// Every declared node. It reads as a slice indexed by node, and changes only through its methods.
 #[derive(Default)]
 pub(crate) struct NodeTable {
+    pub(crate) unfinished_lines: super::unfinished_lines::UnfinishedLines,
     /// Whether a resumed node runs after each datagram that waited, and not only after the last.
     pub splits_backlogs: bool,
     /// The nodes that are not under test. They need not have been declared yet.
@@ -145,6 +148,7 @@ impl NodeTable {
             boot_id: follow(timeline.root(), Branch::FirstBoot, node.0.into()),
             pause: None,
             resumption: None,
+            hears_resumptions: false,
             paused_by_script: false,
             down_by_script: false,
             is_declared_gone: false,
@@ -228,6 +232,7 @@ impl NodeTable {
         decided: bool,
         timeline: &mut Timeline,
     ) -> Option<VecDeque<Waiting>> {
+        self.unfinished_lines.end(|writer| writer == node, timeline);
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
         state.next_boot = None;

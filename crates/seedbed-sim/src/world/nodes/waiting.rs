@@ -11,10 +11,20 @@ pub(crate) enum Waiting {
     RestOfTurn(Box<InterruptedTurn>),
     Datagram(u32),
     Timer(Due, u64),
-    Synced { id: EventId, cause: EventId, token: u64, has_failed: bool },
-    Command { id: EventId, bytes: Vec<u8> },
+    Synced {
+        id: EventId,
+        cause: EventId,
+        token: u64,
+        has_failed: bool,
+    },
+    Command {
+        id: EventId,
+        bytes: Vec<u8>,
+    },
     Signal(EventId, Signal),
     PortClosed(EventId),
     EndOfStall(EventId),
     StreamNews(EventId, StreamNews),
+    /// The end of the pause itself.
+    Resumption(EventId),
 }

@@ -1,0 +1,28 @@
+// The cases in which threads wait for each other. `cases.c` includes them.
+
+static pthread_mutex_t locks[2] = {PTHREAD_MUTEX_INITIALIZER, PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP};
+static pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
+static pthread_cond_t never_signalled = PTHREAD_COND_INITIALIZER;
+static pthread_t followers[8];
+
+static void *follow(void *steps) {
+  for (char *step = steps; *step; step++, usleep(1000)) switch (*step) {
+    case 'a': case 'b': pthread_mutex_lock(&locks[*step - 'a']); break;
+    case 'A': case 'B': pthread_mutex_unlock(&locks[*step - 'A']); break;
+    case 't': pthread_mutex_timedlock(locks, &(struct timespec){time(0) + 100}); break;
+    case 'r': pthread_rwlock_rdlock(&table); break;
+    case 'w': pthread_rwlock_wrlock(&table); break;
+    case 'c': pthread_cond_wait(&never_signalled, &locks[1]); break;
+    case 'p': pause(); break;
+    case '0' ... '7': pthread_join(followers[*step - '0'], 0);
+  }
+  return 0;
+}
+
+// Slashes separate the steps of the threads.
+static void lock_steps(void) {
+  int count = 0;
+  for (char *steps = strtok(strdup(argument), "/"); steps; steps = strtok(0, "/")) followers[count++] = start(follow, steps);
+}
+
+static void join_first(void) { pthread_join(*followers, 0); }

@@ -1,14 +1,15 @@
 # AB12. Fair shares and a deadline failed in the last check. Load was blamed, but that was not shown
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
+**Found by** a reader of the commits and the design journal, a model, in 0.4.0.
 
-Five of eight windows of 8 s had unequal shares, or a sweep with no progress. A sweep of 30 runs got four verdicts in its 45 s. They held on a quieter machine.
-The promise was then judged over 1,200 verdicts. The "likely cause" is a worker's queue of 2 s of processor time, which lasts far longer on a starved worker. If so, that is the product's doing.
+**How it showed.** On an overloaded machine, five of eight windows of 8 s had unequal shares, and a sweep of 30 runs got four verdicts in its 45 s.
 
-- **Class:** Broken promise
-- **Evidence:** last-check-of-0.4.0.md, 79c63b48
-- **What would settle it:** Two keys on starved workers, with leases logged
+**Cause.** A worker's queue held 2 s of processor time, which a starved worker takes far longer to get through. A newcomer waited behind it. In the dispatcher's
+model, at a twentieth of the speed, a second key had a third of the starts from its 6th second to its 22nd.
 
-No fix has been tried yet.
+**Fix.** The leader measures how much expected time each worker finishes in a second. Below half the usual pace its queue and its stretches of one sweep shrink in
+proportion, and a queue that is far too long is taken back. Sound workers' queues are as they were.
+
+**Test.** `a_newcomer_soon_gets_its_share_of_starved_workers`. It was written with the fix, and seen to fail with that switched off. The first recording was not made again.

@@ -1,17 +1,15 @@
 # AG4. Deleting sweeps of a similar build makes a slow submission exit 2
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by the tester who checked clients' records. Its class is model-labelled.
+**Found by** the tester who checked clients' records, a model, in 0.4.0.
 
-- **Class:** Wrong failure.
-- **Promise:** Status 2 is for bad input (commands.md). `delete` removes "the sweep, its verdicts and its traces, and its build" (fleet.md), and not another client's upload.
-- **Trigger:** a rare combination, with no fault. No kept sweep may hold the shared chunks.
-- **Steps:** one client uploads at 500 KB/s. Every 4 s another submits a sweep of a slightly different build, waits for it, and deletes it.
-- **Expected:** both clients exit 0.
-- **Got:** the slow one exits 2 after about 47 s: "file … has not been uploaded, or its sweep was deleted".
-- **How often:** 3 of 3.
-- **Control:** without the deletions it exits 0 in 13 s.
-- **Cause:** an uploaded chunk loses its hour of grace once another build holds it. It is then freed with none (`ledger/machine/files.rs:96`). The client gives up after five uploads (`client/mod.rs:116`). L12 needed the same build. With shared chunks, any similar one will do.
+**How it showed.** One client uploaded at 500 KB/s, while another submitted and deleted a similar build every 4 s. The first exited 2 after 47 s.
 
-No fix has been tried yet.
+**Cause.** Nothing held the chunks that an upload had sent, or had been told not to send. A deletion freed them at once, and the client gave up after five uploads.
+
+**Fix.** The leader remembers the parts that each session has asked about, until its sweep exists or it ends, and each collection of garbage spares them. Giving
+every chunk its hour back was not chosen, since a deletion must free space in seconds. It costs 32 bytes a part in each collection meanwhile. A failover can
+still cost one of the five uploads.
+
+**Test.** `a_deletion_leaves_the_parts_of_an_upload_until_that_is_given_up`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now.

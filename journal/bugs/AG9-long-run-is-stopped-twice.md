@@ -1,17 +1,14 @@
 # AG9. After a failover, small sweeps stop a long run a second time
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by the tester who checked clients' records. Its class is model-labelled.
+**Found by** the tester who checked clients' records, a model, in 0.4.0.
 
-- **Class:** Broken promise.
-- **Promise:** Small sweeps stop no long run twice (promises.md).
-- **Trigger:** an ordinary fault.
-- **Steps:** a long run fills the only worker's memory. A small sweep stops it, and it begins again. Kill the leader, and submit another small sweep.
-- **Expected:** the run goes on.
-- **Got:** it is stopped again, and loses its work.
-- **How often:** 3 of 3.
-- **Control:** with no failover it is stopped once.
-- **Cause:** `has_made_way` is only in the leader's memory (`dispatch/backlog.rs:55`). By reading, a new leader also times inherited runs from the takeover, so it may stop one that has nearly ended.
+**How it showed.** A long run made way for a small sweep. After a failover it made way for another, and lost its work again.
 
-No fix has been tried yet.
+**Cause.** Only the leader's memory said which jobs had made way.
+
+**Fix.** The ledger has them, and an attempt is stopped only once it does. That costs one write before each stop. A new leader still times the attempts that it
+inherits from its takeover, so the one stop of such a run may come late in it.
+
+**Test.** `no_run_is_stopped_twice_whenever_leaders_change`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now.

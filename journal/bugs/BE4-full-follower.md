@@ -1,31 +1,16 @@
 # BE4. A follower that the cluster has filled stays full and out after every sweep is deleted
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model. It is what the fix of AI4 left.
 
-**Promise.** "`seedbed delete` works even on a full disk, and gives the space of a sweep's build back within seconds" (docs/operations.md).
-"If the disk fills all the same, it gives that room up for deletions" (docs/internals/ledger.md). The manual says that a smaller disk may fill, but not that
-deleting then frees none of it.
+**How it showed.** One follower of three had 700 MiB. Builds were submitted until well after it was full, and all were then deleted. After 100 s the
+ledgers took 67, 99 and 699 MiB, and it was still out. After a restart of all it could not open its store in two tries of four, so nobody led.
 
-**How it showed.** One follower of three had 700 or 900 MiB, which only it used. Builds were submitted until well after it was full, and all were then
-deleted. After 100 s the ledgers took 67, 99 and 699 MiB. It said either `its disk failed ... free some space`, or `retired; a leader takes it back once
-every coordinator answers, so start any that is down` although none was down. The cluster goes on with two copies.
+**Cause.** A follower took entries whatever its room. When its store failed, it freed the room for deletions, rejoined, and spent that on more builds.
+The deletions came after entries that it could not store.
 
-It showed in 6 of 7 tries, and in 4 of 4 with the script as it is. In those four all were then restarted. Twice the full one could not open its store, so nobody led
-40 s later, and once it followed again. In two a sound follower still took 469 MiB where the leader took 67 and 115. That may be because the full one
-keeps asking it for snapshots, which put compactions off, but this was not checked.
+**Fix.** [A full follower takes all or nothing](../full-follower.md). The rules for voting, rejoining and retirement are as they were. It costs one more call for
+each copy. A ledger that fits only in place of the old one is [FF1](FF1-state-fits-only-in-place.md).
 
-**Control.** If the submissions stop earlier, it gets its space back and follows.
-
-**Cause,** from reading. A follower takes entries and snapshots whatever its room, since only the leader calls `require_room`. When its store fails,
-`SpareRoom::drop` frees the room for deletions, and it rejoins and spends that on more builds. The deletions come after entries that it cannot store.
-`snapshot::receive` needs room beside the old state, however small the new one is.
-
-**Script.** `full-follower.py`.
-
-Class: broken promise. One smaller disk, and plain use.
-
-**Not fixed.** Nothing was built, and three designs were judged on paper. Refusing sweeps for a minority's sake breaks the promise to carry on while one is out of
-space. Dropping the old state to make room for a snapshot would empty a disk with no operator. What is left to try is that a low follower, which the
-majority does not need, takes only a snapshot that fits or a backlog that frees room. Meanwhile, start that coordinator on an empty directory.
+**Test.** `a_follower_that_the_ledger_has_outgrown_comes_back_once_sweeps_are_deleted`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now, without its control.

@@ -167,7 +167,8 @@ impl<'a> Following<'a> {
             }
         }
         let why_not = match &self.files {
-            Some(Files { folder, .. }) if is_trusted => {
+            // An upgrade or a restore leaves no submitter. The build may well be this key's, and starts in a sandbox.
+            Some(Files { folder, .. }) if is_trusted || sweep.spec.submitter.is_none() => {
                 return polish(client, &sweep, reporter, folder).await;
             }
             Some(_) => "another key submitted the build, so only `--trust-build` executes it",

@@ -59,11 +59,11 @@ impl RevokeArgs {
         let key = config::revoke(&ClusterFiles(self.directory.clone()), &self.key)?;
         let (first, _) =
             config::CoordinatorConfig::load(&ClusterFiles(self.directory.clone()).coordinator(1))?;
-        if first.cluster.revoked_coordinators.contains(&key) {
+        if first.cluster.revoked_coordinators.iter().any(|revocation| revocation.key == key) {
             say(&format!(
                 "Key {key} is now under `cluster.revoked_coordinators` in each file in {}, and its coordinator's file has a \
-                 new key.\nCopy that line to every coordinator, worker and client, and restart that coordinator with its \
-                 file. A process trusts the old key until its own file has the line.",
+                 new key.\nCopy that line to every coordinator, and restart that coordinator with its \
+                 file. Workers and clients learn it from the coordinators.",
                 self.directory.display()
             ));
         } else {

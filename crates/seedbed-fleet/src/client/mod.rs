@@ -32,7 +32,7 @@ const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// these are 2 MiB.
 const UPLOAD_BYTES: usize = 512 << 10;
 const REQUESTS_IN_FLIGHT: usize = 4;
-/// Deleting another sweep removes the parts that its build shares with this one, so an upload may be needed again.
+/// A new leader does not know which parts to keep for an upload, so that may be needed again.
 const UPLOADS_MAX: usize = 5;
 /// A submission is one write, which adds a little to it.
 const SUBMISSION_BYTES_MAX: usize = WRITE_BYTES_MAX - 1024;

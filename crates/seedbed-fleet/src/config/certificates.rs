@@ -2,11 +2,11 @@
 //!
 //! Certificates are valid from 1975 to 4096, and no machine's clock is asked, so a wrong one shuts no machine out.
 
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::wire::{Credentials, Role, authority_name};
+use crate::wire::{Credentials, KeyId, Revocation, Role, authority_name};
 
 pub(super) struct Authority {
     /// As PEM text.
@@ -36,6 +36,10 @@ impl Authority {
     /// The private key, as PEM text.
     pub(super) fn key(&self) -> String {
         self.issuer.key().serialize_pem()
+    }
+
+    pub(super) fn revoke(&self, key: KeyId) -> Result<Revocation, rcgen::Error> {
+        Ok(Revocation { key, signature: self.issuer.key().sign(&Revocation::statement(key))? })
     }
 
     pub(super) fn issue(&self, role: Role) -> Result<Credentials, rcgen::Error> {

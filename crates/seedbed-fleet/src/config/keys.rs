@@ -102,7 +102,11 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
     let (authority, record, ours) = load_authority(files)?;
     let is_ours = |path: &PathBuf| read_membership(path).is_ok_and(|cluster| cluster.id == ours.id);
     paths.extend(record.issued.values().map(|name| files.0.join(name)).filter(is_ours));
-    add_to_list(&paths, "revoked_coordinators", |cluster| cluster.revoked_coordinators, key)?;
+    let revocation = match ours.revoked_coordinators.iter().find(|earlier| earlier.key == key) {
+        Some(earlier) => earlier.clone(),
+        None => authority.revoke(key).map_err(|error| ConfigError::new(&files.authority(), error))?,
+    };
+    add_to_list(&paths, "revoked_coordinators", |cluster| cluster.revoked_coordinators, revocation)?;
     // This comes last, so that the same command can be given again if it is cut short.
     let path = files.coordinator(id);
     if holder_of(&path, files)?.key() == key {
@@ -116,16 +120,16 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
 }
 
 /// Adds `key` to the list with this `name` in the `[cluster]` table of each file, which `list_of` reads.
-fn add_to_list(
+fn add_to_list<K: Clone + Ord + Into<String>>(
     paths: &[PathBuf],
     name: &str,
-    list_of: fn(Membership) -> BTreeSet<KeyId>,
-    key: KeyId,
+    list_of: fn(Membership) -> BTreeSet<K>,
+    key: K,
 ) -> Result<(), ConfigError> {
     paths.iter().try_for_each(|path| replaceable(path).map(drop))?;
     paths.iter().try_for_each(|path| {
         let keys: toml_edit::Array =
-            list_of(read_membership(path)?).union(&[key].into()).map(KeyId::to_string).collect();
+            list_of(read_membership(path)?).union(&[key.clone()].into()).cloned().map(K::into).collect();
         edit(path, |file| file["cluster"][name] = toml_edit::value(keys))
     })
 }

@@ -4,6 +4,7 @@
 //! state, and a verdict once seen is seen by every later request. When leadership is in doubt the session
 //! ends unanswered, and the client asks again.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use super::term::Term;
 use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::{
     Audit, AuditFinding, CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal,
-    SweepId, SweepSpec,
+    SweepId, SweepSpec, Upload,
 };
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response, TooLittleMemory,
@@ -49,9 +50,10 @@ pub(super) async fn serve(term: &Term, key: KeyId, connection: Connection) -> an
         };
         Some(((asked, reservation), receiver))
     });
+    let upload = &Mutex::default();
     let under_way = requests.map(|(asked, reservation)| async move {
         let (RequestEnvelope { seen, request }, _reservation) = (asked?, reservation);
-        anyhow::Ok(Session { term, key, seen }.respond(request).await?)
+        anyhow::Ok(Session { term, key, seen, upload }.respond(request).await?)
     });
     let mut answers = under_way.buffered(REQUESTS_AT_ONCE).boxed();
     let answer = async {
@@ -79,6 +81,8 @@ struct Session<'a> {
     term: &'a Term,
     key: KeyId,
     seen: Position,
+    /// The build that the client is uploading.
+    upload: &'a Mutex<Option<Upload>>,
 }
 
 impl Session<'_> {
@@ -95,7 +99,10 @@ impl Session<'_> {
 
     async fn answer(&self, request: ClientRequest) -> ReplyResult {
         match request {
-            ClientRequest::Missing(files) => self.read(move |view| missing(view, files)).await,
+            ClientRequest::Missing(files) => {
+                *self.upload.lock().unwrap() = Some(self.term.ledger.begin_upload(files.clone()));
+                self.read(move |view| missing(view, files)).await
+            }
             ClientRequest::PutFiles(files) => {
                 self.write(files.into_iter().flat_map(Command::upload).collect()).await
             }
@@ -103,7 +110,10 @@ impl Session<'_> {
                 self.read(move |view| chunks(view, file, first)).await
             }
             ClientRequest::Submit { sweep, spec, parts, glibc, plan } => {
-                self.submit(sweep, SweepSpec { submitter: Some(self.key), ..spec }, parts, glibc, plan).await
+                let spec = SweepSpec { submitter: Some(self.key), ..spec };
+                self.submit(sweep, spec, parts, glibc, plan)
+                    .await
+                    .inspect(|_| *self.upload.lock().unwrap() = None)
             }
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await

@@ -212,6 +212,10 @@ impl Coordinator {
     async fn wait_for_term(&self, connection: &mut Connection) -> anyhow::Result<Arc<Term>> {
         let (mut terms, mut phases) = (self.term.subscribe(), self.ledger.phase());
         loop {
+            let revocations = self.endpoint.revocations();
+            if !revocations.is_empty() {
+                connection.send(&LeaderStatus::Revoked(revocations)).await?;
+            }
             let term = terms.borrow_and_update().clone();
             if let Some(term) = term {
                 connection.send(&LeaderStatus::Addresses(self.endpoint.addresses())).await?;

@@ -216,6 +216,9 @@ impl Term {
         loop {
             let mut events = Vec::new();
             inbox.recv_many(&mut events, EVENTS_AT_ONCE).await;
+            if self.load().seconds_behind > 0 {
+                events.insert(0, LeaderEvent::Behind);
+            }
             let has_ticked = events.iter().any(|event| matches!(event, LeaderEvent::Tick));
             let step = self.ledger.read_local(move |ledger| {
                 let context = Context { ledger, now: Instant::now() };

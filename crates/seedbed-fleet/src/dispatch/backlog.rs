@@ -5,7 +5,7 @@
 //! longest first. A table may ask to go before all those, and a sweep with a time limit follows its `rotation` instead.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,8 +17,8 @@ use super::costs::{Class, Cost, Costs};
 use super::line::{Team, Turn};
 use super::location::{WorkerKey, WorkerLocation};
 use super::placement::AUDIT_WAIT_MAX;
-use super::rotation::Rotation;
-use crate::ledger::{Pending, Sweep, SweepId, SweepSpec};
+use super::rotation::{FleetSize, Rotation};
+use crate::ledger::{Admitted, Pending, Sweep, SweepId, SweepSpec};
 use crate::protocol::work::Job;
 
 /// Sorting a million runs at once would hold up a failover, so the rest are sorted a few at a time: for one sweep at
@@ -51,8 +51,6 @@ pub(super) struct JobProgress {
     /// Whether a copy's pass was discarded because of those alarms. No further copy is started, as it would pass
     /// too.
     pub(super) pass_discarded: bool,
-    /// Whether an attempt at it has been stopped to make way for another sweep. No second one ever is.
-    pub(super) has_made_way: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<WorkerLocation>,
     /// Who was lost while it had started the job.
@@ -117,6 +115,8 @@ pub struct Backlog {
     progress: HashMap<Job, JobProgress>,
     /// The early audits whose results wait for their runs' verdicts. These are never leased.
     pub(super) parked: HashSet<Job>,
+    /// The jobs of which an attempt has been stopped to make way for another sweep. No second one ever is.
+    pub(super) stopped: BTreeSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
     pub(super) weight: Duration,
     /// How many leases it has, and how many of those have started.
@@ -155,6 +155,11 @@ impl Backlog {
         backlog
     }
 
+    /// Adds the jobs that the ledger lists as having made way.
+    pub fn having_stopped(self, stopped: BTreeSet<Job>) -> Backlog {
+        Backlog { stopped, ..self }
+    }
+
     pub(super) fn new(
         sweep: SweepId,
         spec: SweepSpec,
@@ -176,6 +181,7 @@ impl Backlog {
             urgent: VecDeque::new(),
             progress: HashMap::new(),
             parked: HashSet::new(),
+            stopped: BTreeSet::new(),
             weight: Duration::ZERO,
             leases: 0,
             running: 0,
@@ -240,6 +246,15 @@ impl Backlog {
             Some(progress) => Some(progress.class),
             None => self.plan.run(run).map(|planned| Class::of(&planned).within(self.sweep, &self.spec, run)),
         }
+    }
+
+    /// What the ledger should be given for its time limit, if anything.
+    pub(super) fn take_admission(&mut self, costs: &Costs, fleet: FleetSize) -> Option<(SweepId, Admitted)> {
+        let time_of = |run| {
+            let planned = self.plan.run(run).expect("the plan has every table's runs");
+            fleet.time_for(costs.estimate(Class::of(&planned).within(self.sweep, &self.spec, run)))
+        };
+        Some((self.sweep, self.rotation.as_mut()?.take_admission(time_of)?))
     }
 
     /// About how many untouched runs may yet be leased.

@@ -32,6 +32,10 @@ const GROWTH_FOR_A_DEAD_COPY: u32 = 4;
 const LONG_AFTER: Duration = Duration::from_secs(1);
 /// The time of a shorter run says more about the network than about its worker.
 const TIMED_RUN_MIN: Duration = Duration::from_millis(200);
+/// A worker's pace is measured over this long a time with a queue.
+const PACE_TIME: Duration = Duration::from_secs(1);
+/// Estimates are of processor time, so a sound worker may be this many times slower.
+const PACE_TOLERANCE: f64 = 2.0;
 /// The weight of the latest run in a worker's slowness.
 const SLOWNESS_GAIN: f64 = 0.3;
 
@@ -105,6 +109,10 @@ pub(super) struct LeaseHolder {
     /// When it last went from having a spare slot in use to having none.
     shared_until: Option<Instant>,
     queued_weight: Duration,
+    /// The part of the usual queue that it gets through in the usual time. It is less than 1 on a starved machine.
+    pub(super) pace: f64,
+    /// Since when it has had a queue, and the expected time of the runs that it has finished since.
+    pacing: Option<(Instant, Duration)>,
     /// How many leases each sweep has in the queue, if it has any.
     queued_by_sweep: BTreeMap<SweepId, usize>,
     /// The sweep whose short runs it has queued last, and the weight of those in a row.
@@ -133,6 +141,8 @@ impl LeaseHolder {
             stragglers: 0,
             shared_until: None,
             queued_weight: Duration::ZERO,
+            pace: 1.0,
+            pacing: None,
             queued_by_sweep: BTreeMap::new(),
             streak: None,
             failed_last_job: false,
@@ -154,7 +164,8 @@ impl LeaseHolder {
             self.queued.push_back(held);
             let earlier = self.streak.filter(|&(sweep, _)| sweep == held.job.sweep);
             let weight = earlier.map_or(Duration::ZERO, |(_, weight)| weight) + held.weight();
-            let goes_on = held.weight() < STREAK_TIME / 2 && weight < STREAK_TIME * self.slots as u32;
+            let goes_on = held.weight() < STREAK_TIME / 2
+                && weight < (STREAK_TIME * self.slots as u32).mul_f64(self.pace);
             self.streak = goes_on.then_some((held.job.sweep, weight));
         }
         starts
@@ -240,6 +251,38 @@ impl LeaseHolder {
         }
     }
 
+    /// Counts a running job that has finished towards its pace. Unlike its slowness, that covers short runs too.
+    pub(super) fn learn_pace(&mut self, job: Job, now: Instant) {
+        let held = self.running.iter().find(|held| held.job == job);
+        let Some(time) = held.and_then(|held| held.cost.time).filter(|_| !self.queued.is_empty()) else {
+            self.pacing = None;
+            return;
+        };
+        let (since, done) = self.pacing.map_or((now, Duration::ZERO), |(since, done)| (since, done + time));
+        self.pacing = Some((since, done));
+        if now - since >= PACE_TIME {
+            // A slot that one run has had all along says nothing.
+            let slots = self
+                .running
+                .iter()
+                .filter(|held| held.since > since || held.job == job)
+                .count()
+                .min(self.slots);
+            self.pace = (PACE_TOLERANCE * done.div_duration_f64(now - since) / slots as f64).min(1.0);
+            self.pacing = Some((now, Duration::ZERO));
+        }
+    }
+
+    /// The most work that it should have queued.
+    pub(super) fn queue_room(&self) -> Duration {
+        (QUEUE_TIME_MAX * self.slots as u32).mul_f64(self.pace)
+    }
+
+    /// Whether it has turned out far too slow for its queue.
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.pace < 1.0 && self.queued.len() > self.slots && self.queued_weight > self.queue_room() * 2
+    }
+
     fn dequeue(&mut self, index: usize) -> Option<HeldLease> {
         let held = self.queued.remove(index)?;
         self.queued_weight -= held.weight();
@@ -273,7 +316,9 @@ impl LeaseHolder {
         !self.failed_last_job
             && !self.is_draining
             && self.queued.len() < self.slots * leases_per_slot
-            && work < horizon * self.slots as u32
+            && (work < (horizon * self.slots as u32).mul_f64(self.pace)
+                // With no queue, its pace would never be measured again.
+                || self.queued.is_empty() && work < horizon * self.slots as u32)
     }
 
     /// Whether it may ever try an attempt of this cost. A mere estimate may be wrong.

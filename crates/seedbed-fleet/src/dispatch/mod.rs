@@ -45,6 +45,7 @@ use line::{Line, Standing, Turn};
 pub use location::{WorkerKey, WorkerLocation};
 use patrol::Patrol;
 use placement::{AUDIT_WAIT_MAX, Placement};
+use rotation::FleetSize;
 
 use crate::ledger::{Admitted, Expected, SweepId};
 use crate::protocol::work::{Job, Join};
@@ -138,10 +139,15 @@ pub struct Dispatcher {
     ticked_at: Option<Instant>,
     /// When runs were last stopped to make way, and for how many sweeps.
     made_way: Option<(Instant, usize)>,
+    /// The attempts that have been chosen for that, and not yet taken.
+    stops: Vec<(WorkerKey, Job)>,
+    /// When the leader was last behind in reading reports.
+    lagged_at: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
     /// How many slots the fleet had at the last tick or join.
     slots: usize,
+    size: FleetSize,
     second_copies: u64,
 }
 
@@ -212,15 +218,31 @@ impl Dispatcher {
             let queued =
                 mean.map_or(0, |mean| share.div_duration_f64(mean) as usize).saturating_sub(backlog.leases);
             let room = freed.max(free).max(queued);
-            Some((backlog.sweep, backlog.rotation.as_mut()?.take_admission(room as u64, now)?))
+            backlog.rotation.as_mut()?.pace(room as u64, now);
+            backlog.take_admission(&self.costs, self.size)
         });
         admissions.collect()
     }
 
+    /// Like [`take_admissions`](Self::take_admissions), between ticks. Few runs of unknown cost are admitted at a time, and
+    /// those may end at once.
+    pub fn take_further_admissions(&mut self) -> Vec<(SweepId, Admitted)> {
+        self.backlogs
+            .values_mut()
+            .filter_map(|backlog| backlog.take_admission(&self.costs, self.size))
+            .collect()
+    }
+
     /// The ledger has this for a sweep with a time limit.
-    pub fn admitted(&mut self, sweep: SweepId, stored: Admitted) {
-        if let Some(rotation) = self.backlogs.get_mut(&sweep).and_then(|backlog| backlog.rotation.as_mut()) {
-            rotation.admitted(stored);
+    pub fn admitted(&mut self, sweep: SweepId, stored: Admitted, now: Instant) {
+        let Some(rotation) = self.backlogs.get_mut(&sweep).and_then(|backlog| backlog.rotation.as_mut())
+        else {
+            return;
+        };
+        let was_dry = rotation.available() == 0;
+        rotation.admitted(stored);
+        if was_dry && rotation.available() > 0 && Some(now) >= self.held_until {
+            self.deal(&self.free_workers(now), now);
         }
     }
 
@@ -337,6 +359,7 @@ impl Dispatcher {
     /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.
     pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
         self.holders.entry(worker).and_modify(|holder| holder.learn_slowness(job, &self.costs, now));
+        self.holders.entry(worker).and_modify(|holder| holder.learn_pace(job, now));
         self.release(worker, job, now);
         self.holders.entry(worker).and_modify(|holder| holder.note_finished(job.sweep));
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
@@ -574,13 +597,20 @@ impl Dispatcher {
         self.make_way(now);
         self.reserve_memory(now);
 
-        let free = self.holders.iter().filter(|(_, holder)| holder.has_free_slot(now));
-        let free: Vec<WorkerKey> = free.map(|(&worker, _)| worker).collect();
+        let free = self.free_workers(now);
         self.deal(&free, now);
         for &worker in &inspected {
             self.top_up(worker, now);
         }
         self.relieve(&inspected, free, now);
+    }
+
+    fn free_workers(&self, now: Instant) -> Vec<WorkerKey> {
+        self.holders
+            .iter()
+            .filter(|(_, holder)| holder.has_free_slot(now))
+            .map(|(&worker, _)| worker)
+            .collect()
     }
 
     /// Gives the `free` workers one lease each in turn, so that the longest runs are spread over machines. Each must fetch
@@ -652,6 +682,8 @@ impl Dispatcher {
 
     fn count_slots(&mut self) {
         self.slots = self.holders.values().map(|holder| holder.slots).sum();
+        let memory = self.holders.values().map(|holder| holder.memory).fold(0, u64::saturating_add);
+        self.size = FleetSize { workers: self.holders.len(), slots: self.slots, memory };
     }
 
     /// Brings a sweep's places in the lines up to date. Whatever changes its leases or gives it a job must call this.

@@ -4,13 +4,17 @@
 //! ledger is given a little more than that number in advance, and nothing beyond it is leased. When the time is up, the
 //! leader stores the number that it has really leased. A new leader cannot know that, so it counts all that were admitted as
 //! started. Either way, every run that a worker may have begun still needs its verdict.
+//!
+//! So that a failover adds little, the advance is bounded twice: by how many runs have lately ended, and by what those in it
+//! are expected to cost. One of unknown cost counts as a long one.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::{Duration, Instant};
 
 use seedbed_format::Tables;
 
+use super::costs::Cost;
 use crate::ledger::Admitted;
 
 /// A failover gives a sweep back no more of its time than this, besides the gap itself.
@@ -28,6 +32,26 @@ const GROWTH: f64 = 3.0;
 
 /// No run is handed out and saved in less.
 const RUN_TIME_MIN: Duration = Duration::from_millis(1);
+
+/// The runs that are admitted and not started would take the fleet no longer than this, or are one for each slot.
+const ADVANCE_MAX: Duration = Duration::from_secs(3);
+
+/// The workers, together.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FleetSize {
+    pub(super) workers: usize,
+    pub(super) slots: usize,
+    pub(super) memory: u64,
+}
+
+impl FleetSize {
+    /// How much of the advance a run of this cost takes.
+    pub(super) fn time_for(self, cost: Cost) -> Duration {
+        let at_once = ((self.memory / cost.memory.max(1)) as usize).min(self.slots).max(self.workers).max(1);
+        let time = cost.time.map_or(ADVANCE_MAX, |time| time.min(ADVANCE_MAX));
+        Duration::from_nanos((time.as_nanos() as u64).div_ceil(at_once as u64))
+    }
+}
 
 pub(super) struct Rotation {
     tables: Tables,
@@ -49,6 +73,13 @@ pub(super) struct Rotation {
     recent: f64,
     /// Whether the run that started last was the last of those admitted.
     has_run_dry: bool,
+    /// How many runs may be admitted beyond those started, as of the last tick.
+    ahead: u64,
+    /// Like `next`, for the runs that follow the advance.
+    unasked: BinaryHeap<Reverse<(u128, usize, u64)>>,
+    /// The turn of each run in the advance and what it takes of that, and the sum of those times.
+    asked: VecDeque<(u64, Duration)>,
+    asked_time: Duration,
 }
 
 impl Rotation {
@@ -73,8 +104,13 @@ impl Rotation {
             is_out_of_time: stored.elapsed >= time_limit,
             recent: 0.0,
             has_run_dry: false,
+            ahead: 0,
+            unasked: BinaryHeap::new(),
+            asked: VecDeque::new(),
+            asked_time: Duration::ZERO,
         };
         rotation.advance(untouched);
+        rotation.unasked = rotation.next.clone();
         rotation
     }
 
@@ -129,14 +165,41 @@ impl Rotation {
         self.is_out_of_time |= self.elapsed >= self.time_limit;
     }
 
-    /// What the ledger should be given, if anything. Call it at each tick, with how many runs could start without
-    /// waiting for one of this sweep's to end.
-    pub(super) fn take_admission(&mut self, room: u64, now: Instant) -> Option<Admitted> {
+    /// Call it at each tick, with how many runs could start without waiting for one of this sweep's to end.
+    pub(super) fn pace(&mut self, room: u64, now: Instant) {
         self.check_time(now);
-        let ahead = if self.is_out_of_time { 0 } else { room + self.recent.round() as u64 };
+        self.ahead = room + self.recent.round() as u64;
         self.recent *= 0.9;
-        let planned = self.tables.0.last().map_or(0, |table| table.runs.end);
-        let wanted = Admitted { runs: planned.min(self.started + ahead), elapsed: self.elapsed };
+    }
+
+    /// Extends the advance as far as its bounds allow, and returns the turn at which it ends.
+    fn look_ahead(&mut self, time_of: impl Fn(u64) -> Duration) -> u64 {
+        while let Some(&(_, time)) = self.asked.front().filter(|&&(turn, _)| turn < self.started) {
+            self.asked.pop_front();
+            self.asked_time -= time;
+        }
+        while (self.asked.len() as u64) < self.ahead
+            && self.asked_time < ADVANCE_MAX
+            && let Some(Reverse((_, index, rank))) = self.unasked.pop()
+        {
+            let table = &self.tables.0[index];
+            let Some(run) = table.run_at(rank) else { continue };
+            self.unasked.extend(
+                table.run_at(rank + 1).map(|_| Reverse((table.share_before(rank + 1), index, rank + 1))),
+            );
+            if let Some(turn) = self.tables.turn_of(run).filter(|&turn| turn >= self.started) {
+                let time = time_of(run);
+                self.asked.push_back((turn, time));
+                self.asked_time += time;
+            }
+        }
+        self.asked.back().map_or(self.started, |(turn, _)| turn + 1)
+    }
+
+    /// What the ledger should be given, if anything. `time_of` says what a run takes of the advance.
+    pub(super) fn take_admission(&mut self, time_of: impl Fn(u64) -> Duration) -> Option<Admitted> {
+        let runs = if self.is_out_of_time { self.started } else { self.look_ahead(time_of) };
+        let wanted = Admitted { runs, elapsed: self.elapsed };
         let is_news = self.is_out_of_time
             || wanted.runs > self.stored.runs
             || wanted.elapsed >= self.stored.elapsed + CLOCK_INTERVAL;

@@ -15,8 +15,8 @@
 //!
 //! If a new sweep has had no slot of either kind for 2 s, the leader stops the youngest attempts, up to that sweep's
 //! share, and starts them again later. It spares those that are past half their estimated cost, but not those whose
-//! cost is unknown. A leader does this once for each new sweep, but not for one that it inherits, and never stops a run
-//! twice. It uses none of a run's tries. Of several sweeps that wait, it makes way for one, and every 2 s for twice as
+//! cost is unknown. A leader does this once for each new sweep, but not for one that it inherits, nor while it is behind, and no run is stopped
+//! twice under any leaders. It uses none of a run's tries. Of several sweeps that wait, it makes way for one, and every 2 s for twice as
 //! many.
 
 use std::collections::BTreeMap;
@@ -206,6 +206,9 @@ impl Dispatcher {
     /// The slots of one newcomer may soon serve a whole burst. So way is made for one, and after each further wait for twice
     /// as many.
     pub(super) fn make_way(&mut self, now: Instant) {
+        if self.lagged_at.is_some_and(|time| now - time < WAIT_FOR_A_SLOT) {
+            return;
+        }
         let share = |backlog: &Backlog| (self.slots / self.line.parts_for(backlog.team)).max(1);
         let new = self.backlogs.values_mut().filter(|backlog| backlog.waiting_since >= self.held_until);
         let has_waited = |since: Instant| now - since > WAIT_FOR_A_SLOT;
@@ -232,11 +235,30 @@ impl Dispatcher {
         };
         let stopped = self.least_advanced(is_in_the_way, now).into_iter().take(wanted);
         for (worker, job) in stopped {
-            let progress = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job));
-            progress.expect("a leased job has progress").has_made_way = true;
-            self.cancel(worker, job, now);
-            self.requeue(job);
+            self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open").stopped.insert(job);
+            self.stops.push((worker, job));
         }
+    }
+
+    /// The attempts that should make way. [`stop`](Self::stop) them once the ledger has their jobs, so that every later leader
+    /// knows.
+    pub fn take_stops(&mut self) -> Vec<(WorkerKey, Job)> {
+        std::mem::take(&mut self.stops)
+    }
+
+    /// Stops those of the attempts that still run, and have still found nothing.
+    pub fn stop(&mut self, stops: Vec<(WorkerKey, Job)>, now: Instant) {
+        for (worker, job) in stops {
+            if self.progress_at(worker, job).is_some_and(|progress| progress.alarmed.is_empty()) {
+                self.cancel(worker, job, now);
+                self.requeue(job);
+            }
+        }
+    }
+
+    /// The leader has reports that it has not read. Slots that seem taken may be free, so for a while none is freed by force.
+    pub fn note_lag(&mut self, now: Instant) {
+        self.lagged_at = Some(now);
     }
 
     /// The running leases that are not known to be halfway, have found nothing and have not made way before: youngest
@@ -254,7 +276,10 @@ impl Dispatcher {
                 let progress = self.backlogs[&job.sweep].progress(job).expect("a leased job has progress");
                 let time = self.costs.estimate(class).time.unwrap_or(Duration::MAX);
                 let has_found_nothing = progress.alarmed.is_empty() && progress.assignee.is_none();
-                if now - since < time / 2 && has_found_nothing && !progress.has_made_way {
+                if now - since < time / 2
+                    && has_found_nothing
+                    && !self.backlogs[&job.sweep].stopped.contains(&job)
+                {
                     leases.push(((now - since).as_secs(), time, worker, job));
                 }
             }

@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
-use super::holder::{HeldLease, QUEUE_TIME_MAX};
+use super::holder::HeldLease;
 use super::location::WorkerKey;
 use crate::ledger::SweepId;
 
@@ -126,16 +126,18 @@ impl Dispatcher {
         taker
     }
 
-    /// Takes back the queued leases that have turned out to be more than [`QUEUE_TIME_MAX`] of work, as when a new
-    /// build is slower than the last. Other sweeps would wait behind them all.
+    /// Takes back the queued leases that have turned out to be too much work, as when a new build is slower than the
+    /// last, or a machine is starved. Other sweeps would wait behind them all.
     pub(super) fn shorten_queues(&mut self, inspected: &[WorkerKey], now: Instant) {
         let mut surplus = Vec::new();
         for &worker in inspected {
             let holder = &self.holders[&worker];
             let weight =
                 |held: &HeldLease| HeldLease { cost: self.costs.estimate(held.class), ..*held }.weight();
-            if holder.queued.front().is_some_and(|next| weight(next) > next.weight() * 2) {
-                let mut room = QUEUE_TIME_MAX * holder.slots as u32;
+            if holder.is_overloaded()
+                || holder.queued.front().is_some_and(|next| weight(next) > next.weight() * 2)
+            {
+                let mut room = holder.queue_room();
                 let fits =
                     |held: &&HeldLease| room.checked_sub(weight(held)).inspect(|&left| room = left).is_some();
                 let kept = holder.queued.iter().take_while(fits).count();

@@ -13,6 +13,7 @@ use super::record::{
     Admitted, Audit, EarlyResult, Expected, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec,
     UnfinishedAttempt,
 };
+use crate::protocol::work::Job;
 
 /// The size of every chunk of a file but its last.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -152,6 +153,12 @@ pub enum Command {
     Witness(SweepId, String),
     /// Replaces the record of the workers that a new leader should wait for.
     Expect(Expected),
+    /// Lets none of these files expire within this time. The leader sends this itself, for the uploads under way.
+    KeepFiles(Vec<Digest>, Duration),
+    /// Notes that attempts at these jobs are about to be stopped for another sweep's sake.
+    MakeWay(Vec<Job>),
+    /// Removes the submitter from every sweep. A restored cluster has none of those keys.
+    ForgetSubmitters,
 }
 
 impl Command {

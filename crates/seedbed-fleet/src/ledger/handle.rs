@@ -25,6 +25,7 @@ use super::snapshot::{self, Snapshot};
 use super::stalls::STALL;
 use super::status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
 use super::store::{self, Store};
+use super::uploads::Upload;
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
 /// A status mentions writes that have waited this long.
@@ -98,6 +99,11 @@ impl Ledger {
             self.0.garbage_due.notify_one();
         }
         Ok(written)
+    }
+
+    /// While this coordinator leads and has room for sweeps, none of these files expires until the result is dropped.
+    pub(crate) fn begin_upload(&self, parts: Vec<seedbed_format::Digest>) -> Upload {
+        self.0.uploads.begin(parts)
     }
 
     /// Fails if this disk, or one that a majority needs, is too low for a new sweep, a file or a verdict among `commands`.

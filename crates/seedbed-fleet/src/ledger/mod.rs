@@ -57,6 +57,7 @@ mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
 mod upkeep;
+mod uploads;
 
 pub use backup::{Restored, back_up, restore};
 pub use command::{
@@ -76,3 +77,4 @@ pub use replica::LedgerError;
 pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
 pub use store::opening::is_opening_store;
 pub use store_error::StoreError;
+pub(crate) use uploads::Upload;

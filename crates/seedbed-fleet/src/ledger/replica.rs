@@ -21,6 +21,7 @@ use super::store::Store;
 use super::stored::commands_size;
 use super::stored::storable::Storable;
 use super::survey::Attendance;
+use super::uploads::Uploads;
 use crate::wire::Endpoint;
 
 /// One coordinator's copy of the ledger.
@@ -32,6 +33,7 @@ pub struct Replica {
     pub changes: watch::Sender<Position>,
     /// Wakes garbage collection, when a write may have left something to free.
     pub garbage_due: Notify,
+    pub uploads: Uploads,
     /// Bounds the bytes proposed and not yet applied, so that no sync is long enough to cause an election.
     pub bytes_in_flight: Semaphore,
     pub shut_down: CancellationToken,
@@ -47,6 +49,7 @@ impl Replica {
             leadership: watch::Sender::new(LedgerPhase::Opening.leadership()),
             changes: watch::Sender::default(),
             garbage_due: Notify::new(),
+            uploads: Uploads::default(),
             bytes_in_flight: Semaphore::new(WRITE_BYTES_MAX),
             shut_down: CancellationToken::new(),
             incarnation: Mutex::new(None),
@@ -66,6 +69,7 @@ impl Replica {
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
             revoked: self.peers.endpoint.revoked(),
+            revocations: self.peers.endpoint.revocations(),
             could_lead: is_following && has_room,
         }
     }

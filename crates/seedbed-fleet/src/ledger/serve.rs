@@ -18,8 +18,10 @@ use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Stamped};
 use super::raft::Raft;
 use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};
+use super::rejoin::fit::weigh;
 use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
+use super::status::LedgerPhase;
 use super::store::Store;
 use super::survey::DiskSurvey;
 use crate::wire::{Connection, CoordinatorId, WireError};
@@ -88,7 +90,27 @@ impl Caller<'_> {
                 )
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
-            PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
+            PeerRequest::Copy { after, prefers_state } => {
+                return self.copy(&incarnation.store, after, prefers_state).await;
+            }
+            PeerRequest::Weigh { after, last, counted_bytes } => {
+                let is_led = matches!(
+                    *self.replica.phase.borrow(),
+                    LedgerPhase::Leading { .. } | LedgerPhase::Following { .. }
+                );
+                PeerReply::Weighed(
+                    incarnation
+                        .store
+                        .run(move |store| weigh(store, after, last, counted_bytes, is_led))
+                        .await?,
+                )
+            }
+            PeerRequest::StandAside => {
+                if incarnation.store.last_space().is_some_and(|space| !space.has_room_for_verdicts()) {
+                    self.replica.peers.doubt();
+                }
+                PeerReply::Unavailable
+            }
             PeerRequest::Append(request, lineage) => {
                 check_terms(raft().await?, &request)?;
                 match incarnation.leader_check.judge(&incarnation.store, boot, &request, lineage).await? {
@@ -128,7 +150,12 @@ impl Caller<'_> {
         self.reply(reply).await
     }
 
-    async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
+    async fn copy(
+        &mut self,
+        store: &Arc<Store>,
+        after: Option<LogId>,
+        prefers_state: bool,
+    ) -> Result<(), PeerError> {
         let from = self.from;
         let read = move |store: &Store| {
             let log = store.log.view()?;
@@ -136,11 +163,12 @@ impl Caller<'_> {
                 return Ok((PeerReply::Retired, None));
             }
             store.note_copy();
-            if log.holds(after)? {
+            let has_entries = log.holds(after)?;
+            if has_entries && !(prefers_state && store.applied()? > after) {
                 let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
                 return Ok((PeerReply::Entries { source: store.report(&log)?, entries }, None));
             }
-            if after.next_index() >= log.head.purged.next_index() {
+            if !has_entries && after.next_index() >= log.head.purged.next_index() {
                 return Ok((PeerReply::Unavailable, None));
             }
             // The report is read after the state, so that its vote is at least that of any entry applied.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId};
 use super::roster::Roster;
-use crate::wire::{CoordinatorId, KeyId};
+use crate::wire::{CoordinatorId, KeyId, Revocation};
 
 /// The process that one coordinator trusts as each of its peers.
 pub type Boots = BTreeMap<CoordinatorId, u64>;
@@ -59,4 +59,17 @@ pub struct Attendance {
     pub could_lead: bool,
     /// The keys that it refuses.
     pub revoked: Vec<KeyId>,
+    pub revocations: Vec<Revocation>,
+}
+
+/// The sizes of the two things that a peer could copy in order to catch up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Weights {
+    /// The files and verdicts among the entries that it lacks, unless those are purged.
+    pub entry_bytes: Option<u64>,
+    pub state_bytes: u64,
+    /// Whether the state is further than the peer's own.
+    pub is_state_ahead: bool,
+    /// Whether the cluster has a leader meanwhile.
+    pub is_led: bool,
 }

@@ -176,14 +176,17 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
         // A longer time means that this process was paused, and so did not lead.
         let elapsed = elapsed.min(2 * GARBAGE_INTERVAL);
-        let mut commands = vec![Command::CollectGarbage { elapsed, keep_for, keep_sweeps }];
+        let wanted = Some(replica.uploads.parts()).filter(|_| !is_urgent).unwrap_or_default();
+        // Just past this collection, so that the next takes the parts of an upload that has been given up.
+        let keep = Command::KeepFiles(wanted, elapsed + Duration::from_nanos(1));
+        let mut commands = vec![keep, Command::CollectGarbage { elapsed, keep_for, keep_sweeps }];
         // A deletion asks for hundreds of collections in a row, and this reads a row for every file.
         if is_urgent && hastened_at.elapsed() >= URGENT_INTERVAL {
             hastened_at = Instant::now();
             commands.push(Command::HastenExpiry(URGENT_GRACE));
         }
         if let Ok((answers, _)) = propose(replica, incarnation, commands).await
-            && answers[0] == Ok(CommandEffect::New)
+            && answers[1] == Ok(CommandEffect::New)
         {
             replica.garbage_due.notify_one();
         }

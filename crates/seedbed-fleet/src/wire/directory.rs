@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::key_id::KeyId;
 use super::membership::Membership;
+use super::revocation::Revocation;
 use super::role::{CoordinatorId, Role};
 
 pub(super) struct Directory {
     /// Where this process calls each coordinator, in order of their ids.
     pub(super) addresses: Vec<String>,
     pub(super) revoked: BTreeSet<KeyId>,
-    pub(super) revoked_coordinators: BTreeSet<KeyId>,
+    pub(super) revoked_coordinators: BTreeMap<KeyId, Revocation>,
+    /// The coordinators that have said which of those they know.
+    pub(super) greeted_by: BTreeSet<CoordinatorId>,
     /// The addresses in this process's own file, when it was last read.
     own_list: Vec<String>,
     /// The addresses that were left on a coordinator's word. It may only have changed its own route, to one that this
@@ -25,7 +28,8 @@ impl Directory {
         Directory {
             addresses: membership.coordinators.clone(),
             revoked: membership.revoked.clone(),
-            revoked_coordinators: membership.revoked_coordinators.clone(),
+            revoked_coordinators: by_key(membership.revoked_coordinators.clone()).collect(),
+            greeted_by: BTreeSet::new(),
             own_list: membership.coordinators.clone(),
             earlier: BTreeSet::new(),
             lists_heard: BTreeMap::new(),
@@ -35,7 +39,7 @@ impl Directory {
     /// Takes the edits that were made to this process's own file. A revoked key stays revoked.
     pub(super) fn reload(&mut self, membership: &Membership) {
         self.revoked.extend(&membership.revoked);
-        self.revoked_coordinators.extend(&membership.revoked_coordinators);
+        self.revoked_coordinators.extend(by_key(membership.revoked_coordinators.clone()));
         let before = std::mem::replace(&mut self.own_list, membership.coordinators.clone());
         for ((address, old), new) in self.addresses.iter_mut().zip(before).zip(&self.own_list) {
             if old != *new {
@@ -65,7 +69,7 @@ impl Directory {
 
     pub(super) fn refuses(&self, role: Role, key: KeyId) -> bool {
         match role {
-            Role::Coordinator(_) => self.revoked_coordinators.contains(&key),
+            Role::Coordinator(_) => self.revoked_coordinators.contains_key(&key),
             Role::Worker | Role::Submitter => self.revoked.contains(&key),
         }
     }
@@ -76,6 +80,12 @@ impl Directory {
         self.revoked.extend(keys);
         self.revoked.len() > before
     }
+}
+
+pub(super) fn by_key(
+    revocations: impl IntoIterator<Item = Revocation>,
+) -> impl Iterator<Item = (KeyId, Revocation)> {
+    revocations.into_iter().map(|it| (it.key, it))
 }
 
 fn move_address(address: &mut String, new: &str) {
@@ -102,6 +112,7 @@ mod tests {
             own_list,
             revoked,
             revoked_coordinators,
+            greeted_by: BTreeSet::new(),
             earlier,
             lists_heard,
         };

@@ -19,13 +19,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
-use super::directory::Directory;
+use super::directory::{Directory, by_key};
 use super::frame::{Connection, WireError};
 use super::handshakes::Handshakes;
 use super::identity::{ClusterIdentity, Disagreement};
 use super::key_id::KeyId;
 use super::membership::{Membership, authority_name};
 use super::paced::PacedSocket;
+use super::revocation::Revocation;
 use super::role::{CoordinatorId, Role, Service};
 use crate::descriptors::DescriptorBudget;
 
@@ -33,6 +34,8 @@ use crate::descriptors::DescriptorBudget;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// How long a coordinator's latest address is tried alone, before those that it had earlier.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// How long a first session waits for another coordinator, which may know that this one's key is revoked.
+const SECOND_OPINION_WAIT: Duration = Duration::from_secs(1);
 const BACKLOG: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -42,6 +45,7 @@ pub struct Endpoint {
     role: Role,
     identity: ClusterIdentity,
     key: KeyId,
+    authority: Arc<CertificateDer<'static>>,
     directory: Arc<watch::Sender<Directory>>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -54,7 +58,7 @@ impl Endpoint {
         let mut roots = RootCertStore::empty();
         let authority =
             CertificateDer::from_pem_slice(tls.authority.as_bytes()).map_err(unusable("authority"))?;
-        roots.add(authority).map_err(unusable("authority"))?;
+        roots.add(authority.clone()).map_err(unusable("authority"))?;
         if !roots.roots[0].subject.ends_with(authority_name(&membership.id).as_bytes()) {
             let problem = "`cluster.id` is not the cluster that its certificates are for; restore the file";
             return Err(WireError::Untrusted(problem.into()));
@@ -100,6 +104,7 @@ impl Endpoint {
             role,
             identity: membership.identity(),
             key: key_id,
+            authority: authority.into(),
             directory: Arc::new(watch::Sender::new(Directory::new(membership))),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
@@ -146,13 +151,33 @@ impl Endpoint {
         self.directory.borrow().revoked.iter().copied().collect()
     }
 
-    /// The keys of coordinators that this process's own file has revoked.
+    /// The keys of coordinators that this process knows to be revoked.
     pub fn revoked_coordinators(&self) -> Vec<KeyId> {
-        self.directory.borrow().revoked_coordinators.iter().copied().collect()
+        self.directory.borrow().revoked_coordinators.keys().copied().collect()
+    }
+
+    /// The same, to be passed on.
+    pub(crate) fn revocations(&self) -> Vec<Revocation> {
+        self.directory.borrow().revoked_coordinators.values().cloned().collect()
+    }
+
+    /// Takes those that the authority has signed, whoever tells of them.
+    pub(crate) fn hear_revocations(&self, mut heard: Vec<Revocation>) {
+        let known = self.revoked_coordinators();
+        heard.retain(|it| !known.contains(&it.key) && it.is_signed_by(&self.authority));
+        if !heard.is_empty() {
+            self.directory.send_modify(|directory| directory.revoked_coordinators.extend(by_key(heard)));
+        }
+    }
+
+    /// Fails once a coordinator's key is revoked.
+    pub(super) async fn while_valid(&self, key: KeyId) -> Result<(), WireError> {
+        self.until_directory(|directory| directory.revoked_coordinators.contains_key(&key)).await;
+        self.require_valid_coordinator(key)
     }
 
     pub(crate) fn require_valid_coordinator(&self, key: KeyId) -> Result<(), WireError> {
-        if self.directory.borrow().revoked_coordinators.contains(&key) {
+        if self.directory.borrow().revoked_coordinators.contains_key(&key) {
             return Err(WireError::Untrusted(format!(
                 "it answers with the revoked key {key}; restart it with its new file"
             )));
@@ -211,11 +236,32 @@ impl Endpoint {
         let mut first_error = None;
         while let Some(called) = calls.next().await {
             match called {
-                Ok(connection) => return Ok(connection),
+                Ok(connection) => return self.hear_another_than(id, service, connection).await,
                 Err(error) => drop(first_error.get_or_insert(error)),
             }
         }
         Err(first_error.expect("there was a call"))
+    }
+
+    /// The holder of a revoked key would not say so. Those who use these services call every coordinator at once.
+    async fn hear_another_than(
+        &self,
+        id: CoordinatorId,
+        service: Service,
+        connection: Connection,
+    ) -> Result<Connection, WireError> {
+        self.directory.send_if_modified(|directory| directory.greeted_by.insert(id));
+        if matches!(service, Service::Work | Service::Sweeps | Service::Backup)
+            && self.identity.coordinators > 1
+        {
+            let _all_others_may_be_out_of_reach = timeout(
+                SECOND_OPINION_WAIT,
+                self.until_directory(|directory| directory.greeted_by.len() > 1),
+            )
+            .await;
+            self.require_valid_coordinator(connection.receiver.peer_key)?;
+        }
+        Ok(connection)
     }
 
     /// Connects to the worker that serves builds at `address`.
@@ -338,7 +384,7 @@ impl Listener {
                 incoming = self.socket.accept(), if has_place => match incoming {
                     Ok((socket, address)) => {
                         let endpoint = self.endpoint.clone();
-                        self.handshakes.begin(async move |has_said_hello| {
+                        self.handshakes.begin(address.ip(), async move |has_said_hello| {
                             let handshake = within_handshake_limit(admit(endpoint, socket, address, has_said_hello));
                             handshake.await.inspect_err(|error| tracing::info!("refused {address}: {error}")).ok()
                         });
@@ -414,6 +460,9 @@ struct Greeting {
     /// Whether the sender is about to hang up, because the other end's key has been revoked.
     #[serde(default)]
     revoked: bool,
+    /// The revoked keys of coordinators that the sender knows of.
+    #[serde(default)]
+    revocations: Vec<Revocation>,
 }
 
 /// Returns the connection if the process at its other end belongs to the same cluster, and neither end's key is
@@ -425,7 +474,12 @@ async fn greet(
 ) -> Result<Connection, WireError> {
     let ours = &endpoint.identity;
     connection
-        .send(&Greeting { id: ours.id.clone(), coordinators: ours.coordinators, revoked: revoked.is_some() })
+        .send(&Greeting {
+            id: ours.id.clone(),
+            coordinators: ours.coordinators,
+            revoked: revoked.is_some(),
+            revocations: endpoint.revocations(),
+        })
         .await?;
     let greeting: Greeting = connection.recv().await?;
     if let Some(key) = revoked.or(greeting.revoked.then_some(endpoint.key)) {
@@ -435,6 +489,7 @@ async fn greet(
     if *ours != theirs {
         return Err(Disagreement { ours: ours.clone(), theirs }.into());
     }
+    endpoint.hear_revocations(greeting.revocations);
     Ok(connection)
 }
 
@@ -487,4 +542,37 @@ async fn a_caller_is_told_that_a_coordinator_has_another_release() {
     let error = caller.connect(1, Service::Backup).await.err().unwrap();
 
     assert!(error.to_string().contains("another release"), "{error}");
+}
+
+#[test]
+fn only_the_clusters_own_authority_revokes_a_coordinator() {
+    let [(ours, signed), (_, foreign)] = [(); 2].map(|()| {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into()] };
+        let files = crate::config::init(directory.path(), &layout).unwrap();
+        let load = || crate::config::ClientConfig::load(&files.client()).unwrap();
+        let unaware = load();
+        crate::config::revoke(&files, files.coordinator(1).to_str().unwrap()).unwrap();
+        (unaware, load().revocations().remove(0))
+    });
+
+    ours.hear_revocations(vec![Revocation { key: foreign.key, ..signed.clone() }, foreign, signed.clone()]);
+
+    assert_eq!(ours.revocations(), [signed]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_from_one_address_keeps_no_other_out() {
+    let (caller, mut listener) = lone_listener();
+    listener.handshakes = Handshakes::new(2);
+    // These would take their turns for longer than a caller waits.
+    let mut flood = Vec::new();
+    for _ in 0..600 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        flood.push(socket.connect(listener.address()).await.unwrap());
+    }
+    tokio::spawn(async move { listener.accept().await });
+
+    caller.connect(1, Service::Status).await.unwrap();
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::identity::ClusterIdentity;
 use super::key_id::KeyId;
+use super::revocation::Revocation;
 
 /// How a process belongs to its cluster: the `[cluster]` table of every file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,9 +19,9 @@ pub struct Membership {
     /// The keys of workers and submitters that this process refuses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<KeyId>,
-    /// The keys of coordinators that it refuses. These are never passed on, or one coordinator could shut out the others.
+    /// The keys of coordinators that it refuses. Each is signed, or one coordinator could shut out the others.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub revoked_coordinators: BTreeSet<KeyId>,
+    pub revoked_coordinators: BTreeSet<Revocation>,
     /// This process's credentials.
     pub tls: Credentials,
 }

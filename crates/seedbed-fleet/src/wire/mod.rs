@@ -15,6 +15,7 @@ mod key_id;
 mod leader;
 mod membership;
 mod paced;
+mod revocation;
 mod role;
 mod route;
 
@@ -27,5 +28,6 @@ pub(crate) use leader::SLOW_ELECTION_WAIT;
 pub use leader::{LeaderEvent, LeaderLink};
 pub(crate) use membership::authority_name;
 pub use membership::{Credentials, Membership};
+pub use revocation::Revocation;
 pub use role::{CoordinatorId, Role, Service};
 pub use route::{LeaderStatus, SILENCE_MAX};

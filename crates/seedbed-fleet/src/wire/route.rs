@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::endpoint::Endpoint;
 use super::frame::{Connection, Silence, WireError};
+use super::revocation::Revocation;
 use super::role::{CoordinatorId, Service};
 
 /// How long a coordinator may send nothing before its connection is made afresh.
@@ -42,6 +43,8 @@ pub enum LeaderStatus {
     Addresses(Vec<String>),
     /// It waits for an election, which slow disks may draw out.
     ElectingSlowly,
+    /// These keys of coordinators are revoked.
+    Revoked(Vec<Revocation>),
 }
 
 /// A way to the leader. A link has at most one connection on each.
@@ -131,10 +134,22 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
 
     /// Returns `Ok` if the link has dropped the session.
     async fn attend(&mut self) -> Result<(), WireError> {
-        let Connection { mut sender, mut receiver } = match self.route {
+        let connection = match self.route {
             Route::Direct(id) => self.endpoint.connect(id, self.service).await?,
             Route::Forwarded(id) => self.endpoint.connect(id, Service::Forward).await?,
         };
+        let (endpoint, key) = (self.endpoint.clone(), connection.receiver.peer_key);
+        tokio::select! {
+            biased;
+            revoked = endpoint.while_valid(key) => revoked,
+            ended = self.converse(connection) => ended,
+        }
+    }
+
+    async fn converse(
+        &mut self,
+        Connection { mut sender, mut receiver }: Connection,
+    ) -> Result<(), WireError> {
         receiver.limit_silence(SILENCE_MAX);
         let term = loop {
             let obstacle = match receiver.recv().await? {
@@ -144,6 +159,10 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
                 LeaderStatus::Following { leader, addresses, has_slow_disks } => {
                     self.hear_addresses(addresses);
                     Obstacle::Follows { leader, has_slow_disks }
+                }
+                LeaderStatus::Revoked(revocations) => {
+                    self.endpoint.hear_revocations(revocations);
+                    continue;
                 }
                 LeaderStatus::Addresses(addresses) => {
                     self.hear_addresses(addresses);

@@ -35,8 +35,9 @@ fn a_backup_taken_under_load_from_three_coordinators_restores_onto_five() {
             assert_eq!(Digest::of(&traces[0]), saved.verdict.checksum);
         }
         assert_eq!(client.build(&restored.sweep.spec).await.unwrap(), BUILD);
-        let [was, is] =
+        let [mut was, is] =
             [old.read(finished, ReadUntil::CaughtUp).await, new.read(finished, ReadUntil::CaughtUp).await];
+        assert!(was.sweep.spec.submitter.take().is_some(), "only the old cluster has that key");
         assert_eq!((was.sweep, was.verdicts), (is.sweep, is.verdicts));
 
         // A later sweep is run while the restored one waits.

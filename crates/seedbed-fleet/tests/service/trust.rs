@@ -369,8 +369,19 @@ fn a_coordinator_whose_key_is_revoked_is_neither_served_nor_called_until_it_has_
             while !matches!(leaked.connect(id, Service::Backup).await, Err(WireError::Revoked(_))) {}
         }
         assert!(cluster.submitter().connect(1, Service::Sweeps).await.is_err());
+        // A process whose file lacks the line learns it from the others, before it has a session.
+        let newcomer = ClientConfig::load(&unedited).unwrap();
+        let (first, second) =
+            tokio::join!(newcomer.connect(1, Service::Sweeps), newcomer.connect(2, Service::Sweeps));
+        assert!(first.is_err() && second.is_ok());
+        unaware.connect(2, Service::Status).await.unwrap();
+        assert_eq!(unaware.revoked_coordinators(), [leaked.key()]);
         // Its connections from before end too.
-        let phase = async || seedbed_fleet::client::status(&unaware).await.remove(0).1.unwrap().ledger.phase;
+        let phase = async || {
+            let mut connection =
+                ClientConfig::load(&unedited).unwrap().connect(1, Service::Status).await.unwrap();
+            connection.recv::<CoordinatorStatus>().await.unwrap().ledger.phase
+        };
         while phase().await != seedbed_fleet::ledger::LedgerPhase::Electing {}
         cluster.client().sweeps().await.unwrap();
         let (_, renewed) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();

@@ -71,6 +71,8 @@ pub(crate) enum LeaderEvent {
     SweepChanged(SweepId),
     /// What runs cost under earlier leaders; see [`sample_costs`].
     Recalled(Vec<(Run, Verdict)>),
+    /// Reports have waited for a second or more to be handled.
+    Behind,
     /// Another [`TICK`](crate::dispatch::TICK) has passed.
     Tick,
 }
@@ -112,6 +114,7 @@ impl Leader {
             LeaderEvent::Recalled(samples) => {
                 samples.iter().for_each(|(run, verdict)| self.dispatcher.learn_cost(run, verdict))
             }
+            LeaderEvent::Behind => self.dispatcher.note_lag(context.now),
             LeaderEvent::Tick => {
                 if context.now >= self.refresh_at {
                     self.refresh(context)?;
@@ -127,6 +130,8 @@ impl Leader {
         if std::mem::take(&mut self.has_opened) {
             self.tick(context.now);
         }
+        let admissions = self.dispatcher.take_further_admissions();
+        self.admit(admissions);
         // Confirmations go first, because a worker ignores a lease on a job whose result it still holds.
         for (session, jobs) in std::mem::take(&mut self.confirmations) {
             self.effects.push(LeaderEffect::Send(session, ToWorker::Confirmed(jobs)));

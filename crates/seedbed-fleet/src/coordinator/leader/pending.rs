@@ -80,4 +80,6 @@ pub(super) enum Write {
     Dispute(OpenReport, Box<Dispute>),
     /// It admits runs of this sweep.
     Admission(SweepId),
+    /// The attempts that then make way.
+    Stops(Vec<(crate::dispatch::WorkerKey, Job)>),
 }

@@ -16,7 +16,7 @@ use super::running_records::GRACE;
 use super::state::Leader;
 use super::submission::Submission;
 use crate::dispatch::Backlog;
-use crate::ledger::{Command, LedgerView, QueryError, StoreError, SweepId, SweepState};
+use crate::ledger::{Admitted, Command, LedgerView, QueryError, StoreError, SweepId, SweepState};
 use crate::protocol::work::Job;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,14 +69,23 @@ impl Leader {
     pub(super) fn tick(&mut self, now: Instant) {
         self.dispatcher.tick(now);
         self.record_expected(now);
-        for (id, wanted) in self.dispatcher.take_admissions(now) {
+        let stops = self.dispatcher.take_stops();
+        if !stops.is_empty() {
+            self.commit(Command::MakeWay(stops.iter().map(|&(_, job)| job).collect()), Write::Stops(stops));
+        }
+        let admissions = self.dispatcher.take_admissions(now);
+        self.admit(admissions);
+    }
+
+    pub(super) fn admit(&mut self, admissions: Vec<(SweepId, Admitted)>) {
+        for (id, wanted) in admissions {
             self.commit(Command::Admit(id, wanted), Write::Admission(id));
         }
     }
 
     pub(super) fn admission_saved(&mut self, id: SweepId, context: Context) -> Result<(), StoreError> {
         match found(context.ledger.sweep(id))?.filter(|sweep| sweep.state == SweepState::Open) {
-            Some(sweep) => self.dispatcher.admitted(id, sweep.admitted),
+            Some(sweep) => self.dispatcher.admitted(id, sweep.admitted, context.now),
             None => self.refresh_sweep(id, context)?,
         }
         Ok(())
@@ -88,7 +97,8 @@ impl Leader {
         let (sweep, plan) = (submission.sweep.clone(), submission.plan.clone());
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
         self.witness_opening(id, &sweep.witnesses);
-        self.dispatcher.open(Backlog::of(sweep, plan, &pending, now), now);
+        self.dispatcher
+            .open(Backlog::of(sweep, plan, &pending, now).having_stopped(ledger.stopped_jobs(id)?), now);
         self.sweeps.insert(id, submission);
         for run in pending.audits {
             self.pursue_audit(Job::audit(id, run), context)?;

@@ -15,9 +15,12 @@ impl Leader {
     /// Whether any result of this sweep is on its way to the ledger.
     pub(super) fn is_writing_to(&self, sweep: SweepId) -> bool {
         self.writes.values().any(|write| match write {
-            Write::Alarm(..) | Write::Running(_) | Write::Probe(..) | Write::Note | Write::Expected(_) => {
-                false
-            }
+            Write::Alarm(..)
+            | Write::Running(_)
+            | Write::Probe(..)
+            | Write::Note
+            | Write::Stops(_)
+            | Write::Expected(_) => false,
             Write::Admission(id) => *id == sweep,
             Write::EarlyMatch(job) => job.sweep == sweep,
             Write::Unfinished(report)
@@ -44,6 +47,7 @@ impl Leader {
                 Err(_) => self.confirmations.entry(session).or_default().push(report.job()),
             },
             Write::Note => {}
+            Write::Stops(stops) => self.dispatcher.stop(stops, context.now),
             Write::Expected(expected) => self.stored_expected = Some(expected),
             Write::Admission(sweep) => self.admission_saved(sweep, context)?,
             Write::Unfinished(report) => self.attempt_listed(report, answer, context)?,

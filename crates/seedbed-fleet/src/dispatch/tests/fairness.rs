@@ -200,9 +200,7 @@ fn a_burst_of_quick_sweeps_stops_one_attempt_and_a_burst_of_slow_ones_is_soon_se
         fleet.run_for(secs(12.0));
 
         assert!(burst.iter().all(|&sweep| fleet.starts.iter().any(|start| start.job.sweep == sweep)));
-        let progress =
-            (0..30).flat_map(|run| fleet.dispatcher.backlogs[&night].progress(Job::run(night, run)));
-        assert_eq!(progress.filter(|it| it.has_made_way).count(), stopped, "{scenario}");
+        assert_eq!(fleet.dispatcher.backlogs[&night].stopped.len(), stopped, "{scenario}");
     }
 }
 
@@ -251,5 +249,54 @@ fn a_build_that_hangs_or_is_far_slower_than_others_takes_only_its_share() {
         fleet.run_for(secs(100.0));
         let share = (before - fleet.runs_left(night)) as f64 / 100.0 / alone;
         assert!(share > 0.35, "{share:.2} beside a build that hangs: {hangs}");
+    }
+}
+
+#[test]
+fn no_run_is_stopped_twice_whenever_leaders_change() {
+    for seed in 0..20 {
+        let (mut fleet, mut random) = (fleet_without_spare_memory(3), fastrand::Rng::with_seed(seed));
+        fleet.submit(plan(&series("long", 3)));
+        for _ in 0..8 {
+            fleet.run_for(secs(1.0));
+            fleet.submit(plan(&networks(1, "100")));
+            fleet.run_for(secs(2.0 + 3.0 * random.f64()));
+            fleet.fail_over();
+        }
+        assert!(!fleet.stopped.is_empty(), "no run ever made way");
+        assert_eq!(BTreeSet::from_iter(&fleet.stopped).len(), fleet.stopped.len(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_stops_no_attempt_until_it_has_caught_up() {
+    let mut fleet = fleet_without_spare_memory(3);
+    fleet.submit(plan(&series("long", 3)));
+    fleet.run_for(secs(1.0));
+    fleet.is_behind = true;
+    let small = fleet.submit(plan(&series("tiny", 1)));
+    fleet.run_for(secs(20.0));
+    assert_eq!(fleet.stopped, []);
+
+    fleet.is_behind = false;
+    assert!(fleet.finish(small) < secs(3.0));
+}
+
+#[test]
+fn a_newcomer_soon_gets_its_share_of_starved_workers() {
+    for (slowness, slots) in [(10.0, 1), (20.0, 4), (50.0, 2)] {
+        let mut fleet = Model::with_workers(0);
+        (0..2).for_each(|machine| _ = fleet.add(&format!("m{machine}"), Kind { slots, slowness, ..PLAIN }));
+        fleet.submit_as(SweepId(0), team(1), plan(&series("tiny", 100_000)));
+        fleet.run_for(secs(5.0));
+        let second = fleet.submit_as(SweepId(1), team(2), plan(&series("tiny", 100_000)));
+        fleet.run_for(secs(6.0));
+        let before = fleet.starts.len();
+        fleet.run_for(secs(16.0));
+
+        let starts = &fleet.starts[before..];
+        let share =
+            starts.iter().filter(|start| start.job.sweep == second).count() as f64 / starts.len() as f64;
+        assert!((0.35..0.65).contains(&share), "{share:.2} at a {slowness}th of the speed");
     }
 }

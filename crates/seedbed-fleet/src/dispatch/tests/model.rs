@@ -127,6 +127,10 @@ pub struct Model {
     pub is_audited: fn(u64) -> bool,
     /// What the ledger would have of the sweeps with time limits.
     admitted: BTreeMap<SweepId, Admitted>,
+    /// The jobs that have made way, in order.
+    pub stopped: Vec<Job>,
+    /// Whether the leader is behind in reading reports.
+    pub is_behind: bool,
     /// The sweeps whose builds take [`SLOW_BUILD_TIME`] for any run, and whether each then gives it up.
     pub slow_builds: BTreeMap<SweepId, bool>,
     /// Audits that were leased before their runs had verdicts, and who has finished each.
@@ -157,6 +161,8 @@ impl Model {
             spec: SweepSpec::default(),
             is_audited: |_| false,
             admitted: BTreeMap::new(),
+            stopped: Vec::new(),
+            is_behind: false,
             slow_builds: BTreeMap::new(),
             early: BTreeMap::new(),
             starts: Vec::new(),
@@ -250,7 +256,7 @@ impl Model {
             let admitted = self.admitted.get(&sweep).copied().unwrap_or_default();
             Rotation::new(self.spec.tables.clone(), limit, admitted, &Vec::from_iter(untouched), self.now())
         });
-        self.dispatcher.open(backlog, self.now());
+        self.dispatcher.open(backlog.having_stopped(self.stopped.iter().copied().collect()), self.now());
         for job in audits {
             self.dispatcher.audit(
                 sweep,
@@ -314,11 +320,17 @@ impl Model {
         self.time = time;
         match event {
             Event::Tick => {
+                if self.is_behind {
+                    self.dispatcher.note_lag(self.now());
+                }
                 self.dispatcher.tick(self.now());
+                let stops = self.dispatcher.take_stops();
+                self.stopped.extend(stops.iter().map(|&(_, job)| job));
+                self.dispatcher.stop(stops, self.now());
                 for (sweep, wanted) in self.dispatcher.take_admissions(self.now()) {
                     let stored = self.admitted.entry(sweep).or_default();
                     *stored = Admitted { runs: wanted.runs.max(stored.runs), ..wanted };
-                    self.dispatcher.admitted(sweep, *stored);
+                    self.dispatcher.admitted(sweep, *stored, self.epoch + self.time);
                 }
                 self.after(TICK, Event::Tick);
             }

@@ -181,3 +181,27 @@ fn large_runs_keep_their_keys_share_however_another_key_splits_its_work() {
     });
     assert!(beside_nine * 3 > beside_one * 2, "{beside_nine} runs against {beside_one}");
 }
+
+#[test]
+fn a_failover_adds_one_long_run_for_each_slot_however_many_short_ones_have_just_ended() {
+    let matrix = format!("matrix = {{ kind = {:?} }}\n", Vec::from_iter((0..30).map(|it| format!("k{it}"))));
+    let by_matrix = [series("tiny", 10), matrix.clone(), series("long", 10), matrix].concat();
+    let by_table = series("tiny", 10).repeat(30) + &series("long", 10).repeat(30);
+    let by_table = by_table
+        .split_inclusive("'0..10'\n")
+        .zip(0..)
+        .map(|(table, kind)| format!("{table}set = {{ kind = 'k{kind}' }}\n"))
+        .collect();
+    for (suite, tenths) in [by_matrix, by_table].iter().flat_map(|suite| (1..40).map(move |it| (suite, it))) {
+        let (mut fleet, suite) = (Model::with_workers(2), Suite::parse("suite", suite).unwrap());
+        (fleet.spec.time_limit, fleet.spec.tables) = (Some(secs(6.0)), suite.tables().clone());
+        fleet.submit(suite.plan().clone());
+        fleet.run_for(secs(f64::from(tenths) / 10.0));
+        fleet.fail_over();
+        fleet.run_for(secs(1000.0));
+
+        let long = fleet.starts.iter().map(|start| start.job.run).filter(|&run| run >= 300);
+        let long = std::collections::BTreeSet::from_iter(long).len();
+        assert!((2..=4).contains(&long), "{long} long runs, with a failover after {tenths} ticks");
+    }
+}

@@ -227,7 +227,7 @@ fn found_on(
 }
 
 /// Two entries that continue a restored `state` from before the first term: one names the new voters, and the other
-/// pauses the open sweeps.
+/// pauses the open sweeps and forgets the old keys.
 fn founding_entries(
     state: &StateStore,
     coordinators: usize,
@@ -235,7 +235,8 @@ fn founding_entries(
 ) -> anyhow::Result<[RaftEntry; 2]> {
     let view = state.view();
     let open = LedgerView::new(view.rows()).open_sweeps()?;
-    let commands = open.into_iter().map(Command::Pause).collect::<Vec<_>>().encode();
+    let commands =
+        open.into_iter().map(Command::Pause).chain([Command::ForgetSubmitters]).collect::<Vec<_>>().encode();
     let mut voters = founding_entry(coordinators);
     voters.log_id.index = view.meta()?.last_log_id.next_index();
     let mut pauses = RaftEntry {

@@ -137,6 +137,20 @@ impl StateMachine<'_> {
         Ok(CommandEffect::Repeat)
     }
 
+    pub(super) fn keep_files(
+        &mut self,
+        files: &[Digest],
+        grace: Duration,
+    ) -> Result<CommandEffect, QueryError> {
+        for &file in files {
+            let unreferenced = self.rows().row(&schema::unreferenced().with(&file.0))?;
+            if unreferenced.is_some_and(|(_, expiry)| expiry < self.globals.clock + grace) {
+                self.expire_after(file, grace);
+            }
+        }
+        Ok(CommandEffect::Repeat)
+    }
+
     fn expire_after(&mut self, file: Digest, grace: Duration) {
         self.changes.put(schema::unreferenced().with(&file.0), &(file, self.globals.clock + grace));
     }

@@ -31,6 +31,7 @@ impl StateMachine<'_> {
         };
         self.release_file(sweep.spec.build_file, grace)?;
         self.changes.remove(&schema::sweeps().at(id.0).bytes);
+        self.changes.remove(&schema::stopped(id).bytes);
         self.remove_from_index(&sweep);
         self.changes.put(schema::tombstone(id), &());
         self.changes.put(schema::garbage().at(id.0), &Vec::new());

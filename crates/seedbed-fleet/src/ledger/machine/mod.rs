@@ -107,6 +107,9 @@ impl<'a> StateMachine<'a> {
                 Ok(CommandEffect::Repeat)
             }
             Command::HastenExpiry(grace) => self.hasten_expiry(grace),
+            Command::KeepFiles(files, grace) => self.keep_files(&files, grace),
+            Command::MakeWay(jobs) => self.note_stops(&jobs),
+            Command::ForgetSubmitters => self.forget_submitters(),
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),

@@ -1,5 +1,6 @@
 //! Every kind of row in the ledger's state, and its key.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use crate::ledger::record::{
     SweepId, UnfinishedAttempt,
 };
 use crate::ledger::stored::storable::Storable;
+use crate::protocol::work::Job;
 
 /// The first byte of a key. Tag 0 belongs to the store.
 pub mod tag {
@@ -95,6 +97,7 @@ fn is_zero(count: &u32) -> bool {
 }
 
 impl Storable for RunningJobs {}
+impl Storable for BTreeSet<Job> {}
 
 /// Where a verdict's trace is.
 #[derive(Serialize, Deserialize)]
@@ -170,6 +173,11 @@ pub fn unreferenced() -> Key<(Digest, Duration)> {
 /// By the digest of the worker's name. They share a tag with the globals, which keeps them among the small rows.
 pub fn running() -> Key<RunningJobs> {
     Key::new(tag::GLOBALS).with(b"running")
+}
+
+/// The jobs of a sweep that have made way for another.
+pub fn stopped(sweep: SweepId) -> Key<BTreeSet<Job>> {
+    Key::new(tag::GLOBALS).with(b"stopped").at(sweep.0)
 }
 
 pub fn plan(sweep: SweepId) -> Key<Plan> {

@@ -1,5 +1,6 @@
 //! The commands that create a sweep, fill it with results and end it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use crate::ledger::{
     Admitted, CommandEffect, EarlyResult, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep,
     SweepId, SweepSpec, SweepState, SweepTotals, is_repeatable,
 };
+use crate::protocol::work::Job;
 
 impl StateMachine<'_> {
     pub(super) fn submit(
@@ -186,6 +188,26 @@ impl StateMachine<'_> {
             return Ok(CommandEffect::Repeat);
         }
         self.changes.put(schema::sweeps().at(id.0), &Sweep { state: SweepState::Paused, ..sweep });
+        Ok(CommandEffect::New)
+    }
+
+    pub(super) fn forget_submitters(&mut self) -> Result<CommandEffect, QueryError> {
+        for mut sweep in self.view().sweeps()? {
+            if sweep.spec.submitter.take().is_some() {
+                self.changes.put(schema::sweeps().at(sweep.id.0), &sweep);
+            }
+        }
+        Ok(CommandEffect::New)
+    }
+
+    pub(super) fn note_stops(&mut self, jobs: &[Job]) -> Result<CommandEffect, QueryError> {
+        for id in BTreeSet::from_iter(jobs.iter().map(|job| job.sweep)) {
+            if self.rows().get(&schema::sweeps().at(id.0).bytes)?.is_some() {
+                let mut stopped = self.view().stopped_jobs(id)?;
+                stopped.extend(jobs.iter().filter(|job| job.sweep == id));
+                self.changes.put(schema::stopped(id), &stopped);
+            }
+        }
         Ok(CommandEffect::New)
     }
 

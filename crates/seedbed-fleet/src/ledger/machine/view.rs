@@ -182,6 +182,14 @@ impl<'a> LedgerView<'a> {
         self.rows.rows_from(schema::running(), 0).map(|row| Ok(row?.1)).collect()
     }
 
+    /// The jobs of a sweep that have made way for another.
+    pub fn stopped_jobs(
+        &self,
+        id: SweepId,
+    ) -> Result<std::collections::BTreeSet<crate::protocol::work::Job>, StoreError> {
+        Ok(self.rows.row(&schema::stopped(id))?.unwrap_or_default())
+    }
+
     /// The result of one run's audit, if there is one.
     pub fn audit(&self, id: SweepId, run: u64) -> Result<Option<Audit>, QueryError> {
         self.sweep(id)?;

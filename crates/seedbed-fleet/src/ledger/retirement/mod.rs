@@ -116,6 +116,7 @@ async fn ask_everyone(peers: &Peers) -> BTreeMap<CoordinatorId, Attendance> {
             return None;
         };
         peers.endpoint.hear_revoked(&answer.revoked);
+        peers.endpoint.hear_revocations(answer.revocations.clone());
         Some((peer, answer))
     };
     join_all(peers.ids().map(ask)).await.into_iter().flatten().collect()

@@ -13,6 +13,7 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** no scan.
 - **Cause:** `resident_pages` (`seedbed-exec/src/address_space.rs:479`) asks `mincore`, which counts the shared page of zeros.
 
-**Fix.** The stub reads its own `/proc/self/statm`, whose count leaves the page of zeros out. That also ends the guess at how many of an image's pages were copied.
+**Fix.** The count is capped by the process's peak from `getrusage`, which leaves the page of zeros out. That peak starts at the attempt's own, so a process that reads zeros can be charged up to that much.
+The first fix read the exact count from `/proc/self/statm`. A worker's sandbox forbids that, so no executable started there, as the sweep of `.ci/executables` showed.
 
 **Test.** `pages_that_were_only_read_take_no_memory`. It failed before the fix. The tester's case was run again, and passes.

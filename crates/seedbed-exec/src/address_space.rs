@@ -17,8 +17,8 @@ use seedbed_kernel::{Errno, MappedFile, Memory, Sysno};
 use seedbed_sim::disk::InodeId;
 
 use crate::images::{self, Image};
-use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED};
-use crate::stub::{Call, Stub};
+use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED, SCRATCH_SIZE};
+use crate::stub::{Call, SCRATCH, Stub};
 use crate::transcript::Transcript;
 
 pub(crate) const PAGE: u64 = 4096;
@@ -92,7 +92,7 @@ pub(crate) struct AddressSpace {
     regions: RefCell<RangeMap<u64, Region>>,
     /// The files that the program has mapped. Adding the number to an address gives its offset in the file.
     files: RefCell<RangeMap<u64, (InodeId, u64)>>,
-    /// The mapped pages that are or have been writable.
+    /// The mapped pages that are or have been writable. No other takes memory of its own.
     ever_writable: RefCell<RangeSet<u64>>,
     /// Nothing is ever swapped out, but a locked page cannot be discarded.
     locked: RefCell<RangeSet<u64>>,
@@ -539,6 +539,31 @@ impl AddressSpace {
             return None;
         };
         Some(address.wrapping_add(distance))
+    }
+
+    /// How much real memory the process takes after this many page faults, apart from the image, which all share.
+    /// It includes the pages of zeros that have only been read.
+    pub fn resident_bytes(&self, faults: u64) -> usize {
+        let (mut own, mut of_image) = (0, 0);
+        for (part, region) in self.ever_writable.borrow().iter().flat_map(|range| self.parts(range)) {
+            let count = if let Backing::Image { .. } = region.backing { &mut of_image } else { &mut own };
+            *count += self.resident_pages(part);
+        }
+        // Linux does not say which of a file's pages have been copied, but each copy takes a fault.
+        (own + of_image.min(faults as usize)) * PAGE as usize
+    }
+
+    fn resident_pages(&self, range: Range<u64>) -> usize {
+        const STEP: u64 = SCRATCH_SIZE as u64 * PAGE;
+        let count_from = |start| {
+            let length = STEP.min(range.end - start);
+            self.stub.make(Call::new(Sysno::mincore, [start, length, SCRATCH]));
+            self.stub.flush();
+            self.stub.with_mailbox(|mailbox| {
+                mailbox.scratch[..(length / PAGE) as usize].iter().filter(|&page| page & 1 == 1).count()
+            })
+        };
+        range.clone().step_by(STEP as usize).map(count_from).sum()
     }
 
     fn check_access(&self, at: u64, length: usize, any_of: i32) -> Result<(), Errno> {

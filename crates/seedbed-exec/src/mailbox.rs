@@ -11,10 +11,8 @@ pub const RESERVED: Range<u64> = 0x7fe0_0000..0x8000_0000;
 /// Where that process has the mailbox.
 pub const ADDRESS: u64 = RESERVED.start + (1 << 20);
 
-/// One of the two descriptors that the process keeps. It is the build's file, which holds the images, and is open for reading.
+/// The only descriptor that the process keeps. It is the build's file, which holds the images, and is open for reading.
 pub const IMAGES_DESCRIPTOR: u64 = 0;
-/// The other, which is its real `/proc/self/statm`.
-pub const USAGE_DESCRIPTOR: u64 = 1;
 
 pub const STUBS_TURN: u32 = 0;
 pub const SIMULATORS_TURN: u32 = 1;

@@ -153,14 +153,17 @@ impl Process {
     /// Counts the process's memory against the attempt's limit, and returns it if it has been measured anew.
     pub fn count_memory(&self) -> Option<usize> {
         const FAULTS: usize = offset_of!(libc::rusage, ru_minflt);
+        const PEAK: usize = offset_of!(libc::rusage, ru_maxrss);
         let stub = &self.space.stub;
         stub.make(Call::new(Sysno::getrusage, [libc::RUSAGE_SELF as u64, SCRATCH]));
         stub.flush();
-        let faults: u64 = stub.with_mailbox(|mailbox| pod_read_unaligned(&mailbox.scratch[FAULTS..][..8]));
+        let [faults, peak_kib]: [u64; 2] = stub
+            .with_mailbox(|mailbox| [FAULTS, PEAK].map(|at| pod_read_unaligned(&mailbox.scratch[at..][..8])));
         let before = self.faults_at_measurement.get();
         (before == 0 || faults >= before + FAULTS_PER_MEASUREMENT).then(|| {
             self.faults_at_measurement.set(faults);
-            let bytes = stub.own_bytes();
+            // Both are upper bounds. The peak leaves out pages that were only read. A worker's sandbox hides the exact count in `/proc`.
+            let bytes = self.space.resident_bytes(faults).min((peak_kib as usize) << 10);
             stub.child.count_memory(bytes);
             bytes
         })

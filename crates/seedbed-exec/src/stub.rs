@@ -225,18 +225,6 @@ impl Stub {
         }
     }
 
-    /// How much memory the process holds that it shares with no other. Pages that it has only read take none.
-    pub fn own_bytes(&self) -> usize {
-        const LENGTH: usize = 128;
-        self.make(Call::new(Sysno::pread64, [mailbox::USAGE_DESCRIPTOR, SCRATCH, LENGTH as u64]));
-        self.flush();
-        let text =
-            self.with_mailbox(|mailbox| String::from_utf8_lossy(&mailbox.scratch[..LENGTH]).into_owned());
-        let pages = |index| text.split(' ').nth(index)?.parse::<usize>().ok();
-        let (resident, shared) = pages(1).zip(pages(2)).expect("the file begins with three numbers");
-        resident.saturating_sub(shared) * seedbed_image::index::PAGE
-    }
-
     /// Has the process store bytes, which must be writable, before the program goes on.
     pub fn store(&self, at: u64, bytes: &[u8]) {
         for (part, at) in bytes.chunks(STORE_MAX).zip((at..).step_by(STORE_MAX)) {

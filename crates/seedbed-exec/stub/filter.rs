@@ -1,7 +1,7 @@
 //! The seccomp filter that stops the program at each of its system calls.
 //!
 //! A call reaches the real kernel only from the stub's own instruction, and only if it is in [`ALLOWED`]. None of those
-//! opens or writes a file or a socket, so neither can a program that jumps into the stub. It can read only the stub's two files.
+//! opens, reads or writes a file or a socket, so neither can a program that jumps into the stub.
 
 use crate::linux::*;
 
@@ -14,7 +14,7 @@ const ALLOWED: [u64; 11] = [
     MUNMAP,
     MREMAP,
     MADVISE,
-    PREAD,
+    MINCORE,
     GETRUSAGE,
     EXIT_GROUP,
 ];

@@ -2,15 +2,14 @@
 
 use core::arch::{asm, global_asm};
 
-pub const OPEN: u64 = 2;
 pub const MMAP: u64 = 9;
 pub const MPROTECT: u64 = 10;
 pub const MUNMAP: u64 = 11;
 pub const RT_SIGACTION: u64 = 13;
 pub const RT_SIGPROCMASK: u64 = 14;
 pub const RT_SIGRETURN: u64 = 15;
-pub const PREAD: u64 = 17;
 pub const MREMAP: u64 = 25;
+pub const MINCORE: u64 = 27;
 pub const MADVISE: u64 = 28;
 pub const DUP2: u64 = 33;
 pub const SETITIMER: u64 = 38;

@@ -44,8 +44,6 @@ unsafe extern "C" fn start(mut name: *const u8) -> ! {
     }
     must(DUP2, [(*MAILBOX).images, IMAGES_DESCRIPTOR, 0, 0, 0, 0]);
     must(CLOSE_RANGE, [IMAGES_DESCRIPTOR + 1, u32::MAX.into(), 0, 0, 0, 0]);
-    let usage = must(OPEN, [c"/proc/self/statm".as_ptr() as u64, 0, 0, 0, 0, 0]);
-    must(DUP2, [usage, mailbox::USAGE_DESCRIPTOR, 0, 0, 0, 0]);
     must(PRCTL, [PR_SET_NAME, c"seedbed-node".as_ptr() as u64, 0, 0, 0, 0]);
     must(PRCTL, [PR_SET_TSC, PR_TSC_SIGSEGV, 0, 0, 0, 0]);
     must(PRCTL, [PR_SET_THP_DISABLE, 1, 0, 0, 0, 0]);

@@ -28,5 +28,5 @@ It is a node, so losses, delays, partitions, pauses, restarts, gates, shrinking,
 
 glibc's own would load the real machine's services, and share its state among nodes. Ours sends the queries from the node's sockets, with `simple-dns` and `resolv-conf` for the formats.
 
-glibc puts IPv6 first where both have a route. We put IPv4 first, as a common line of `/etc/gai.conf` does. `add_name` publishes both of a node's addresses unasked, and a program that
+glibc puts IPv6 first where both have a route, and so do we. At first we put IPv4 first, as a common line of `/etc/gai.conf` does, which [passed a real bug](bugs/BI10-first-address-of-a-name.md). The reason was that `add_name` publishes both of a node's addresses unasked, and a program that
 takes the first address for its IPv4 socket is right wherever its names have only A records.

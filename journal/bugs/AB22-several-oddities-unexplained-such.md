@@ -11,8 +11,6 @@ Smaller oddities that were never explained.
 - With fat LTO, the hook on `k256` fails its trial, and tuning ends with an error. The cause is a guess (last-trims-of-the-night.md). A user's `release` profile can ask for that.
 - A tuned build's hashes are not compared with the plain one's (tuned-builds.md), and the shipped night is tuned.
 - A straggler's second copy is not compared by its digest. A new leader may not know of a machine that has left, and so may accept an audit on the run's own (what-an-audit-compares.md).
-- A node that is paused within a turn can already have a listener that the rest of the turn opens (tcp.md).
-- `getaddrinfo` puts IPv4 first, where glibc puts IPv6 first (names.md). Code that takes the first address for an IPv4 socket passes.
 - A rehearsal that allocates without end can reach the memory limit (rehearsing-shared-calls.md).
 - The estimate of the time left said 20 s when 270 were left (two-nights-on-real-machines.md).
 - From earlier rounds: one suite once cost a third more after 30 minutes (fleet-on-real-machines.md), and a few shrunk races of threads stay large (threads.md).
@@ -23,4 +21,4 @@ Smaller oddities that were never explained.
 
 No fix has been tried yet.
 
-`tests/open-bugs/scenarios/order-of-addresses.sh` shows one of them.
+`tests/open-bugs/scenarios/greedy-rehearsal.sh` shows the rehearsal.

@@ -15,4 +15,4 @@ Status: fixed
 
 **Fix.** The recorder keeps the datagrams whose latencies it varies, and notes both gaps for those whenever they arrive.
 
-**Test.** The case `closed port after a part` of `what_a_search_cannot_vary_is_a_gap` in `crates/seedbed/tests/exhaustive`, which failed before the fix. The tester's case is right now. The handover has no test.
+**Test.** The case `closed port after a part` of `what_a_search_cannot_vary_is_a_gap` in `crates/seedbed/tests/exhaustive`, which failed before the fix. The tester's case is right now.

@@ -40,7 +40,7 @@ impl Timer {
 
     /// How often it has expired by `now`, and when it will next.
     pub(crate) fn expiries(&self, now: VirtualTime) -> (u64, Option<VirtualTime>) {
-        match (self.due.filter(|&due| due <= now), self.interval.as_nanos() as u64) {
+        match (self.due.filter(|&due| due <= now), (VirtualTime::ZERO + self.interval).0) {
             (None, _) => (0, self.due),
             (Some(_), 0) => (1, None),
             (Some(due), interval) => {
@@ -68,4 +68,10 @@ impl Alarms {
     pub fn cancel(&mut self, id: ObjectId) {
         self.0.retain(|&(_, timer)| timer != id);
     }
+}
+
+#[test]
+fn an_interval_beyond_the_clocks_end_never_comes_round() {
+    let timer = Timer { clock: 0, due: Some(VirtualTime(1)), interval: Duration::from_secs(18_446_744_074) };
+    assert_eq!(timer.expiries(VirtualTime(5_000_000_000)), (1, Some(VirtualTime::NEVER)));
 }

@@ -8,7 +8,7 @@ use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
 
 /// The clock ends after 584 years, and whatever a node would do beyond that would never happen.
-const TIME_MAX: VirtualTime = VirtualTime(500 * 365 * 86_400 * 1_000_000_000);
+pub(super) const TIME_MAX: VirtualTime = VirtualTime(500 * 365 * 86_400 * 1_000_000_000);
 /// How long a wait without end takes if nothing is left to happen.
 const ENDLESS_WAIT: Duration = Duration::from_secs(20 * 365 * 86_400);
 

@@ -8,6 +8,15 @@ fn is_live(connection: &Connection) -> bool {
     !matches!(connection.phase, Phase::TimeWait | Phase::Closed)
 }
 
+/// Whether the numbers of a fault's reset are those of this connection. A dialler knows only its own.
+fn is_meant_by(connection: &Connection, reset: &Segment) -> bool {
+    let has_numbers = match connection.phase {
+        Phase::SynSent => reset.acknowledged == Some(connection.sent),
+        _ => connection.is_from_this_peer(reset),
+    };
+    has_numbers && is_live(connection) && !connection.ends.is_internal
+}
+
 impl Stack {
     /// Resets the connections with such ends, at both ends.
     pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
@@ -24,16 +33,16 @@ impl Stack {
     /// Ends the connection whose other end a fault has reset, and says whether there is one. It is known by its
     /// numbers, since a NAT may no longer lead to it.
     pub fn take_forced_reset(&mut self, reset: &Segment) -> bool {
-        // An end that is still in its handshake knows only its own number.
-        let is_meant = |it: &Connection| match it.phase {
-            Phase::SynSent => reset.acknowledged == Some(it.sent),
-            _ => it.is_from_this_peer(reset),
-        };
         for listener in &mut self.listeners {
             listener.cookies.retain(|_, cookie| reset.acknowledged != Some(cookie.acknowledged));
         }
-        let ids = self.connections.ids_where(|it| is_live(it) && !it.ends.is_internal && is_meant(it));
+        let ids = self.connections.ids_where(|it| is_meant_by(it, reset));
         ids.first().map(|&id| self.change(id, Connection::take_reset)).is_some()
+    }
+
+    /// Whether it has the connection that such a reset from this address is meant for.
+    pub fn is_reset_by(&self, reset: &Segment, from: std::net::IpAddr) -> bool {
+        self.connections.iter().any(|(_, it)| it.ends.remote.ip() == from && is_meant_by(it, reset))
     }
 
     /// Gives the smallest buffers to the connection with these ends.

@@ -79,6 +79,8 @@ pub struct Segment {
     pub hops: Option<u8>,
     /// For a reset, whether it is a fault's, which ends the connection at its receiver whatever happens on the way.
     pub is_forced: bool,
+    /// For such a reset, the member of a home that has the connection, if the home's NAT no longer says.
+    pub member: Option<seedbed_format::NodeId>,
     /// For a receipt, whether the segment came too early to be acknowledged, and has been kept all the same.
     pub is_selective: bool,
     /// The connections that it probably concerns, at its sender and at its receiver. They only make those quicker to find.
@@ -100,6 +102,7 @@ impl Segment {
             has_small_buffers: false,
             hops: None,
             is_forced: false,
+            member: None,
             is_selective: false,
             hints: [None; 2],
             repeats: None,

@@ -24,7 +24,12 @@ impl World {
 
     /// Crashes the node and makes the change. A step gives a `downtime`, after which it boots again; the scenario does not.
     pub fn redeploy(&mut self, node: NodeId, id: EventId, how: Redeployment, downtime: Option<Duration>) {
-        self.take_down(node, id, downtime);
+        if how == Redeployment::Upgrade && downtime.is_none() && !self.nodes[node.index()].up {
+            // As with a restart, a machine whose process has ended keeps its power.
+            self.kill(node, id, false);
+        } else {
+            self.take_down(node, id, downtime);
+        }
         match how {
             Redeployment::SwapAddresses(other) => {
                 self.take_down(other, follow(id, Branch::Copy, 0), downtime);

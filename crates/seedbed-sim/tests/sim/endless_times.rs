@@ -50,3 +50,13 @@ fn what_cannot_be_endless_is_refused() {
         assert!(matches!(play(script).conclusion, Conclusion::Rejected(_)), "{index}");
     }
 }
+
+#[test]
+fn a_span_without_an_end_is_rejected() {
+    let ending = play(|sim| {
+        let ada = sim.start("ada", ());
+        sim.command_within(ada, Command::Show(Vec::new()), Duration::ZERO..Duration::MAX);
+        Ok(())
+    });
+    assert!(format!("{:?}", ending.conclusion).contains("needs an end"), "{:?}", ending.conclusion);
+}

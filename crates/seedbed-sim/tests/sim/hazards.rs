@@ -337,3 +337,15 @@ fn a_script_cannot_upgrade_a_node_more_often_than_it_has_offered() {
     passes(script::<1>);
     assert_eq!(fails(script::<2>).check, "scenario-completes");
 }
+
+#[test]
+fn an_upgrade_leaves_the_disk_of_a_node_that_is_down_alone() {
+    passes(|sim| {
+        let ada = sim.start("ada", ());
+        sim.offer_upgrade(ada, ());
+        sim.command(ada, Command::Store(7, false));
+        sim.kill(ada);
+        sim.upgrade(ada);
+        sim.wait(seedbed_sim::event!(Event::Booted { stored: Some(7), .. })).within(secs(1)).map(drop)
+    });
+}

@@ -133,3 +133,24 @@ fn a_loss_that_waits_for_another_members_gate_is_a_gap() {
         assert!(summary.to_string().contains("before its mapping was made"), "{is_part}: {summary}");
     }
 }
+
+/// The mapping is made after the searched part, and moves its datagram to a slower link.
+#[seedbed::scenario]
+fn after_a_part(sim: &mut Sim<Counter>) -> Outcome {
+    let peer = sim.start("peer", ());
+    sim.set_place(Place::Home(0));
+    let [_, bob] = ["ada", "bob"].map(|name| sim.start(name, ()));
+    sim.set_link(&[peer], &[bob], seedbed::LinkQuality { latency: millis(30)..millis(200), loss: 0.0 });
+    sim.search_within(|sim| {
+        sim.command(peer, (PUBLIC.into(), 1));
+        sim.run_for(millis(1))
+    })?;
+    sim.command(bob, (sim.view().address(peer), 0));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_move_to_other_latencies_is_a_gap_even_after_the_part() {
+    let (_, summary) = outcomes(&mut runner(), Search::new(run("after_a_part", &[])));
+    assert!(summary.to_string().contains("before its mapping was made"), "{summary}");
+}

@@ -93,7 +93,7 @@ fn each_node_has_a_machine_of_its_own(sim: &mut Sim<Blocking<Prober>>) -> Outcom
     expect(sim, bob, "home", r#"Some("/home/node")"#)?;
     expect(sim, bob, "interfaces", r#"1 "lo" 127.0.0.1, 2 "eth0" 10.0.1.1"#)?;
     expect(sim, bob, "node-1", "Some([10.0.1.1:53])")?;
-    expect(sim, bob, "localhost", "Some([127.0.0.1:53, [::1]:53])")?;
+    expect(sim, bob, "localhost", "Some([[::1]:53, 127.0.0.1:53])")?;
 
     expect(sim, ada, "bob.example", "Some([10.0.1.1:53])")?;
     expect(sim, bob, "bob.example", "None")?;

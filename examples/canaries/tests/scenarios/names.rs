@@ -36,7 +36,7 @@ fn look_up(sim: &mut Askers, node: NodeId, name: &str) -> Outcome<(Answer, Durat
 }
 
 fn both(sim: &Askers, node: NodeId) -> Answer {
-    Ok(vec![sim.view().address(node).ip(), sim.view().address_v6(node).ip()])
+    Ok(vec![sim.view().address_v6(node).ip(), sim.view().address(node).ip()])
 }
 
 fn says(answer: &Answer, words: &str) -> bool {
@@ -231,4 +231,43 @@ fn a_damaged_query_does_not_reject_the_scenario(sim: &mut Sim<Blocking<TextAsker
     sim.run_for(secs(120))?;
     sim.calm();
     sim.wait(event!(800..)).within(secs(5)).map(drop)
+}
+
+/// Reports the first type of socket and port that each service has.
+struct ServiceAsker;
+
+impl BlockingNode for ServiceAsker {
+    type Config = ();
+    type Command = std::ffi::CString;
+    type Event = Option<(i32, u16)>;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        loop {
+            let (service, mut list) = (link.blocking_command(), std::ptr::null_mut());
+            // SAFETY: both are C strings, and an entry for that host has an address of IPv4.
+            link.emit(&unsafe {
+                libc::getaddrinfo(c"127.0.0.1".as_ptr(), service.as_ptr(), std::ptr::null(), &mut list);
+                list.as_ref().map(|it| {
+                    (it.ai_socktype, u16::from_be((*it.ai_addr.cast::<libc::sockaddr_in>()).sin_port))
+                })
+            });
+        }
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_service_is_looked_up_in_the_nodes_own_file(sim: &mut Sim<Blocking<ServiceAsker>>) -> Outcome {
+    let ada = sim.start_with(
+        "ada",
+        (),
+        Setup::new().file("/etc/services", "http\t80/tcp www # web\r\nntp 123/udp"),
+    );
+    for (name, expected) in
+        [(c"www", Some((libc::SOCK_STREAM, 80))), (c"ntp", Some((libc::SOCK_DGRAM, 123))), (c"web", None)]
+    {
+        sim.command(ada, name.into());
+        let found = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq("the service", found, expected)?;
+    }
+    Ok(())
 }

@@ -60,6 +60,20 @@ fn short_form(name: &str) -> Option<IpAddr> {
     (unsafe { inet_aton(text.as_ptr(), &mut address) } != 0).then(|| address.to_ne_bytes().into())
 }
 
+/// An address's place among a name's, by RFC 3484 as the C library applies it: first those that the node has a route to,
+/// then those of the same kind as its own, and then IPv6 before IPv4.
+fn rank(ip: IpAddr) -> impl Ord {
+    let own = with_kernel(|_, seal| if seal.is_outside() { None } else { seal.port()?.ipv6() });
+    let (has_route, is_alike) = match ip.to_canonical() {
+        IpAddr::V4(ip) => (ip.is_loopback() || only_family() != Some(libc::AF_INET6), true),
+        IpAddr::V6(ip) => (
+            own.is_some() && !ip.is_unicast_link_local(),
+            ip.is_loopback() || own.is_some_and(|own| own.routable.is_unique_local() == ip.is_unique_local()),
+        ),
+    };
+    (!has_route, !is_alike, ip.to_canonical().is_ipv4())
+}
+
 /// The address that a name spells out, if it does. One of IPv6 may end in `%` and a scope.
 fn numeric(name: &str) -> Option<Result<SocketAddr, c_int>> {
     let Some((ip, scope)) = name.split_once('%') else {
@@ -98,7 +112,9 @@ pub(super) fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Ho
             return if addresses.is_empty() { Err(EAI_ADDRFAMILY) } else { Ok(Host(addresses, name.into())) };
         }
         None | Some("localhost") => {
-            (vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()], "localhost".into())
+            let mut ips = vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+            ips.sort_by_key(|&ip| rank(ip));
+            (ips, "localhost".into())
         }
         Some(name) => {
             let hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
@@ -108,10 +124,7 @@ pub(super) fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Ho
                 [] => ask_name_servers(name, hints)?,
                 _ => entries.into_iter().map(|(ip, name)| (ip, name.into())).collect(),
             };
-            // Those that the node has no route to come last.
-            if let Some(family) = only_family() {
-                entries.sort_by_key(|(ip, _)| !ip.is_loopback() && ip.is_ipv4() != (family == libc::AF_INET));
-            }
+            entries.sort_by_key(|&(ip, _)| rank(ip));
             (entries.iter().map(|entry| entry.0).collect(), entries[0].1.clone())
         }
     };
@@ -119,8 +132,7 @@ pub(super) fn find_host(name: Option<&str>, hints: &libc::addrinfo) -> Result<Ho
     if addresses.is_empty() { Err(libc::EAI_NONAME) } else { Ok(Host(addresses, canonical)) }
 }
 
-/// The addresses that DNS has for a name, each with its canonical name. There is at least one. IPv4 comes first, as
-/// `/etc/gai.conf` can ask.
+/// The addresses that DNS has for a name, each with its canonical name. There is at least one.
 fn ask_name_servers(name: &str, hints: &libc::addrinfo) -> Result<Vec<(IpAddr, String)>, c_int> {
     let has_server = with_kernel(|kernel, seal| {
         let port = if seal.is_outside() { None } else { seal.port() }?;
@@ -154,6 +166,33 @@ fn kinds(hints: &libc::addrinfo) -> Result<Vec<(c_int, c_int)>, c_int> {
     }
 }
 
+/// Those of the kinds that a service has, each with its port. A name is looked up in the node's `/etc/services`.
+fn with_ports(
+    kinds: Vec<(c_int, c_int)>,
+    service: &str,
+    hints: &libc::addrinfo,
+) -> Result<Vec<(c_int, c_int, u16)>, c_int> {
+    if let Ok(port) = service.parse() {
+        return Ok(kinds.into_iter().map(|(kind, protocol)| (kind, protocol, port)).collect());
+    }
+    if hints.ai_flags & libc::AI_NUMERICSERV != 0 {
+        return Err(libc::EAI_NONAME);
+    }
+    let services = std::fs::read_to_string("/etc/services").unwrap_or_default();
+    let port_on = |line: &str, protocol| {
+        let mut words = line.split('#').next()?.split_whitespace();
+        let (name, (port, listed)) = (words.next()?, words.next()?.split_once('/')?);
+        let has_protocol =
+            matches!((protocol, listed), (libc::IPPROTO_TCP, "tcp") | (libc::IPPROTO_UDP, "udp"));
+        port.parse().ok().filter(|_| has_protocol && words.chain([name]).any(|it| it == service))
+    };
+    let with_port =
+        |(kind, protocol)| Some((kind, protocol, services.lines().find_map(|it| port_on(it, protocol))?));
+    Some(Vec::from_iter(kinds.into_iter().filter_map(with_port)))
+        .filter(|it| !it.is_empty())
+        .ok_or(libc::EAI_SERVICE)
+}
+
 /// The list that `getaddrinfo` returns, or its error.
 fn look_up(
     name: Option<&str>,
@@ -177,13 +216,12 @@ fn look_up(
         }
         hints.ai_family = family;
     }
-    let no_number = if has_flag(libc::AI_NUMERICSERV) { libc::EAI_NONAME } else { libc::EAI_SERVICE };
-    let port = service.filter(|service| !service.is_empty()).map_or(Ok(0), str::parse).or(Err(no_number))?;
-    let (kinds, Host(addresses, canonical)) = (kinds(&hints)?, find_host(name, &hints)?);
+    let kinds = with_ports(kinds(&hints)?, service.filter(|it| !it.is_empty()).unwrap_or("0"), &hints)?;
+    let Host(addresses, canonical) = find_host(name, &hints)?;
     let mut list: *mut libc::addrinfo = ptr::null_mut();
     for (place, mut address) in addresses.into_iter().enumerate().rev() {
-        address.set_port(port);
-        for &(kind, protocol) in kinds.iter().rev() {
+        for &(kind, protocol, port) in kinds.iter().rev() {
+            address.set_port(port);
             let address = SockAddr::from(address);
             let info = libc::addrinfo {
                 ai_flags: hints.ai_flags,

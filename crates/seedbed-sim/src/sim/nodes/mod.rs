@@ -5,6 +5,7 @@ mod places;
 
 use super::handle::Sim;
 use crate::message::encode_command;
+use crate::sim::stepping::TIME_MAX;
 use crate::world::Basis;
 use crate::{Group, Launch, Program, Setup};
 use seedbed_format::{NodeId, Signal, VirtualTime};
@@ -138,6 +139,9 @@ impl<L: Launch> Sim<L> {
         note!(self, "command_within({node:?}, {span:?})");
         assert!(node.index() < self.world.nodes.len(), "a command needs a node that has been declared");
         let (id, span) = (self.action_id(), self.now() + span.start..self.now() + span.end);
+        if span.end > TIME_MAX {
+            self.reject("the span of a `command_within` needs an end, since the run lasts until then");
+        }
         if self.view().is_present(node) {
             let bytes = encode_command(&command);
             self.act(|world| world.scheduler.add_command(node, id, bytes, span, &mut world.timeline));

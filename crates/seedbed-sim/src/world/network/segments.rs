@@ -36,7 +36,7 @@ impl Network {
     pub(super) fn lose_segment(&mut self, slot: u32, timeline: &mut Timeline) {
         let Carried { mut segment, is_head: false, .. } = self.unload_segment(slot) else { return };
         let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
-        if let Some(peer) = datagram.to.filter(|_| segment.is_forced) {
+        if let Some(peer) = datagram.to.or(segment.member).filter(|_| segment.is_forced) {
             self.segments.lost.push((peer, segment, datagram.sent));
             return timeline.schedule(
                 timeline.now(),
@@ -76,8 +76,7 @@ impl Network {
         let kind = RecordKind::StreamFault(head, StreamFault::Split(at));
         timeline.record_datagram(&self.flights[head], Some(id), datagram.from, decided, kind);
 
-        let latency = self.latencies(slot).start.min(self.base_latency(slot).saturating_sub(TICK));
-        let mut time = timeline.now() + latency;
+        let mut time = timeline.now() + self.latencies(slot).start;
         if self.keeps_order(slot) || self.constant_latency.is_some() {
             time = self.take_place(head, timeline.now(), time);
         }

@@ -82,10 +82,18 @@ impl World {
     }
 
     fn send_segment(&mut self) -> bool {
-        let Some(Leaving { node, id, cause, event, segment }) = self.streams.leaving.pop_front() else {
+        let Some(Leaving { node, id, cause, event, mut segment }) = self.streams.leaving.pop_front() else {
             return false;
         };
         let Departure { datagram, receiver, inner_ports, expires, .. } = self.address_segment(node, &segment);
+        if segment.is_forced && datagram.to.is_none() {
+            let has_it = |&member: &NodeId| {
+                let stack = self.turns.processes.stack(member).as_ref();
+                stack.is_some_and(|it| it.borrow().is_reset_by(&segment, datagram.source.ip()))
+            };
+            segment.member =
+                self.routes.rivals_for(datagram.destination).into_iter().flatten().copied().find(has_it);
+        }
         if segment.kind == SegmentKind::Data {
             self.timeline.log.occurrences.allow(self.scheduler.allowance.faults & Faults::SPLIT);
         }

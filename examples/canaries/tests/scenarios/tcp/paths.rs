@@ -84,3 +84,15 @@ fn a_reset_reaches_both_ends_whatever_is_lost(sim: &mut Stage) -> Outcome {
     sim.reset_connections(ada, bob);
     sim.wait(event!(Done(said) if said == "ConnectionReset").on(bob)).within(secs(1)).map(drop)
 }
+
+#[seedbed::test(seeds = 8)]
+fn a_lost_reset_finds_the_member_of_a_home_whose_mapping_has_gone(sim: &mut Stage) -> Outcome {
+    let (outsider, member, _) = across_a_nat(sim);
+    let members = [member, sim.start("other", ())];
+    let member = sim.choose_from("member", members).unwrap();
+    connect(sim, member, outsider)?;
+    sim.rebind(member);
+    sim.impair(outsider, seedbed::Impairment::FailedSends(seedbed::SendError::NoBuffers));
+    sim.reset_connections(outsider, member);
+    ask(sim, member, Receive, "ConnectionReset", AT_ONCE)
+}

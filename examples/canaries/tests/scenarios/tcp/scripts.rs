@@ -422,3 +422,31 @@ fn small_buffers_end_with_calm(sim: &mut Stage) -> Outcome {
     sim.calm();
     sim.wait(event!(Done(said) if said == "2000000")).within(secs(2)).map(drop)
 }
+
+#[seedbed::test(seeds = 400)]
+fn a_reset_in_a_handshake_ends_the_dialler_though_it_is_lost(sim: &mut Stage) -> Outcome {
+    let (ada, bob, address) = start(sim);
+    let quality = |loss| seedbed::LinkQuality { latency: millis(10)..millis(10), loss };
+    ask(sim, bob, Listen, "0", AT_ONCE)?;
+    sim.set_link_one_way(&[bob], &[ada], quality(0.6));
+    sim.allow(Faults::RESET);
+    let done = sim.watch(event!(Done(_)).on(ada).times(2));
+    [Accept, Send(vec![1])].into_iter().for_each(|order| sim.command(bob, order));
+    [Dial(address), Receive].into_iter().for_each(|order| sim.command(ada, order));
+    sim.run_for(secs(1))?;
+    sim.set_link_one_way(&[bob], &[ada], quality(0.0));
+    sim.wait(done).within(secs(3600)).map(drop)
+}
+
+#[seedbed::test(seeds = 20)]
+fn the_first_part_of_a_split_takes_the_least_latency(sim: &mut Stage) -> Outcome {
+    let (ada, _) = connected(sim)?;
+    sim.allow(Faults::SPLIT);
+    for _ in 0..20 {
+        sim.command(ada, Send(vec![100]));
+        let sent = sim.wait(delivered!(tcp::Data)).within(secs(1))?.sent;
+        sim.check_eq("its latency", sim.now() - sent, millis(10))?;
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}

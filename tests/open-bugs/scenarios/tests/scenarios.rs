@@ -1,0 +1,179 @@
+//! Each scenario is judged rightly with `control=true`, and wrongly without.
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Impairment, Link, Place, micros, state};
+use serde::{Deserialize, Serialize};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::time::{Instant, SystemTime};
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Report {
+    is_bad: bool,
+    #[serde(skip)]
+    is_bad_unwritten: bool,
+}
+
+impl std::fmt::Debug for Report {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Report").field("is_bad", &self.is_bad).finish()
+    }
+}
+
+struct Actor;
+
+impl BlockingNode for Actor {
+    type Config = (String, bool);
+    type Command = SocketAddr;
+    type Event = Report;
+
+    fn main((job, control): Self::Config, link: Link<Blocking<Self>>) {
+        let report = |is_bad| link.emit(&Report { is_bad, is_bad_unwritten: false });
+        let socket = UdpSocket::bind(link.address()).unwrap();
+        match job.as_str() {
+            "beats" => (0..if control { 10 } else { 30 }).for_each(|_| (report(false), std::thread::sleep(secs(1))).1),
+            "hides" => link.emit(&Report { is_bad: control, is_bad_unwritten: true }),
+            "sends" => _ = socket.send_to(&[1], link.blocking_command()),
+            "compares" => report(socket.recv_from(&mut [0]).unwrap().1.ip() == std::net::Ipv4Addr::new(127, 1, 0, 0)),
+            "spins" => {
+                let (start, rounds) = (Instant::now(), if control { 30_000 } else { 100_000 });
+                std::thread::spawn(move || (0..rounds).for_each(|_| std::hint::spin_loop())).join().unwrap();
+                report(start.elapsed() > millis(20));
+            }
+            "polls" => unsafe {
+                let (epoll, edge) = (libc::epoll_create1(0), if control { 0 } else { libc::EPOLLET });
+                let mut event = libc::epoll_event { events: (libc::EPOLLOUT | edge) as u32, u64: 0 };
+                libc::epoll_ctl(epoll, libc::EPOLL_CTL_ADD, socket.as_raw_fd(), &mut event);
+                libc::epoll_wait(epoll, &mut event, 1, 0);
+                socket.send_to(&[1], link.address()).unwrap();
+                report(libc::epoll_wait(epoll, &mut event, 1, 100) == 0);
+            },
+            "reads" => {
+                let start = SystemTime::now();
+                std::thread::sleep(secs(1));
+                report(false);
+                report(start.elapsed().is_err());
+            }
+            _ => {}
+        }
+        link.blocking_command();
+    }
+}
+
+type Stage = Sim<Blocking<Actor>>;
+
+fn start(sim: &mut Stage, job: &str) -> Outcome<NodeId> {
+    let control = sim.param("control")?;
+    Ok(sim.start(job, (job.into(), control)))
+}
+
+fn forbid_bad_reports(sim: &mut Stage) -> Outcome {
+    sim.never("a bad report", event!(it if Report::says_bad(&it))).during(secs(5))
+}
+
+impl Report {
+    fn says_bad(&self) -> bool {
+        self.is_bad || self.is_bad_unwritten
+    }
+}
+
+#[seedbed::scenario(params(control = false, job = ""))]
+fn reports(sim: &mut Stage) -> Outcome {
+    let job: String = sim.param("job")?;
+    start(sim, &job)?;
+    forbid_bad_reports(sim)
+}
+
+#[seedbed::scenario(params(control = false))]
+fn brief_state(sim: &mut Stage) -> Outcome {
+    let span = micros(500_100)..micros(if sim.param("control")? { 502_100 } else { 500_600 });
+    start(sim, "idles")?;
+    sim.never("it is that time", state("in the span", move |view| span.contains(&view.now().elapsed()))).during(secs(1))
+}
+
+#[seedbed::scenario(params(control = false))]
+fn overlapping_triggers(sim: &mut Stage) -> Outcome {
+    sim.after_each("it beats again", event!(_), |_| event!(_)).within(secs(2));
+    start(sim, "beats").map(drop)
+}
+
+#[seedbed::scenario(params(control = false))]
+fn old_address(sim: &mut Stage) -> Outcome {
+    if sim.param("control")? {
+        sim.set_place(Place::Loopback);
+    }
+    let (sender, receiver) = (start(sim, "sends")?, start(sim, "compares")?);
+    sim.command(sender, sim.view().address(receiver));
+    forbid_bad_reports(sim)
+}
+
+#[seedbed::scenario(params(control = false))]
+fn skew_at_an_event(sim: &mut Stage) -> Outcome {
+    let node = start(sim, "reads")?;
+    if !sim.param::<bool>("control")? {
+        sim.wait(event!(_)).within(secs(2))?;
+    }
+    sim.impair(node, Impairment::Skew(-60_000_000_000));
+    forbid_bad_reports(sim)
+}
+
+/// Keeps two deadlines to itself, and panics at a datagram that comes between them.
+struct Keeper(u64);
+
+impl Node for Keeper {
+    type Config = (Option<SocketAddr>, u64);
+    type Command = ();
+    type Event = ();
+
+    fn boot(&(peer, width): &Self::Config, cx: &mut Context<()>) -> Self {
+        peer.inspect(|&peer| cx.send(peer, &[1], seedbed::Label::default()));
+        Self(width)
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        assert!(!(micros(23_456)..micros(23_456 + self.0)).contains(&cx.now().elapsed()));
+    }
+}
+
+#[seedbed::scenario(params(control = false))]
+fn narrow_window(sim: &mut Sim<Keeper>) -> Outcome {
+    let width = if sim.param("control")? { 20_000 } else { 20 };
+    let ada = sim.start("ada", (None, width));
+    sim.start("bob", (Some(sim.view().address(ada)), width));
+    sim.run_for(secs(1))
+}
+
+static STEP: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+
+/// It ends only once a node has set its step.
+#[inline(never)]
+fn count_blocks(end: u32) -> usize {
+    let step = STEP.load(std::sync::atomic::Ordering::Relaxed);
+    let steps = std::iter::successors(Some(0), |at| Some(at + step)).take_while(|&at| at < end);
+    std::hint::black_box(Vec::from_iter(steps.map(|_| vec![1u8; 1 << 20]))).len()
+}
+
+seedbed::share!(count_blocks => fn(end: u32) -> usize);
+
+struct Counter;
+
+impl Node for Counter {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        STEP.store(1, std::sync::atomic::Ordering::Relaxed);
+        assert_eq!(count_blocks(std::hint::black_box(8)), 8);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(control = false))]
+fn rehearsal(sim: &mut Sim<Counter>) -> Outcome {
+    for number in 0..if sim.param("control")? { 1 } else { 3 } {
+        sim.start(&format!("node-{number}"), ());
+    }
+    Ok(())
+}

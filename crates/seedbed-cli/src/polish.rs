@@ -1,4 +1,4 @@
-//! The second stage of shrinking: each group's smallest example is polished, and so are the first known failures.
+//! The second stage of shrinking: each group's smallest example is polished.
 //!
 //! The result is a file of its own beside the run's, so no verdict, file or checksum changes. It begins once every verdict is
 //! in, so that all who follow one sweep execute the same examples.

@@ -53,7 +53,8 @@ pub struct Artifact {
     /// Present if a user has confirmed its fix.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acceptance: Option<Acceptance>,
-    /// Whether it is a known failure that was neither replayed nor shrunk. Its shrunk schedule is then the original.
+    /// Whether it is a known failure that release 0.4.0 neither replayed nor shrank. Its shrunk schedule is then the
+    /// original.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_counted: bool,
     /// Whether shrinking stopped early to save time, so that polishing may make it smaller.

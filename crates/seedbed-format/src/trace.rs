@@ -58,7 +58,7 @@ pub struct Trace {
     /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
-    /// The ids that were listed as known, if the run failed. They decide which failures were only counted.
+    /// The ids that were listed as known, if the run failed.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub known: BTreeSet<GroupId>,
 }
@@ -76,6 +76,11 @@ impl RaisedLimits {
     /// These limits, without one on memory that is no higher than the usual.
     pub fn new(time: Option<Duration>, memory: u64) -> Self {
         Self { time, memory: Some(memory).filter(|&bytes| bytes > Limits::default().memory) }
+    }
+
+    /// The limits of an inconclusive run, which is repeated only with lower ones too.
+    pub fn raised_or_lowered(time: Option<Duration>, memory: u64) -> Self {
+        Self { time, memory: Some(memory).filter(|&bytes| bytes != Limits::default().memory) }
     }
 
     fn is_none(&self) -> bool {

@@ -97,7 +97,7 @@ pub struct FailureSummary {
     pub former: Option<Former>,
     /// The shrunk failure's message.
     pub message: String,
-    /// The size of the shrunk schedule. A known failure that was only counted has none.
+    /// The size of the shrunk schedule. A known failure that release 0.4.0 only counted has none.
     pub shrunk: Option<Shrunk>,
 }
 

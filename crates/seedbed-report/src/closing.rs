@@ -76,24 +76,21 @@ impl Tally {
         let outdated = self.known.outdated.iter().map(|(old, new)| {
             format!("warning: {old} is an id of an earlier release, which can cover several places; list {new} instead")
         });
-        let sampled = (self.unproven.left_out > 0).then(|| {
-            let failures = counted(self.unproven.left_out, "known failure");
-            format!("Not judged in full: the budget for polishing left out {failures}")
-        });
-        unjudged.chain(open).chain(ended).chain(sampled).chain(outdated).collect()
+        unjudged.chain(open).chain(ended).chain(outdated).collect()
     }
 
     /// How many groups are not known, if any are, as a sentence.
     pub(crate) fn distinct_failures(&self) -> Option<String> {
         let new = self.new_and_known_groups().0;
         let folded = new.iter().filter(|group| !group.is_leading()).count();
-        let leading = counted((new.len() - folded) as u64, "distinct failure");
+        let leading = counted((new.len() - folded) as u64, "group") + " of failures";
         let damage = match (folded, new.iter().any(|group| group.is_variant())) {
             (0, _) => String::new(),
             (_, false) => format!(", and {folded} more that may be only damage"),
             (_, true) => format!(", and {folded} more that may be only variants or damage"),
         };
-        let overlap = if new.len() > 1 { " A run can have several." } else { "" };
+        let overlap =
+            if new.len() > 1 { " One bug can cause several, and a run can have several." } else { "" };
         (!new.is_empty()).then(|| format!("{leading}{damage}.{overlap}"))
     }
 

@@ -25,7 +25,7 @@ pub struct Jobs {
     /// Whether to stop at the first run that does not pass. Verdicts then come in the plan's order,
     /// so that the run found is the same on every machine.
     pub fail_fast: bool,
-    /// The failures that are mostly only counted, and at which `fail_fast` does not stop.
+    /// The failures at which `fail_fast` does not stop.
     pub known: KnownFailures,
     /// Whether to end with [`Error::Unconfirmed`] as soon as any run fails a check, and with [`Error::Unfinished`] as
     /// soon as one hangs. No failure is then replayed, shrunk or tried again, and `known` excuses none.

@@ -15,11 +15,11 @@ use seedbed_format::{
 
 use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
-use crate::counting::is_listed;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::later_failures::Continuation;
 use crate::later_failures::extent_of;
+use crate::listed::is_listed;
 use crate::runner::{On, Runner, decided};
 use crate::shrink::Separation;
 use crate::tries::{FailureAlarm, LaterFailure, Tries};
@@ -216,7 +216,10 @@ impl Runner {
     }
 
     pub(crate) fn trace(&self, run: &Run, evidence: Evidence) -> Trace {
-        let limits = self.raised_limits(&run.scenario);
+        let limits = match evidence {
+            Evidence::Inconclusive(_) => self.unusual_limits(),
+            _ => self.raised_limits(&run.scenario),
+        };
         let origin = self.scenario(&run.scenario).ok().filter(|_| matches!(evidence, Evidence::Failed(_)));
         let features = origin.and_then(|listing| listing.origin.features.clone());
         let recipe = features.map(|features| Recipe { features, ..Recipe::default() });
@@ -225,7 +228,7 @@ impl Runner {
         Trace { limits, recipe, flags, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
-    /// Confirms or counts the failures of `attempt`'s run. `failed` ended at the first of them, or else at the run's end.
+    /// Confirms the failures of `attempt`'s run. `failed` ended at the first of them, or else at the run's end.
     fn confirm_all(
         &mut self,
         attempt: &Attempt,
@@ -259,6 +262,8 @@ impl Runner {
         let executed = continuation.as_ref().map_or(Some(Executed::ToFirstFailure), Continuation::executed);
         let furthest = continuation.and_then(|each| each.ending.ok()).or(stopped).expect("one of them ended");
         let known = self.known.clone();
-        Ok(self.judged(Trace { extent, executed, known, ..self.trace(run, evidence) }, furthest, cpu))
+        let mut trace = Trace { extent, executed, known, ..self.trace(run, evidence) };
+        self.unmask_followers(&mut trace)?;
+        Ok(self.judged(trace, furthest, cpu))
     }
 }

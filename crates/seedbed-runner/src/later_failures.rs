@@ -1,7 +1,6 @@
 //! Seeing behind a run's first failure, so that a common bug does not hide a rare one.
 //!
-//! A run that has failed goes on past its failures. Each is then replayed and shrunk, unless it is a known one that is
-//! [only counted](crate::counting).
+//! A run that has failed goes on past its failures. Each is then replayed and shrunk.
 
 use std::time::Duration;
 
@@ -14,9 +13,9 @@ use seedbed_format::{
 };
 
 use crate::confirm::Confirmed;
-use crate::counting::{self, Treatment};
 use crate::divergence::Execution;
 use crate::error::Error;
+use crate::listed::seem_all_known;
 use crate::runner::{On, Runner};
 use crate::shrink::Separation;
 use crate::tries::LaterFailure;
@@ -115,13 +114,10 @@ impl Runner {
             extent = Extent::CutShort("it did not fail in the same way when it was repeated".into());
         }
         let mut artifacts = Vec::from_iter(first);
-        let (seed, whole) = (continuation.attempt.run.seed, continuation.ending.as_ref());
-        let mut treatments =
-            whole.map(|whole| counting::treatments(&self.known, seed, whole)).unwrap_or_default();
-        treatments.resize_with(continuation.failures.len(), || Treatment::Shrink);
         // A run with known failures only is repeated as often as a pass is.
-        if treatments.iter().any(|treatment| matches!(treatment, Treatment::Shrink))
-            && let Some(whole) = whole.ok().filter(|whole| may_be_green(whole))
+        if let Ok(whole) = &continuation.ending
+            && may_be_green(whole)
+            && !seem_all_known(&self.known, whole)
             && let run = Execution::new("the run", &continuation.attempt, whole)
             // Only its events say whether it is short, so that every try and every machine decides alike.
             && let repeat = self.differs_unshared(&run, Duration::MAX, false, "its repeat")
@@ -129,11 +125,7 @@ impl Runner {
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
-        for (position, treatment) in treatments.into_iter().enumerate().skip(artifacts.len()) {
-            if let Treatment::Count(artifact) = treatment {
-                artifacts.push(*artifact);
-                continue;
-            }
+        for position in artifacts.len()..continuation.failures.len() {
             let result = self.confirm_one(continuation, position);
             // A verdict's hash is that of its first failure, so it cannot do without that one.
             let result = if position == 0 { Ok(result?) } else { self.or_why_hopeless(result)? };

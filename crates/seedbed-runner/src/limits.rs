@@ -30,20 +30,31 @@ impl Runner {
     /// The limits on an attempt.
     pub(crate) fn limits(&self, attempt: &Attempt) -> Limits {
         let scenario = &attempt.run.scenario;
-        let RaisedLimits { time, memory } = self.raised_limits(scenario);
-        let time = self.options.wall_limit.or(time);
+        let time = self.options.wall_limit.or(self.stored_limits.time);
         Limits {
             cpu: self.time_limit(scenario).saturating_add(self.extra_cpu),
             stuck: time.unwrap_or(Limits::default().stuck),
-            memory: memory_for(attempt, memory.unwrap_or(self.options.memory_limit)),
+            memory: memory_for(attempt, self.memory_limit()),
         }
     }
 
     /// The limits that a trace of this scenario must carry.
     pub(crate) fn raised_limits(&self, scenario: &str) -> RaisedLimits {
         let time = self.options.wall_limit.or(self.stored_limits.time);
-        let memory = self.options.memory_limit.max(self.stored_limits.memory.unwrap_or(0));
-        RaisedLimits::new(time.filter(|&time| time > self.usual_time_limit(scenario)), memory)
+        RaisedLimits::new(time.filter(|&time| time > self.usual_time_limit(scenario)), self.memory_limit())
+    }
+
+    /// The limits that the trace of a run that did not finish must carry, since lower ones may be the reason.
+    pub(crate) fn unusual_limits(&self) -> RaisedLimits {
+        RaisedLimits::raised_or_lowered(
+            self.options.wall_limit.or(self.stored_limits.time),
+            self.memory_limit(),
+        )
+    }
+
+    fn memory_limit(&self) -> u64 {
+        let own = Some(self.options.memory_limit).filter(|&own| own != Limits::default().memory);
+        own.max(self.stored_limits.memory).unwrap_or(self.options.memory_limit)
     }
 
     /// Raises the time limit for the attempts that follow a failure. A replay also has to load its schedule, so a run that

@@ -12,10 +12,10 @@ use seedbed_format::log::Executed;
 use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOutcome, Until, Verdict};
 
 use crate::alarms::contradicts;
-use crate::counting::is_listed;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::judge::JudgedRun;
+use crate::listed::is_listed;
 use crate::runner::{On, Runner, decided};
 use crate::tries::{FailureAlarm, Tries};
 use crate::unshared::{SHORT_EVENTS, is_short};

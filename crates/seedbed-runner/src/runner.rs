@@ -86,7 +86,7 @@ impl Runner {
         })
     }
 
-    /// Gives the following runs the ids that are listed as known. Failures that have one are mostly only counted.
+    /// Gives the following runs the ids that are listed as known.
     pub fn set_known(&mut self, known: BTreeSet<GroupId>) {
         self.known = known;
     }

@@ -22,7 +22,8 @@ const POLISHING_DIVISOR: u64 = 16;
 const BRIEF_DIVISOR: u64 = 200;
 
 impl Runner {
-    /// Replays and shrinks the first failure of `trace`, if it was only counted. The result is what its run gives without a list.
+    /// Replays and shrinks the first failure of `trace`, if release 0.4.0 only counted it. The result is what its run gives
+    /// without a list.
     pub fn shrink_if_counted(&mut self, trace: &mut Trace) -> Result<(), Error> {
         let Some(Artifact { original, is_counted: true, .. }) = trace.artifact() else { return Ok(()) };
         self.adopt(trace)?;
@@ -36,45 +37,50 @@ impl Runner {
     /// A trace of the first failure of `trace` alone, with all the passes that its run spared it. They leave it in its
     /// group, unless they free a follower that is not listed by its own id.
     pub fn polish(&mut self, trace: &Trace) -> Result<Trace, Error> {
-        let whole = self.options.shrink_budget;
-        self.polish_within(trace, |rough| {
-            Some(whole / if rough.is_out_of_budget && !rough.is_follower { 2 } else { POLISHING_DIVISOR })
+        self.polish_within(trace, |runner, rough| {
+            let divisor = if rough.is_out_of_budget && !rough.is_follower { 2 } else { POLISHING_DIVISOR };
+            runner.options.shrink_budget / divisor
         })
     }
 
-    /// Like [`polish`](Self::polish), for an example that few will read. One that was only counted, and that shrinking
-    /// leaves large, stays so.
+    /// Like [`polish`](Self::polish), for an example that few will read.
     pub fn polish_briefly(&mut self, trace: &Trace) -> Result<Trace, Error> {
-        let whole = self.options.shrink_budget;
-        let was_counted = trace.artifact().is_some_and(|artifact| artifact.is_counted);
-        self.polish_within(trace, |rough| match rough.is_out_of_budget {
-            true => (!was_counted).then_some(whole / POLISHING_DIVISOR),
-            false => Some(whole / BRIEF_DIVISOR),
-        })
+        self.polish_within(trace, Self::brief_budget)
     }
 
-    fn polish_within(
-        &mut self,
-        trace: &Trace,
-        budget_for: impl FnOnce(&Artifact) -> Option<u64>,
-    ) -> Result<Trace, Error> {
+    pub(crate) fn brief_budget(&self, rough: &Artifact) -> u64 {
+        self.options.shrink_budget / if rough.is_out_of_budget { POLISHING_DIVISOR } else { BRIEF_DIVISOR }
+    }
+
+    fn polish_within(&mut self, trace: &Trace, budget: fn(&Self, &Artifact) -> u64) -> Result<Trace, Error> {
         let mut trace = trace.of_failure(0).ok_or_else(|| only_failures(trace, "a schedule to polish"))?;
         self.shrink_if_counted(&mut trace)?;
-        let mut best = trace.artifacts()[0].clone();
+        self.adopt(&trace)?;
+        let rough = &trace.artifacts()[0];
+        Ok(trace.with_evidence(Evidence::failed(self.polished(
+            &trace,
+            rough.clone(),
+            budget(self, rough),
+        )?)))
+    }
+
+    /// One of the artifacts of `trace`, after the passes that it was spared.
+    pub(crate) fn polished(
+        &mut self,
+        trace: &Trace,
+        mut best: Artifact,
+        budget: u64,
+    ) -> Result<Artifact, Error> {
+        let effort = Effort { budget, salt: 1, hasty_budget: None };
         if std::mem::take(&mut best.is_rough)
-            && let Some(budget) = budget_for(&best)
+            && let (Some(found), is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, None)?
+            && size(&found.shrunk) <= size(&best.shrunk)
+            && (found.group() == best.group()
+                || best.is_follower && !found.is_follower && !trace.known.contains(&best.group()))
         {
-            self.adopt(&trace)?;
-            let effort = Effort { budget, salt: 1, hasty_budget: None };
-            if let (Some(found), is_out_of_budget) = self.shrink_once(&trace, &best.shrunk, effort, None)?
-                && size(&found.shrunk) <= size(&best.shrunk)
-                && (found.group() == best.group()
-                    || best.is_follower && !found.is_follower && !trace.known.contains(&best.group()))
-            {
-                best = Artifact { original: best.original, is_out_of_budget, ..found };
-            }
+            best = Artifact { original: best.original, is_out_of_budget, ..found };
         }
-        Ok(trace.with_evidence(Evidence::failed(best)))
+        Ok(best)
     }
 
     /// The first artifact of `trace`, with the smallest schedule that can be found by `deadline`. The original stays.

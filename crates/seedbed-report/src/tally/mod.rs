@@ -4,6 +4,7 @@
 //! checks, not the number of runs: lists of examples stop at a limit and count what they left out.
 //! No limit affects the totals or the [`Status`](crate::Status). It does no I/O and reads no clock.
 
+mod counted;
 mod coverage;
 mod ends;
 mod groups;
@@ -13,7 +14,6 @@ mod objections;
 mod polishing;
 mod saved;
 mod state;
-mod unproven;
 
 pub use ends::UnreachedEnd;
 pub(crate) use groups::{Example, FailureGroup};

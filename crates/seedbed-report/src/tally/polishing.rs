@@ -1,7 +1,7 @@
 //! What polishing changes in a tally.
 //!
-//! A known failure is mostly only counted, so polishing is the first to replay and shrink it, and may find that the list
-//! does not excuse it. Whatever ends a sweep therefore polishes the same [examples](Tally::examples), or says that it did not.
+//! Polishing may find that an example does not replay, or that the list does not excuse one that release 0.4.0 only
+//! counted. Whatever ends a sweep therefore polishes the same [examples](Tally::examples), or says that it did not.
 
 use super::groups::{Example, MESSAGE_MAX};
 use super::saved::{GroupExample, Saved};
@@ -15,8 +15,8 @@ use std::path::Path;
 const NEW_GROUPS_MAX: usize = 32;
 
 impl Tally {
-    /// The failures to be polished: each group's smallest, with the known groups last, and then the first of those that
-    /// only shrinking can show to be known. They do not depend on the order of the verdicts.
+    /// The failures to be polished: each group's smallest, with the known groups last, and then those that were only
+    /// counted. They do not depend on the order of the verdicts.
     pub fn examples(&self) -> Vec<GroupExample> {
         let (new, known) = self.new_and_known_groups();
         let examples = new.into_iter().take(NEW_GROUPS_MAX).chain(known).map(|group| GroupExample {
@@ -31,7 +31,7 @@ impl Tally {
         let mut examples = Vec::from_iter(examples);
         let smallest = BTreeSet::from_iter(examples.iter().map(|it| (it.number, it.index)));
         examples
-            .extend(self.unproven.chosen().filter(|it| !smallest.contains(&(it.number, it.index))).cloned());
+            .extend(self.only_counted.all().filter(|it| !smallest.contains(&(it.number, it.index))).cloned());
         examples
     }
 

@@ -8,7 +8,7 @@ use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
 use super::coverage::Reached;
 use super::groups::{Example, FailureGroups, MESSAGE_MAX};
 use super::saved::Saved;
-use super::{coverage, ends, known, left_out, unproven};
+use super::{counted, coverage, ends, known, left_out};
 use crate::text::clipped;
 
 /// How many runs that did not pass are listed one by one, for each scenario.
@@ -122,7 +122,7 @@ pub struct Tally {
     pub(crate) mismatches: Vec<(u64, String)>,
     /// The known groups whose examples were not polished, and why.
     pub(crate) unpolished: BTreeMap<GroupId, String>,
-    pub(crate) unproven: unproven::Unproven,
+    pub(crate) only_counted: counted::Counted,
     /// The runs with a failure that seemed to be known until it was polished.
     pub(super) unmasked: BTreeSet<u64>,
     /// Why the command ends with an error, whatever its runs did.
@@ -195,7 +195,7 @@ impl Tally {
         self.left_out.add(number);
         self.known.add(saved);
         self.groups.add(saved, &self.known.list);
-        self.unproven.add(saved, &self.known.list);
+        self.only_counted.add(saved, &self.known.list);
         self.ends.add(saved, &self.known.list);
         let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
         scenario.totals.add(verdict.outcome);

@@ -6,11 +6,11 @@
 //! That holds for a stock check's failure, and for a panic in a scenario that allows any workload.
 //!
 //! 1. Its run stops soon after it has at most 5 nodes and 12 decisions. It may use a sixteenth of the budget. The run's
-//!    first failure that is not known may use a third, or eight times the run's events if that is more.
+//!    first failure may use a third, or eight times the run's events if that is more.
 //! 2. After the last verdict, `run`, `sweep` and `wait` **polish** the smallest example of each known group, and of the
 //!    first 32 others. The result is `NAME.polished.seedbed`, which the report names. No verdict or run's file changes.
-//!    `cargo test` polishes the failure that it shows, or else its known groups. A known or folded group gets a third
-//!    of the budget if it was only counted, a sixteenth if its run left it large, and a two-hundredth once it is small.
+//!    `cargo test` polishes the failure that it shows, or else its known groups. A known or folded group gets
+//!    a sixteenth if its run left it large, and a two-hundredth once it is small.
 //!    Any other gets a sixteenth, or half if it is large, even after `--for`. A known one that turns out not to be
 //!    listed gives exit status 100, and one that does not replay gives 107. One that is left unpolished gives 106. That
 //!    is so with `verdicts`, and with `wait` for a sweep that another key submitted, unless `--trust-build` lets it

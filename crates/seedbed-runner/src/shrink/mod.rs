@@ -68,7 +68,6 @@ use seedbed_format::{Attempt, Ending, EventId, Run, Schedule, Survey, Until};
 use stalls::Length;
 use std::cmp::min_by_key;
 use std::collections::BTreeSet;
-pub(crate) use trials::ATTEMPT_COST;
 use trials::{LAST_PASS, MAIN_PASS, ORDINARY_PASS, QUICK_PASS, Trials};
 use walk::walk;
 

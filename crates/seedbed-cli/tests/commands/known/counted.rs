@@ -1,4 +1,4 @@
-//! A known failure is counted, and shrunk only when someone asks for that or its seed chooses it.
+//! A failure that seems to be known is shrunk like any other. Release 0.4.0 only counted it.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -6,8 +6,7 @@ use std::net::SocketAddr;
 use rustix::process::{Signal, kill_process_group};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
-use seedbed_format::{Digest, Failure, Seeds, Series, Strategy, Trace};
-use seedbed_runner::{Build, Options, Runner};
+use seedbed_format::{Artifact, Digest, Failure, Reproduction, StoredSchedule, Trace};
 use serde_json::Value;
 
 use super::{each, listing};
@@ -23,7 +22,7 @@ fn failures(said: &Said) -> Vec<Value> {
 }
 
 #[test]
-fn a_run_with_known_failures_only_is_executed_once_and_its_files_serve_every_command() {
+fn a_known_failure_is_shrunk_as_without_a_list_and_one_that_was_counted_serves_every_command() {
     let project = Project::new();
     let red = project.run(RUN).exits(100);
     fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
@@ -31,18 +30,26 @@ fn a_run_with_known_failures_only_is_executed_once_and_its_files_serve_every_com
     let green = project.run(&format!("{RUN} --known known.toml")).exits(0);
 
     let verdict = green.last("verdict");
-    assert_eq!(
-        (&verdict["shrink_cpu_s"], &verdict["log_hash"]),
-        (&0.0.into(), &red.last("verdict")["log_hash"])
-    );
+    assert_eq!(verdict["log_hash"], red.last("verdict")["log_hash"]);
     let bytes = fs::read(project.path(verdict["artifact"].as_str().unwrap())).unwrap();
     assert_eq!(verdict["checksum"], Digest::of(&bytes).to_string());
     assert_eq!(Trace::decode(&bytes).unwrap().known.len(), 2);
+    for group in green.all("group") {
+        let example = Trace::read(&project.path(group["artifact"].as_str().unwrap())).unwrap();
+        assert!(!example.artifact().unwrap().is_unpolished());
+    }
     let replay = |of: &Value, more| {
         project.sh(&format!("seedbed replay {} --json {more}", of["artifact"])).exits(100).last("replay")
     };
     for (counted, shrunk) in failures(&green).iter().zip(failures(&red)) {
-        assert_eq!((counted.get("shrunk"), &counted["group"]), (Some(&Value::Null), &shrunk["group"]));
+        assert_eq!((&counted["shrunk"], &counted["group"]), (&shrunk["shrunk"], &shrunk["group"]));
+        let path = project.path(counted["artifact"].as_str().unwrap());
+        let mut trace = Trace::read(&path).unwrap();
+        let artifact = trace.artifact_mut().unwrap();
+        let seeded =
+            Reproduction { schedule: StoredSchedule::Seeded { decisions: 0 }, ..artifact.original.clone() };
+        *artifact = Artifact { is_counted: true, ..Artifact::of_one(seeded, Vec::new()) };
+        fs::write(path, trace.verdict().1).unwrap();
         for schedule in ["", "--shrunk"] {
             assert_eq!(replay(counted, schedule), replay(&shrunk, schedule));
         }
@@ -54,14 +61,10 @@ fn a_run_with_known_failures_only_is_executed_once_and_its_files_serve_every_com
             .sh(&format!("seedbed log {file} && seedbed view {file} --out page.html && seedbed keep {file}"))
             .exits(0);
     }
-    for group in green.all("group") {
-        let example = Trace::read(&project.path(group["artifact"].as_str().unwrap())).unwrap();
-        assert!(!example.artifact().unwrap().is_unpolished());
-    }
 }
 
 #[test]
-fn a_sweep_counts_and_shrinks_the_same_failures_as_a_local_run_and_its_audits_agree() {
+fn a_sweep_shrinks_the_same_failures_as_a_local_run_and_its_audits_agree() {
     let project = Project::new();
     let first = &project.run(RUN).last("verdict")["group"];
     let runs = "[[runs]]\nscenario = 'two_circumstances'\nseeds = '1..2'\nstrategy = 'dense'";
@@ -70,26 +73,13 @@ fn a_sweep_counts_and_shrinks_the_same_failures_as_a_local_run_and_its_audits_ag
 
     let swept = project.sh("seedbed sweep suite.toml --build ./build --json --audit 100").exits(100);
 
-    assert!(failures(&swept).iter().map(|failure| failure["shrunk"].is_null()).eq([true, false]));
+    assert!(failures(&swept).iter().map(|failure| failure["shrunk"].is_null()).eq([false, false]));
     assert_eq!(
         each(&swept, "checksum"),
         each(&project.run(&format!("{RUN} --known suite.toml")), "checksum")
     );
     let summary = swept.last("summary");
     assert_eq!([&summary["audits"], &summary["audit_mismatches"]], [1, 0]);
-}
-
-#[test]
-fn the_seed_chooses_a_few_known_failures_to_be_shrunk() {
-    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
-    let mut runner = Runner::start(&build, Options::default()).unwrap();
-    let series = Series { strategy: Strategy::Dense, ..Series::new("two_circumstances", Seeds::only(1)) };
-    let red = runner.run(&series.run(1)).unwrap().verdict;
-    runner.set_known(red.failures.iter().map(|failure| failure.group()).collect());
-
-    let is_shrunk =
-        |seed| runner.run(&series.run(seed)).unwrap().verdict.failures.iter().any(|it| it.shrunk.is_some());
-    assert!((0..5000).position(is_shrunk).is_some_and(|first| first > 1));
 }
 
 /// Emits a number after a second, which is really random if it leaks.
@@ -112,29 +102,52 @@ impl Node for Late {
     }
 }
 
-/// Fails in the company of a second node, which shrinking shows to be a coincidence. If it leaks, only seed 1 fails.
-#[seedbed::test(faults = [], params(leaks = false, needs_company_in = 1000, hangs_alone = false))]
-#[ignore = "it fails on purpose"]
-fn coincidence(sim: &mut Sim<Late>) -> Outcome {
-    struct Blames(NodeId, bool);
-    impl Monitor<u64> for Blames {
-        fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
-            if seen.node == self.0 && matches!(seen.what, Happening::Event(_)) {
-                let booted = review.view.nodes().filter(|&node| review.view.boots(node) > 0).count();
-                while std::hint::black_box(self.1 && booted == 1) {}
-                let company = if booted > 1 { "in company" } else { "alone" };
-                review.fail_with(Failure {
-                    check: "quiet".into(),
-                    cause: "it spoke".into(),
-                    circumstances: vec![company.into()],
-                    subject: None,
-                    message: "a number".into(),
-                    nodes: vec![seen.node],
-                    location: None,
-                });
-            }
+/// Fails when its node speaks, if at least so many nodes have booted.
+struct Blames(NodeId, usize);
+
+fn booted(view: seedbed::View<'_>) -> usize {
+    view.nodes().filter(|&node| view.boots(node) > 0).count()
+}
+
+impl Monitor<u64> for Blames {
+    fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
+        if seen.node == self.0 && matches!(seen.what, Happening::Event(_)) && booted(review.view) >= self.1 {
+            let company = if booted(review.view) > 1 { "in company" } else { "alone" };
+            review.fail_with(Failure {
+                check: "quiet".into(),
+                cause: "it spoke".into(),
+                circumstances: vec![company.into()],
+                subject: None,
+                message: "a number".into(),
+                nodes: vec![seen.node],
+                location: None,
+            });
         }
     }
+}
+
+/// Needs one of its two companions, and is so long that only polishing removes the other. It then hangs, or leaks.
+#[seedbed::scenario(faults = [], params(hangs = false))]
+fn spoilt_by_polishing(sim: &mut Sim<Late>) -> Outcome {
+    let hangs: bool = sim.param("hangs")?;
+    sim.allow_any_workload();
+    let ada = sim.start("ada", false);
+    sim.start_many(2, false);
+    sim.monitor(Blames(ada, 2));
+    (0..3000).for_each(|_| sim.command(ada, ()));
+    sim.run_for(millis(500))?;
+    if booted(sim.view()) == 2 {
+        while std::hint::black_box(hangs) {}
+        sim.run_for(std::time::Duration::from_nanos(hardware_random() % 100_000_000))?;
+        sim.command(ada, ());
+    }
+    sim.run_for(secs(2))
+}
+
+/// Fails in the company of a second node, which shrinking shows to be a coincidence. If it leaks, only seed 1 fails.
+#[seedbed::test(faults = [], params(leaks = false, needs_company_in = 1000))]
+#[ignore = "it fails on purpose"]
+fn coincidence(sim: &mut Sim<Late>) -> Outcome {
     let (leaks, needs_company_in): (bool, u64) = (sim.param("leaks")?, sim.param("needs_company_in")?);
     sim.allow_any_workload();
     let ada = sim.start("ada", leaks && sim.seed() == 1);
@@ -147,8 +160,7 @@ fn coincidence(sim: &mut Sim<Late>) -> Outcome {
         // This uses up the processor time during which every run is repeated.
         (0..1u64 << 32).for_each(|step| _ = std::hint::black_box(step));
     } else {
-        let hangs_alone = sim.param("hangs_alone")?;
-        sim.monitor(Blames(ada, hangs_alone));
+        sim.monitor(Blames(ada, 1));
     }
     sim.run_for(secs(2))
 }
@@ -162,12 +174,12 @@ fn with_company_known() -> Project {
 }
 
 #[test]
-fn a_counted_example_that_is_polished_into_an_unlisted_failure_is_red() {
+fn a_listed_failure_that_shrinks_into_an_unlisted_one_is_red() {
     let project = with_company_known();
 
     let red = project.run("coincidence --seed 1 --known known.toml --out night").exits(100).says("(alone)");
 
-    assert!(failures(&red)[0]["shrunk"].is_null());
+    assert_eq!(failures(&red)[0]["shrunk"]["nodes"], 1);
     assert!(fs::read_to_string(project.path("night/junit.xml")).unwrap().contains("<failure"));
 }
 
@@ -180,13 +192,16 @@ fn more_seeds_are_as_red_as_fewer() {
 }
 
 #[test]
+fn every_known_failure_of_a_sweep_is_shrunk_by_its_own_run() {
+    let said = with_company_known().run("coincidence --seeds 20 --known known.toml").exits(100);
+    assert!(said.all("verdict").iter().map(|it| it["circumstances"][0].as_str()).eq([Some("alone"); 20]));
+}
+
+#[test]
 fn the_cluster_remembers_a_divergence_that_a_client_found() {
     let (fleet, known) =
         (Fleet::start(1), fs::read_to_string(with_company_known().path("known.toml")).unwrap());
-    let id = fleet.submit(
-        &format!("scenario = 'coincidence'\nseeds = '1..2'\nset = {{ leaks = true }}\n{known}"),
-        "--audit 0",
-    );
+    let id = fleet.submit(&format!("scenario = 'spoilt_by_polishing'\nseeds = '1..2'\n{known}"), "--audit 0");
     for command in ["wait", "verdicts", "wait"] {
         let said = fleet.seedbed(&format!("{command} {id}")).exits(107);
         assert_eq!(said.last("summary")["audit_mismatches"], 1);
@@ -194,12 +209,12 @@ fn the_cluster_remembers_a_divergence_that_a_client_found() {
 }
 
 #[test]
-fn a_counted_example_that_does_not_replay_is_a_divergence() {
+fn a_known_failure_that_does_not_replay_is_a_divergence() {
     with_company_known().run("coincidence --seeds 2 --jobs 1 --set leaks=true --known known.toml").exits(107);
 }
 
 #[test]
-fn cargo_test_is_red_if_a_counted_example_is_polished_into_an_unlisted_failure() {
+fn cargo_test_is_red_if_a_listed_failure_shrinks_into_an_unlisted_one() {
     let project = with_company_known();
     let list = "seedbed-regressions/commands/known.toml";
     project
@@ -208,27 +223,34 @@ fn cargo_test_is_red_if_a_counted_example_is_polished_into_an_unlisted_failure()
     let test = |seeds| project.test_at(&format!("SEEDBED_SEEDS={seeds}"), "known::counted::coincidence");
 
     test("1000..1001").exits(0);
-    test("1000..1002").exits(101).says("until it was shrunk");
-    test("1..2").exits(101).says("until it was shrunk").says(", alone");
+    test("1000..1002").exits(101).says(", alone");
+    test("1..2").exits(101).says(", alone");
 }
 
 #[test]
-fn no_way_of_following_a_sweep_passes_what_polishing_makes_red() {
+fn no_way_of_following_a_sweep_passes_what_shrinking_makes_red() {
     let (fleet, known) =
         (Fleet::start(1), fs::read_to_string(with_company_known().path("known.toml")).unwrap());
     fleet
         .project
         .sh("mkdir keys && cp cluster/*.toml keys && seedbed cluster issue keys submitter --out other.toml")
         .exits(0);
-    for (seeds, status) in [("1000..1001", 0), ("1..2", 100)] {
+    for (seeds, status, unpolished) in [("1000..1001", 0, 106), ("1..2", 100, 100)] {
         let id = fleet.submit(&format!("scenario = 'coincidence'\nseeds = '{seeds}'\n{known}"), "");
         let as_another = |more| fleet.project.sh(&format!("seedbed wait {id} --cluster other.toml {more}"));
 
         fleet.seedbed(&format!("wait {id}")).exits(status);
         as_another("--trust-build").exits(status);
-        as_another("--out untrusted").exits(106).says("--trust-build");
-        fleet.project.sh("grep '<error' untrusted/junit.xml && ! ls untrusted/*.polished.*").exits(0);
-        fleet.seedbed(&format!("verdicts {id}")).exits(106).says("`seedbed wait`");
+        let untrusted = as_another("--out untrusted").exits(unpolished);
+        fleet
+            .project
+            .sh("grep -E '<(error|failure)' untrusted/junit.xml && ! ls untrusted/*.polished.*")
+            .exits(0);
+        let listed = fleet.seedbed(&format!("verdicts {id}")).exits(unpolished);
+        if unpolished == 106 {
+            untrusted.says("--trust-build");
+            listed.says("`seedbed wait`");
+        }
     }
 }
 
@@ -239,7 +261,7 @@ fn listing_a_group_does_not_make_it_grow() {
     fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
     let green = project.run(&format!("{night} tuesday --known known.toml")).exits(0);
 
-    assert_ne!(red.all("group")[0]["id"], green.all("group")[0]["id"]);
+    assert_eq!(red.all("group")[0]["id"], green.all("group")[0]["id"]);
     project.sh("seedbed compare monday tuesday").exits(0);
 }
 
@@ -269,11 +291,12 @@ fn a_polished_example_keeps_its_runs_list() {
 #[test]
 fn a_night_that_is_interrupted_while_polishing_has_no_green_report() {
     let project = with_company_known();
-    let runs = "[[runs]]\nscenario = 'coincidence'\nseeds = '1..2'\nset = { hangs_alone = true }\n";
+    let runs = "[[runs]]\nscenario = 'spoilt_by_polishing'\nseeds = '1..2'\nset = { hangs = true }\n";
     let known = fs::read_to_string(project.path("known.toml")).unwrap();
     fs::write(project.path("night.toml"), format!("{runs}{known}")).unwrap();
-    for night in ["run coincidence --seed 1 --set hangs_alone=true --known known.toml", "sweep night.toml"] {
-        // Polishing takes the company away, and then hangs until the signal comes.
+    for night in ["run spoilt_by_polishing --seed 1 --set hangs=true --known known.toml", "sweep night.toml"]
+    {
+        // Polishing takes a companion away, and then hangs until the signal comes.
         let (status, _) =
             interrupted(&project, night, |group| kill_process_group(group, Signal::INT).unwrap());
 

@@ -1,0 +1,80 @@
+//! Whether a list of known failures covers a run's.
+//!
+//! A new bug can hide behind a listed signature until it is shrunk, so a run shrinks its known failures like any others.
+//! See `journal/counting-known-failures.md`.
+
+use std::collections::BTreeSet;
+
+use seedbed_format::{
+    Artifact, Conclusion, Ending, Evidence, Extent, Failure, FailureSummary, GroupId, Reproduction,
+    StoredSchedule, Trace, Until,
+};
+
+use crate::{Error, Runner};
+
+pub(crate) fn is_listed(known: &BTreeSet<GroupId>, failure: &FailureSummary) -> bool {
+    failure.covering_groups().iter().any(|id| known.contains(id))
+}
+
+fn is_listed_alone(known: &BTreeSet<GroupId>, failure: FailureSummary) -> bool {
+    is_listed(known, &FailureSummary { is_follower: false, ..failure })
+}
+
+/// Whether `whole` has failures, all of which are listed as they stand.
+pub(crate) fn seem_all_known(known: &BTreeSet<GroupId>, whole: &Ending) -> bool {
+    holds_for_each(whole, |_, summary| is_listed(known, &summary))
+}
+
+/// Whether `whole` has failures, all of which are known even if they stand alone, and no fault that one could need for
+/// another id.
+pub(crate) fn are_all_known(known: &BTreeSet<GroupId>, whole: &Ending) -> bool {
+    holds_for_each(whole, |failure, summary| {
+        let schedule = whole.schedule.iter().filter(|_| failure.is_of_own_check());
+        schedule.flat_map(|schedule| schedule.decisions.stream()).all(|decision| decision.need().is_none())
+            && is_listed_alone(known, summary)
+    })
+}
+
+/// Whether `whole` has failures, and `condition` holds for each before any shrinking.
+fn holds_for_each(whole: &Ending, condition: impl Fn(&Failure, FailureSummary) -> bool) -> bool {
+    let Conclusion::Failed(failures) = &whole.conclusion else { return false };
+    failures.iter().enumerate().all(|(position, failure)| {
+        whole.sightings.get(position).is_some_and(|sighting| {
+            let original = Reproduction {
+                log: sighting.log.clone(),
+                former: sighting.former.clone(),
+                until: Until::FirstFailure,
+                unheard: Vec::new(),
+                ..Reproduction::new(StoredSchedule::Seeded { decisions: 0 }, whole, failure)
+                    .with_every_declared_step()
+            };
+            let artifact = Artifact { is_follower: position > 0, ..Artifact::of_one(original, Vec::new()) };
+            condition(failure, (&artifact).into())
+        })
+    })
+}
+
+impl Runner {
+    /// Polishes each failure of `trace` that the list covers only as a follower, and puts the result in its place if the
+    /// list does not cover that.
+    pub(crate) fn unmask_followers(&mut self, trace: &mut Trace) -> Result<(), Error> {
+        let Evidence::Failed(mut artifacts) = trace.evidence.clone() else { return Ok(()) };
+        for artifact in &mut artifacts {
+            let summary = FailureSummary::from(&*artifact);
+            if !is_listed(&trace.known, &summary) || is_listed_alone(&trace.known, summary) {
+                continue;
+            }
+            let polished = match self.polished(trace, artifact.clone(), self.brief_budget(artifact)) {
+                Err(error @ Error::LogMismatch { .. }) => Err(error.to_string()),
+                other => self.or_why_hopeless(other)?,
+            };
+            match polished {
+                Ok(polished) if !is_listed(&trace.known, &(&polished).into()) => *artifact = polished,
+                Ok(_) => {}
+                Err(why) => trace.extent = Extent::CutShort(format!("a follower was not polished: {why}")),
+            }
+        }
+        trace.evidence = Evidence::Failed(artifacts);
+        Ok(())
+    }
+}

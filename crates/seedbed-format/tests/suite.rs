@@ -188,3 +188,15 @@ fn a_tables_limits_must_be_a_time_and_a_number_of_mebibytes() {
         assert!(mistake("strategy = \"pct\"", line).contains(&format!("bad `{key}`")), "{line}");
     }
 }
+
+#[test]
+fn listed_seeds_do_not_count_as_a_matrixs_cells() {
+    let seeds = |count| {
+        format!("[[runs]]\nscenario = 'a'\nseeds = {:?}\n", Vec::from_iter((0..count).map(|seed| 3 * seed)))
+    };
+    let matrix = |count| format!("matrix.nodes = {:?}\n", Vec::from_iter(0..count));
+    assert_eq!(plan(&(seeds(101) + &matrix(100))).series().count(), 10_100);
+    assert_eq!(plan(&(seeds(10_000) + &seeds(1) + &matrix(2))).series().count(), 10_002);
+    let error = Suite::parse("night.toml", &(seeds(2000) + &matrix(100))).err().unwrap();
+    assert!(error.to_string().contains("listed seeds"), "{error}");
+}

@@ -5,12 +5,14 @@
 mod fixture;
 
 use fixture::{ADA, BOB, Log};
-use seedbed_format::log::What;
+use seedbed_format::log::{Loss, What};
+use seedbed_format::schedule::{Impairment, MachineChange};
 use seedbed_format::{Artifact, Evidence, NodeId, Reproduction, VirtualTime};
 use seedbed_report::view::{Excerpt, Timeline, page, page_of_report};
 use seedbed_report::{Capture, Names};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 fn main() -> std::io::Result<()> {
     let root = PathBuf::from(std::env::args_os().nth(1).expect("the first argument is a folder"));
@@ -46,6 +48,12 @@ fn main() -> std::io::Result<()> {
         )?;
     }
     write_follower(&root)?;
+    for (name, from) in [("disturbed", 0), ("disturbed-late", 60)] {
+        let timelines = [timeline("shrunk", disturbed(), &[], from)];
+        fs::write(root.join(format!("plain/{name}.html")), page(&trace, Path::new("a"), &timelines))?;
+    }
+    let timelines = [timeline("shrunk", quiet_node_isolated(), &[], 0)];
+    fs::write(root.join("plain/isolated.html"), page(&trace, Path::new("a"), &timelines))?;
     // Shrinking has left out the node that Ada writes to, and she starts the failure's subject while dealing with it.
     let (mut of, mut log) = fixture::missed_deadline(1);
     of.participants.truncate(2);
@@ -64,6 +72,44 @@ fn main() -> std::io::Result<()> {
         root.join("plain/absent.html"),
         page(&trace, Path::new("a"), &[timeline("shrunk", (of, log), &[], 0)]),
     )
+}
+
+/// Ada joins a part from Bob's first boot to a delayed one from his second, and writes to a node that was removed.
+fn disturbed() -> (Reproduction, Log) {
+    let (mut of, mut log) = (fixture::race(0, "mixed").0, Log::default());
+    [ADA, BOB].into_iter().for_each(|node| log.at(0).boot(node));
+    for (node, seconds) in [(ADA, 1), (ADA, 2), (BOB, 3)] {
+        log.at(1)
+            .add(node, What::Machine(MachineChange::Impaired(Impairment::Skew(seconds * 1_000_000_000))));
+    }
+    log.add(BOB, What::Machine(MachineChange::Restored(Impairment::Skew(3_000_000_000))));
+    of.failure.subject = Some(log.at(5).add(ADA, What::Output("asking".into())) as u64);
+    let part = |part| fixture::label("Nodes").request(7).part(part, 2);
+    let first = log.at(10).send(BOB, ADA, part(1));
+    log.at(20).then(first, What::Deliver);
+    let ping = log.send(ADA, NodeId(2), fixture::label("Ping"));
+    log.at(25).then(ping, |datagram| What::Drop(datagram, Loss::Down));
+    log.at(30).add(BOB, What::Crash);
+    log.at(35).add(None, What::Partition { from: vec![ADA], to: vec![BOB], one_way: true });
+    log.at(40).boot(BOB);
+    let second = log.at(50).send(BOB, ADA, part(2));
+    log.then(second, |datagram| What::Delay(datagram, Duration::from_millis(20)));
+    log.decided();
+    log.at(70).then(second, What::Deliver);
+    log.add(None, What::CheckFailed("mixed".into()));
+    (of.log.time, of.failure.nodes) = (VirtualTime(70_000_000), Vec::new());
+    (of, log)
+}
+
+/// A partition cuts off one of the nodes that share the last lane.
+fn quiet_node_isolated() -> (Reproduction, Log) {
+    let mut log = Log::default();
+    (0..12).for_each(|node| log.at(0).boot(NodeId(node)));
+    log.at(1).add(
+        None,
+        What::Partition { from: vec![NodeId(11)], to: (0..11).map(NodeId).collect(), one_way: false },
+    );
+    (fixture::race(10, "isolated").0, log)
 }
 
 /// A report's page of a known follower of three nodes, from whose schedule nothing was removed. It names only Ada.

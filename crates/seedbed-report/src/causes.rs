@@ -73,10 +73,17 @@ impl Causes {
         self.links[end] = self.links[end].filter(|_| failure.cause != "the deadline passed").or(self.subject);
         let chain = std::iter::successors(self.links[end], |&at| self.links[at]);
         let start = self.subject.or(chain.last()).unwrap_or(0);
+        let is_for_removed_node = |entry: &Entry| {
+            matches!(entry.what, What::Drop(_, Loss::Down))
+                && failed.participants.iter().all(|it| Some(it.id) != entry.node)
+        };
         let mattered = |&at: &usize| {
             let entry = &entries[at];
             entry.decided && has_few_decisions(failed)
-                || at > start && is_fault(entry) && is_among(entry, &failure.nodes)
+                || at > start
+                    && is_fault(entry)
+                    && is_among(entry, &failure.nodes)
+                    && !is_for_removed_node(entry)
         };
         if let Some(last) = self.links[end].and_then(|at| last_part(entries, &self.links, at)) {
             let others = (start..last).filter(|&at| is_of_one_message(&entries[at], &entries[last]));

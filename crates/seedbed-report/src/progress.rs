@@ -5,10 +5,12 @@ use crate::tally::Tally;
 use crate::text::{grouped, rounded};
 use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
-use seedbed_format::VirtualTime;
 use seedbed_format::protocol::without_ci_commands;
+use seedbed_format::{Plan, VirtualTime};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -21,6 +23,8 @@ const BAR: &str = "{elapsed_precise} [{bar:24}] {human_pos}/{human_len} runs, {m
 /// Shows progress until it is dropped.
 pub(crate) struct Progress {
     bar: ProgressBar,
+    /// Whether the runs to come are of the same kind as those that are done.
+    is_even: Arc<AtomicBool>,
     /// The counts in the bar's message, which is rebuilt only when they change.
     shown: Option<[u64; 5]>,
     /// Dropping this ends the thread that prints lines.
@@ -29,26 +33,42 @@ pub(crate) struct Progress {
 
 impl Progress {
     pub fn start(tally: &Tally) -> Self {
+        let is_even = Arc::new(AtomicBool::new(true));
         let style = ProgressStyle::with_template(BAR).expect("the template is valid").progress_chars("=> ");
-        let style = style.with_key("left", |state: &ProgressState, out: &mut dyn std::fmt::Write| {
-            let _ = out.write_str(&time_left(state.elapsed(), state.pos(), state.len().unwrap_or(0)));
+        let style = style.with_key("left", {
+            let is_even = is_even.clone();
+            move |state: &ProgressState, out: &mut dyn std::fmt::Write| {
+                let _ = out.write_str(&time_left(
+                    &is_even,
+                    state.elapsed(),
+                    state.pos(),
+                    state.len().unwrap_or(0),
+                ));
+            }
         });
         let bar = ProgressBar::new(tally.planned).with_style(style).with_finish(ProgressFinish::AndClear);
         let (alive, ended) = mpsc::channel();
         if bar.is_hidden() {
             // A thread prints the lines, so that they still appear when the sweep has stalled and no verdict arrives.
-            let bar = bar.clone();
+            let (bar, is_even) = (bar.clone(), is_even.clone());
             thread::spawn(move || {
                 while ended.recv_timeout(LINE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    say(&line(&bar));
+                    say(&line(&bar, &is_even));
                 }
             });
         } else {
             bar.enable_steady_tick(Duration::from_millis(200));
         }
-        let mut progress = Self { bar, shown: None, _alive: alive };
+        let mut progress = Self { bar, is_even, shown: None, _alive: alive };
         progress.update(tally);
         progress
+    }
+
+    /// Gives no estimate of the time left if `plan` has runs of several kinds, since the first say nothing about the rest.
+    pub fn follow(&self, plan: &Plan) {
+        let mut kinds = plan.series().map(|(_, series)| (&series.scenario, &series.settings));
+        let first = kinds.next();
+        self.is_even.store(kinds.all(|kind| Some(kind) == first), Ordering::Relaxed);
     }
 
     pub fn update(&mut self, tally: &Tally) {
@@ -83,9 +103,9 @@ impl Progress {
     }
 }
 
-fn line(bar: &ProgressBar) -> String {
+fn line(bar: &ProgressBar, is_even: &AtomicBool) -> String {
     let (elapsed, done, planned) = (bar.elapsed(), bar.position(), bar.length().unwrap_or(0));
-    let left = time_left(elapsed, done, planned);
+    let left = time_left(is_even, elapsed, done, planned);
     format!(
         "[{}] {}/{} runs, {}{left}{}",
         rounded(elapsed),
@@ -97,9 +117,11 @@ fn line(bar: &ProgressBar) -> String {
 }
 
 /// An estimate from the mean rate. indicatif's own follows the recent rate, and soars during one long shrink.
-fn time_left(elapsed: Duration, done: u64, planned: u64) -> String {
+fn time_left(is_even: &AtomicBool, elapsed: Duration, done: u64, planned: u64) -> String {
     match Duration::try_from_secs_f64(elapsed.as_secs_f64() * (planned - done) as f64 / done as f64) {
-        Ok(left) if done < planned => format!(", about {} left", rounded(left)),
+        Ok(left) if done < planned && is_even.load(Ordering::Relaxed) => {
+            format!(", about {} left", rounded(left))
+        }
         _ => String::new(),
     }
 }
@@ -124,4 +146,18 @@ pub fn say(text: &str) {
     adapted.write_all(text.as_bytes()).expect("writing to memory does not fail");
     // With nowhere to say so, a closed or full stderr must not cost the reports or the exit status.
     let _ = crate::streams::write(io::stderr(), &adapted.into_inner());
+}
+
+#[test]
+fn time_left_is_estimated_only_from_runs_of_the_same_kind() {
+    for (nodes, is_estimated) in [(5, true), (500, false)] {
+        let table =
+            |seeds, nodes| format!("[[runs]]\nscenario = 'a'\nseeds = '{seeds}'\nset.nodes = {nodes}\n");
+        let suite =
+            seedbed_format::Suite::parse("suite", &(table("0..5", 5) + &table("5..10", nodes))).unwrap();
+        let progress = Progress::start(&Tally::new(10));
+        progress.follow(suite.plan());
+        progress.bar.set_position(5);
+        assert_eq!(line(&progress.bar, &progress.is_even).contains("left"), is_estimated);
+    }
 }

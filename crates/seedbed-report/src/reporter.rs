@@ -68,6 +68,7 @@ impl Reporter {
     /// Says what the reports are about. Without this there is no `report.json`.
     #[must_use]
     pub fn about(mut self, subject: Subject) -> Self {
+        self.progress.follow(&subject.plan);
         self.tally.ends.plan = Some(subject.plan.clone());
         Self { subject: Some(subject), ..self }
     }

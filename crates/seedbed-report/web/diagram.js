@@ -16,6 +16,8 @@ const LANE_WIDTH = { least: 36, most: 120 };
 const TEXT_WIDTH_MIN = 280;
 /** The most arrows that are drawn with neither end in sight. */
 const PASSING_MAX = 6;
+/** Stands for the index of a send that came before the page's first event. */
+const OFF_THE_PAGE = -1;
 
 /**
  * @param {Element} parent
@@ -95,12 +97,13 @@ class Diagram {
   walls(sides) {
     const { own, others } = this.lanes;
     const sideOfLane = own.map((node) => sides.findIndex((side) => side.includes(node)));
-    // The shared lane has a side only if the other side is wholly on lanes of its own.
-    const reachesOthers = sides.map((side) => side.some((node) => !own.includes(node)));
-    if (others > 0 && reachesOthers[0] !== reachesOthers[1]) sideOfLane.push(reachesOthers.indexOf(true));
+    const reachesOthers = sides.map((side) => others > 0 && side.some((node) => !own.includes(node)));
+    if (reachesOthers[0] !== reachesOthers[1]) sideOfLane.push(reachesOthers.indexOf(true));
     const involved = sideOfLane.flatMap((side, lane) => (side < 0 ? [] : [{ side, lane }]));
     const borders = involved.filter(({ side }, at) => at > 0 && side !== involved[at - 1].side);
-    return borders.map(({ lane }) => TIME_WIDTH + lane * this.laneWidth);
+    // If both sides have nodes in the shared lane, a wall runs through it.
+    const through = reachesOthers.includes(false) ? [] : [this.x(null)];
+    return [...borders.map(({ lane }) => TIME_WIDTH + lane * this.laneWidth), ...through];
   }
 
   /** @param {number | null} node */
@@ -162,7 +165,7 @@ class Diagram {
    * @param {number} bottom
    */
   flightsIn(top, bottom) {
-    const start = (/** @type {number} */ index) => this.y(this.timeline.events[index].cause ?? index);
+    const start = (/** @type {number} */ index) => this.y(this.timeline.events[index].cause ?? OFF_THE_PAGE);
     const crossing = this.flights.filter((index) => this.y(index) >= top && start(index) <= bottom);
     const withAnEndInSight = crossing.filter((index) => start(index) >= top || this.y(index) <= bottom);
     return crossing.length - withAnEndInSight.length > PASSING_MAX ? withAnEndInSight : crossing;
@@ -190,7 +193,8 @@ class Diagram {
       shape(canvas, "rect", { class: `outage ${kind}`, x: this.x(node) - 5, y, width: 10, height: this.y(to) - y });
     }
     for (const { walls, from, to } of this.partitions) {
-      for (const x of walls) shape(canvas, "path", { class: "wall", d: `M${x} ${this.y(from)}V${this.y(to)}` });
+      const kind = events[from].isOneWay ? "wall one-way" : "wall";
+      for (const x of walls) shape(canvas, "path", { class: kind, d: `M${x} ${this.y(from)}V${this.y(to)}` });
     }
   }
 
@@ -201,9 +205,11 @@ class Diagram {
    * @param {boolean} isCause
    */
   drawFlight(canvas, index, isCause) {
-    const event = this.timeline.events[index];
-    const send = event.cause ?? index;
-    const decided = event.decision || this.timeline.events[send].decision;
+    const { events } = this.timeline;
+    const event = events[index];
+    const send = event.cause ?? OFF_THE_PAGE;
+    const slowed = event.factors.filter((factor) => ["delay", "hold"].includes(events[factor].kind));
+    const decided = [index, send, ...slowed].some((at) => events[at]?.decision);
     const [from, to] = [this.x(event.peer), this.markX(event)];
     if (from === to) return;
     shape(canvas, "path", {

@@ -1,6 +1,6 @@
 // The page's data, and the choice of which events and lanes to show. Nothing here touches the document.
 // The shapes are those that `src/view/timeline.rs` writes. The scripts of this folder share one scope.
-/* exported causesOf, effectsOf, firstAtLeast, formatTime, lastOfInterest, matches, outages, partitions, pickLanes, pickRows */
+/* exported acrossBoots, causesOf, effectsOf, firstAtLeast, formatTime, lastOfInterest, matches, outages, partitions, pickLanes, pickRows */
 
 /**
  * @typedef {object} LogEvent
@@ -11,6 +11,7 @@
  * @property {number} boot Which boot of that node, from 1.
  * @property {number | null} peer Index of the node at a datagram's other end, or that a timer waited for.
  * @property {[number[], number[]] | null} sides The indexes of the nodes on each side of a partition.
+ * @property {boolean} isOneWay Whether it is a partition that stops only what its first side sends.
  * @property {string} who
  * @property {string} text
  * @property {string | null} note Why the reader should look at it, on one line or several.
@@ -92,6 +93,21 @@ function causesOf({ events }, index) {
     for (const factor of factors) found.add(factor);
   }
   return found;
+}
+
+/**
+ * For the last part of a message, the deliveries of the parts that an earlier boot sent, and their sender's restarts since.
+ * @param {Timeline} timeline
+ * @param {number} last
+ */
+function acrossBoots({ events }, last) {
+  const { kind, peer, cause, factors } = events[last];
+  const parts = factors.filter((part) => kind === "deliver" && events[part].kind === "deliver");
+  return parts.flatMap((part) => {
+    const isBetween = (/** @type {number} */ at) => at > (events[part].cause ?? -1) && at < (cause ?? -1);
+    const restarts = [...events.keys()].filter((at) => isBetween(at) && events[at].node === peer && ["crash", "boot"].includes(events[at].kind));
+    return restarts.length > 0 ? [part, ...restarts] : [];
+  });
 }
 
 /**

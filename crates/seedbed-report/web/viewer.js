@@ -1,5 +1,5 @@
 // The failure page's state and controls.
-/* global Diagram, ROW, byId, causesOf, describeEvent, describeGaps, effectsOf, fillLegend, fragmentOf, matches */
+/* global Diagram, ROW, acrossBoots, byId, causesOf, describeEvent, describeGaps, effectsOf, fillLegend, fragmentOf, matches */
 /* global describeMissing, missingFrom, parsePlace, pickLanes, pickRows, withText */
 
 /** @type {Timeline[]} */
@@ -121,7 +121,8 @@ function step(rows) {
 
 /**
  * Steps back along the chain of causes from where the reader began. A fault often matters by what it prevents, so no
- * chain leads to it: in a small schedule, each decision behind that first event is a stop on the way.
+ * chain leads to it: in a small schedule, each decision behind that first event is a stop on the way. So is each
+ * part of a message that an earlier boot sent, with the restart.
  */
 function selectCause() {
   const { timeline, selected } = place;
@@ -129,7 +130,9 @@ function selectCause() {
   const origin = trail[0] ?? selected;
   if (origin < 0) return;
   const causeOf = (/** @type {number} */ index) => events[index].cause ?? events[index].factors.at(-1) ?? -1;
-  const stops = timeline.isSmall ? [...causesOf(timeline, origin)].filter((index) => events[index].decision) : [];
+  const behind = [...causesOf(timeline, origin)];
+  const decisions = behind.filter((index) => timeline.isSmall && events[index].decision);
+  const stops = [...decisions, ...behind.flatMap((index) => acrossBoots(timeline, index))];
   // A stop interrupts the chain, which goes on from the last event that was reached along it.
   const lastLink = [...trail, selected].findLast((index) => !stops.includes(index)) ?? origin;
   let link = causeOf(lastLink);

@@ -3,8 +3,10 @@
 use super::{Names, Source, SuiteError, Value};
 use crate::plan::Series;
 
-/// How many series a matrix may bring its suite to. Every worker of a sweep holds them all.
-pub(super) const SERIES_MAX: usize = 10_000;
+/// How many cells a matrix may bring its suite to.
+pub(super) const CELLS_MAX: usize = 10_000;
+/// The same, with each cell counted for each of its listed seeds. Every worker of a sweep holds them all.
+pub(super) const SERIES_MAX: usize = 100_000;
 /// How large the copies of a suite's parameters may be, which keeps a small file from taking gigabytes.
 const COPIED_BYTES_MAX: usize = 64 << 20;
 
@@ -24,7 +26,7 @@ impl Source {
             let items = items(list);
             each +=
                 key.span().len() + items.iter().map(|it| it.span().len()).sum::<usize>() / items.len().max(1);
-            cells = SERIES_MAX.min(cells * items.len());
+            cells = CELLS_MAX.min(cells * items.len());
         }
         *bytes += each * cells * table.get_ref().get("seeds").map_or(1, |seeds| items(seeds).len());
         if *bytes > COPIED_BYTES_MAX {
@@ -60,7 +62,7 @@ impl Source {
             })?;
             if cells.len() * items.len() > room {
                 let label =
-                    format!("a suite may have at most {SERIES_MAX}; use fewer values, or a range in `set`");
+                    format!("a suite may have at most {CELLS_MAX}; use fewer values, or a range in `set`");
                 return Err(self.error(list.span(), "the matrix has too many cells", &label));
             }
             let settings =

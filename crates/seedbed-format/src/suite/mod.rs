@@ -116,11 +116,12 @@ impl Suite {
             source.error(runs.span(), "`runs` must be a list of tables", "write [[runs]], with two brackets")
         })?;
         let (mut series, mut names, mut firsts, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        let mut read = Tables::default();
+        let (mut read, mut all_cells) = (Tables::default(), 0);
         for table in tables {
             source.count_copies(table, &mut bytes)?;
             firsts.push(series.len());
-            let (of_table, names_in_table, cells) = source.series(table, series.len())?;
+            let (of_table, names_in_table, cells) = source.series(table, series.len(), all_cells)?;
+            all_cells += cells as usize;
             read.0.push(Table { cells, ..source.table_options(table)? });
             series.extend(of_table);
             names.push(names_in_table);
@@ -360,8 +361,13 @@ impl Source {
     }
 
     /// The series of one `[[runs]]` table: one for each cell of its `matrix` and item of its `seeds`. The tables
-    /// before it have `earlier` series. The number of cells comes last.
-    fn series(&self, value: &Value<'_>, earlier: usize) -> Result<(Vec<Series>, Names, u64), SuiteError> {
+    /// before it have `earlier` series of `earlier_cells` cells. The number of cells comes last.
+    fn series(
+        &self,
+        value: &Value<'_>,
+        earlier: usize,
+        earlier_cells: usize,
+    ) -> Result<(Vec<Series>, Names, u64), SuiteError> {
         let table = self.table(value, "[[runs]]")?;
         self.only_keys(table, TABLE_KEYS)?;
         let scenario = self.required(value, "scenario", "network")?;
@@ -388,8 +394,20 @@ impl Source {
         }
         let cells = match table.get("matrix") {
             Some(matrix) => {
-                let room = matrix::SERIES_MAX.saturating_sub(earlier) / seeds.len();
-                self.cells(matrix, series, &mut names, room)?
+                let cells =
+                    self.cells(matrix, series, &mut names, matrix::CELLS_MAX.saturating_sub(earlier_cells))?;
+                if earlier + cells.len() * seeds.len() > matrix::SERIES_MAX {
+                    let label = format!(
+                        "a suite may have at most {} pairs of them; use a range of seeds",
+                        matrix::SERIES_MAX
+                    );
+                    return Err(self.error(
+                        matrix.span(),
+                        "there are too many cells for so many listed seeds",
+                        &label,
+                    ));
+                }
+                cells
             }
             None => vec![series],
         };

@@ -20,6 +20,8 @@ const GROUPS_MAX: usize = 1000;
 const LISTED_MAX: usize = 20;
 /// How many are kept for its sample.
 const SAMPLED_MAX: usize = 1000;
+/// A group is no variant if a second bug would have only followed others with more than this probability.
+const CHANCE_MAX: f64 = 0.05;
 
 /// A run that did not pass.
 #[derive(Clone, Debug)]
@@ -134,6 +136,8 @@ pub(crate) struct FailureGroup {
     pub refused_id: Option<GroupId>,
     /// Whether each of its failures that is not known [repeats a check](repeats_check).
     only_repeats: bool,
+    /// Whether so many runs fail its check that a second bug might well have done the same.
+    may_be_chance: bool,
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
@@ -153,7 +157,7 @@ impl FailureGroup {
 
     /// Whether it can stand alone, but was only ever seen after another new failure of its check.
     pub fn is_variant(&self) -> bool {
-        self.only_repeats && self.known.is_none() && !self.is_follower()
+        self.only_repeats && !self.may_be_chance && self.known.is_none() && !self.is_follower()
     }
 
     /// Why the reports fold it beneath the other new groups, if they do. It is as red as they are.
@@ -202,6 +206,10 @@ pub(crate) struct FailureGroups {
     /// How many groups began with a known failure, and how many with a new one.
     known_made: usize,
     new_made: usize,
+    /// The groups that have only repeated a check.
+    repeating: BTreeSet<GroupId>,
+    /// For each scenario, how many runs it has had, and how many of them failed each check.
+    scenarios: BTreeMap<String, (u64, BTreeMap<String, u64>)>,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
     /// How many runs of each scenario had a failure with this id only until it was shrunk.
@@ -220,8 +228,30 @@ impl FailureGroups {
             if let Some(group) = self.add_to(saved, index, reason, is_counted, repeats) {
                 let is_listed = |&id: &GroupId| known.find(&saved.run.scenario, id).is_some();
                 group.refused_id = group.refused_id.or(failure.refused_groups().into_iter().find(is_listed));
+                self.repeating.extend(repeats.then(|| failure.group()));
             }
         }
+        self.weigh_repeats(saved);
+    }
+
+    /// Counts the run, and decides again which groups may have followed others by chance.
+    fn weigh_repeats(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
+        let (runs, failed) = self.scenarios.entry(run.scenario.clone()).or_default();
+        *runs += 1;
+        let grouped = verdict.failures.iter().filter(|it| self.by_id.contains_key(&it.group()));
+        for check in BTreeSet::from_iter(grouped.map(|failure| &failure.check)) {
+            *failed.entry(check.clone()).or_default() += 1;
+        }
+        self.repeating.retain(|id| {
+            let group = self.by_id.get_mut(id).expect("no group is removed");
+            let chances = group.runs_by_scenario.iter().map(|(scenario, &own)| {
+                let (runs, failed) = &self.scenarios[scenario];
+                (failed.get(&group.signature.check).map_or(1.0, |&it| it as f64 / *runs as f64))
+                    .powf(own as f64)
+            });
+            group.may_be_chance = chances.product::<f64>() > CHANCE_MAX;
+            group.only_repeats
+        });
     }
 
     /// Adds a failure to its group, and the run too unless it `is_counted` there already.
@@ -253,6 +283,7 @@ impl FailureGroups {
             wide_id: None,
             refused_id: None,
             only_repeats: true,
+            may_be_chance: true,
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
             sample: BTreeMap::new(),

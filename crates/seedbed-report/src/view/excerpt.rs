@@ -1,10 +1,12 @@
 //! The part of an event log that a page holds.
 
 use crate::text::{counted, grouped};
-use crate::wording::{Names, kind};
+use crate::wording::Names;
 use seedbed_format::log::{Entry, What};
+use seedbed_format::schedule::MachineChange;
 use seedbed_format::{Artifact, LogSummary, NodeId, VirtualTime};
 use std::collections::VecDeque;
+use std::mem::discriminant;
 use std::ops::Range;
 
 /// The most events that a page holds of one log: a few megabytes, which open at once.
@@ -21,7 +23,7 @@ pub struct Excerpt {
     pub(super) choice: Option<Range<VirtualTime>>,
     /// Whether it is not given the log from its beginning.
     lacks_start: bool,
-    /// The partitions, pauses, crashes and stalls that began before the first entry, and had not ended by then.
+    /// The partitions, pauses, crashes, stalls and impairments that began before the first entry, and had not ended by then.
     pub(super) standing: Vec<Entry>,
     pub(super) entries: VecDeque<Entry>,
     pub(super) windows: Vec<Range<VirtualTime>>,
@@ -72,22 +74,25 @@ impl Excerpt {
 
     /// Notes what an entry that comes before the page's first has begun or ended.
     fn pass_over(&mut self, entry: Entry) {
-        let is_misconduct = |entry: &Entry| kind(entry) == "misbehave";
+        let impairment = |entry: &Entry| match entry.what {
+            What::Machine(MachineChange::Impaired(it)) => Some(discriminant(&it)),
+            _ => None,
+        };
         match entry.what {
-            _ if is_misconduct(&entry) || kind(&entry) == "behave" => {
-                self.standing.retain(|fault| fault.node != entry.node || !is_misconduct(fault))
-            }
+            What::Machine(MachineChange::Impaired(it) | MachineChange::Restored(it)) => self
+                .standing
+                .retain(|fault| fault.node != entry.node || impairment(fault) != Some(discriminant(&it))),
             What::Heal | What::EndOfStall(_) => self.standing.retain(|fault| fault.id != entry.id),
             What::Resume => {
                 self.standing.retain(|fault| fault.node != entry.node || fault.what != What::Pause)
             }
             What::Boot(_) | What::Crash => {
-                self.standing.retain(|fault| fault.node != entry.node || is_misconduct(fault))
+                self.standing.retain(|fault| fault.node != entry.node || impairment(fault).is_some())
             }
             _ => {}
         }
         if matches!(entry.what, What::Partition { .. } | What::Pause | What::Crash | What::Stall { .. })
-            || is_misconduct(&entry)
+            || impairment(&entry).is_some()
         {
             self.standing.push(entry);
         }

@@ -38,6 +38,7 @@ pub struct Timeline {
 }
 
 #[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
 struct Event {
     position: u64,
     micros: u64,
@@ -46,6 +47,7 @@ struct Event {
     boot: u32,
     peer: Option<usize>,
     sides: Option<[Vec<usize>; 2]>,
+    is_one_way: bool,
     who: String,
     text: String,
     note: Option<String>,
@@ -147,6 +149,7 @@ impl Timeline {
                     What::Partition { from, to, .. } => Some([lanes_of(from), lanes_of(to)]),
                     _ => None,
                 },
+                is_one_way: matches!(entry.what, What::Partition { one_way: true, .. }),
                 who: names.who(entry, earlier),
                 text: clipped(&names.what_after(entry, earlier), TEXT_LENGTH_MAX),
                 note: None,

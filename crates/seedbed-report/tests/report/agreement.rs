@@ -142,7 +142,7 @@ fn every_interface_agrees_on_every_pair_of_objections() {
 }
 
 #[test]
-fn the_first_counted_failures_are_polished_whatever_comes_after_them_and_in_any_order() {
+fn every_counted_failure_is_polished_in_whatever_order_the_verdicts_come() {
     let mut counted = known(Extent::Whole);
     counted.failures[0].shrunk = None;
     let chosen = |numbers: &mut dyn Iterator<Item = u64>| {
@@ -154,7 +154,7 @@ fn the_first_counted_failures_are_polished_whatever_comes_after_them_and_in_any_
         Vec::from_iter(tally.examples().iter().map(|example| example.number))
     };
     let all = chosen(&mut (0..5000));
-    assert!(all.iter().copied().eq(0..all.len() as u64) && (200..1000).contains(&all.len()), "{all:?}");
+    assert!(all.iter().copied().eq(0..5000), "{all:?}");
     assert_eq!(chosen(&mut (0..100)), all[..100]);
     assert_eq!(chosen(&mut (0..5000).map(|step| (step * 2999 + 17) % 5000)), all);
 }

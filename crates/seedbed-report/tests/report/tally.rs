@@ -60,20 +60,24 @@ fn a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_che
         assert!(tally.status() == Status::Failed && tally.to_string().contains(text), "{tally}");
     };
 
-    says(tally_of(2, &[common.clone(), after(first)]), "1 distinct failure, and 1 more");
-    says(tally_of(2, &[rare.clone(), after(first)]), "2 distinct failures.");
-    says(tally_of(2, &[after(first), rare.clone()]), "2 distinct failures.");
+    let mut seldom = vec![trace("", 0, passed()).verdict().0; 20];
+    seldom.extend([common.clone(), after(first), after(first)]);
+    says(tally_of(23, &seldom), "1 group of failures, and 1 more");
+    // A second bug can come first only in a run that lacks the other.
+    says(tally_of(3, &seldom[20..]), "2 groups of failures.");
+    says(tally_of(2, &[rare.clone(), after(first)]), "2 groups of failures.");
+    says(tally_of(2, &[after(first), rare.clone()]), "2 groups of failures.");
     let elsewhere = vec![format!("{}a site", seedbed_format::Failure::AT_SITE)];
     for other in [
         FailureSummary { check: "another".into(), ..first.clone() },
         FailureSummary { circumstances: elsewhere, ..first.clone() },
     ] {
-        says(tally_of(1, &[after(&other)]), "2 distinct failures.");
+        says(tally_of(1, &[after(&other)]), "2 groups of failures.");
     }
     let entry = serde_json::from_value(json!({"group": first.group(), "reason": "later"})).unwrap();
     let mut listed = Tally::new(1).with_known(seedbed_format::KnownFailures(vec![entry]));
     record(&mut listed, 0, "network", &after(first));
-    says(listed, "1 distinct failure.");
+    says(listed, "1 group of failures.");
 }
 
 #[test]

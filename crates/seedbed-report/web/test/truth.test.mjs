@@ -77,3 +77,52 @@ test("a resized window keeps its place", async (t) => {
   await resized;
   assert.equal(await page.locator("#scroller").evaluate((scroller) => scroller.scrollTop), 0);
 });
+
+test("a known failure's title says so", async (t) => {
+  assert.match(await (await open(t, "plain/follower.html")).title(), /^KNOWN /);
+});
+
+test("every row has a mark", async (t) => {
+  const page = await open(t, "plain/disturbed.html", "#show=all&routine=on");
+  assert.equal(await page.locator(".row.output").count(), 1);
+  const marks = await page.locator(".row").evaluateAll((rows) => rows.map((row) => row.querySelector(".mark")?.textContent ?? ""));
+  assert.ok(!marks.includes(""), marks.join());
+});
+
+test("a delayed datagram is amber, and a one-way partition's wall differs", async (t) => {
+  const page = await open(t, "plain/disturbed.html", "#show=all");
+  assert.equal(await page.locator("#diagram .flight.deliver.decision").count(), 1);
+  assert.ok((await page.locator("#diagram .wall.one-way").count()) > 0);
+});
+
+test("the way back from a failure stops at a reboot, and at a part from the earlier boot", async (t) => {
+  const page = await open(t, "plain/disturbed.html");
+  const path = [];
+  for (let step = 0; step < 10; step++) {
+    await page.keyboard.press("ArrowLeft");
+    path.push(await selected(page));
+  }
+  assert.match(path.join("\n"), /2\/2.* delivered[^]*boot[^]*crashed[^]*1\/2.* delivered/);
+});
+
+test("an arrow whose send is off the page comes from above its first row", async (t) => {
+  const page = await open(t, "plain/disturbed-late.html", "#show=all");
+  assert.match((await page.locator("#diagram .flight.deliver").getAttribute("d")) ?? "", /^M\S+ 0L/);
+});
+
+test("a late page has the impairments that are in force, and no other", async (t) => {
+  const page = await open(t, "plain/disturbed-late.html", "#show=all&routine=on");
+  assert.deepEqual((await page.locator(".row.machine .what").allTextContents()).map((text) => /\ds/.exec(text)?.[0]), ["2s"]);
+});
+
+test("a datagram for a node that shrinking removed is no fault", async (t) => {
+  const page = await open(t, "plain/disturbed.html");
+  assert.match(await page.locator("#factors").innerText(), /crashed/);
+  assert.doesNotMatch(await page.locator("#factors").innerText(), /is down/);
+});
+
+test("a partition has a wall and a mark although the node that it isolates is in the shared lane", async (t) => {
+  const page = await open(t, "plain/isolated.html", "#show=all&routine=on");
+  assert.ok((await page.locator("#diagram .wall").count()) > 0);
+  assert.ok((await page.locator(".row.partition .mark").count()) > 0);
+});

@@ -156,5 +156,6 @@ fn inconclusive(ledger: &LedgerView, report: &OpenReport) -> Result<(Verdict, Ve
     let OpenReport { job, submission, .. } = report;
     let run = submission.plan.run(job.run).ok_or(Refusal::NoSuchRun(job.run))?;
     let trace = Trace::new(submission.sweep.spec.build, run, tries(ledger, *job)?.evidence());
-    Ok(trace.verdict())
+    let (time, memory) = submission.sweep.spec.limits_of(job.run);
+    Ok(Trace { limits: seedbed_format::RaisedLimits::raised_or_lowered(time, memory), ..trace }.verdict())
 }

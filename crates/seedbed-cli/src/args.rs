@@ -85,7 +85,8 @@ impl BuildArgs {
     pub fn amend(&self, recipe: &Recipe, package: Option<&str>) -> Recipe {
         let is_other = self.package.as_deref().zip(package).is_some_and(|(chosen, own)| chosen != own);
         if is_other || self.chooses_features() {
-            Recipe { features: self.features().flags(), packages: None, profile: recipe.profile.clone() }
+            let packages = recipe.packages.clone().filter(|_| !is_other);
+            Recipe { features: self.features().flags(), packages, profile: recipe.profile.clone() }
         } else {
             recipe.clone()
         }

@@ -12,7 +12,8 @@ const BUILT_IN: [&str; 5] = ["plain", "dense", "pct", "guided", "exhaustive"];
 /// Adds a function to the build's strategies, under its own name.
 pub(crate) fn register(options: Tokens, function: Tokens) -> Result<Tokens> {
     syn::parse2::<Nothing>(options)?;
-    let ItemFn { sig, .. } = syn::parse2(function)?;
+    let function: ItemFn = syn::parse2(function)?;
+    let (sig, source) = (&function.sig, crate::helpers::read(&function).source.hash);
     let (ident, name) = (&sig.ident, sig.ident.unraw().to_string());
     if BUILT_IN.contains(&name.as_str()) {
         return Err(Error::new(ident.span(), format!("`{name}` is the name of a built-in strategy")));
@@ -23,7 +24,7 @@ pub(crate) fn register(options: Tokens, function: Tokens) -> Result<Tokens> {
             #[::seedbed::harness::linkme::distributed_slice(::seedbed::harness::CUSTOM_STRATEGIES)]
             #[linkme(crate = ::seedbed::harness::linkme)]
             static REGISTERED: ::seedbed::harness::Registration =
-                ::seedbed::harness::Registration { name: #name, make: #make };
+                ::seedbed::harness::Registration { name: #name, make: #make, source: #source };
         };
     })
 }

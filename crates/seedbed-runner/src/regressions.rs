@@ -51,7 +51,8 @@ impl Regressions {
     /// which can be a thousand times larger, is left out. A digested schedule must first be
     /// [restored](crate::Runner::restore) and [measured](crate::Runner::measure), since the file will outlive its build.
     ///
-    /// It replaces a file of the same run and schedule, and takes over what only that one has recorded.
+    /// It replaces a file of the same run and schedule, and takes over what only that one has recorded of the same
+    /// build. On another, the bug may be far rarer.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
         let mut artifact = Artifact { original: artifact.shrunk.clone(), ..artifact.clone() };
@@ -61,10 +62,12 @@ impl Regressions {
                 && let Some(was) =
                     old.artifact().filter(|it| old.run == trace.run && it.shrunk == artifact.shrunk)
             {
-                let rates = [artifact.rate.take(), was.rate.clone()].into_iter().flatten();
-                artifact.rate = rates.max_by_key(|rate| rate.failures);
-                artifact.exposure = artifact.exposure.or(was.exposure.clone());
-                artifact.acceptance = artifact.acceptance.or(was.acceptance.clone());
+                if old.build == trace.build {
+                    let rates = [artifact.rate.take(), was.rate.clone()].into_iter().flatten();
+                    artifact.rate = rates.max_by_key(|rate| rate.failures);
+                    artifact.exposure = artifact.exposure.or(was.exposure.clone());
+                    artifact.acceptance = artifact.acceptance.or(was.acceptance.clone());
+                }
                 replaced.push(path);
             }
         }

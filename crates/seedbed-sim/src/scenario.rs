@@ -138,5 +138,11 @@ pub fn execute(scenario: &Scenario, attempt: &Attempt, host: Box<dyn Host>) -> E
         let Attempt { choices, horizon, .. } = Attempt::of_search(attempt.run.clone(), Vec::new());
         return execute(scenario, &Attempt { choices, horizon, ..attempt.clone() }, host);
     }
-    (scenario.body)(Stage { scenario, attempt, host, waits: &[], source: 0 })
+    let mut ending = (scenario.body)(Stage { scenario, attempt, host, waits: &[], source: 0 });
+    // A user's strategy decides what fresh runs try, so it is part of the test.
+    if let (Some(script), Strategy::Custom(name)) = (&mut ending.script, attempt.run.strategy) {
+        let registered = crate::strategy::CUSTOM_STRATEGIES.iter().filter(|it| it.name == name.as_str());
+        script.parts.extend(registered.map(|it| (format!("the strategy `{name}`"), it.source)));
+    }
+    ending
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seedbed_format::{Recipe, Trace};
+use seedbed_format::{Digest, Rate, Recipe, Trace};
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
@@ -147,4 +147,60 @@ fn a_regression_can_be_confirmed_after_a_feature_of_its_build_is_deleted() {
     project.sh(&format!("CARGO=./cargo seedbed keep --confirm {kept}")).exits(0);
     let asked = fs::read_to_string(project.path("asked")).unwrap();
     assert!(asked.contains("strict") && !asked.contains("deleted"), "{asked}");
+}
+
+#[test]
+fn the_command_to_rerun_a_test_has_its_targets_and_configuration() {
+    let project = project();
+    fs::write(project.path("test"), "./build --include-ignored --nocapture --exact planted::red; exit")
+        .unwrap();
+    project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
+    let said = project.sh("bin/cargo test --test slow --benches --offline").exits(RED);
+    for flag in ["--test=slow", "--benches", "--offline"] {
+        assert!(said.offered("rerun").contains(flag), "{said:?}");
+    }
+}
+
+#[test]
+fn a_regression_is_not_green_because_either_side_does_not_know_its_features() {
+    let project = project();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    let test = || project.test("CARGO=./cargo", "kept_regressions_of_duplicate");
+
+    let recipe = Some(Recipe { features: vec!["--features=strict".into()], ..Recipe::default() });
+    fs::write(&kept, Trace { recipe, ..trace.clone() }.encode()).unwrap();
+    test().exits(0);
+    assert!(fs::read_to_string(project.path("asked")).unwrap().contains("--features=strict"));
+
+    fs::write(&kept, Trace { recipe: None, ..trace }.encode()).unwrap();
+    let said = test().exits(RED).says("which features");
+    project.sh(&format!("CARGO=./cargo {}", said.offered("confirm"))).exits(0);
+    test().exits(0);
+}
+
+#[test]
+fn a_build_without_the_packages_of_the_failures_confirms_no_fix() {
+    let project = project();
+    let file = project.catch("").1;
+    let recipe = Some(Recipe { packages: Some(vec!["--workspace".into()]), ..Recipe::default() });
+    let trace = Trace { recipe, ..Trace::read(&project.path(&file)).unwrap() };
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    project.sh(&format!("CARGO=./cargo seedbed replay {file} --adapt --features strict")).exits(100);
+    assert!(fs::read_to_string(project.path("asked")).unwrap().contains("--workspace"));
+}
+
+#[test]
+fn a_failure_that_another_build_has_too_is_kept_with_that_builds_rate() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let regressions = Regressions::of(&project.path(""), "commands");
+    for (build, (failures, runs), kept) in
+        [("a", (5, 27), 27), ("a", (1, 3), 27), ("b", (5, 9000), 9000), ("c", (3, 70_000), 70_000)]
+    {
+        trace.build = Digest::of(build.as_bytes());
+        trace.artifact_mut().unwrap().rate = Some(Rate { failures, runs, ..Rate::default() });
+        let stored = Trace::read(&regressions.keep(&trace).unwrap()).unwrap();
+        assert_eq!(stored.artifacts()[0].rate.as_ref().unwrap().runs, kept);
+    }
 }

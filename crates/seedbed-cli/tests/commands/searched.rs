@@ -403,3 +403,16 @@ fn a_failure_that_every_search_finds_needs_fifteen_to_confirm_its_fix() {
     let kept = project.sh(&format!("seedbed keep {}", said.last("verdict")["artifact"])).exits(0);
     kept.says("fails 5 of 5").says("will pass at least 15.");
 }
+
+#[test]
+fn runs_of_an_edited_strategy_confirm_no_fix() {
+    let project = Project::new();
+    let kept = crate::trials::keep(&project, &failure(&project, "stores --strategy rare_restart"));
+    let mut trace = seedbed_format::Trace::read(kept.as_ref()).unwrap();
+    let script = &mut trace.artifact_mut().unwrap().exposure.as_mut().unwrap().script;
+    let mut edited = serde_json::to_value(&*script).unwrap();
+    edited["parts"]["the strategy `rare_restart`"] = 1.into();
+    *script = serde_json::from_value(edited).unwrap();
+    std::fs::write(&kept, trace.encode()).unwrap();
+    adapt(&project, &kept, "code=fixed").exits(106).says("the strategy `rare_restart` has been edited");
+}

@@ -31,6 +31,8 @@ pub(super) struct Invocation {
     pub target_directory: Option<PathBuf>,
     /// Whether it names single targets, and so leaves out the others.
     pub names_targets: bool,
+    /// The flags that choose targets.
+    targets: Vec<String>,
 }
 
 impl Invocation {
@@ -59,6 +61,12 @@ impl Invocation {
 /// How this process's executable was compiled, if `cargo test` or nextest has started it.
 pub fn recipe_of_this_test() -> Option<Recipe> {
     Invocation::of_this_test().map(|invocation| invocation.recipe)
+}
+
+/// The flags beside its [recipe](recipe_of_this_test) that `cargo test` needs to start this process's executable again.
+pub fn other_flags_of_this_test() -> Vec<String> {
+    let Invocation { targets, configuration, platform, .. } = Invocation::of_this_test().unwrap_or_default();
+    targets.into_iter().chain(configuration).chain(platform.map(|it| format!("--target={it}"))).collect()
 }
 
 /// Reads a command line whose words end in zero bytes. `is_in_member` says whether cargo, started in a directory, would
@@ -101,7 +109,17 @@ fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Invocation>
             "--offline" | "--locked" | "--frozen" => invocation.configuration.push(flag.into()),
             "--target" => invocation.platform = Some(value()?.into()),
             "--target-dir" => invocation.target_directory = Some(value()?.into()),
-            "--lib" | "--bin" | "--test" | "--example" | "--bench" => invocation.names_targets = true,
+            "--lib" | "--bin" | "--test" | "--example" | "--bench" => {
+                invocation.names_targets = true;
+                invocation.targets.push(if flag == "--lib" {
+                    flag.into()
+                } else {
+                    format!("{flag}={}", value()?)
+                });
+            }
+            "--bins" | "--tests" | "--examples" | "--benches" | "--all-targets" => {
+                invocation.targets.push(flag.into())
+            }
             "--color" | "-C" => _ = value(),
             // Another command has compiled what these run.
             "--archive-file" | "--binaries-metadata" => return None,

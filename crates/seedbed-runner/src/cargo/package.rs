@@ -39,6 +39,9 @@ pub struct Package {
     /// Whether any member of its workspace has features.
     #[serde(skip)]
     pub has_features_around: bool,
+    /// Whether it is its workspace's only member.
+    #[serde(skip)]
+    pub(crate) is_alone: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -95,7 +98,13 @@ impl Package {
         };
         let has_features_around = packages.iter().any(|package| !package.features.is_empty());
         found
-            .map(|package| Self { workspace_root, directories, has_features_around, ..package.clone() })
+            .map(|package| Self {
+                workspace_root,
+                directories,
+                has_features_around,
+                is_alone: packages.len() == 1,
+                ..package.clone()
+            })
             .map_err(Error::Input)
     }
 
@@ -176,7 +185,11 @@ impl Package {
     /// Cargo's flags for the test target called `name`, or whose crate is.
     pub(super) fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
         let tested = || self.targets.iter().filter(|target| target.test);
-        let named = tested().filter(|target| target.name == name || target.name.replace('-', "_") == name);
+        let named = self
+            .targets
+            .iter()
+            .filter(|target| target.test || target.kind == ["test"])
+            .filter(|target| target.name == name || target.name.replace('-', "_") == name);
         match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
             Some(target) => Ok(match target.kind.first().map(String::as_str) {
                 Some("test") => vec!["--test", &target.name],

@@ -3,6 +3,7 @@
 use seedbed_format::Trace;
 
 use super::stale::Staleness;
+use crate::cargo::Package;
 use crate::error::Error;
 use crate::runner::Runner;
 
@@ -19,6 +20,12 @@ impl Runner {
             }
             (Some(is), Some(was)) if !is.has_profile_like(was) => {
                 Some("its build had another profile".into())
+            }
+            (Some(is), Some(was))
+                if is.packages != was.packages
+                    && !Package::find(origin.package.as_deref()).is_ok_and(|it| it.is_alone) =>
+            {
+                Some("its build was compiled with other packages, whose features it had too".into())
             }
             _ if is_accepted => None,
             // What the same choice of features comes to is part of the code.

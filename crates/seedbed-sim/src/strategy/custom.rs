@@ -21,6 +21,8 @@ pub struct Registration {
     pub name: &'static str,
     /// Makes the strategy for one run.
     pub make: fn(Dice) -> Box<dyn Strategy>,
+    /// The hash of its function, and of the items of its crate that it uses.
+    pub source: u64,
 }
 
 /// The names of the registered strategies, sorted.
@@ -51,7 +53,7 @@ impl Custom {
     pub fn new(name: &str, dice: Dice) -> Result<Self, StrategyError> {
         let mut matching = CUSTOM_STRATEGIES.iter().filter(|each| each.name == name);
         match (matching.next(), matching.next()) {
-            (Some(&Registration { name, make }), None) => {
+            (Some(&Registration { name, make, .. }), None) => {
                 Ok(Self { name, strategy: catch_panic(name, || make(dice))? })
             }
             (Some(_), Some(_)) => {

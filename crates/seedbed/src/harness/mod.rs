@@ -227,7 +227,11 @@ impl Test {
             _ => format!("--profile={name}"),
         });
         let own = || package.iter().flat_map(|name| ["--package".into(), name.clone()]).collect();
-        let flags = profile.into_iter().chain(packages.unwrap_or_else(own)).chain(features);
+        let flags = profile
+            .into_iter()
+            .chain(packages.unwrap_or_else(own))
+            .chain(features)
+            .chain(seedbed_runner::other_flags_of_this_test());
         let flags = String::from_iter(flags.map(|flag| format!(" {}", shell_word(&flag))));
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);
         format!("SEEDBED_SEED={seed} cargo test{flags} -- --include-ignored --exact {}", shell_word(test))

@@ -6,7 +6,7 @@ use std::path::Path;
 use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
 use seedbed_report::shell_word;
-use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
+use seedbed_runner::{Adapted, Build, Error, Options, Package, Presence, Runner, Staleness, Target};
 
 use super::environment::Environment;
 use super::kept::{self, Kept};
@@ -62,13 +62,24 @@ impl Regression<'_> {
     fn find_fault(&self) -> Result<Option<Red>, Error> {
         let (here, origin) = (self.build()?, &self.environment.origins[self.test.scenario]);
         let found = self.find_fault_in(&here);
-        let (Some(own), ours) = (&self.trace.recipe, here.recipe(origin)) else { return found };
+        let may_have_features =
+            || Package::find(origin.package.as_deref()).is_ok_and(|it| it.has_features_around);
+        let (Some(own), ours) = (&self.trace.recipe, here.recipe(origin)) else {
+            return match found {
+                Ok(None) if self.artifact.acceptance.is_none() && may_have_features() => {
+                    Err(Error::Undecided(Staleness::OtherBuild(
+                        "its file does not say which features its build had".into(),
+                    )))
+                }
+                found => found,
+            };
+        };
         // Where either profile will do, cargo has little or nothing to compile for this executable's.
         let profile = ours.as_ref().filter(|it| it.has_profile_like(own)).unwrap_or(own).profile.clone();
         let own = Recipe { profile, ..own.clone() };
         let is_other = ours.as_ref().map(|ours| *ours != own);
         let needs_own = match &found {
-            Ok(None) => is_other == Some(true),
+            Ok(None) => is_other.unwrap_or_else(|| !own.features.is_empty() || may_have_features()),
             Err(Error::Undecided(Staleness::OtherBuild(_))) => is_other != Some(false),
             Err(Error::Undecided(why)) if why.shows_bug() => false,
             // Other features can give the nodes another conversation, in which the schedule never meant anything.
@@ -175,8 +186,8 @@ impl Regression<'_> {
         if !needs_blocks || origin.features.is_some() {
             return Ok(self.environment.build.clone());
         }
-        let features = self.trace.recipe.iter().flat_map(|recipe| recipe.features.clone()).collect();
-        Target::from(origin.clone()).compile_as(&Recipe { features, ..Recipe::default() })
+        let recipe = Recipe { profile: None, ..self.trace.recipe.clone().unwrap_or_default() };
+        Target::from(origin.clone()).compile_as(&recipe)
     }
 
     /// Whether a failure is expected or known.

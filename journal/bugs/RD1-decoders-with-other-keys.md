@@ -9,3 +9,4 @@ Status: fixed
 **Fix.** A copy's trial must reach a hook of k256 0.14.
 
 **Test.** `a_decoder_with_other_keys_runs_in_each_node`.
+It went with the hooks for decoding, which [AK2](AK2-record-values.md) deleted.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** The trial of a copy prints nothing.
 
 **Test.** `a_decoder_is_turned_down_in_silence`.
+It went with the hooks for decoding, which [AK2](AK2-record-values.md) deleted.

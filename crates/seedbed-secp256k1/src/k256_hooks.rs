@@ -31,6 +31,11 @@ fn affine(point: PublicKey) -> Option<AffinePoint> {
     AffinePoint::from_coordinates(x.try_into().ok()?, y.try_into().ok()?).into_option()
 }
 
+/// k256's own negation leaves `y` in another form than a point has that was made affine.
+fn opposite(point: AffinePoint) -> Option<AffinePoint> {
+    AffinePoint::from_coordinates(&point.x(), &(-point).y()).into_option()
+}
+
 fn logarithm(point: &ProjectivePoint) -> Option<Scalar> {
     let key = points::find_key(&point.to_bytes().into())?;
     Scalar::from_repr(key.logarithm.secret_bytes().into()).into_option()
@@ -81,7 +86,7 @@ hook! {
         let computed = |scalar| affine(points::computed_multiple(secret(scalar)?)?);
         let shortcut = || {
             let scalar = logarithm(point)? * b + a;
-            computed(scalar).or_else(|| Some(-computed(-scalar)?))
+            computed(scalar).or_else(|| opposite(computed(-scalar)?))
         };
         CHECK.answer(shortcut, || CHECK::real(a, b, point).to_affine()).into()
     }
@@ -100,7 +105,7 @@ hook! {
             false => Some(element.invert_vartime().into_option()),
         };
         let inverse = INVERT.answer(shortcut, || INVERT::real(element).into_option());
-        CtOption::new(inverse.unwrap_or(FieldElement::ZERO), u8::from(inverse.is_some()).into())
+        CtOption::new(inverse.unwrap_or(FieldElement::ZERO).normalize(), u8::from(inverse.is_some()).into())
     }
     trial = trial
 }

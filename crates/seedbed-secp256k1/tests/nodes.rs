@@ -2,18 +2,18 @@
 
 use std::hint::black_box;
 use std::net::SocketAddr;
-use std::process::Command;
 
 use alloy_rlp::{Decodable, Encodable};
 use enr::EnrPublicKey;
 use k256::ProjectivePoint;
 use k256::ecdsa::signature::DigestSigner;
 use k256::ecdsa::{SigningKey, VerifyingKey};
+use k256::elliptic_curve::ops::MulByGeneratorVartime;
 use secp256k1::{Message, PublicKey, Secp256k1, SecretKey, ecdh, ecdsa};
 use seedbed::Dice;
 use seedbed::prelude::*;
 use seedbed_format::log::{Filter, What};
-use seedbed_format::{Attempt, Choices, Conclusion, Digest, Run, Strategy};
+use seedbed_format::{Attempt, Choices, Digest, Run, Strategy};
 use seedbed_runner::{Build, Options, Runner};
 
 seedbed_secp256k1::share!();
@@ -118,7 +118,10 @@ impl Node for Exerciser {
     fn boot(&seed: &u64, cx: &mut Context<String>) -> Self {
         cx.emit(&digest(&exercise(seed)));
         let point = ProjectivePoint::mul_by_generator(&7u64.into()) * k256::Scalar::from(9u64);
-        cx.emit(&format!("{:p} {}", Box::new(0), digest(&[format!("{point:?}")])));
+        let key = ProjectivePoint::mul_by_generator(&black_box(7u64.into()));
+        let opposite =
+            ProjectivePoint::mul_by_generator_and_mul_add_vartime(&0u64.into(), &-k256::Scalar::ONE, &key);
+        cx.emit(&format!("{:p} {}", Box::new(0), digest(&[format!("{point:?} {opposite:?}")])));
         Self
     }
 
@@ -172,98 +175,30 @@ fn nodes_get_the_results_of_a_process_without_hooks() {
     }
 }
 
-/// Keeps a record that it has decoded, and changes a second one. On each command it reports where the first one's key lies.
-struct Keeper(Enr);
+/// Reports whether each value of a record that it has decoded is its alone.
+struct Editor;
 
-impl Node for Keeper {
+impl Node for Editor {
     type Config = ();
     type Command = ();
-    type Event = usize;
+    type Event = bool;
 
-    fn boot((): &(), _: &mut Context<usize>) -> Self {
-        let key = SigningKey::from_bytes(&[1; 32].into()).unwrap();
-        let [kept, mut changed] = [(); 2].map(|()| Enr::decode(&mut &record(&key, 1)[..]).unwrap());
-        changed.set_udp4(9000, &key).unwrap();
-        Self(kept)
-    }
-
-    fn on_command(&mut self, cx: &mut Context<usize>, (): ()) {
-        assert!(self.0.verify() && self.0.udp4().is_none());
-        cx.emit(&self.0.get_raw_rlp("secp256k1").unwrap().as_ptr().addr());
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<usize>, _: SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario]
-fn keepers(sim: &mut Sim<Keeper>) -> Outcome {
-    let nodes = ["ada", "bob"].map(|name| sim.start(name, ()));
-    for node in nodes {
-        sim.command(node, ());
-        sim.run_for(secs(1))?;
-        sim.crash(node);
-    }
-    Ok(())
-}
-
-fn events_of(scenario: &str) -> Vec<String> {
-    let run = Run { scenario: scenario.into(), parameters: [].into(), strategy: Strategy::Plain, seed: 1 };
-    let attempt = Attempt { log: Some(Filter::default()), ..Attempt::new(run, Choices::Strategy) };
-    let mut events = Vec::new();
-    let ending = runner().attempt(&attempt, |entry| {
-        if let What::Event(event) = entry.what {
-            events.push(event);
-        }
-    });
-    assert_eq!(ending.unwrap().conclusion, Conclusion::Passed);
-    events
-}
-
-#[test]
-fn a_record_is_decoded_once_and_outlives_the_node_that_did_it() {
-    let places = events_of("keepers");
-    assert_eq!(places, [&*places[0]; 2]);
-}
-
-/// Decodes a record with another release of the library, and reports where its key lies.
-struct Veteran;
-
-impl Node for Veteran {
-    type Config = ();
-    type Command = ();
-    type Event = usize;
-
-    fn boot((): &(), cx: &mut Context<usize>) -> Self {
-        type Older = older_enr::Enr<older_enr::k256::ecdsa::SigningKey>;
-        let decode: fn(&mut &[u8]) -> alloy_rlp::Result<Older> = Older::decode;
+    fn boot((): &(), cx: &mut Context<bool>) -> Self {
+        let decode: fn(&mut &[u8]) -> alloy_rlp::Result<Enr> = Enr::decode;
         let key = SigningKey::from_bytes(&[1; 32].into()).unwrap();
         let decoded = black_box(decode)(&mut &record(&key, 1)[..]).unwrap();
-        cx.emit(&decoded.get_raw_rlp("secp256k1").unwrap().as_ptr().addr());
+        cx.emit(&decoded.into_iter().all(|(_, value)| value.try_into_mut().is_ok()));
         Self
     }
 
-    fn on_datagram(&mut self, _: &mut Context<usize>, _: SocketAddr, _: &[u8]) {}
+    fn on_datagram(&mut self, _: &mut Context<bool>, _: SocketAddr, _: &[u8]) {}
 }
 
-#[seedbed::scenario]
-fn veterans(sim: &mut Sim<Veteran>) -> Outcome {
+#[seedbed::test(seeds = 1)]
+fn a_decoded_record_is_the_nodes_own(sim: &mut Sim<Editor>) -> Outcome {
     sim.start("ada", ());
     sim.start("bob", ());
-    sim.run_for(secs(1))
-}
-
-#[test]
-fn a_decoder_with_other_keys_runs_in_each_node() {
-    let places = events_of("veterans");
-    assert_ne!(places[0], places[1]);
-}
-
-#[test]
-fn a_decoder_is_turned_down_in_silence() {
-    let mut test = Command::new(std::env::current_exe().unwrap());
-    let output = test.args(["a_decoder_with_other_keys_runs_in_each_node", "--nocapture"]).output().unwrap();
-    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(printed.contains("1 passed") && !printed.contains("panicked"), "{printed}");
+    sim.wait(event!(true).times(2)).within(secs(1)).map(drop)
 }
 
 /// Makes a key at each level of an endless recursion.

@@ -37,10 +37,8 @@ the earlier ones from the listed attempts and up to 1,024 verdicts and their aud
 
 **Sharing.** The first run of each table, which is always audited, is repeated without sharing whatever its length and its verdict. Repeating two [doubled the cost of a small sweep](bugs/YA6-audits-double-a-small-sweep.md). One run of 250 reference nodes took 28.1 s without sharing and 5.9 s with it, on a busy machine.
 
-That made a night of 2,000 runs, which had all passed in 9 minutes, wait for one audit until we stopped it at 15. The whole storm without sharing takes ten minutes or more. So of a run with over 400,000 events only the first 200,000 or
-more are repeated. Both sides are executed up to one virtual time, which grows until the side with sharing has that many events, so an idle start hides nothing and older builds need no new message. Stored checkpoints
-were too far apart to compare with. Turning sharing on part of the way through would have needed the whole run again, and the curves' hooks would not know the keys made before. An impure function that is first called
-later than that is seen only by the hooks' own comparisons, or by a shorter run.
+That made a night of 2,000 runs, which had all passed in 9 minutes, wait for one audit until we stopped it at 15. The whole storm without sharing takes ten minutes or more. So 0.4.0 repeated only the first 200,000 events or so of a long run.
+That missed an impure function that was first called later, so [the whole run is repeated again](bugs/AB9-sharing-now-replaces-real.md), at that cost.
 
 If two logs differ only with sharing off, each side is repeated, up to 16 times if it is short. When both keep their logs the node is deterministic, so `diverged` would be false, and so might be the pass. The run is `inconclusive`, and names the shared functions.
 

@@ -8,6 +8,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 - **Trigger:** Rare
 - **Fix tried, or shown impossible:** Called impossible
 - **Left to try:** Fill fresh memory; digest the libraries
-- **Evidence:** Read
+- **Evidence:** `system-library.sh` gets two hashes from one build and seed, by replacing a library of the system. The rest was only read
 
 No fix has been tried yet.

@@ -22,4 +22,9 @@ Run: 40 runs of 20 reference nodes with bad peers had equal hashes with sharing 
 - **Evidence:** e45df8fd, 17974dee, caa136c5, 74bba286, a0a7c370
 - **What would settle it:** Equal hashes with `sharing=false` for long runs with bad peers, `damage` and `spoof`
 
-No fix has been tried yet.
+**Fixed in part.** Records are decoded by each node again ([AK2](AK2-record-values.md)). The audit of each table's first run repeats all of it without sharing, which undoes 74bba286. For a storm that takes ten minutes or more on one core,
+beside the sweep's other runs. `all_of_a_very_long_pass_is_repeated_without_sharing` shows it; before, that test demanded the wrong pass.
+
+Seven runs of 100 reference nodes, for 300 s with `shape=bad_peers,hostile`, had equal hashes with sharing on and off.
+
+**What is left.** `run` and `cargo test` repeat no long run without sharing, which the case of [AA12](AA12-impure-shared-function-passes.md) shows. Long runs of the `discv5` crate have not been compared.

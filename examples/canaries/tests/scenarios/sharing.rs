@@ -220,14 +220,14 @@ fn late_and_long(sim: &mut Sim<Caller>) -> Outcome {
 }
 
 #[test]
-fn of_a_very_long_pass_the_first_events_are_repeated_without_sharing_however_late_they_come() {
+fn all_of_a_very_long_pass_is_repeated_without_sharing() {
     let mut runner = runner();
     let mut audit = |impure| {
         let trace = runner.run(&run("late_and_long", &[(impure, "count_slowly")])).unwrap().trace;
         runner.audit_unshared(&trace, true)
     };
     assert!(blames_sharing(&audit("first").unwrap_err().to_string()));
-    assert!(audit("last").unwrap().is_none());
+    assert!(blames_sharing(&audit("last").unwrap_err().to_string()));
 }
 
 #[test]

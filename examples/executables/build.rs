@@ -28,11 +28,18 @@ fn main() {
         images.push(Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js"));
     }
     seedbed_image::pack(images);
-    // `tests/libraries.rs` calls the second, which needs the first.
-    for (name, needed) in [("first", None), ("counter", Some(compiled("first.so")))] {
-        let (library, mut command) = (compiled(&format!("{name}.so")), Command::new("cc"));
-        command.args(["-shared", "-fPIC", &format!("programs/{name}.c"), "-o"]).arg(&library).args(needed);
-        assert!(command.status().is_ok_and(|status| status.success()), "cannot compile {name}.c");
+    // `tests/libraries.rs` calls these. The second needs the first.
+    for (compiler, name, needed) in [
+        ("cc", "first.c", None),
+        ("cc", "counter.c", Some(compiled("first.c.so"))),
+        ("c++", "worker.cpp", None),
+    ] {
+        let (library, mut command) = (compiled(&format!("{name}.so")), Command::new(compiler));
+        command
+            .args(["-shared", "-fPIC", "-pthread", &format!("programs/{name}"), "-o"])
+            .arg(&library)
+            .args(needed);
+        assert!(command.status().is_ok_and(|status| status.success()), "cannot compile {name}");
         println!("cargo::rustc-link-arg-tests={}", library.display());
     }
 }

@@ -1,6 +1,6 @@
 # BA7. A node that logs a backtrace has another hash on a host that loads other libraries
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model.
 
@@ -17,3 +17,7 @@ In a probe that emitted its heap addresses, a copy of the same glibc at a longer
 So the number of libraries moves the points of preemption, and their paths move addresses.
 
 Class: broken promise. Trigger: a node that formats a backtrace, on hosts whose libraries differ in number or path.
+
+**Fix.** Sealed code is shown only the executable and the libraries that it constructs, by their file names. It costs nothing.
+
+**Test.** `pages::a_backtrace_sees_none_of_the_machines_libraries`. It failed without the fix. The first case now passes.

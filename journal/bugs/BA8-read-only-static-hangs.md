@@ -1,6 +1,6 @@
 # BA8. A node that makes one of its statics read-only hangs the simulator
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the simulator's core, a model, from an earlier tester's lead.
 
@@ -14,3 +14,7 @@ Status: open
 `abandon` in `seal/traps/fault.rs` then goes back to the place just before that swap, without end.
 
 Class: hang. Trigger: rare.
+
+**Fix.** An image of the statics now holds the access that its owner has given their pages, by `mprotect`, `mmap` or `munmap`. That is lifted before each swap and put back after it, so it holds for that boot alone. Only such a node pays, two calls a turn for each range.
+
+**Test.** `pages::a_page_of_statics_stays_closed_for_that_boot_alone`. It failed without the fix. The first case now passes.

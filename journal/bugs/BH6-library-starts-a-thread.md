@@ -1,6 +1,6 @@
 # BH6. No node can boot if a shared library's constructor starts a thread
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,9 @@ Status: open
 **Cause.** `seal/libc/startup.rs`, `run`, calls the constructors outside any thread of the node, and `pthread_create` in `hosted/pthread.rs` refuses when `!is_thread()`.
 
 Class: wrong failure, with no way to green that was found short of changing the library. Linking it is enough.
+
+**Fix.** A node with a `main` runs the constructors on its main thread, so they can start threads and wait. Every other process of the build runs them too, so `hosted/early_threads.rs`
+lets such threads run there while the constructors do, and refuses a plain node that wakes one later. The real thread in the server also raced with the swap of its library's statics, so the loader now runs none of those
+constructors for the server, and the scenario runs them inside the seal. A rehearsal cannot start threads, so such a build does not share its own functions, and is warned.
+
+**Test.** `constructors_may_start_threads_and_hook_the_runtime`, with `a_plain_node_may_not_give_work_to_a_constructors_thread`. It failed without the fix. The first case now passes.

@@ -1,6 +1,6 @@
 # BH7. A shared library whose constructor sets C++'s default memory resource overflows every node's stack
 
-Status: open
+Status: fixed
 
 **Found by** a tester of stuck nodes, returns and shared libraries, a model.
 
@@ -13,3 +13,7 @@ Status: open
 **Cause.** By reading: `seal/memory/libraries.rs` resets the library's statics but shares those of `libstdc++`, as the manual says. They still point to the pool that the server's constructor made, at the same address. So the boot's pool takes itself as its upstream. Other constructors that chain to a former hook of the runtime may do the same.
 
 Class: wrong failure. Linking such a library is enough.
+
+**Fix.** The server no longer runs the library's constructors ([BH6](BH6-library-starts-a-thread.md)), and each boot has its own copy of the statics of `libstdc++`. A build that links it compares 14 KiB more at each turn.
+
+**Test.** `constructors_may_start_threads_and_hook_the_runtime`. It failed without the two fixes, and was not tried with only one. The first case now passes.

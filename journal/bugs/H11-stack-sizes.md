@@ -1,30 +1,15 @@
-# H11. A stack overflow of under 32 KiB passes
+# H11. A stack overflow of under 32 KiB passed
 
-Status: open
+Status: fixed
 
-**Found by** a tester of hosted nodes.
+**Found by** a tester of hosted nodes, and the remainder by a reader of the journal and the manual.
 
-**How it showed.** A thread with 64 KiB used 150, and one with 2,048 KiB used 2,100. Both passed, and Linux kills both.
+**How it showed.** A thread with 64 KiB used 150, and after a first fix 88. Both passed, and Linux kills both.
 
-**Cause.** 64 KiB were added for shifting the stack's top, and the sum was rounded up to 256 KiB, all above the guard page.
+**Cause.** At first the size was padded and rounded up to 256 KiB. The first fix left 32 KiB, because seedbed answers calls on the thread's stack, and we wrongly called the rest impossible.
 
-**Fix.** The shift now lies above the stack, and the guard page follows the size that was asked for, with 32 KiB to spare for seedbed's own
-frames. An overflow of less than that still passes, and that is the limit: seedbed answers calls on the thread's stack, and the node's own frames differ in size by profile, so no
-guard page can stand just where production's does. The least size is fixed, since the C library's differs between releases. It costs
-nothing.
+**Fix.** Those 32 KiB are now closed. `seal/memory/stack_margin.rs` opens them when seedbed's own code or a trap's frame needs them, and closes them when the node's code goes on. Answering calls on another stack would not have
+done, since the kernel puts a trap's frame on the thread's. The least size is now the C library's usual one, and a stack's top is shifted only by whole pages, so that its room is exact. Only a thread near its limit pays for the faults.
+What stacks with equal offsets cost in the cache was not measured. Frames still differ between profiles, so the judgement is of the build under test.
 
-**Test.** `processes::a_node_dies_where_linux_would_kill_it_and_only_there`.
-
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-Wrong pass. Trigger: rare. Script: `small-overflow.sh`.
-
-- **Promise.** real-code.md: a node fails if it "overflows its stack".
-- **Steps and result.** A thread uses 88 KiB of 64. 20 of 20 pass.
-- **Control.** The same executable dies on Linux. 120 KiB fails here.
-- **Cause.** `seedbed-host/src/coroutines/mod.rs:31`.
-
-- **Fix tried, or shown impossible:** Called impossible, but not shown
-- **Left to try:** Answer calls on seedbed's own stack
+**Test.** `stacks::a_stack_overflows_where_it_does_on_linux` measures a real thread's room, and demands a pass 1.5 KiB within it and a failure 0.5 KiB beyond. It failed without the fix. The first case now passes.

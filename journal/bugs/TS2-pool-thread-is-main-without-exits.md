@@ -13,3 +13,4 @@ the log of every adapter that hands over to a thread. With no tasks left, the po
 That failed correct nodes, and [TX2](TX2-hand-over-fails-beside-a-task.md) has the rule as it is now.
 
 **Test.** `returns::a_job_of_the_pool_outlives_run_but_keeps_no_task_alive` in the canaries.
+[ER7](ER7-last-job-drops-the-server.md) has since changed that rule and its test.

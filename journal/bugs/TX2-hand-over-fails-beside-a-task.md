@@ -12,3 +12,4 @@ Status: fixed
 to its log. TS2's dead node is now silent, so it fails at the first wait for it, and not by `no-escape`.
 
 **Test.** `returns::a_job_of_the_pool_outlives_run_but_keeps_no_task_alive`, which now counts the events, and `returns::a_thread_is_the_main_even_if_its_name_is_like_tokios`. They were not run without the fix; they are the tester's cases.
+[ER7](ER7-last-job-drops-the-server.md) has since changed that rule and its test.

@@ -18,16 +18,16 @@ use seedbed_sim::prefetch::prefetch;
 use crate::seal::current;
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::layout::Region;
-use crate::seal::memory::map_keys;
 use crate::seal::memory::private::{self, FloatMode};
 use crate::seal::memory::stack::Continuation;
 use crate::seal::memory::thread_record::Record;
+use crate::seal::memory::{map_keys, stack_margin};
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
 use frames::Frames;
 
-/// What a stack has beyond the size that was asked for, since seedbed answers the thread's calls on it.
-const STACK_SLACK: usize = 32 << 10;
+/// A thread's record and thread-locals take this much less of a real stack than [their room](Record::room).
+const RECORD_EXCESS: usize = 4096;
 /// The tops of stacks are spread over this range, or all would compete for the same few lines of the processor's cache.
 const STACK_SHIFT_MAX: usize = 64 << 10;
 const PAGE: usize = 4096;
@@ -61,6 +61,13 @@ pub(crate) struct Coroutine {
     pub(crate) scopes: Vec<u64>,
 }
 
+impl Coroutine {
+    /// Where the [margin](stack_margin) of its stack begins. The stack that all nodes share has none.
+    fn limit(&self) -> usize {
+        if self.stack == Region::RUNTIMES.stack() { 0 } else { self.stack.start }
+    }
+}
+
 /// The threads of one boot.
 #[derive(Default)]
 pub(crate) struct Coroutines {
@@ -74,6 +81,8 @@ pub(crate) struct Coroutines {
     records: u32,
     /// Present if the main thread runs on the stack that all nodes share.
     frames: Option<Frames>,
+    /// Present if they last only as long as the constructors. Those run in no coroutine, and wait by calling this.
+    pub(crate) early_wait: Option<fn() -> bool>,
     /// Whether the main thread has ended, and only keeps the boot going.
     pub(crate) has_main_thread_ended: bool,
     /// Whether a tokio node's `run` has returned. Its main thread then only idles in the runtime.
@@ -88,7 +97,9 @@ pub(crate) struct Coroutines {
 #[inline]
 pub(crate) fn with_coroutines<R>(code: impl FnOnce(&mut Coroutines) -> R) -> Option<R> {
     // SAFETY: see the module's invariants.
-    LENT.get().map(|mut lent| Heap::SIMULATOR.during(|| code(unsafe { lent.as_mut() })))
+    let result = LENT.get().map(|mut lent| Heap::SIMULATOR.during(|| code(unsafe { lent.as_mut() })));
+    stack_margin::close_for_node();
+    result
 }
 
 /// Lends out the coroutine that is running, if one is.
@@ -97,12 +108,17 @@ pub(crate) fn with_running<R>(code: impl FnOnce(&mut Coroutine) -> R) -> Option<
 }
 
 impl Coroutines {
+    /// Room for [early threads](crate::hosted::early_threads).
+    pub(crate) fn early(wait: fn() -> bool) -> Self {
+        Self { early_wait: Some(wait), ..Self::default() }
+    }
+
     /// Makes these the running node's coroutines while `turn` runs.
     #[inline]
     pub(crate) fn lend<R>(&mut self, turn: impl FnOnce() -> R) -> R {
-        LENT.set(Some(NonNull::from(self)));
+        let before = LENT.replace(Some(NonNull::from(self)));
         let result = turn();
-        LENT.set(None);
+        LENT.set(before);
         result
     }
 
@@ -175,20 +191,19 @@ impl Coroutines {
         })
     }
 
-    /// An unused stack that overflows soon after this size, and the address below which to use it.
+    /// An unused stack that overflows where a real one of this size would, and the address below which to use it.
     fn new_stack(&mut self, size: usize) -> (Range<usize>, usize) {
-        // The least size that a thread can ask for differs between releases of the C library, and is below this.
-        let size = size.max(Record::room() + (32 << 10));
-        let size = size.saturating_add(STACK_SLACK + Record::room() + PAGE) / PAGE * PAGE;
-        let shift = current::random() as usize % STACK_SHIFT_MAX / 16 * 16;
-        let stack = match self.spare_stacks.iter().position(|stack| stack.len() == size) {
+        let size = size.max(Record::room() + PAGE).saturating_add(RECORD_EXCESS) / 16 * 16;
+        let pages = size.saturating_add(PAGE - 1) / PAGE * PAGE;
+        let shift = current::random() as usize % STACK_SHIFT_MAX / PAGE * PAGE;
+        let stack = match self.spare_stacks.iter().position(|stack| stack.len() == pages) {
             Some(place) => self.spare_stacks.swap_remove(place),
             None => {
-                let Range { start, .. } = private::reserve_stack(size.saturating_add(shift / PAGE * PAGE));
-                start..start + size
+                let Range { start, .. } = private::reserve_stack(pages.saturating_add(shift));
+                start..start + pages
             }
         };
-        let end = stack.end - shift % PAGE;
+        let end = stack.start + size;
         (stack, end)
     }
 
@@ -271,11 +286,13 @@ impl Coroutines {
         // SAFETY: the caller's promise. The coroutine runs none of the node's code, and suspends itself where it was.
         unsafe {
             self.restore_frames();
+            stack_margin::enter(self.get(thread).limit(), None);
             if let Some(continuation) = &self.get(thread).continuation {
                 WANTED_BACKTRACE.set(Some(NonNull::from(&mut backtrace)));
                 SCHEDULER.switch_to(continuation);
             }
         }
+        stack_margin::leave();
         backtrace
     }
 }
@@ -289,9 +306,15 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
     let state = with_coroutines(|all| {
         all.running = Some(thread);
         let coroutine = all.get(thread);
-        (coroutine.record, coroutine.top, coroutine.continuation.take(), coroutine.float_mode)
+        (
+            coroutine.record,
+            coroutine.top,
+            coroutine.limit(),
+            coroutine.continuation.take(),
+            coroutine.float_mode,
+        )
     });
-    let (record, top, continuation, mut float_mode) = state.expect("a node is running");
+    let (record, top, limit, continuation, mut float_mode) = state.expect("a node is running");
     // SAFETY: the caller's promise. The stack is intact or unused, and the record is selected only meanwhile.
     unsafe {
         let main_mode = (thread != ThreadId::MAIN).then(|| {
@@ -299,10 +322,12 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
             map_keys::reset(current::random());
             float_mode.install()
         });
+        stack_margin::enter(limit, Heap::current());
         match continuation {
             Some(continuation) => SCHEDULER.switch_to(&continuation),
             None => SCHEDULER.call_on(top, &mut || first_frame()),
         }
+        stack_margin::leave();
         if let Some(main_mode) = main_mode {
             float_mode = main_mode.install();
             Record::home().select();

@@ -1,6 +1,6 @@
 //! The points at which a thread can lose the processor, and the stalls that are planned for them.
 //!
-//! A point counts only in the node's own code: in one of its threads, on its own heap, and not while it is
+//! A point counts only in the node's own code: in one of its threads, on its own heap, after its constructors, and not while it is
 //! [`uninterrupted`] or has begun to panic. Whatever seedbed does during a turn runs on another heap, so it can neither be split nor move a
 //! later point. The C library's own calls and allocations are no points either, since its locks are shared by all nodes.
 
@@ -11,6 +11,7 @@ use seedbed_sim::PointCounts;
 
 use super::running::{with_kernel, with_port};
 use super::waiting::suspend;
+use crate::seal::current::is_constructing;
 use crate::seal::interruptibility::{is_in_node_code, uninterrupted};
 use crate::seal::outside::outside;
 use crate::seal::state::{seal_state, unsealed};
@@ -97,7 +98,7 @@ pub(crate) fn before_stall(point: Point) -> u32 {
 /// Passes a point, and stalls the thread if that is planned.
 #[inline]
 pub(crate) fn pass(point: Point) {
-    if IS_COUNTING.get() && is_in_node_code() {
+    if IS_COUNTING.get() && is_in_node_code() && !is_constructing() {
         count(point);
     }
 }

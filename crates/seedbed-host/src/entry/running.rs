@@ -12,6 +12,7 @@ use seedbed_sim::Port;
 
 use super::memory::OwnMemory;
 use crate::seal::memory::heap::Heap;
+use crate::seal::memory::stack_margin;
 use crate::seal::printing::output;
 use crate::seal::state::{self, seal_state};
 use crate::seal::traps::containment;
@@ -86,7 +87,7 @@ impl Host for Seal {
     }
 
     fn is_starting(&self) -> bool {
-        current::IN_CONSTRUCTORS.get()
+        current::is_constructing()
     }
 
     fn is_outside(&self) -> bool {
@@ -98,7 +99,9 @@ impl Host for Seal {
 pub(crate) fn with_kernel<R>(code: impl FnOnce(&mut Kernel, &mut Seal) -> R) -> R {
     // SAFETY: see the module's invariant. The scenario's kernel is never freed.
     let kernel = unsafe { KERNEL.get().expect("sealed code has a kernel").as_ref() };
-    Heap::SIMULATOR.during(|| code(&mut kernel.borrow_mut(), &mut Seal(())))
+    let result = Heap::SIMULATOR.during(|| code(&mut kernel.borrow_mut(), &mut Seal(())));
+    stack_margin::close_for_node();
+    result
 }
 
 /// [`with_kernel`], for code that only a node can reach. The node's stores into mapped files come before its effects.

@@ -13,7 +13,11 @@ use crate::seal::{current, outside};
 #[inline]
 pub(crate) fn suspend() {
     if with_coroutines(|all| all.is_running()) != Some(true) {
-        refuse_to_wait();
+        let wait = with_coroutines(|all| all.early_wait).flatten();
+        if outside::is_outside() || !wait.is_some_and(|wait| wait()) {
+            refuse_to_wait();
+        }
+        return;
     }
     if outside::is_outside() {
         if !crate::sharing::waiting::wait(suspend) {

@@ -75,5 +75,6 @@ impl<T: BlockingNode> Launch for Blocking<T> {
                 config,
             )
         })
+        .with_main_thread()
     }
 }

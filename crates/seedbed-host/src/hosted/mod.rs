@@ -5,6 +5,7 @@
 
 mod blocking_node;
 pub(crate) mod classifier;
+pub(crate) mod early_threads;
 pub(crate) mod foreign_waits;
 mod holders;
 mod link;

@@ -78,9 +78,11 @@ fn exit(result: *mut c_void) -> ! {
     unreachable!("a thread that has ended is never resumed")
 }
 
-/// Whether the caller is one of a node's threads.
+/// Whether the caller is one of a node's threads, or a constructor.
 fn is_thread() -> bool {
-    is_sealed() && !is_contained() && with_coroutines(|all| all.is_running()).unwrap_or(false)
+    is_sealed()
+        && !is_contained()
+        && with_coroutines(|all| all.is_running() || all.early_wait.is_some()).unwrap_or(false)
 }
 
 fn id_of(handle: usize) -> Option<ThreadId> {
@@ -135,9 +137,10 @@ interpose! {
         with_threads(|all| {
             let thread = all.add(id, (routine, argument), stack_size);
             thread.is_detached = is_detached;
- thread.scopes = super::scopes::kept_by(argument as u64);
+            thread.scopes = super::scopes::kept_by(argument as u64);
             *handle = thread.record.address();
         });
+        super::early_threads::let_run();
         points::pass(Point::Return);
         0
     }
@@ -204,6 +207,11 @@ interpose! {
             ptr::copy_nonoverlapping(own.as_ptr(), name, own.len().min(NAME_SIZE - 1));
         });
         0
+    }
+
+    // The standard library asks for no less than this, which differs between releases.
+    fn __pthread_get_minstack(attributes: usize) -> usize {
+        Record::room() + libc::PTHREAD_STACK_MIN
     }
 
     // Crates ask this to learn how much stack is left.

@@ -8,6 +8,7 @@ use seedbed_sim::{Input, Port, Process};
 use super::{holders, pthread, waits};
 use crate::coroutines::{self, Coroutines, with_coroutines};
 use crate::entry::{self, points, with_kernel, with_port};
+use crate::seal::libc::startup;
 use crate::seal::memory::mapped_files;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
@@ -32,6 +33,7 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
     unsafe extern "C" fn routine(argument: *mut c_void) -> *mut c_void {
         // SAFETY: `boot` made the box for this one call.
         let (function, config) = *unsafe { Box::from_raw(argument.cast::<Argument>()) };
+        startup::construct();
         function(&config);
         return_from_main();
         std::ptr::null_mut()

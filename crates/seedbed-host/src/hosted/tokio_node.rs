@@ -1,11 +1,7 @@
 //! Unmodified tokio code as a node.
 
-use std::future::poll_fn;
 use std::marker::PhantomData;
-use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::Context;
+use std::pin::Pin;
 
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program, decode};
@@ -79,11 +75,9 @@ impl<T: TokioNode> Launch for Tokio<T> {
         Program::reading(&config, |config, _| {
             scheduler::boot(Main { function: main::<T>, stack_size: None, processors: T::PROCESSORS }, config)
         })
+        .with_main_thread()
     }
 }
-
-/// How many threads the runtime's blocking pool has started. Each boot has its own statics.
-static POOL_THREADS: AtomicU32 = AtomicU32::new(0);
 
 /// What `#[tokio::main]` does, except that the scheduler deals with the return of [`TokioNode::run`].
 ///
@@ -91,28 +85,18 @@ static POOL_THREADS: AtomicU32 = AtomicU32::new(0);
 fn main<T: TokioNode>(config: &[u8]) {
     #[inline(never)]
     fn runtime() -> Box<Runtime> {
-        let name = || {
-            POOL_THREADS.fetch_add(1, Relaxed);
-            "tokio-rt-worker".into()
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name_fn(name).build();
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().thread_name("tokio-rt-worker").build();
         Box::new(runtime.expect("the seal answers every call that a runtime needs"))
     }
     #[inline(never)]
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
-            let mut run = pin!(T::run(decode(config), Link::new()));
-            let (threads, mut before) = (|| POOL_THREADS.load(Relaxed), 0);
-            let poll = |context: &mut Context<'_>| {
-                before = threads();
-                run.as_mut().poll(context)
-            };
-            poll_fn(poll).await;
+            T::run(decode(config), Link::new()).await;
             with_threads(|all| all.has_run_returned = true);
-            // Dropping the runtime ends its tasks in silence, and waits for any job that its pool has just been given.
+            // Dropping the runtime ends its tasks in silence.
             // Where no exit is allowed the tasks are rather kept, so that they fail the run if they were meant to serve.
-            if !exit::is_allowed() && threads() == before && Handle::current().metrics().num_alive_tasks() > 0
-            {
+            if !exit::is_allowed() && Handle::current().metrics().num_alive_tasks() > 0 {
                 scheduler::outlive_main();
                 std::future::pending().await
             }

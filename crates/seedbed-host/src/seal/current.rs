@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_sim::SplitMix64;
@@ -17,13 +18,19 @@ seal_state! {
     pub(crate) static NOW: Cell<VirtualTime> = Cell::new(VirtualTime::ZERO);
     /// How many nanoseconds the calendar of that activation's node is ahead.
     pub(crate) static SKEW: Cell<i64> = Cell::new(0);
-    /// Set while constructors run. They probe the machine where no user can prevent it, so they find
-    /// that files are absent, and are not refused.
-    pub(crate) static IN_CONSTRUCTORS: Cell<bool> = Cell::new(false);
     /// How often code that runs outside a node has gone back inside, to wait.
     pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
     pub(super) static ENTROPY: Cell<u64> = Cell::new(0);
+}
+
+/// Each process has its own, since a constructor may wait.
+pub(super) static IS_CONSTRUCTING: AtomicBool = AtomicBool::new(false);
+
+/// Whether the running process is in its constructors. They probe the machine where no user can prevent it, so what it
+/// cannot have is absent, and not refused.
+pub(crate) fn is_constructing() -> bool {
+    IS_CONSTRUCTING.load(Relaxed)
 }
 
 /// The next number from [`ENTROPY`].

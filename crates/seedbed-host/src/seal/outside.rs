@@ -5,7 +5,7 @@ use std::cell::Cell;
 use super::current::{ENTROPY, RETURNS};
 use super::interruptibility::uninterrupted;
 use super::memory::heap::Heap;
-use super::memory::{allocator_counters, map_keys};
+use super::memory::{allocator_counters, map_keys, stack_margin};
 use super::state::seal_state;
 
 seal_state! {
@@ -34,6 +34,7 @@ pub(crate) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
         let was_outside = IS_OUTSIDE.replace(true);
         let result = allocator_counters::unchanged_by(|| heap.during(code));
         IS_OUTSIDE.set(was_outside);
+        stack_margin::close_for_node();
         if RETURNS.get() == returns {
             ENTROPY.set(entropy);
             map_keys::set(keys);

@@ -25,7 +25,8 @@ pub(super) fn send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedF
 fn list_and_send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {
     // The seal's hook works only inside the seal.
     mem::forget(panic::take_hook());
-    startup::run_constructors();
+    startup::prepare(&Default::default());
+    startup::construct();
     let (scenarios, is_stripped) = (registry::listing()?, executable::is_stripped());
     Ok(protocol::send(
         replies,

@@ -101,7 +101,8 @@ impl Stage {
             if is_new {
                 // SAFETY: the pages are untouched, and stay mapped.
                 unsafe { Heap::create(tables.clone(), None, 0..0) }.during(|| {
-                    startup::run(&Setup::default());
+                    startup::prepare(&Setup::default());
+                    startup::construct();
                     map_keys::initialise();
                     budget::start(PREPARE_TIME_MAX);
                     prepare();
@@ -138,7 +139,6 @@ impl Stage {
         budget::stop();
         HEAP.set(result.map(|_| heap));
         result.unwrap_or_else(|| {
-            current::IN_CONSTRUCTORS.set(false);
             super::hook::put_back();
             Err(if tables.contains(&FAULT_ADDRESS.get()) {
                 Obstacle::WritesTable

@@ -14,7 +14,7 @@ use super::rehearsal::Stage;
 use super::switch::IS_ON;
 use super::table::Table;
 use super::waiting::{Permit, is_another_thread_at_work};
-use crate::seal::current::{IN_CONSTRUCTORS, RETURNS};
+use crate::seal::current::{RETURNS, is_constructing};
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::private::{Side, on_side};
 use crate::seal::state::is_sealed;
@@ -71,11 +71,11 @@ impl<R: Copy + PartialEq> Shared<R> {
             hook.obstacle.get().is_none().then_some(())?;
             let rehearse = |took, call: &dyn Fn() -> bool| {
                 // A rehearsal runs constructors itself.
-                (!IN_CONSTRUCTORS.get()).then_some(())?;
+                (!is_constructing()).then_some(())?;
                 let rehearsed = self.stage.rehearse(self.prepare, took, !I::IS_PLAIN, call);
                 rehearsed.map_err(|obstacle| hook.obstacle.set(Some(obstacle))).ok()
             };
-            if !I::IS_PLAIN && (IN_CONSTRUCTORS.get() || self.outlines.borrow_mut().add(arguments)) {
+            if !I::IS_PLAIN && (is_constructing() || self.outlines.borrow_mut().add(arguments)) {
                 rehearse(None, &|| (real(), true).1)?;
             }
             let (result, unrehearsed) = self.results.get(&inputs())?;

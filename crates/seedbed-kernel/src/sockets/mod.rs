@@ -100,7 +100,12 @@ impl Kernel {
 fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [domain, kind, protocol, ..] = call.integers();
     if kernel.setup.role != Role::Main {
-        return Err(refuse("opened a real socket", ""));
+        // Every process of a build runs the constructors that only one node's library needs.
+        return Err(if call.host.is_starting() {
+            Errno::EAFNOSUPPORT.into()
+        } else {
+            refuse("opened a real socket", "")
+        });
     }
     let object = new_socket(domain, kind & !TYPE_FLAGS, protocol)?;
     if matches!(&object, Object::Inet(socket) if socket.is_tcp()) && kernel.stack.is_none() {

@@ -198,6 +198,9 @@ impl TokioNode for Forgetter {
 
     async fn run(way: String, link: Link<Self>) {
         let emit_later = move || (thread::sleep(millis(1500)), link.emit(&()));
+        if way == "only-a-job" {
+            return drop(tokio::task::spawn_blocking(emit_later));
+        }
         tokio::spawn(async move { (tokio::time::sleep(secs(1)).await, link.emit(&())) });
         match way.as_str() {
             "job" => drop(tokio::task::spawn_blocking(emit_later)),
@@ -219,12 +222,18 @@ fn forgets(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
 }
 
 #[test]
-fn a_job_of_the_pool_outlives_run_but_keeps_no_task_alive() {
+fn a_job_of_the_pool_does_not_hide_a_task_that_run_has_left() {
     let mut runner = runner();
-    for (way, emitted) in [("job", 1), ("task", 0), ("task-after-the-job", 0)] {
-        let (ending, events) = events(&mut runner, &run("forgets", &[("way", way)]));
-        assert_eq!((ending.conclusion, events.len()), (Conclusion::Passed, emitted), "{way}");
+    for way in ["job", "task", "task-after-the-job"] {
+        let conclusion = attempt(&mut runner, &run("forgets", &[("way", way)])).conclusion;
+        assert_eq!(conclusion.failure().expect(way).cause, "a node went on after its `main` had returned");
     }
+}
+
+#[test]
+fn a_job_of_the_pool_outlives_a_run_that_leaves_no_task() {
+    let (ending, events) = events(&mut runner(), &run("forgets", &[("way", "only-a-job")]));
+    assert_eq!((ending.conclusion, events.len()), (Conclusion::Passed, 1));
 }
 
 #[test]

@@ -22,6 +22,7 @@ fn setting(name: c_int) -> Option<c_long> {
         libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => {
             Some(entry::with_kernel(|kernel, _| kernel.processors()).into())
         }
+        libc::_SC_THREAD_STACK_MIN => Some(libc::PTHREAD_STACK_MIN as c_long),
         _ => profile::cache_setting(name),
     }
 }

@@ -18,6 +18,11 @@ unsafe extern "C" {
     static mut opterr: c_int;
     fn seed48_r(seed: *const u16, state: *mut Rand48) -> c_int;
     fn initstate_r(seed: c_uint, table: *mut Table, size: usize, state: *mut Random) -> c_int;
+    fn setstate_r(table: *mut Table, state: *mut Random) -> c_int;
+    fn lcong48_r(parameters: *const u16, state: *mut Rand48) -> c_int;
+    fn erand48_r(seed: *mut u16, state: *mut Rand48, result: *mut f64) -> c_int;
+    fn nrand48_r(seed: *mut u16, state: *mut Rand48, result: *mut c_long) -> c_int;
+    fn jrand48_r(seed: *mut u16, state: *mut Rand48, result: *mut c_long) -> c_int;
     fn srandom_r(seed: c_uint, state: *mut Random) -> c_int;
     fn random_r(state: *mut Random, result: *mut i32) -> c_int;
     fn srand48_r(seed: c_long, state: *mut Rand48) -> c_int;
@@ -60,6 +65,12 @@ fn before_options() -> Option<c_int> {
     None
 }
 
+/// The running process's list of variables.
+pub(super) fn environment() -> *mut *mut c_char {
+    // SAFETY: one thread runs at a time.
+    unsafe { environ }
+}
+
 /// Gives the running process this list of variables.
 pub(super) fn set_environment(list: *mut *mut c_char) {
     // SAFETY: the process is starting, so nothing is reading the environment.
@@ -83,6 +94,13 @@ fn random_state() -> *mut Random {
         }
         RANDOM
     }
+}
+
+/// Has `change` give that state another table. Returns the former one, or null if it fails.
+fn replace_table(change: impl FnOnce(*mut Random) -> c_int) -> *mut Table {
+    // SAFETY: the state is initialised. Its third field points just past the table's first word.
+    let former = unsafe { (*random_state())[2] as usize - size_of::<u32>() };
+    if change(random_state()) == 0 { former as _ } else { ptr::null_mut() }
 }
 
 /// The result that a reentrant generator writes.
@@ -142,6 +160,14 @@ interpose! {
         srandom_r(seed, random_state());
     }
 
+    fn initstate(seed: c_uint, table: *mut Table, size: usize) -> *mut Table {
+        replace_table(|state| initstate_r(seed, table, size, state))
+    }
+
+    fn setstate(table: *mut Table) -> *mut Table {
+        replace_table(|state| setstate_r(table, state))
+    }
+
     fn random() -> c_long {
         draw(|result| random_r(random_state(), result)).into()
     }
@@ -162,6 +188,22 @@ interpose! {
     fn seed48(seed: *const u16) -> *mut u16 {
         seed48_r(seed, &raw mut RAND48);
         (&raw mut RAND48).cast::<u16>().add(3)
+    }
+
+    fn lcong48(parameters: *const u16) -> () {
+        lcong48_r(parameters, &raw mut RAND48);
+    }
+
+    fn erand48(seed: *mut u16) -> f64 {
+        draw(|result| erand48_r(seed, &raw mut RAND48, result))
+    }
+
+    fn nrand48(seed: *mut u16) -> c_long {
+        draw(|result| nrand48_r(seed, &raw mut RAND48, result))
+    }
+
+    fn jrand48(seed: *mut u16) -> c_long {
+        draw(|result| jrand48_r(seed, &raw mut RAND48, result))
     }
 
     fn drand48() -> f64 {

@@ -2,12 +2,16 @@
 //!
 //! The C library calls back with a lock held, which all nodes share and no crash releases. Here each object is copied
 //! out first, so the callback can be stalled or paused like any other code.
+//!
+//! Sealed code is shown only the executable and the libraries that it constructs, without their directories. The rest differs
+//! between machines, and a caller that copied it would move its own heap.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use libc::dl_phdr_info;
 
 use super::interpose::interpose;
+use crate::seal::memory::libraries;
 use crate::seal::state::unsealed;
 
 type Callback = unsafe extern "C" fn(*mut dl_phdr_info, usize, *mut c_void) -> c_int;
@@ -33,9 +37,19 @@ pub(crate) fn object(place: usize) -> Option<dl_phdr_info> {
     search.1
 }
 
+/// The objects that sealed code is shown.
+fn shown_objects() -> impl Iterator<Item = dl_phdr_info> {
+    let private = (1..).map_while(object).filter(|it| libraries::is_private(it.dlpi_phdr.addr()));
+    object(0).into_iter().chain(private).map(|object| {
+        // SAFETY: the loader keeps the name, whose end is a C string too.
+        let name = libraries::file_name(unsafe { CStr::from_ptr(object.dlpi_name) });
+        dl_phdr_info { dlpi_name: name.as_ptr().cast(), dlpi_adds: 1, dlpi_subs: 0, ..object }
+    })
+}
+
 interpose! {
     fn dl_iterate_phdr(callback: Callback, data: *mut c_void) -> c_int {
-        let mut results = (0..).map_while(object).map(|mut object| callback(&mut object, size_of::<dl_phdr_info>(), data));
+        let mut results = shown_objects().map(|mut object| callback(&mut object, size_of::<dl_phdr_info>(), data));
         results.find(|&result| result != 0).unwrap_or(0)
     }
 }

@@ -1,18 +1,19 @@
 //! What a process is given when it starts, and what it runs before `main`.
 //!
-//! The server runs none of the executable's constructors. The scenario and every boot run them for
+//! The server runs no constructor of the executable or its libraries. The scenario and every boot run them for
 //! themselves, inside the seal, so what they read is simulated and what they allocate is private.
 
 use std::ffi::{CStr, c_char, c_int, c_ulong};
 use std::sync::OnceLock;
-use std::{iter, ptr, slice};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+use std::{ptr, slice};
 
 use seedbed_sim::Setup;
 
 use super::interpose::interpose;
 use super::libc_state;
 use crate::entry::with_kernel;
-use crate::seal::current::{self, IN_CONSTRUCTORS};
+use crate::seal::current::{self, IS_CONSTRUCTING};
 use crate::seal::memory::libraries::{self, Constructor};
 use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
@@ -20,29 +21,17 @@ use crate::seal::state::is_sealed;
 /// The program's name, which is every process's first argument.
 pub(crate) const PROGRAM: &CStr = c"seedbed-build";
 
-/// Starts a process whose statics are live, and all fresh.
-pub(crate) fn run(setup: &Setup) {
-    start(setup, libraries::constructors());
-}
+/// The running process's arguments, which end with null. Each process has its own statics.
+static ARGUMENTS: AtomicPtr<*mut c_char> = AtomicPtr::new(ptr::null_mut());
 
-/// Starts the scenario's process, which has the server's statics of shared libraries.
-pub(crate) fn run_for_scenario() {
-    start(&Setup::default(), iter::empty());
-}
-
-fn start(setup: &Setup, of_libraries: impl Iterator<Item = Constructor>) {
+/// Starts a process whose statics are live, and all fresh. It must then [`construct`] them.
+pub(crate) fn prepare(setup: &Setup) {
     if setup.may_bind_low_ports() {
         with_kernel(|kernel, _| kernel.allow_low_ports());
     }
-    let environment = c_list(setup.environment());
-    libc_state::set_environment(environment);
+    libc_state::set_environment(c_list(setup.environment()));
     logging::start();
-    construct(setup, environment, of_libraries);
-}
-
-/// Runs the constructors of a process that has no arguments and no environment.
-pub(crate) fn run_constructors() {
-    construct(&Setup::default(), c_list([]), iter::empty());
+    ARGUMENTS.store(c_list([PROGRAM].into_iter().chain(setup.arguments())), Relaxed);
 }
 
 /// Copies strings to the running process's heap, in a list that ends with null.
@@ -51,24 +40,25 @@ fn c_list<'a>(strings: impl IntoIterator<Item = &'a CStr>) -> *mut *mut c_char {
     Vec::from_iter(copies.chain([ptr::null_mut()])).leak().as_mut_ptr()
 }
 
-/// Runs these constructors and then the executable's, as before `main`. One of them gives `std` the arguments.
-fn construct(setup: &Setup, environment: *mut *mut c_char, of_libraries: impl Iterator<Item = Constructor>) {
+/// Runs the libraries' constructors and then the executable's, as before `main`. One of them gives `std` the arguments.
+pub(crate) fn construct() {
     unsafe extern "C" {
         static __init_array_start: [Constructor; 0];
         static __init_array_end: [Constructor; 0];
     }
     let (start, end) = (&raw const __init_array_start, &raw const __init_array_end);
     let count = (end.addr() - start.addr()) / size_of::<Constructor>();
-    let arguments = c_list([PROGRAM].into_iter().chain(setup.arguments()));
-    IN_CONSTRUCTORS.set(true);
+    let (arguments, environment) = (ARGUMENTS.swap(ptr::null_mut(), Relaxed), libc_state::environment());
+    IS_CONSTRUCTING.store(true, Relaxed);
     // SAFETY: the linker puts the constructors between these symbols, and none has run on the live statics.
     unsafe {
         let own = slice::from_raw_parts(ptr::with_exposed_provenance::<Constructor>(start.addr()), count);
-        for constructor in of_libraries.chain(own.iter().copied()) {
-            constructor(1 + setup.arguments().count() as c_int, arguments, environment);
+        let given = (0..).take_while(|&index| !(*arguments.add(index)).is_null()).count();
+        for constructor in libraries::constructors().chain(own.iter().copied()) {
+            constructor(given as c_int, arguments, environment);
         }
     }
-    IN_CONSTRUCTORS.set(false);
+    IS_CONSTRUCTING.store(false, Relaxed);
 }
 
 /// The 16 random bytes that the kernel gives each process, drawn when first asked for.

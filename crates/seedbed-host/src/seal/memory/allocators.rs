@@ -119,13 +119,15 @@ redirections! {
 /// The loader calls this before any library's constructor.
 #[used]
 #[unsafe(link_section = ".preinit_array")]
-static AT_START: unsafe extern "C" fn() = {
-    unsafe extern "C" fn start() {
+static AT_START: super::libraries::Constructor = {
+    use std::ffi::c_char;
+    unsafe extern "C" fn start(_: i32, _: *mut *mut c_char, environment: *mut *mut c_char) {
         if is_malloc_replaced() {
             // SAFETY: the process has one thread, and has run no code that could call the allocator.
             unsafe { redirect() };
         }
-        super::libraries::save();
+        // SAFETY: the loader passes the environment.
+        unsafe { super::libraries::put_off_constructors(environment) };
     }
     start
 };

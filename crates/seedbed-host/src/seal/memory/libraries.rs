@@ -1,7 +1,7 @@
 //! The statics of shared libraries, of which each boot has its own.
 //!
-//! The loader has run a library's constructors for the server, and what they allocated cannot be copied. So its statics are
-//! saved before that. Every boot starts from those, and runs the constructors for itself.
+//! What a library's constructors allocate, start or hook cannot be copied. So the loader is kept from running them for the
+//! server, and the scenario and every boot run them for themselves.
 
 use std::cell::OnceCell;
 use std::ffi::{CStr, c_char, c_int};
@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::{mem, slice};
 
 use elf::abi;
+use seedbed_format::protocol;
 
-use super::layout::without;
+use super::layout::{self, without};
 use super::thread_record;
 use crate::seal::state::seal_state;
 use crate::seal::symbols::executable::Executable;
 
-/// How the names begin of the libraries that make up the runtime of C and C++. The simulator runs on them too.
+/// How the names begin of the libraries that make up the runtime of C and C++. The server runs their constructors.
 const RUNTIME: [&str; 9] = [
     "linux-vdso.so",
     "ld-linux",
@@ -25,46 +26,82 @@ const RUNTIME: [&str; 9] = [
     "librt.so",
     "libpthread.so",
     "libgcc_s.so",
-    "libstdc++.so",
+    CPP_RUNTIME,
 ];
+/// The simulator does not use this one, and its constructors leave nothing on the heap but a pool for emergencies.
+const CPP_RUNTIME: &str = "libstdc++.so";
 
 pub(crate) type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
 
 struct Library {
     object: Executable,
-    /// Its statics, and their bytes before any constructor ran.
-    statics: Vec<(Range<usize>, Vec<u8>)>,
 }
 
 seal_state! {
-    static LOADED: OnceCell<Vec<Library>> = OnceCell::new();
-    /// Those that each boot has to itself, each after those that it needs.
-    static PRIVATE: OnceCell<Vec<&'static Library>> = OnceCell::new();
+    /// Those that each boot has to itself, with their constructors. Each comes after those that it needs.
+    static PRIVATE: OnceCell<Vec<(Library, Vec<Constructor>)>> = OnceCell::new();
 }
 
 impl Library {
-    fn of(object: Executable) -> Self {
-        let mut library = Self { object, statics: Vec::new() };
-        // The loader fills in each function's address at its first call, alike for everyone.
-        let table = library.address(abi::DT_PLTGOT).unwrap_or(0);
-        let slots = 3 + library.values(abi::DT_PLTRELSZ).sum::<usize>() / size_of::<libc::Elf64_Rela>();
-        let mut ranges = Vec::from_iter(library.object.writable());
-        for hole in library.object.frozen().chain(Some(table..table + slots * size_of::<usize>())) {
-            ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
-        }
-        library.statics = ranges.into_iter().map(|range| (range.clone(), read(&range))).collect();
-        library
+    fn all() -> impl Iterator<Item = Self> {
+        Executable::libraries().map(|object| Self { object })
     }
 
-    /// The values that its dynamic section has for a tag.
+    fn is_named(&self, start: &str) -> bool {
+        file_name(self.object.path()).starts_with(start.as_bytes())
+    }
+
+    fn statics(&self) -> Vec<Range<usize>> {
+        // The loader fills in each function's address at its first call, alike for everyone.
+        let table = self.address(abi::DT_PLTGOT).unwrap_or(0);
+        let slots = 3 + self.values(abi::DT_PLTRELSZ).sum::<usize>() / size_of::<libc::Elf64_Rela>();
+        let mut ranges = Vec::from_iter(self.object.writable());
+        for hole in self.object.frozen().chain(Some(table..table + slots * size_of::<usize>())) {
+            ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
+        }
+        ranges
+    }
+
+    /// Where its dynamic section has the values of a tag.
+    fn places(&self, tag: i64) -> impl Iterator<Item = usize> {
+        let entries = self
+            .object
+            .segments(libc::PT_DYNAMIC)
+            .flat_map(|(_, range)| range.step_by(size_of::<[i64; 2]>()));
+        // SAFETY: the loader keeps the section mapped. An entry is a tag and a value.
+        entries
+            .filter(move |&entry| unsafe { *(entry as *const i64) } == tag)
+            .map(|entry| entry + size_of::<i64>())
+    }
+
     fn values(&self, tag: i64) -> impl Iterator<Item = usize> {
-        let entries = self.object.segments(libc::PT_DYNAMIC).flat_map(|(_, range)| {
-            // SAFETY: the loader keeps the section mapped. An entry is a tag and a value.
+        // SAFETY: as above.
+        self.places(tag).map(|place| unsafe { *(place as *const usize) })
+    }
+
+    /// Has the loader run none of its constructors and destructors.
+    fn hide_constructors(&self) {
+        extern "C" fn nothing() {}
+        let nothing = (nothing as *const ()).addr().wrapping_sub(self.object.bias());
+        let changes = [
+            (abi::DT_INIT, nothing),
+            (abi::DT_FINI, nothing),
+            (abi::DT_INIT_ARRAYSZ, 0),
+            (abi::DT_FINI_ARRAYSZ, 0),
+        ];
+        for (place, value) in
+            changes.into_iter().flat_map(|(tag, value)| self.places(tag).map(move |at| (at, value)))
+        {
+            let page = layout::pages_of(place..place + 1);
+            // SAFETY: only the loader reads the value, and it has not done so yet. The page gets its access back.
             unsafe {
-                slice::from_raw_parts(range.start as *const [i64; 2], range.len() / size_of::<[i64; 2]>())
+                layout::protect(&page, libc::PROT_READ | libc::PROT_WRITE);
+                *(place as *mut usize) = value;
+                if self.object.frozen().any(|frozen| frozen.start < page.end && page.end <= frozen.end) {
+                    layout::protect(&page, libc::PROT_READ);
+                }
             }
-        });
-        entries.filter(move |entry| entry[0] == tag).map(|entry| entry[1] as usize)
+        }
     }
 
     /// The loader has made some of those addresses absolute, and not others.
@@ -102,34 +139,30 @@ impl Library {
     }
 }
 
-fn file_name(path: &CStr) -> &[u8] {
+pub(crate) fn file_name(path: &CStr) -> &[u8] {
     path.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default()
 }
 
-fn read(statics: &Range<usize>) -> Vec<u8> {
-    // SAFETY: no library is unloaded that was there from the start.
-    unsafe { slice::from_raw_parts(statics.start as *const u8, statics.len()) }.into()
-}
-
-/// Saves the statics of each library. No constructor may have run.
-pub(super) fn save() {
-    let is_runtime = |object: &Executable| {
-        RUNTIME.iter().any(|name| file_name(object.path()).starts_with(name.as_bytes()))
-    };
-    _ = LOADED.set(Executable::libraries().filter(|object| !is_runtime(object)).map(Library::of).collect());
-}
-
-/// Gives `code` the libraries' statics, which are as they were saved until it returns. A library that replaces `malloc` is
-/// left out, since all boots share its heap. So is one that is only preloaded, which is the machine's and not the node's.
+/// In a server, takes the libraries' constructors from the loader, which must have run none. A library that replaces
+/// `malloc` is left out, since all boots share its heap. So is one that is only preloaded, which is the machine's.
 ///
 /// # Safety
-/// No other thread may be running, and `code` may not call those libraries.
-pub(crate) unsafe fn as_saved(code: impl FnOnce(Vec<Range<usize>>)) {
+/// `environment` must be the process's list of variables, which the C library does not have yet.
+pub(super) unsafe fn put_off_constructors(environment: *mut *mut c_char) {
+    // SAFETY: the list holds C strings, and ends with null.
+    let mut variables =
+        (0..).map_while(|index| unsafe { (*environment.add(index)).as_ref().map(|it| CStr::from_ptr(it)) });
+    if !variables
+        .any(|it| it.to_bytes().split(|&byte| byte == b'=').next() == Some(protocol::SERVE.as_bytes()))
+    {
+        return;
+    }
     let allocator = thread_record::allocators_base();
-    let mut others =
-        Vec::from_iter(LOADED.get().into_iter().flatten().filter(|it| it.object.bias() != allocator));
-    let build = Library { object: Executable::locate(), statics: Vec::new() };
-    let mut left: Vec<&Library> = Vec::new();
+    let is_shared =
+        |it: &Library| it.object.bias() == allocator || RUNTIME.iter().any(|name| it.is_named(name));
+    let mut others = Vec::from_iter(Library::all().filter(|it| !is_shared(it)));
+    let build = Library { object: Executable::locate() };
+    let mut left: Vec<Library> = Vec::new();
     while let Some(place) =
         others.iter().position(|other| build.needs(other) || left.iter().any(|it| it.needs(other)))
     {
@@ -137,27 +170,30 @@ pub(crate) unsafe fn as_saved(code: impl FnOnce(Vec<Range<usize>>)) {
     }
     let in_order = std::iter::from_fn(|| {
         let ready = left.iter().rposition(|library| !left.iter().any(|other| library.needs(other)));
-        Some(left.remove(ready.or(left.len().checked_sub(1))?))
+        let library = left.remove(ready.or(left.len().checked_sub(1))?);
+        let constructors = library.constructors().collect();
+        library.hide_constructors();
+        Some((library, constructors))
     });
-    let statics =
-        Vec::from_iter(PRIVATE.get_or_init(|| in_order.collect()).iter().flat_map(|it| &it.statics));
-    let (ranges, constructed): (Vec<_>, Vec<_>) =
-        statics.iter().map(|(range, _)| (range.clone(), read(range))).unzip();
-    // SAFETY: the caller's promise. The bytes are those of the range.
-    let write = |range: &Range<usize>, bytes: &[u8]| unsafe {
-        (range.start as *mut u8).copy_from(bytes.as_ptr(), bytes.len())
-    };
-    statics.iter().for_each(|(range, saved)| write(range, saved));
-    code(ranges);
-    statics.iter().zip(constructed).for_each(|((range, _), bytes)| write(range, &bytes));
+    _ = PRIVATE.set(in_order.collect());
 }
 
-/// What a process must run that starts from the saved statics, in order.
+fn private() -> impl Iterator<Item = &'static (Library, Vec<Constructor>)> {
+    PRIVATE.get().into_iter().flatten()
+}
+
+/// The libraries' statics of which each boot has a copy.
+pub(crate) fn statics() -> impl Iterator<Item = Range<usize>> {
+    let of_cpp = Library::all().filter(|it| it.is_named(CPP_RUNTIME)).flat_map(|it| it.statics());
+    private().flat_map(|(library, _)| library.statics()).chain(of_cpp)
+}
+
+/// What a process must run before the executable's own constructors, in order.
 pub(crate) fn constructors() -> impl Iterator<Item = Constructor> {
-    PRIVATE.get().into_iter().flatten().flat_map(|library| library.constructors())
+    private().flat_map(|(_, constructors)| constructors).copied()
 }
 
-/// Whether the address lies in a library whose statics each boot has to itself.
+/// Whether the address lies in a library that each boot constructs for itself.
 pub(crate) fn is_private(address: usize) -> bool {
-    PRIVATE.get().into_iter().flatten().any(|library| library.contains(address))
+    private().any(|(library, _)| library.contains(address))
 }

@@ -18,6 +18,7 @@ use crate::entry::points;
 use crate::seal::libc::interpose::{self, interpose};
 use crate::seal::state::seal_state;
 use crate::seal::symbols::executable;
+use crate::seal::traps::fault::refuse;
 use crate::seal::{current, hindsight};
 
 export_weakly! {
@@ -25,6 +26,7 @@ export_weakly! {
     malloc => malloc, calloc => calloc, realloc => realloc, free => free, malloc_usable_size => malloc_usable_size,
     posix_memalign => posix_memalign, aligned_alloc => aligned_alloc, memalign => memalign,
     strdup => strdup, strndup => strndup,
+    mallinfo => mallinfo, mallinfo2 => mallinfo2, malloc_trim => malloc_trim, malloc_info => malloc_info,
 }
 std::arch::global_asm!(".hidden malloc, calloc, posix_memalign, aligned_alloc, memalign, strdup, strndup");
 
@@ -158,5 +160,23 @@ interpose! {
 
     fn malloc_usable_size(pointer: *mut u8) -> usize where Some(block) = Block::of(pointer) => {
         block.capacity
+    }
+
+    fn mallinfo2() -> libc::mallinfo2 where Some(heap) = Heap::current() => {
+        let (arena, uordblks) = (heap.charged(), heap.live());
+        libc::mallinfo2 { arena, uordblks, fordblks: arena.saturating_sub(uordblks), ..mem::zeroed() }
+    }
+
+    fn mallinfo() -> libc::mallinfo where Some(_) = Heap::current() => {
+        let libc::mallinfo2 { arena, uordblks, fordblks, .. } = mallinfo2();
+        libc::mallinfo { arena: arena as _, uordblks: uordblks as _, fordblks: fordblks as _, ..mem::zeroed() }
+    }
+
+    fn malloc_trim(spare: usize) -> c_int where Some(_) = Heap::current() => {
+        0
+    }
+
+    fn malloc_info(options: c_int, stream: usize) -> c_int where Some(_) = Heap::current() => {
+        refuse("called a function that is not simulated", || "malloc_info".into())
     }
 }

@@ -12,7 +12,6 @@ use syscalls::{Errno, Sysno};
 use super::layout::{ALL, ALL_FILE_ROOMS, PAGE};
 use super::mappings::Mappings;
 use super::private::with_running;
-use crate::seal::state::unsealed;
 
 /// Whether a call of `mmap` merely suggests an address, and one that an attempt may need. mimalloc does so for its first arena,
 /// before a server can redirect it.
@@ -43,8 +42,7 @@ unsafe fn call_in(
     arguments: [usize; 6],
 ) -> Option<Result<usize, Errno>> {
     // SAFETY: the caller's promise. Only the addresses are changed, to free ones.
-    let real =
-        |[a, b, c, d, e, f]: [usize; 6]| unsealed(|| unsafe { syscalls::syscall6(number, a, b, c, d, e, f) });
+    let real = |arguments| unsafe { super::anonymous_memory::carry_out(number, arguments) };
     let [start, length, third, flags, file, offset] = arguments;
     let (is_accessible, flags) = (third as c_int != PROT_NONE, flags as c_int);
     if number == Sysno::mmap {

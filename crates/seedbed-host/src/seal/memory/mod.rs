@@ -15,5 +15,6 @@ pub(super) mod operator_new;
 pub(crate) mod private;
 pub(super) mod snapshot;
 pub(crate) mod stack;
+pub(crate) mod stack_margin;
 pub(crate) mod statics;
 pub(crate) mod thread_record;

@@ -205,38 +205,41 @@ pub(crate) fn runtime_stack_top() -> usize {
     with_running(|running| running.space.stack_top(Region::RUNTIMES)).expect("a node is running")
 }
 
-/// A stack of `size` bytes for one of the running node's threads, above a page that stops an overflow. It lasts until
+/// A stack of `size` bytes for a thread of whoever is running, above its margin and a page that stops an overflow. It lasts until
 /// the crash. Like a real stack, it costs nothing until it is touched.
 pub(crate) fn reserve_stack(size: usize) -> Range<usize> {
-    reserve_stack_in(with_running(|running| running.heap).expect("a node is running"), size)
+    reserve_stack_in(with_running(|running| running.heap).unwrap_or(Heap::SCENARIO), size)
 }
 
 /// [`reserve_stack`], from any heap.
 pub(crate) fn reserve_stack_in(heap: Heap, size: usize) -> Range<usize> {
-    let room = heap.reserve_pages(size.saturating_add(PAGE), STACK_CHARGE);
-    // SAFETY: the page is unused.
-    if unsealed(|| unsafe { libc::mprotect(room.start as _, PAGE, libc::PROT_NONE) }) != 0 {
+    const CLOSED: usize = PAGE + super::stack_margin::SIZE;
+    let room = heap.reserve_pages(size.saturating_add(CLOSED), STACK_CHARGE);
+    // SAFETY: the pages are unused.
+    if unsealed(|| unsafe { libc::mprotect(room.start as _, CLOSED, libc::PROT_NONE) }) != 0 {
         stop::die(
             "the nodes have more threads than this machine's `vm.max_map_count` allows, at two mappings each",
         );
     }
-    room.start + PAGE..room.end
+    room.start + CLOSED..room.end
 }
 
-/// The registers through which C code can change how floating-point results are rounded. `fesetround` sets both.
+/// The registers through which C code can change how floating-point results are rounded. They also hold the flags of exceptions.
 #[derive(Clone, Copy)]
 pub(crate) struct FloatMode {
     mxcsr: u32,
     x87_control: u16,
+    /// The low byte of the status word.
+    x87_flags: u8,
 }
 
 impl FloatMode {
     /// The mode of a new process.
-    const DEFAULT: Self = Self { mxcsr: 0x1f80, x87_control: 0x37f };
+    const DEFAULT: Self = Self { mxcsr: 0x1f80, x87_control: 0x37f, x87_flags: 0 };
 
     /// The mode of the code that a signal interrupted.
     pub(crate) fn of(saved: &libc::_libc_fpstate) -> Self {
-        Self { mxcsr: saved.mxcsr, x87_control: saved.cwd }
+        Self { mxcsr: saved.mxcsr, x87_control: saved.cwd, x87_flags: saved.swd as u8 }
     }
 
     /// The mode that is in force.
@@ -252,8 +255,18 @@ impl FloatMode {
         // SAFETY: the places are valid, and each mode is in force only for the code that chose it.
         unsafe {
             asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut before.mxcsr, in(reg) &raw mut before.x87_control);
-            if (before.mxcsr, before.x87_control) != (self.mxcsr, self.x87_control) {
-                asm!("ldmxcsr [{}]", "fldcw [{}]", in(reg) &self.mxcsr, in(reg) &self.x87_control);
+            let status: u16;
+            asm!("fnstsw ax", out("ax") status);
+            before.x87_flags = status as u8;
+            if before.mxcsr != self.mxcsr {
+                asm!("ldmxcsr [{}]", in(reg) &self.mxcsr);
+            }
+            if (before.x87_control, before.x87_flags) != (self.x87_control, self.x87_flags) {
+                let mut environment = [0u32; 7];
+                asm!("fnstenv [{}]", in(reg) &raw mut environment);
+                environment[0] = self.x87_control.into();
+                environment[1] = environment[1] & !0xff | u32::from(self.x87_flags);
+                asm!("fldenv [{}]", in(reg) &environment);
             }
         }
         before

@@ -9,6 +9,7 @@
 //! reference into a static or thread-local that it got while another was.
 
 use std::cell::{OnceCell, RefCell};
+use std::ffi::c_int;
 use std::ops::Range;
 
 use seedbed_sim::prefetch::prefetch;
@@ -21,7 +22,22 @@ use crate::seal::symbols::executable::{Executable, LargeStatics};
 
 /// One owner's values of the tracked lines. Lines tracked since it was saved are pristine.
 #[derive(Default)]
-pub(crate) struct Image(Vec<Words>);
+pub(crate) struct Image(Vec<Words>, Protections);
+
+/// The pages of statics whose access an owner has changed, with that access.
+#[derive(Clone, Default)]
+struct Protections(Vec<(Range<usize>, c_int)>);
+
+impl Protections {
+    fn set(&self, in_force: bool) {
+        for (pages, access) in &self.0 {
+            // SAFETY: they are in force only while their owner runs.
+            unsafe {
+                layout::protect(pages, if in_force { *access } else { libc::PROT_READ | libc::PROT_WRITE })
+            };
+        }
+    }
+}
 
 impl Image {
     pub(super) fn prefetch(&self) {
@@ -33,6 +49,8 @@ struct Statics {
     untracked: Snapshot,
     tracked: Vec<Line>,
     simulator: Image,
+    /// Those of the live image.
+    protections: Protections,
 }
 
 seal_state! {
@@ -40,7 +58,8 @@ seal_state! {
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
         untracked: Snapshot::empty(),
         tracked: Vec::new(),
-        simulator: Image(Vec::new()),
+        simulator: Image(Vec::new(), Protections(Vec::new())),
+        protections: Protections(Vec::new()),
     });
 }
 
@@ -86,10 +105,29 @@ pub(crate) fn is_private(address: usize) -> bool {
         .any(|range| range.contains(&address))
 }
 
+/// The pages of statics that lie among these.
+pub(super) fn pages_among(pages: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let all = RANGES.get().into_iter().flatten().cloned().map(layout::pages_of);
+    all.map(move |own| own.start.max(pages.start)..own.end.min(pages.end)).filter(|both| !both.is_empty())
+}
+
+/// Notes that whoever is running has changed the access to these pages.
+pub(super) fn note_access(pages: Range<usize>, access: c_int) {
+    for pages in pages_among(pages) {
+        Heap::SIMULATOR.during(|| {
+            let Protections(list) = &mut STATICS.borrow_mut().protections;
+            let others =
+                list.drain(..).flat_map(|(old, access)| without(old, &pages).map(move |it| (it, access)));
+            *list = others.chain([(pages.clone(), access)]).collect();
+        });
+    }
+}
+
 /// The address and the value of each word that is not pristine for whoever is running.
 pub(crate) fn changed_words() -> Lent<Vec<(usize, u64)>> {
     Heap::SIMULATOR.during(|| {
-        let Statics { untracked, tracked, .. } = &mut *STATICS.borrow_mut();
+        let Statics { untracked, tracked, protections, .. } = &mut *STATICS.borrow_mut();
+        protections.set(false);
         if untracked.differs() {
             untracked.release_changed(tracked);
         }
@@ -98,7 +136,9 @@ pub(crate) fn changed_words() -> Lent<Vec<(usize, u64)>> {
             let value = unsafe { (address as *const u64).read_volatile() };
             (value != first).then_some((address, value))
         };
-        Lent::new(tracked.iter().flat_map(|line| line.words()).filter_map(read).collect())
+        let words = tracked.iter().flat_map(|line| line.words()).filter_map(read).collect();
+        protections.set(true);
+        Lent::new(words)
     })
 }
 
@@ -141,6 +181,16 @@ pub(super) unsafe fn leave(node: &mut Image) {
 
 impl Statics {
     fn swap(&mut self, save: &mut Image, load: &Image) {
+        if self.protections.0.is_empty() && load.1.0.is_empty() {
+            return self.swap_words(save, load);
+        }
+        self.protections.set(false);
+        self.swap_words(save, load);
+        Heap::SIMULATOR.during(|| save.1 = std::mem::replace(&mut self.protections, load.1.clone()));
+        self.protections.set(true);
+    }
+
+    fn swap_words(&mut self, save: &mut Image, load: &Image) {
         if save.0.len() < self.tracked.len() || self.untracked.differs() {
             Heap::SIMULATOR.during(|| self.track_changes(save));
         }

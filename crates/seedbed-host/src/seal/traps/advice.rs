@@ -14,7 +14,10 @@ pub(super) fn advice(action: &str) -> Option<&'static str> {
             "On Linux that return ends the process. If the node is meant to go on, end `main` by joining its threads, or \
              `run` with `std::future::pending().await`. If it may end, call `sim.allow_exits` in the scenario."
         }
-        "started a thread" | "slept in real time" | "blocked on a lock, channel or thread" => {
+        "started a thread"
+        | "woke a thread"
+        | "slept in real time"
+        | "blocked on a lock, channel or thread" => {
             "Only a node with a `main` of its own can do that. Start this code as `Tokio<T>`, or use the context's timers."
         }
         "opened a real socket" => {

@@ -18,6 +18,7 @@ use crate::seal::interruptibility::Interruptibility;
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::private::PrivateMemory;
 use crate::seal::memory::stack::Continuation;
+use crate::seal::memory::stack_margin;
 use crate::seal::memory::thread_record::Record;
 use crate::seal::outside::IS_OUTSIDE;
 use crate::seal::state::{SEALED, seal_state, unsealed};
@@ -66,6 +67,7 @@ pub(crate) unsafe fn activate(
     let mut run = || seedbed_node_runs(node.0, now.0, &mut code);
     // SAFETY: the caller's promise. The stack is unused between turns, and see the module's invariant.
     unsafe { memory.enter(|| SIMULATOR.call_on(stack_top, &mut run)) };
+    stack_margin::leave();
     ENTROPY.set(scenario_entropy);
     NODE.set(None);
     FAULT.take().map_or(Ok(()), |fault| Err(Box::new(Failure { nodes: vec![node], ..fault.explain() })))

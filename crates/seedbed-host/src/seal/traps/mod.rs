@@ -23,8 +23,8 @@ use std::{mem, ptr};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 use seedbed_format::protocol::Guard;
 
-use super::memory::mapped_files;
 use super::memory::private::FloatMode;
+use super::memory::{mapped_files, stack_margin};
 use super::state::{SEALED, TRAPS_SYSTEM_CALLS};
 use super::symbols::executable;
 use crate::entry;
@@ -49,8 +49,8 @@ pub(super) fn prepare() -> Vec<Guard> {
     probe::prepare();
     writes::prepare();
     // These two may suspend their thread, so they stay on its stack.
-    handle(libc::SIGSYS, on_system_call, 0);
-    handle(libc::SIGILL, on_illegal_instruction, 0);
+    handle(libc::SIGSYS, on_trap, 0);
+    handle(libc::SIGILL, on_trap, 0);
     for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGTRAP] {
         handle(signal, on_crash, libc::SA_ONSTACK);
     }
@@ -91,9 +91,30 @@ pub(crate) fn handle(signal: c_int, handler: Handler, flags: c_int) {
     }
 }
 
-unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: *mut c_void) {
-    // SAFETY: the kernel passes the interrupted context.
-    let registers = unsafe { &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs };
+/// More than the frames take with which a trap's handler begins.
+const ENTRY_FRAMES: usize = 1024;
+
+/// Its first instruction touches the room for those, so that a fault there is known to be seedbed's.
+#[unsafe(naked)]
+unsafe extern "C" fn on_trap(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    unsafe extern "C" fn take(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+        // SAFETY: the kernel passes the signal's description and the interrupted context.
+        unsafe {
+            let registers = &raw mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
+            stack_margin::in_trap(registers, || {
+                if signal == libc::SIGSYS {
+                    on_system_call(&mut *registers)
+                } else {
+                    on_illegal_instruction(signal, info, context)
+                }
+            });
+        }
+    }
+    std::arch::naked_asm!("mov al, [rsp - {}]", "jmp {}", const ENTRY_FRAMES, sym take)
+}
+
+#[inline(never)]
+unsafe fn on_system_call(registers: &mut [libc::greg_t; 23]) {
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|r| registers[r as usize] as u64);
     // A refusal's backtrace must name the `syscall` instruction. The next may belong to another line, or to none.
@@ -110,7 +131,8 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
     registers[REG_RIP as usize] = resumption;
 }
 
-unsafe extern "C" fn on_illegal_instruction(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+#[inline(never)]
+unsafe fn on_illegal_instruction(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes the signal's description and the interrupted context.
     unsafe {
         let registers = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
@@ -162,9 +184,20 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
             registers[REG_RIP as usize] += length;
             return;
         }
+        // SAFETY: they are the fault's.
+        if unsafe { stack_margin::repeat_trap(registers) } {
+            return;
+        }
     }
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
+    let is_entering_trap = registers[REG_RIP as usize] as usize == (on_trap as *const ()).addr();
+    if signal == libc::SIGSEGV && stack_margin::take_fault(address, is_entering_trap) {
+        return;
+    }
+    if signal == libc::SIGTRAP && info.si_code == libc::TRAP_TRACE && stack_margin::take_step(registers) {
+        return stack_margin::close_for_node();
+    }
     let flags = &mut registers[libc::REG_EFL as usize];
     if signal == libc::SIGSEGV && writes::take_fault(address, flags)
         || signal == libc::SIGTRAP && writes::take_step(flags)

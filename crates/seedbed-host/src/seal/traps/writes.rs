@@ -10,11 +10,10 @@ use std::ops::Range;
 
 use crate::seal::memory::heap::{Heap, Lent};
 use crate::seal::memory::layout::{self, PAGE};
+use crate::seal::memory::stack_margin::SINGLE_STEP;
 use crate::seal::state::{self, seal_state};
 use crate::seal::symbols::executable::Executable;
 
-/// The bit of the processor's flags that makes it trap after one instruction.
-const SINGLE_STEP: i64 = 0x100;
 /// Each write takes some microseconds, so no more than this are followed.
 pub(crate) const WRITES_MAX: usize = 1024;
 

@@ -12,6 +12,10 @@ pub const PROGRAMS: &[Program] = &[
     ("many-keys", many_keys, "200"),
     ("robust-mutex", robust_mutex, "130 0 0"),
     ("seed48", seed48, "949179875"),
+    ("initstate", initstate, "1804289383 677741240 846930886 true"),
+    ("lcong48", lcong48, "949179875 98305 98305"),
+    ("float-flags", float_flags, "0 8"),
+    ("mallinfo", mallinfo, "true true"),
     ("scoped-host", scoped_host, "[fe80::1%1]:7/1; [fe80::1%5]:7/1; -2; -2"),
     ("mapped-host", mapped_host, "[::ffff:192.0.2.1]:7/1; -9; 192.0.2.1:7/1; -9"),
     ("canonical-host", canonical_host, "192.0.2.1:7/1 192.0.2.1, 192.0.2.1:7/2, 192.0.2.1:7/3; -1"),
@@ -112,4 +116,50 @@ fn mapped_host() -> String {
 
 fn canonical_host() -> String {
     [Some(c"192.0.2.1"), None].map(|name| look_up(name, AF_UNSPEC, 0, AI_CANONNAME)).join("; ")
+}
+
+unsafe extern "C" {
+    safe fn random() -> i64;
+    #[link_name = "initstate"]
+    fn start_table(seed: u32, table: *mut u32, size: usize) -> *mut u32;
+    fn setstate(table: *mut u32) -> *mut u32;
+    safe fn fetestexcept(which: i32) -> i32;
+    safe fn feraiseexcept(which: i32) -> i32;
+}
+
+fn initstate() -> String {
+    let (table, first) = (vec![0; 32].leak().as_mut_ptr(), random());
+    // SAFETY: the table is leaked, and the other is the library's.
+    unsafe {
+        let former = start_table(100, table, 128);
+        let (second, replaced) = (random(), setstate(former));
+        format!("{first} {second} {} {}", random(), replaced == table)
+    }
+}
+
+fn lcong48() -> String {
+    // SAFETY: a seed has three words, and the parameters have seven.
+    unsafe {
+        let before = libc::nrand48([1, 2, 3].as_mut_ptr());
+        libc::lcong48([1, 2, 3, 1, 0, 0, 0].as_mut_ptr());
+        format!("{before} {} {}", libc::lrand48(), libc::nrand48([1, 2, 3].as_mut_ptr()))
+    }
+}
+
+/// The library raises this flag in the x87 unit.
+fn float_flags() -> String {
+    const OVERFLOW: i32 = 8;
+    let theirs = thread::spawn(|| (feraiseexcept(OVERFLOW), fetestexcept(OVERFLOW)).1).join().unwrap();
+    format!("{} {theirs}", fetestexcept(OVERFLOW))
+}
+
+fn mallinfo() -> String {
+    let used = || {
+        // SAFETY: no preconditions.
+        let all = unsafe { libc::mallinfo() };
+        all.uordblks + all.hblkhd
+    };
+    let (before, block, during) = (used(), std::hint::black_box(vec![1u8; 8 << 20]), used());
+    drop(block);
+    format!("{} {}", during - before >= 8 << 20, used() - before < 1 << 20)
 }

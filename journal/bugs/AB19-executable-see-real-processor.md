@@ -12,4 +12,5 @@ Shrinking's trials boot from snapshots. CI compares three searches of one seed w
 - **Evidence:** executables.md, fa1ed18a
 - **What would settle it:** A program that reads those, on two processors
 
-No fix has been tried yet.
+One part has a case, `tests/open-bugs/programs/approximation.sh`: an executable gets the machine's own `rcpss`, where a Rust node gets the exact result. No fix has been tried. The image's traps replace
+a byte that the AVX forms of those instructions lack, so they would need a table of the replaced bytes. Undefined flags and `xsave` cannot be trapped at a bearable cost.

@@ -13,6 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** the same loop on `CLOCK_MONOTONIC`.
 - **Cause:** `read_cycle_counter` (`seedbed-kernel/src/busy.rs:49`) counts a call that cannot wait, so only the node's clocks run ahead. Rust nodes use that function too (read, not run).
 
-**Fix.** An executable's reading of the counter is a call like any reading of a clock, and can wait. A Rust node's cannot: [FX1](FX1-cycle-counter-in-rust.md).
+**Fix.** An executable's reading of the counter is a call like any reading of a clock, and can wait. For a Rust node's, see [FX1](FX1-cycle-counter-in-rust.md).
 
 **Test.** `other_threads_run_while_one_watches_the_cycle_counter`. It failed before the fix. The tester's case was run again, and passes.

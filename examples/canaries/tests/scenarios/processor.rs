@@ -227,3 +227,29 @@ fn a_stripped_build_has_the_same_traps_and_says_what_it_lacks() {
         |runner: seedbed_runner::Runner| runner.warnings().any(|warning| warning.contains("no-deadlock"));
     assert_eq!([stripped, runner()].map(warns), [true, false]);
 }
+
+/// Gives its worker ten million cycles to end.
+struct CycleWatcher;
+
+impl seedbed::BlockingNode for CycleWatcher {
+    type Config = ();
+    type Command = ();
+    type Event = bool;
+
+    fn main((): (), link: seedbed::Link<seedbed::Blocking<Self>>) {
+        // SAFETY: every x86-64 processor has the instruction.
+        let cycles = || unsafe { _rdtsc() };
+        let (worker, start) = (std::thread::spawn(|| {}), cycles());
+        while !worker.is_finished() && cycles() - start < 10_000_000 {}
+        link.emit(&worker.is_finished());
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn other_threads_run_while_one_watches_the_cycle_counter(
+    sim: &mut Sim<seedbed::Blocking<CycleWatcher>>,
+) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(true)).within(seedbed::secs(1)).map(drop)
+}

@@ -7,6 +7,7 @@ pub(super) mod advice;
 mod approximations;
 pub(crate) mod containment;
 pub(crate) mod cpuid;
+mod cycles;
 pub(crate) mod fault;
 pub(super) mod panics;
 pub(crate) mod patch;
@@ -138,7 +139,7 @@ unsafe fn on_illegal_instruction(signal: c_int, info: *mut libc::siginfo_t, cont
         let registers = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
         if spins::pause(registers) {
             registers[REG_RIP as usize] += spins::PAUSE.len() as i64;
-        } else {
+        } else if !cycles::wait(registers[REG_RIP as usize] as usize) {
             on_crash(signal, info, context);
         }
     }
@@ -180,6 +181,9 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL {
         // SAFETY: the processor fetched this instruction, and the kernel reports a refusal of it.
         let instruction = unsafe { *(registers[REG_RIP as usize] as *const [u8; 3]) };
+        if cycles::divert(registers[REG_RIP as usize] as usize, instruction) {
+            return;
+        }
         if let Some(length) = emulate(instruction, registers) {
             registers[REG_RIP as usize] += length;
             return;

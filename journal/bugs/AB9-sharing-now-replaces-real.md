@@ -25,6 +25,6 @@ Run: 40 runs of 20 reference nodes with bad peers had equal hashes with sharing 
 **Fixed in part.** Records are decoded by each node again ([AK2](AK2-record-values.md)). The audit of each table's first run repeats all of it without sharing, which undoes 74bba286. For a storm that takes ten minutes or more on one core,
 beside the sweep's other runs. `all_of_a_very_long_pass_is_repeated_without_sharing` shows it; before, that test demanded the wrong pass.
 
-Seven runs of 100 reference nodes, for 300 s with `shape=bad_peers,hostile`, had equal hashes with sharing on and off.
+Seven runs of 100 reference nodes, for 300 s with `shape=bad_peers,hostile`, had equal hashes with sharing on and off. So had three of 50 nodes of the `discv5` crate, each of which failed after under 100,000 datagrams.
 
 **What is left.** `run` and `cargo test` repeat no long run without sharing, which the case of [AA12](AA12-impure-shared-function-passes.md) shows. Long runs of the `discv5` crate have not been compared.

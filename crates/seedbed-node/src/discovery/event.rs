@@ -161,4 +161,7 @@ pub enum Event {
     },
     /// A node that is not ours made up this record. Emitted before the record first leaves that node.
     Invented(Record),
+    /// The next part of a reply that the node sends holds this many of the answer's records. Only a node whose parts have
+    /// room to spare for a whole record, as with padding, needs to say so.
+    Packed(u8),
 }

@@ -531,4 +531,67 @@ mod tests {
         };
         assert_ne!(lost(CHALLENGE_LIFETIME), lost(CHALLENGE_LIFETIME - millis(1)));
     }
+
+    /// Bob answers with three parts of two records each.
+    fn answer_in_pairs(fixture: &mut Fixture, request: Asked) -> [Packet; 3] {
+        let sized = |n: u32| Record { bytes: vec![0; 150], ..record(NodeId(100 + n), 1, "") };
+        fixture
+            .command(BOB, Command::Learn((1..=6).map(sized).collect()))
+            .answer(request, [1, 2, 3, 4, 5, 6]);
+        [1, 2, 3].map(|part| fixture.send(BOB, ADA, Label::new(kind::Nodes).part(part, 3), vec![0; 405]))
+    }
+
+    #[test]
+    fn after_a_stall_a_reply_of_just_its_first_part_is_told_from_any_other() {
+        let phrase = |reply| {
+            let mut fixture = Fixture::of(Check::ReplyWhole);
+            let request = fixture.ask(ADA, BOB);
+            let parts = answer_in_pairs(&mut fixture, request);
+            fixture.stall_over(ADA, &parts.each_ref()).end(request, reply).circumstance()
+        };
+        assert_eq!(phrase(complete([1, 2])), "when the first part arrived");
+        for other in [complete([]), complete([1]), complete([1, 3]), complete([5, 6]), complete([1, 2, 3, 4])]
+        {
+            assert_eq!(phrase(other), super::STALLED);
+        }
+    }
+
+    #[test]
+    fn the_parts_of_another_answer_of_the_same_instant_do_not_split_that_group() {
+        let mut fixture = Fixture::of(Check::ReplyWhole);
+        let requests = [(); 2].map(|()| fixture.ask(ADA, BOB));
+        let [others, own] = requests.map(|request| answer_in_pairs(&mut fixture, request));
+        others.iter().for_each(|part| _ = fixture.deliver(part));
+        let phrase = fixture.deliver(&own[1]).end(requests[1], complete([3, 4])).circumstance();
+        assert_eq!(phrase, "when the first part arrived");
+    }
+
+    #[test]
+    fn after_a_stall_a_sessions_old_record_is_told_from_any_other() {
+        let phrase = |from, kind| {
+            let mut fixture = Fixture::with(Check::RecordMonotonic, TAPPED);
+            receive(fixture.store(ADA, BOB, 2), kind::Challenge).wait(millis(1));
+            let packets =
+                [fixture.send(from, ADA, kind, vec![]), fixture.send(DEE, ADA, kind::Nodes, vec![])];
+            fixture.stall_over(ADA, &packets.each_ref()).store(ADA, BOB, 1).circumstance()
+        };
+        for kind in [kind::Challenge, kind::Handshake] {
+            assert_eq!(phrase(BOB, kind), "when a session with the owner began");
+            assert_eq!(phrase(CAL, kind), super::STALLED);
+        }
+        assert_eq!(phrase(BOB, kind::Nodes), super::STALLED);
+    }
+
+    #[test]
+    fn nor_do_those_of_another_labelled_reply_that_came_in_the_same_batch() {
+        let mut fixture = Fixture::with(Check::ReplyWhole, TAPPED);
+        let requests = [(); 2].map(|()| fixture.ask(ADA, BOB));
+        let parts = requests.map(|request| {
+            let label = Label::new(kind::Nodes).request(RequestId::of_wire_id(request.wire_id()).0);
+            [1, 2]
+                .map(|part| fixture.answer(request, [1, 2]).send(BOB, ADA, label.part(part, 2), vec![0; 300]))
+        });
+        fixture.stall_over(ADA, &[&parts[0][0], &parts[1][0], &parts[1][1]]);
+        assert_eq!(fixture.end(requests[0], complete([1])).circumstance(), "when the first part arrived");
+    }
 }

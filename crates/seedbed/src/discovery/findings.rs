@@ -57,6 +57,8 @@ pub(super) struct Findings {
     /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
     pub alarms_set: Vec<CheckAlarm>,
     pub alarms_cancelled: Vec<CheckAlarm>,
+    /// A rule that has met an occasion which it could not judge, and what to do about that.
+    pub blind_spot: Option<(Rule, &'static str)>,
     serial: u32,
     /// How many occasions each rule has judged, in each release.
     counts: Vec<[u64; Rule::ALL.len()]>,

@@ -263,14 +263,25 @@ impl Fixture {
         self.see(Observation::Paused { node, is_stall: true }).wait(time).see(Observation::Resumed { node })
     }
 
+    /// These arrive while the node is stalled.
+    pub fn stall_over(&mut self, node: NodeId, packets: &[&Packet]) -> &mut Fixture {
+        self.see(Observation::Paused { node, is_stall: true });
+        packets.iter().for_each(|packet| _ = self.wait(millis(1)).deliver(packet));
+        self.wait(millis(1)).see(Observation::Resumed { node })
+    }
+
     pub fn synced(&mut self, node: NodeId) -> &mut Fixture {
         self.see(Observation::Synced { node })
     }
 
     /// The node is in a blocking call for this long, and then reads what has arrived.
     pub fn block(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
-        let since = self.judge.history.now;
-        self.wait(time).see(Observation::ReadLate { node, since }).wake(node)
+        self.wait(time).read_late(node, time)
+    }
+
+    /// The node reads what has arrived in this much time.
+    pub fn read_late(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
+        self.see(Observation::ReadLate { node, since: self.judge.history.now - time }).wake(node)
     }
 
     pub fn mute(&mut self, node: NodeId, is_mute: bool) -> &mut Fixture {
@@ -544,6 +555,10 @@ impl Fixture {
     pub fn circumstance(&self) -> &'static str {
         let violation = self.judge.findings.violations.first().expect("a check has failed");
         violation.circumstance.expect("the check says what led to it")
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.judge.findings.blind_spot.is_some()
     }
 
     fn exercised(&self) -> u64 {

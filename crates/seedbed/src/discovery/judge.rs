@@ -67,6 +67,9 @@ impl Judge {
 
     #[inline(always)]
     fn see_any(&mut self, seen: Observation<'_>) {
+        if let Observation::ReadLate { node, since } = seen {
+            self.history.count_batch(node, since);
+        }
         if let Some(member) = self.history.member(seen.node()).filter(|member| member.is_ours) {
             self.findings.release = member.release;
             self.checks.see(self.enabled, seen, &self.history, &mut self.findings);

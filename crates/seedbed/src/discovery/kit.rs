@@ -40,6 +40,11 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
 
     /// [`new`](Self::new) with only these checks.
     pub fn with_checks(sim: &'a mut Sim<L>, checks: CheckSet) -> Self {
+        Kit::with_batches(sim, checks, false)
+    }
+
+    /// With batches, all that arrives during a pause is in a node's sockets before it runs again.
+    pub(super) fn with_batches(sim: &'a mut Sim<L>, checks: CheckSet, has_batches: bool) -> Self {
         let state = State {
             judge: Judge::new(checks),
             demanded: Vec::new(),
@@ -51,8 +56,10 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         };
         let shared = Rc::new(RefCell::new(state));
         // The checks attribute each event of a node to the datagram that it was given last.
-        sim.split_backlogs();
-        sim.monitor(KitMonitor::new(Rc::clone(&shared)));
+        if !has_batches {
+            sim.split_backlogs();
+        }
+        sim.monitor(KitMonitor::new(Rc::clone(&shared), has_batches));
         sim.prompter(KitPrompter(Rc::clone(&shared)));
         sim.stand_ins(KitPrompter(Rc::clone(&shared)));
         sim.wording(LogWording(Rc::clone(&shared)));

@@ -20,6 +20,8 @@ mod monitor;
 mod network;
 mod node_type;
 mod observation;
+#[cfg(test)]
+mod open_bugs;
 mod parameters;
 mod pending;
 mod placement;

@@ -41,12 +41,15 @@ pub(super) struct KitMonitor {
     /// For each node, how many pauses and stalls are in force.
     halts: FxHashMap<NodeId, u32>,
     booted: FxHashSet<Release>,
+    /// Whether a node with sockets reads all that arrived during a pause at once, as it does after a stall.
+    has_batches: bool,
 }
 
 impl KitMonitor {
-    pub fn new(shared: Shared) -> KitMonitor {
+    pub fn new(shared: Shared, has_batches: bool) -> KitMonitor {
         KitMonitor {
             shared,
+            has_batches,
             marks: FxHashMap::default(),
             hazards: Hazards::default(),
             halts: FxHashMap::default(),
@@ -172,7 +175,9 @@ impl Monitor<Event> for KitMonitor {
             // A stalled thread may hold up any of its node's work, so the node counts as paused.
             Happening::Paused | Happening::Stalled => {
                 *self.halts.entry(node).or_default() += 1;
-                judge.see(Observation::Paused { node, is_stall: matches!(seen.what, Happening::Stalled) });
+                let is_stall = matches!(seen.what, Happening::Stalled)
+                    || (self.has_batches && judge.history[node].may_lag);
+                judge.see(Observation::Paused { node, is_stall });
             }
             Happening::Resumed | Happening::StallEnded => {
                 judge.history.handling = None;
@@ -223,7 +228,7 @@ impl Monitor<Event> for KitMonitor {
                     .insert(format!("{name}, in {release}"), judge.findings.has_judged(rule, release)),
             };
         }
-        for (rule, remedy) in &*blind_spots {
+        for (rule, remedy) in blind_spots.iter().chain(&judge.findings.blind_spot) {
             let name = format!("`{}` is able to judge that {} ({remedy})", rule.check().name(), rule.text());
             coverage.sometimes.insert(name, false);
         }

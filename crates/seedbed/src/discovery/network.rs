@@ -50,6 +50,9 @@ impl Network {
         if !has(Role::BadPeer) || (self.faults.is_empty() && self.shape == Shape::Any) {
             traits -= Traits::BAD_PEERS;
         }
+        if !types.iter().any(|node_type| node_type.role == Role::Ours && node_type.has_sockets) {
+            traits -= Traits::BATCHES;
+        }
         self.shaped(traits, sim.dice("shape")).run_shaped(sim, types, traits)
     }
 
@@ -79,7 +82,7 @@ impl Network {
     ) -> Outcome {
         let begin = sim.now();
         let last_fault = begin + self.duration / 100 * (100 - self.calm);
-        let mut kit = Kit::with_checks(sim, self.checks);
+        let mut kit = Kit::with_batches(sim, self.checks, traits.contains(Traits::BATCHES));
         let (bad, turns): (Vec<_>, Vec<_>) =
             (0..).zip(types).partition(|(_, node_type)| node_type.role == Role::BadPeer);
         let has_bad_peers = traits.contains(Traits::BAD_PEERS);

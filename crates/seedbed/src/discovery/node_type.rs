@@ -14,6 +14,8 @@ pub struct NodeType<L: DiscoveryNode> {
     start: Box<StartNode<L>>,
     pub(super) role: Role,
     pub(super) has_upgrade: bool,
+    /// Whether datagrams can wait in its sockets, so that it reads several at once.
+    pub(super) has_sockets: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +32,7 @@ impl<L: DiscoveryNode> NodeType<L> {
             start: Box::new(move |kit, bootnodes, start| kit.background::<M>(&configure, bootnodes, start)),
             role: Role::Ours,
             has_upgrade: false,
+            has_sockets: M::MAY_BLOCK,
         }
     }
 
@@ -45,7 +48,12 @@ impl<L: DiscoveryNode> NodeType<L> {
             kit.offer_upgrade_as::<New>(node, new(identity_of(kit, node), bootnodes.into()));
             Some(node)
         };
-        NodeType { start: Box::new(start), role: Role::Ours, has_upgrade: true }
+        NodeType {
+            start: Box::new(start),
+            role: Role::Ours,
+            has_upgrade: true,
+            has_sockets: Old::MAY_BLOCK || New::MAY_BLOCK,
+        }
     }
 
     /// The same nodes, [marked as not ours](seedbed_sim::Sim::mark_not_ours). They take their turn and get commands as

@@ -18,6 +18,7 @@
 //! | `full_tables` | 2 | Each node learns up to 64 others and fills its record, and a quarter of the nodes leave |
 //! | `small_caches` | 2 | `Network::cache_limit` gives a number from 4 to 23. Pass it to your node, and to `Profile::session_limit` |
 //! | `bad_peers` | 4 | From one to eight nodes are bad peers, if you list such a type and `faults` is not `none` |
+//! | `batches` | 3 | A node that has sockets finds in them all that arrived during a pause |
 //! | `hostile` | 3 | With the default `faults`, only these runs have the hazards `damage`, `spoof`, `misdeliver` and `skew`. Any other list of faults applies to every shape |
 
 use super::parameters::{HOSTILE_FAULTS, Network};
@@ -56,6 +57,9 @@ bitflags::bitflags! {
         /// From one to eight nodes are [bad peers](super::NodeType::bad_peers), and the strategy makes them
         /// misbehave. A seed draws this only if the network has such a type, and `faults` is not `none`.
         const BAD_PEERS = 1 << 9;
+        /// A node that has sockets finds in them all that arrived during a pause, and not one datagram at a time. The checks
+        /// then cannot tell which it acts on, so such a pause excuses what a stall does.
+        const BATCHES = 1 << 10;
     }
 }
 
@@ -79,15 +83,15 @@ impl Shape {
             return [
                 T::empty(),
                 T::SOME_FAULTS | T::HOSTILE,
-                T::SOME_ALONE | T::HOSTILE,
+                T::SOME_ALONE | T::HOSTILE | T::BATCHES,
                 T::GENTLE | T::LONG | T::BAD_PEERS,
                 T::empty(),
                 T::SOME_FAULTS | T::SOME_WORK | T::BAD_PEERS,
-                T::FULL_TABLES,
+                T::FULL_TABLES | T::BATCHES,
                 T::GENTLE | T::ALL_ALONE | T::LONG,
                 T::empty(),
                 T::SOME_FAULTS | T::SMALL_CACHES,
-                T::LONG,
+                T::LONG | T::BATCHES,
                 T::GENTLE | T::FULL_TABLES | T::LONG,
                 T::SOME_WORK | T::HOSTILE | T::BAD_PEERS,
                 T::SOME_FAULTS | T::ALL_ALONE,

@@ -59,6 +59,7 @@ impl History {
         match event {
             Event::Published(record) => format!("Published record seq {} at {}", record.seq, record.addr),
             Event::Invented(record) => format!("Invented {record:?}"),
+            Event::Packed(records) => format!("Packed {records} records"),
             Event::Bootstrapped => "Bootstrapped".into(),
             Event::RequestStarted { request, origin, peer, query, .. } => {
                 let reason = match origin {

@@ -21,6 +21,8 @@ pub(super) struct Part {
     digest: Digest,
     /// The key with which its sender had last encrypted, if it says.
     key: Option<Digest>,
+    /// How many records it holds, if its sender says.
+    pub records: Option<u8>,
     pub arrived_at: Option<VirtualTime>,
 }
 
@@ -65,6 +67,7 @@ struct Outbox {
     answers: Vec<(NodeId, Option<(RequestId, usize)>)>,
     parts: Vec<Part>,
     key: Option<Digest>,
+    packed: Option<u8>,
 }
 
 #[derive(Default)]
@@ -83,6 +86,10 @@ impl ComingAnswers {
 
     pub fn encrypted(&mut self, node: NodeId, key: Digest, history: &History) {
         self.outbox(node, history).key = Some(key);
+    }
+
+    pub fn packed(&mut self, node: NodeId, records: u8, history: &History) {
+        self.outbox(node, history).packed = Some(records);
     }
 
     /// The key with which the node has last encrypted at this instant, if it says.
@@ -110,6 +117,7 @@ impl ComingAnswers {
             bytes: payload.len(),
             digest,
             key: outbox.key,
+            records: outbox.packed.take(),
             arrived_at: None,
         });
     }
@@ -175,7 +183,7 @@ impl ComingAnswers {
     }
 
     fn empty_outbox(&mut self) {
-        let Outbox { of, unpaused, due, answers, parts, key } = &mut self.outbox;
+        let Outbox { of, unpaused, due, answers, parts, key, packed } = &mut self.outbox;
         let Some((peer, sent_at)) = of.take() else { return };
         answers.sort_by_key(|&(asker, _)| asker);
         for answers in answers.chunk_by(|one, next| one.0 == next.0) {
@@ -202,7 +210,7 @@ impl ComingAnswers {
         }
         answers.clear();
         parts.clear();
-        *key = None;
+        (*key, *packed) = (None, None);
     }
 }
 

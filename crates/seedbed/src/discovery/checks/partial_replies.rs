@@ -2,6 +2,7 @@
 //!
 //! The kit knows an answer's records in order, their lengths, and the length of each part. It demands each record for which
 //! no other part has room. That is every record of a part, if a part adds fewer bytes than a record has, as in discv5.
+//! Otherwise the sender must say how many records each part holds.
 
 use super::coming_answers::{Coming, Part};
 use super::names::Check;
@@ -12,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// A part of at least this many bytes holds a record. An empty one has about 100, and a record's key and signature 97.
-const FILLED_BYTES_MIN: usize = 190;
+pub(super) const FILLED_BYTES_MIN: usize = 190;
 
 /// Fails if the request, which is not complete, ended without what the parts of these answers brought in time.
 pub(super) fn must_keep_parts(
@@ -39,7 +40,16 @@ pub(super) fn must_keep_parts(
         Reply::Partial(kept) if lacks_records(ended, followed, kept, history) => {
             ("a partial reply lacks records that arrived", format!("only {} records", kept.len()))
         }
-        _ => return,
+        _ => {
+            if followed
+                .iter()
+                .any(|coming| is_padded(coming, &request.answers[coming.answer].records, history))
+            {
+                let remedy = "emit `Event::Packed` for padded parts, or withdraw `keeps_partial_replies`";
+                findings.blind_spot = Some((Rule::PartialReplyKept, remedy));
+            }
+            return;
+        }
     };
     let message = format!(
         "{}'s request {} ended with {ending}, though a part of {}'s reply had arrived at {arrived_at}",
@@ -86,8 +96,26 @@ fn lacks_records(
     is_emptied || (are_all_known && !ended.request.over_parts_limit && begun.all(lacks_some_of))
 }
 
+/// Whether the parts have so much room to spare that some record could be in either of two.
+fn is_padded(coming: &Coming, records: &RecordTags, history: &History) -> bool {
+    let places = sure_places(coming, records, history);
+    coming.is_all_sent()
+        && records.iter().all(|record| history.records.is_length_exact(record))
+        && !places.is_empty()
+        && places.iter().map(Range::len).sum::<usize>() < records.len()
+}
+
 /// For each part, the places in the answer of the records that it must hold.
 fn sure_places(coming: &Coming, records: &RecordTags, history: &History) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let told = coming.parts.iter().map(|part| {
+        let start = end;
+        end += usize::from(part.records?);
+        Some(start..end)
+    });
+    if let Some(places) = told.collect::<Option<_>>().filter(|_| end == records.len()) {
+        return places;
+    }
     let lengths = Vec::from_iter(records.iter().map(|record| history.records.least_length(record)));
     let ahead = most_held(coming.parts.iter(), lengths.iter());
     if ahead.last() != Some(&records.len()) {

@@ -7,17 +7,22 @@ use super::names::Check;
 use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances::STALLED;
 use crate::discovery::excuses::Excuses;
+use crate::discovery::observation::MemberDatagram;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Record, kind};
 
 const CHECK: Check = Check::RecordMonotonic;
+const NEW_SESSION: &str = "when a session with the owner began";
 
 #[derive(Default)]
 pub(super) struct RecordMonotonic {
     /// The position of each node's latest publication of its own record.
     published_at: FxHashMap<NodeId, u64>,
+    /// When a datagram that begins a session last reached a node from a peer, on the node's unpaused clock. That
+    /// stands still during a stall.
+    greeted_at: FxHashMap<(NodeId, NodeId), VirtualTime>,
 }
 
 impl Checker for RecordMonotonic {
@@ -29,7 +34,18 @@ impl Checker for RecordMonotonic {
                 published(node, record, history, findings)
             }
             Observation::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
-                stored(node, peer, (seq, content), history, findings);
+                let now = history[node].unpaused(history.now);
+                let is_greeted = || {
+                    let mut greetings = self.greeted_at.iter();
+                    greetings
+                        .any(|(&(to, from), &at)| (to, at) == (node, now) && is_owner(from, peer, history))
+                };
+                stored(node, peer, (seq, content), is_greeted, history, findings);
+            }
+            Observation::Delivered { datagram: MemberDatagram { from, to, label, .. }, .. }
+                if history[to].may_lag && history.can_begin_session(to, from, label) =>
+            {
+                self.greeted_at.insert((to, from), history[to].unpaused(history.now));
             }
             _ => {}
         }
@@ -63,7 +79,14 @@ fn published(node: NodeId, new: &Record, history: &History, findings: &mut Findi
     }
 }
 
-fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, findings: &mut Findings) {
+fn stored(
+    node: NodeId,
+    peer: PeerTag,
+    new: (u64, Digest),
+    is_greeted: impl Fn() -> bool,
+    history: &History,
+    findings: &mut Findings,
+) {
     let Some(old) = history[node].table.get(peer) else { return };
     findings.exercise(Rule::StoredRecordRises);
     findings.subject = Some(old.position);
@@ -73,22 +96,25 @@ fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, fi
         let message =
             format!("{} stored {}'s record with {regression}", history[node].name, history.name_of(peer));
         let nodes = [node].into_iter().chain(source).chain(subject);
-        let circumstance = origin(node, peer, old.stored_at, history);
+        let circumstance = match history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now) {
+            true if is_greeted() => NEW_SESSION,
+            true => STALLED,
+            false => origin(node, peer, old.stored_at, history),
+        };
         findings.fail(CHECK, ("a stored sequence number did not rise", circumstance), nodes, message);
     }
 }
 
+fn is_owner(sender: NodeId, owner: PeerTag, history: &History) -> bool {
+    history.node_of(owner) == Some(sender)
+        || (!history[sender].is_ours && history.records.invented_at(owner).is_some())
+}
+
 /// What made a node store a record of `owner`, in place of the one that it had stored at `old_stored_at`.
 fn origin(node: NodeId, owner: PeerTag, old_stored_at: VirtualTime, history: &History) -> &'static str {
-    const NEW_SESSION: &str = "when a session with the owner began";
-    if history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now) {
-        return STALLED;
-    }
-    let is_owner = |sender: NodeId| {
-        history.node_of(owner) == Some(sender)
-            || (!history[sender].is_ours && history.records.invented_at(owner).is_some())
-    };
-    let Some((sender, kind)) = history.prompted_by(node).filter(|&(sender, _)| is_owner(sender)) else {
+    let Some((sender, kind)) =
+        history.prompted_by(node).filter(|&(sender, _)| is_owner(sender, owner, history))
+    else {
         return "with nothing arriving from the record's owner";
     };
     // Each end of a new session picks its record of the other in advance, and may have learned a better one since.

@@ -7,7 +7,7 @@ use super::checker::Checker;
 use super::names::Check;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
-use seedbed_node::discovery::RecordTags;
+use seedbed_node::discovery::{RecordTags, RequestId};
 
 const CHECK: Check = Check::ReplyMatchesRequest;
 
@@ -38,9 +38,8 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
         // Whatever the nodes report, the simulator knows whether anything came.
         if !request.progress.heard && !is_excused() {
             let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
-            let message = format!(
-                "{name}'s request {id} ended with a reply, though nothing has arrived from {peer_name}"
-            );
+            let message =
+                format!("{name}'s request {id} ended with a reply, though none has arrived from {peer_name}");
             findings.fail(CHECK, "a request ended with a reply that never came", [node, peer], message);
         }
         return;
@@ -53,7 +52,17 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
         "with no other open request of that id"
     };
     let cause = ("a request took another's reply", circumstance);
-    let sent_at = if is_reported_late { history.now } else { history.cause_sent_at(node, request.peer) };
+    // A stall may come between the parts too. The tap's label then shows whose part it is.
+    let is_early_part = history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started)
+        && history.handled_by(node).is_some_and(|part| {
+            request.started <= part.sent_at
+                && request.wire_id.map(RequestId::of_wire_id) == Some(RequestId(part.label.request))
+        });
+    let sent_at = if is_reported_late || is_early_part {
+        history.now
+    } else {
+        history.cause_sent_at(node, request.peer)
+    };
     // An answer is known by the instant at which it left, unless its parts can have left later.
     let has_none_arrived = !request.answers.iter().any(|answer| answer.has_arrived)
         && history[peer].answers_at_once == Some(true)
@@ -160,7 +169,7 @@ mod tests {
     fn a_part_may_arrive_before_a_stalled_peers_tap_has_seen_the_whole_answer() {
         let first_part_taken = |is_stalled| {
             let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
-            let request = fixture.ask(ADA, BOB);
+            let request = fixture.find_nodes(ADA, BOB, &[256]);
             let [first, ..] = fixture.split_reply(BOB, ADA);
             if is_stalled {
                 fixture.stall(BOB, millis(50));
@@ -191,5 +200,43 @@ mod tests {
             arriving.iter().for_each(|&part| _ = fixture.deliver([&first, &last][part]));
             fixture.end(request, reply).holds();
         }
+    }
+
+    #[test]
+    fn only_a_datagram_that_can_be_the_reply_backs_a_claim_of_one() {
+        let claimed = |kind| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::NONE, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            let datagram = fixture.send(BOB, ADA, kind, vec![]);
+            fixture.deliver(&datagram).end(request, complete([]));
+            fixture
+        };
+        [kind::Pong, kind::Message, kind::Handshake].into_iter().for_each(|kind| claimed(kind).undecided());
+        for other in
+            [kind::Challenge, kind::Opener, kind::Ping, kind::FindNodes, kind::Nodes, kind::TalkReply]
+        {
+            claimed(other).fails("a request ended with a reply that never came");
+        }
+    }
+
+    #[test]
+    fn a_part_that_left_before_a_stall_is_of_the_answer_that_the_tap_reports_after_it() {
+        let ended_by_part_of = |index: usize| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let requests = [(); 2].map(|()| fixture.find_nodes(ADA, BOB, &[256]));
+            let label = seedbed_node::Label::new(kind::Nodes)
+                .request(RequestId::of_wire_id(requests[index].wire_id()).0);
+            let first = fixture.send(BOB, ADA, label.part(1, 2), vec![]);
+            fixture.stall(BOB, millis(1)).answer(requests[0], [1, 2]).send(
+                BOB,
+                ADA,
+                label.part(2, 2),
+                vec![],
+            );
+            fixture.deliver(&first).end(requests[0], Reply::Partial(records([1])));
+            fixture
+        };
+        ended_by_part_of(0).holds();
+        ended_by_part_of(1).fails(STRAY);
     }
 }

@@ -6,6 +6,7 @@
 
 use super::checker::Checker;
 use super::names::Check;
+use super::partial_replies::FILLED_BYTES_MIN;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::circumstances::STALLED;
 use crate::discovery::excuses::Excuses;
@@ -29,6 +30,7 @@ struct Part {
     part: u8,
     parts: u8,
     request: u32,
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -62,6 +64,7 @@ impl Checker for ReplyWhole {
                 part: datagram.label.part,
                 parts: datagram.label.parts,
                 request: datagram.label.request,
+                bytes: datagram.payload.len(),
             });
         }
         if let Observation::RequestOver(&EndedRequest { node, request, reply, inferred: false, .. }) = seen
@@ -158,9 +161,18 @@ fn must_be_whole(
     };
     let mut parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
     // The peer may have answered several requests at one instant.
-    let labelled = parts.last().map(|last| last.request);
+    let own = number.filter(|&number| parts.iter().any(|part| part.request == number));
+    let labelled = own.or(parts.last().map(|last| last.request));
     parts.retain(|part| Some(part.request) == labelled);
-    let is_behind = parts.len() > 1 && history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now);
+    // Where the arrivals do not show which parts of this reply the node has read, its records do.
+    let is_all_of = |part: &Part| is_just_part(records, part, answer, history);
+    let is_behind = history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now);
+    if labelled == Some(0) && answers.iter().any(|answer| answer.has_sibling) {
+        parts = parts.iter().find(|part| is_all_of(part)).map_or(parts.clone(), |&only| vec![only]);
+    } else if is_behind && parts.first().is_some_and(|first| is_all_of(first)) {
+        parts.truncate(1);
+    }
+    let is_behind = is_behind && parts.len() > 1;
     // A restart is beside the point if the node may have stopped at the first part that it got.
     let cause = if parts.len() == 1 || is_behind || answers.iter().all(|other| other.boot == answer.boot) {
         "a complete reply lacks records"
@@ -169,6 +181,19 @@ fn must_be_whole(
     };
     let circumstance = if is_behind { STALLED } else { circumstance(&parts, request) };
     findings.fail(CHECK, (cause, circumstance), [node].into_iter().chain(peer), message);
+}
+
+/// Whether these records follow each other in the answer, and fill this part of it.
+fn is_just_part(records: &RecordTags, part: &Part, answer: &Answer, history: &History) -> bool {
+    let is_held = Vec::from_iter(answer.records.iter().map(|record| records.contains(record)));
+    let Some(first) = is_held.iter().position(|&is_held| is_held) else { return false };
+    let length = is_held[first..].iter().take_while(|&&is_held| is_held).count();
+    let bytes: usize = records.iter().map(|record| history.records.least_length(record)).sum();
+    let most: usize = records.iter().map(|record| history.records.known_length(record)).sum();
+    length == records.len()
+        && (first == 0) == (part.part == 1)
+        && (first + length == is_held.len()) == (part.part == part.parts)
+        && (bytes..most + FILLED_BYTES_MIN).contains(&part.bytes)
 }
 
 /// Which parts had arrived when the node took a reply to be complete.

@@ -125,7 +125,9 @@ impl Checker for ValidHandshakeAccepted {
                 self.deferred.close_all(node, was_blocked, findings);
             }
             Observation::ReadLate { node, since } => {
-                let was_unread = |owed: &Owed| since <= owed.arrived_at && owed.expires_at <= now;
+                let may_drop = history.is_excused(Excuses::DROPPING, node, None, now);
+                let was_unread =
+                    |owed: &Owed| since <= owed.arrived_at && (owed.expires_at <= now || may_drop);
                 self.deferred.close_all(node, was_unread, findings);
             }
             Observation::AlarmRang { .. } => self.settle(history, findings),
@@ -473,5 +475,24 @@ mod tests {
             .holds();
         arrived().pause(BOB, millis(100)).wait(micros(1)).fails(REFUSED);
         arrived().crash(BOB, false).wait(secs(1)).holds();
+    }
+
+    #[test]
+    fn a_handshake_may_answer_either_of_two_challenges_that_were_read_together() {
+        let refused = |first_from| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let expired = fixture.send(first_from, ADA, kind::Challenge, vec![1]);
+            let open = fixture.wait(secs(2)).send(BOB, ADA, kind::Challenge, vec![2]);
+            let handshake = fixture.stall(ADA, millis(5)).deliver(&expired).deliver(&open).send(
+                ADA,
+                BOB,
+                kind::Handshake,
+                vec![3],
+            );
+            fixture.deliver(&handshake).wait(secs(1));
+            fixture
+        };
+        refused(BOB).undecided();
+        refused(CAL).fails("a valid handshake was refused");
     }
 }

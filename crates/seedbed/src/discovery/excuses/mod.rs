@@ -6,6 +6,8 @@
 //! [`History::is_excused`]: super::history::History::is_excused
 
 mod excuse;
+#[cfg(test)]
+mod tests;
 
 use super::history::disturbances::OfNode::*;
 use super::history::disturbances::OfPair;
@@ -115,6 +117,8 @@ impl Excuses {
     pub const UNSEEN_END_OF_WAITING: Excuses = Excuses(&[UNSEEN_WAITING, FORGERY]);
     /// One of the two may have dropped a datagram of the other's, as over a limit or banned.
     pub const LIMITED: Excuses = Excuses(&[&[pair(&[Limited], Since)]]);
+    /// Its limits may drop what it is reading.
+    pub const DROPPING: Excuses = Excuses(&[OVER_LIMIT]);
     /// A forged datagram has seemed to come from the peer. This only chooses the words of a report.
     pub const FORGED: Excuses = Excuses(&[FORGERY]);
     /// Its tap can read a reply whose session its cache has dropped.

@@ -3,7 +3,7 @@
 //! The node's own buckets cannot be seen. These count every datagram that it may have counted, so they run dry no later
 //! than its own do. A datagram that they refuse is entered as [`OfPair::Limited`], unless the node shows that it read it.
 
-use super::limits::{Arrival, Doubt, Intake};
+use super::limits::{Arrival, Doubt, Intake, Tokens};
 use super::progress::is_reply;
 use super::state::History;
 use super::{OfNode, OfPair};
@@ -30,7 +30,12 @@ impl History {
         if is_ours && !is_forged && self.is_solicited(arrival) {
             return;
         }
-        let Intake { total, by_ip, by_peer } = &mut self[to].intake;
+        let longest_wait = member.may_lag.then_some(member.profile.command_deadline);
+        let Intake { total, by_ip, by_peer, unread } = &mut self[to].intake;
+        if let Some(wait) = longest_wait {
+            while unread.pop_front_if(|&mut (at, _)| at + wait < now).is_some() {}
+            unread.push_back((now, arrival));
+        }
         let (address, peer) =
             (by_ip.entry(canonical(source).ip()).or_default(), by_peer.entry(from).or_default());
         let earlier = [address.source.ban, peer.ban];
@@ -43,16 +48,47 @@ impl History {
             || limits.ids_per_ip.is_some_and(|limit| ids >= limit)
             || is_peer_over;
         let is_over = !total.take_or_empty(limits.total, unpaused) || is_address_over;
-        for (ban, is_over) in [(&mut address.source.ban, is_address_over), (&mut peer.ban, is_peer_over)] {
-            if let Some(bans) = bans.filter(|_| is_over) {
-                ban.extend(now, unpaused + bans.at_most);
-            }
-        }
+        address.source.ban.extend(bans.filter(|_| is_address_over), now, unpaused);
+        peer.ban.extend(bans.filter(|_| is_peer_over), now, unpaused);
         if is_over || earlier.iter().any(|ban| ban.lasts(unpaused)) {
             let limited = self.disturbances.latest(from, to, OfPair::Limited);
             self.doubt = Some(Doubt { arrival, at: now, bans: earlier, limited });
             self.disturbances.note(to, OfNode::Limiting, now);
             self.disturbances.note_pair(from, to, OfPair::Limited, now);
+        }
+    }
+
+    /// Counts the datagrams that have waited for a node since this time, which its limits see all at once.
+    pub fn count_batch(&mut self, node: NodeId, since: VirtualTime) {
+        let Defences { rate_limits: limits, bans, .. } = self[node].profile.defences;
+        let (now, unpaused, mut batch) = (self.now, self[node].unpaused(self.now), Intake::default());
+        let waited = Vec::from_iter(self[node].intake.unread.iter().copied().filter(|&(at, _)| at >= since));
+        for (_, Arrival { from, source, .. }) in waited {
+            let (Intake { total, by_ip, by_peer, .. }, ip) = (&mut self[node].intake, canonical(source).ip());
+            let (address, peer) =
+                (&mut by_ip.entry(ip).or_default().source, by_peer.entry(from).or_default());
+            let exceeds = |own: &mut Tokens, of_batch: &mut Tokens, quota| {
+                let has_token = of_batch.take_or_empty(quota, unpaused);
+                own.drain_to(*of_batch);
+                !has_token
+            };
+            let is_peer_over = exceeds(
+                &mut peer.tokens,
+                &mut batch.by_peer.entry(from).or_default().tokens,
+                limits.per_peer,
+            );
+            let is_address_over = exceeds(
+                &mut address.tokens,
+                &mut batch.by_ip.entry(ip).or_default().source.tokens,
+                limits.per_ip,
+            ) || is_peer_over;
+            address.ban.extend(bans.filter(|_| is_address_over), now, unpaused);
+            peer.ban.extend(bans.filter(|_| is_peer_over), now, unpaused);
+            if exceeds(total, &mut batch.total, limits.total) || is_address_over {
+                self.doubt = None;
+                self.disturbances.note(node, OfNode::Limiting, now);
+                self.disturbances.note_pair(from, node, OfPair::Limited, now);
+            }
         }
     }
 

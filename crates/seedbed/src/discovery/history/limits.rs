@@ -1,10 +1,11 @@
 //! The state of one node's rate limits and bans.
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::Quota;
+use seedbed_node::discovery::{Bans, Quota};
 use seedbed_node::{Kind, VirtualTime};
 
 use super::disturbances::Latest;
@@ -26,6 +27,11 @@ impl Tokens {
         has_token
     }
 
+    /// Leaves it with no more tokens than the other has.
+    pub(super) fn drain_to(&mut self, other: Tokens) {
+        self.0 = self.0.max(other.0);
+    }
+
     pub fn is_full(self, now: VirtualTime) -> bool {
         self.0 <= now
     }
@@ -45,8 +51,10 @@ impl Tokens {
 pub(super) struct Ban(pub(super) Option<(VirtualTime, VirtualTime)>);
 
 impl Ban {
-    pub(super) fn extend(&mut self, now: VirtualTime, until: VirtualTime) {
-        self.0.get_or_insert((now, until)).1 = until;
+    pub(super) fn extend(&mut self, bans: Option<Bans>, now: VirtualTime, unpaused: VirtualTime) {
+        if let Some(until) = bans.map(|bans| unpaused + bans.at_most) {
+            self.0.get_or_insert((now, until)).1 = until;
+        }
     }
 
     pub(super) fn lasts(self, unpaused: VirtualTime) -> bool {
@@ -74,6 +82,8 @@ pub(crate) struct Intake {
     pub(super) total: Tokens,
     pub(super) by_ip: FxHashMap<IpAddr, Address>,
     pub(super) by_peer: FxHashMap<NodeId, Source>,
+    /// The datagrams that it may have yet to read, oldest first, and when each arrived.
+    pub(super) unread: VecDeque<(VirtualTime, Arrival)>,
 }
 
 /// A datagram that reaches a member, from any node.

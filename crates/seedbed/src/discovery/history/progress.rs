@@ -2,7 +2,7 @@
 //!
 //! It mostly serves to say what led to a violation.
 
-use super::requests::Request;
+use super::requests::{Question, Request};
 use super::stages::{Accepted, Progress};
 use super::state::History;
 use crate::discovery::observation::{MemberDatagram, Observation};
@@ -17,6 +17,17 @@ pub(crate) fn can_ask(kind: Kind) -> bool {
 
 pub(super) fn is_reply(kind: Kind) -> bool {
     [kind::Pong, kind::Nodes, kind::TalkReply].contains(&kind)
+}
+
+/// Whether a datagram of this kind can carry the reply to such a request.
+fn can_reply(kind: Kind, query: &Question) -> bool {
+    match kind {
+        kind::Pong => *query == Question::Ping,
+        kind::Nodes => matches!(query, Question::FindNodes(_)),
+        kind::TalkReply => *query == Question::Talk,
+        kind::Opener | kind::Challenge | kind::Ping | kind::FindNodes | kind::TalkRequest => false,
+        _ => true,
+    }
 }
 
 impl History {
@@ -82,10 +93,13 @@ impl History {
         {
             self[to].inspect_part(peer, *label, datagram.payload.len(), now);
         }
+        // A tap takes what it cannot decrypt for an opener.
+        let is_label_in_doubt =
+            !self[from].is_ours || (label.kind == kind::Opener && self[from].profile.reports.wire);
         let is_after_crossing =
             is_challenge && self[from].profile.reports.wire && self.sessions.crossed_opener(from, to);
-        self.update_requests(to, from, |Request { progress, answers, .. }| {
-            progress.heard = true;
+        self.update_requests(to, from, |Request { progress, answers, query, .. }| {
+            progress.heard |= is_label_in_doubt || can_reply(label.kind, query);
             progress.challenged |= is_challenge;
             progress.challenged_after_crossing |= is_after_crossing;
             progress.part_copied |= is_copied_part;

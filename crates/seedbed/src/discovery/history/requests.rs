@@ -119,6 +119,8 @@ pub(crate) struct Answer {
     pub records: RecordTags,
     /// Whether a datagram that left at that instant has arrived.
     pub has_arrived: bool,
+    /// Whether the peer gave the asker another answer at that instant.
+    pub has_sibling: bool,
 }
 
 /// A lookup that has started and not ended.
@@ -159,6 +161,10 @@ pub(crate) struct Lookup {
     pub unanswered: Vec<PeerTag>,
     /// A peer for each request of its own that has failed. With a tap, `unanswered` also has those that may be another's.
     pub(super) failures: Vec<PeerTag>,
+    /// A peer for each unanswered request that a tap has seen, and that may be its own or another open lookup's.
+    pub(super) shared_failures: Vec<PeerTag>,
+    /// How many other lookups have been open beside it.
+    pub(super) rivals: usize,
     /// When it last counted a tapped opener to each peer among those, on its node's unpaused clock.
     pub(super) opened_at: FxHashMap<PeerTag, VirtualTime>,
     /// The peers whose handshakes have renewed a session while it was open, and which it has not been seen to ask. This is

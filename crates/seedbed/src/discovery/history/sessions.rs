@@ -5,9 +5,8 @@ use crate::discovery::excuses::Excuses;
 use crate::discovery::observation::{MemberDatagram, canonical};
 use crate::discovery::rules::Rule;
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
-use seedbed_node::discovery::PeerTag;
-use seedbed_node::discovery::kind;
+use seedbed_node::discovery::{PeerTag, kind};
+use seedbed_node::{Label, VirtualTime};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,9 +23,25 @@ impl History {
 
     /// Whether `node` is handling the reply to a request for the peer's record, soon after another began their session.
     pub fn is_getting_sessions_record(&self, node: NodeId, peer: PeerTag) -> bool {
+        self.answering(node, peer)
+            .is_some_and(|reply| self.is_sessions_fetch(node, peer, reply.label.request))
+    }
+
+    /// Whether a datagram from `peer` can make `node` begin a session, or bring the record that a new one waits for.
+    pub fn can_begin_session(&self, node: NodeId, peer: NodeId, label: &Label) -> bool {
+        match label.kind {
+            kind::Challenge | kind::Handshake => true,
+            kind::Nodes => {
+                self[peer].tag().is_some_and(|peer| self.is_sessions_fetch(node, peer, label.request))
+            }
+            _ => false,
+        }
+    }
+
+    fn is_sessions_fetch(&self, node: NodeId, peer: PeerTag, request: u32) -> bool {
         let fetches = self[node].wire.fetches(peer).map(|(fetch, _)| fetch);
         let mut later = fetches.skip_while(|fetch| !fetch.progress.was_in_handshake).skip(1);
-        self.answering(node, peer).is_some_and(|reply| later.any(|fetch| fetch.id.0 == reply.label.request))
+        later.any(|fetch| fetch.id.0 == request)
     }
 
     /// Whether the receiver of a message must hold its keys, even if it has challenged the sender.

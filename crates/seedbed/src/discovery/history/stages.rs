@@ -12,7 +12,7 @@ pub(crate) struct Progress {
     pub seen_leaving_at: Option<VirtualTime>,
     /// It saw it leave in a handshake.
     pub was_in_handshake: bool,
-    /// Any datagram from the peer has arrived.
+    /// A datagram from the peer has arrived that can be its reply.
     pub heard: bool,
     /// A challenge from the peer has arrived.
     pub challenged: bool,

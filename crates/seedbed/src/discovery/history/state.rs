@@ -57,6 +57,8 @@ pub(crate) struct History {
     pub handling: Option<Handling>,
     /// The last forged datagram to arrive: when, at which node, whose it was, and its kind.
     pub(super) forgery: Option<(VirtualTime, NodeId, NodeId, Kind)>,
+    /// The nodes that the latest node to answer has answered at that instant.
+    pub(super) answered: (Option<(NodeId, VirtualTime)>, Vec<NodeId>),
     pub challenges: Challenges,
     pub disturbances: Disturbances,
     /// The owners of the records that the kit has made for nodes, which need not have booted.

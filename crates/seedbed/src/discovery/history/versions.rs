@@ -33,7 +33,7 @@ pub(crate) struct Records {
     by_peer: FxHashMap<PeerTag, VecDeque<(Digest, Rc<Version>)>>,
     of_bootnodes: FxHashMap<Digest, Rc<Version>>,
     /// The bytes in every record that there has been. If two have one tag, this is the shorter.
-    lengths: FxHashMap<RecordTag, usize>,
+    lengths: FxHashMap<RecordTag, (usize, usize)>,
     readers: Vec<Reader>,
     /// The ids that nodes which are not ours have made up, and when.
     invented: FxHashMap<PeerTag, VirtualTime>,
@@ -70,13 +70,23 @@ impl Records {
     }
 
     pub fn note_length(&mut self, record: &Record) {
-        let least = self.lengths.entry(record.tag()).or_insert(usize::MAX);
-        *least = record.bytes.len().min(*least);
+        let (least, most) = self.lengths.entry(record.tag()).or_insert((usize::MAX, 0));
+        (*least, *most) = (record.bytes.len().min(*least), record.bytes.len().max(*most));
     }
 
     /// How many bytes this record takes at least.
     pub fn least_length(&self, record: RecordTag) -> usize {
-        self.lengths.get(&record).copied().unwrap_or(0)
+        self.lengths.get(&record).map_or(0, |&(least, _)| least)
+    }
+
+    /// How many it takes at most, or none if that is unknown.
+    pub fn known_length(&self, record: RecordTag) -> usize {
+        self.lengths.get(&record).map_or(0, |&(_, most)| most)
+    }
+
+    /// Whether its length is known exactly. Two records of one node can have the same number.
+    pub fn is_length_exact(&self, record: RecordTag) -> bool {
+        self.lengths.get(&record).is_some_and(|(least, most)| least == most)
     }
 
     pub(super) fn note_bootnode(&mut self, record: &Record) {

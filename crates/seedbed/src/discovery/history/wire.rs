@@ -43,13 +43,13 @@ impl Member {
         // A request that never gets a session shows only as openers. Those a deadline apart are for different requests.
         let is_for_another = self.requests.has_any_to(peer) || self.wire.awaits(peer);
         let deadline = self.profile.request_deadline;
-        if let [lookup] = &mut self.lookups[..]
-            && !is_for_another
-            && lookup.named.contains(&peer)
-            && lookup.opened_at.get(&peer).is_none_or(|&last| last + deadline <= unpaused)
+        let is_alone = self.lookups.len() == 1;
+        for lookup in self.lookups.iter_mut().filter(|lookup| !is_for_another && lookup.named.contains(&peer))
         {
-            lookup.opened_at.insert(peer, unpaused);
-            lookup.failures.push(peer);
+            if lookup.opened_at.get(&peer).is_none_or(|&last| last + deadline <= unpaused) {
+                lookup.opened_at.insert(peer, unpaused);
+                if is_alone { &mut lookup.failures } else { &mut lookup.shared_failures }.push(peer);
+            }
         }
     }
 
@@ -196,7 +196,10 @@ impl Member {
             lookup.active_at = unpaused;
             askers.push(lookup);
         }
-        let [lookup] = &mut askers[..] else { return None };
+        let [lookup] = &mut askers[..] else {
+            askers.iter_mut().for_each(|lookup| lookup.shared_failures.push(peer));
+            return None;
+        };
         lookup.renewed_sessions.retain(|&renewed| renewed != peer);
         let may_be_left_over =
             self.wire.ended_lookups.iter().any(|ended| may_ask(ended.target) && ended.busy.contains(&peer));
@@ -328,6 +331,10 @@ impl History {
     pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
         let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?);
         self[node].wire.unanswered.retain(|&asked| asked != (peer, wire_id));
+        self[node]
+            .lookups
+            .iter_mut()
+            .for_each(|lookup| lookup.shared_failures.retain(|&asked| asked != peer));
         let (now, seen) = (self.now, self[node].wire.find_mut(peer, wire_id)?);
         seen.answered_at.get_or_insert(now);
         let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
@@ -642,5 +649,24 @@ mod tests {
         returned(|fixture| fixture.emit(ADA, opener(MADE_UP))).holds();
         returned(|fixture| fixture.chat(ADA, DEE)).holds();
         returned(|fixture| fixture).fails("a lookup returned a node that did not answer");
+    }
+
+    /// So many lookups run to their deadline, while Ada tries to reach Bob so many times. The first leaves out Cal.
+    fn overlapping(lookups: usize, attempts: u32) -> Fixture {
+        let mut fixture =
+            Fixture::with(Check::LookupFindsClosest, Profile { reports: Reports::TAPPED, ..PROFILE });
+        let lookup = fixture.calm().look_up(ADA, BOB);
+        let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+        fixture.reply_on_wire(request, &[BOB, CAL]);
+        (1..lookups).for_each(|_| _ = fixture.look_up(ADA, BOB));
+        (0..attempts).for_each(|_| _ = fixture.emit(ADA, opener(BOB)).wait(REQUEST_DEADLINE));
+        end_lookup(fixture.wait(LOOKUP_DEADLINE - attempts * REQUEST_DEADLINE), lookup);
+        fixture
+    }
+
+    #[test]
+    fn overlapping_lookups_may_each_spend_only_their_share_on_a_dead_node() {
+        overlapping(2, 13).fails(LEFT_OUT);
+        overlapping(2, 12).undecided();
     }
 }

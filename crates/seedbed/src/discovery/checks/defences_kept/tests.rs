@@ -234,3 +234,17 @@ fn the_eviction_of_another_peer_does_not_excuse_a_lookups_filter() {
     fixture.evict(ADA, DEE).emit(ADA, Event::LookupEnded { lookup, found: records_of(&[BOB]) });
     fixture.fails("a lookup took a record that the filter rejects");
 }
+
+#[test]
+fn a_limit_counts_a_batch_when_it_is_read() {
+    let ignored = |count: u32| {
+        let defences = Defences { rate_limits: PER_IP, ..Defences::NONE };
+        let profile = Profile { defences, command_deadline: secs(5), reports: Reports::TAPPED, ..PROFILE };
+        let mut fixture = Fixture::with(Check::DeliveryHandled, profile);
+        (0..count).for_each(|_| _ = fixture.knock(BOB, 1, false).wait(millis(400) - micros(1)));
+        fixture.read_late(ADA, count * millis(400)).wait(secs(6));
+        fixture
+    };
+    ignored(4).holds();
+    ignored(3).fails(IGNORED);
+}

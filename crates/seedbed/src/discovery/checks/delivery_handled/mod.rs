@@ -119,9 +119,18 @@ impl Checker for DeliveryHandled {
                 self.defer_latest(history, findings);
             }
             Observation::Crashed { .. } => self.defer_latest(history, findings),
+            Observation::ReadLate { node, since }
+                if history.is_excused(Excuses::DROPPING, node, None, history.now) =>
+            {
+                self.defer_latest(history, findings);
+                self.duties.close_all(node, |owed| owed.arrived_at >= since, findings);
+                self.unaccepted.get_mut(node).retain(|owed| owed.arrived_at < since);
+                self.coming.forget_all(node);
+            }
             Observation::Sent(datagram) => self.sent(datagram, history, findings),
             Observation::Emitted { node, event } => match *event {
                 Event::Encrypted { key, .. } => self.coming.encrypted(node, key, history),
+                Event::Packed(records) => self.coming.packed(node, records, history),
                 Event::HandshakeAccepted { peer } => {
                     self.accepted(node, peer, history.now, history, findings)
                 }

@@ -301,6 +301,10 @@ fn two_answers_of_one_instant_are_each_judged() {
 
 /// Bob answers with three parts of three records, to each of which he adds so many bytes. Ada gets some parts.
 fn kept_of_nine(overhead: usize, times: usize, arriving: &[usize], kept: &[u32]) -> Fixture {
+    packed_nine(false, overhead, times, arriving, kept)
+}
+
+fn packed_nine(is_told: bool, overhead: usize, times: usize, arriving: &[usize], kept: &[u32]) -> Fixture {
     let mut fixture = Fixture::with(super::CHECK, Profile { keeps_partial_replies: true, ..PROFILE });
     let sized =
         |n: u32| Record { bytes: vec![0; 120 + n as usize * 77 % 180], ..record(NodeId(100 + n), 1, "") };
@@ -310,6 +314,9 @@ fn kept_of_nine(overhead: usize, times: usize, arriving: &[usize], kept: &[u32])
         fixture.wait(millis(1)).answer_with(request, all.iter().map(Record::tag).collect());
         let parts = Vec::from_iter((1..).zip(all.chunks(3)).map(|(part, records)| {
             let bytes = overhead + records.iter().map(|record| record.bytes.len()).sum::<usize>();
+            if is_told {
+                fixture.emit(BOB, Event::Packed(3));
+            }
             fixture.send(BOB, ADA, seedbed_node::Label::new(kind::Nodes).part(part, 3), vec![0; bytes])
         }));
         arriving.iter().for_each(|&part| _ = fixture.deliver(&parts[part]));
@@ -523,5 +530,24 @@ fn an_open_challenge_excuses_only_what_the_node_may_be_unable_to_read() {
         ignored(PROFILE, kind::Opener, is_reply).fails(cause);
         ignored(PROFILE, kind::Ping, is_reply).holds();
         ignored(Profile { drops_session_on_challenging: true, ..PROFILE }, kind::Opener, is_reply).holds();
+    }
+}
+
+#[test]
+fn padded_parts_hide_no_record_if_their_sender_says_what_each_holds() {
+    for arriving in [&[0][..], &[1], &[2], &[0, 1], &[0, 2], &[2, 1]] {
+        let brought = Vec::from_iter((0..9).filter(|&n| arriving.contains(&(n as usize / 3))));
+        packed_nine(true, 700, 1, arriving, &brought).holds();
+        for lost in &brought {
+            let kept = Vec::from_iter(brought.iter().copied().filter(|n| n != lost));
+            packed_nine(true, 700, 1, arriving, &kept).fails("a partial reply lacks records that arrived");
+        }
+    }
+}
+
+#[test]
+fn a_partial_reply_whose_records_cannot_be_placed_is_a_blind_spot() {
+    for (is_told, overhead, is_blind) in [(false, 700, true), (true, 700, false), (false, 105, false)] {
+        assert_eq!(packed_nine(is_told, overhead, 1, &[1], &[3, 4, 5]).is_blind(), is_blind);
     }
 }

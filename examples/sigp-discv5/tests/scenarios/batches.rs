@@ -1,8 +1,10 @@
-//! K50. A node that cannot take two datagrams at once, as after a pause, passes the stock scenario.
+//! The stock scenario finds a node that cannot take two datagrams at once, as after a pause.
 
 use std::net::SocketAddr;
 
-use seedbed::discovery::{Command, Digest, DiscoveryConfig, Event, Identity, Network, NodeType, PeerId, Profile, Record};
+use seedbed::discovery::{
+    Command, Digest, DiscoveryConfig, Event, Identity, Network, NodeType, PeerId, Profile, Record,
+};
 use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 
@@ -41,7 +43,8 @@ impl TokioNode for Fragile {
     }
 }
 
-#[seedbed::scenario(params(nodes = 6, request_interval = "100ms", checks = "datagram-fits", ..Network::STOCK.parameters()))]
-fn stock(sim: &mut Sim<Tokio<Fragile>>) -> Outcome {
+#[seedbed::test(seeds = 16, fails = "no-panic",
+    params(nodes = 6, request_interval = "100ms", checks = "datagram-fits", ..Network::STOCK.parameters()))]
+fn a_pause_gives_a_node_a_batch(sim: &mut Sim<Tokio<Fragile>>) -> Outcome {
     Network::read(sim)?.run(sim, &[NodeType::of::<Tokio<Fragile>>(|identity, _| Config(identity))])
 }

@@ -1,0 +1,124 @@
+//! A violation just outside an excuse is still caught: one at another node, and one just after the excuse has ended.
+
+use crate::discovery::fixture::*;
+use std::time::Duration;
+
+/// Disturbs a node, or its link with Bob, until now.
+type Disturbance = fn(&mut Fixture, NodeId);
+
+const STALL: Disturbance = |fixture, node| _ = fixture.stall(node, millis(5));
+const MUTE: Disturbance = |fixture, node| _ = fixture.mute(node, true).wait(millis(5)).mute(node, false);
+const FORGERY: Disturbance = |fixture, node| _ = fixture.forge(BOB, node);
+const PAUSE: Disturbance = |fixture, node| _ = fixture.pause(node, millis(5));
+const DELAY: Disturbance = |fixture, node| _ = fixture.delay(BOB, node);
+const LOSSES: Disturbance = |fixture, node| _ = fixture.lose(BOB, node).lose(node, BOB);
+const CRASH: Disturbance = |fixture, node| _ = fixture.chat(node, BOB).restart(node);
+
+/// Ada's violation is excused for `reach` after each of these has disturbed her, and no longer.
+#[track_caller]
+fn is_bounded(check: Check, disturbances: &[Disturbance], reach: Duration, violate: impl Fn(&mut Fixture)) {
+    for (index, disturb) in disturbances.iter().enumerate() {
+        for (node, after, is_caught) in
+            [(ADA, reach, false), (ADA, reach + micros(1), true), (CAL, Duration::ZERO, true)]
+        {
+            let profile = Profile { reports: Reports::TAPPED, keeps_partial_replies: true, ..PROFILE };
+            let mut fixture = Fixture::with(check, profile);
+            disturb(fixture.wait(secs(60)), node);
+            violate(fixture.wait(after));
+            let failed = fixture.wake(DEE).wait(secs(1)).failed_checks();
+            assert_eq!(
+                failed,
+                Vec::from_iter(is_caught.then_some(check)),
+                "{after:?} after disturbance {index} of {node:?}"
+            );
+        }
+    }
+}
+
+fn accept(fixture: &mut Fixture) {
+    fixture.emit(ADA, Event::HandshakeAccepted { peer: tag(BOB) });
+}
+
+#[test]
+fn a_wrong_signature_accepted() {
+    is_bounded(Check::SessionsSound, &[STALL], Duration::ZERO, |fixture| {
+        accept(fixture.greet_falsely(BOB, ADA))
+    });
+}
+
+#[test]
+fn a_handshakes_request_ignored() {
+    is_bounded(Check::DeliveryHandled, &[STALL, FORGERY], Duration::ZERO, |fixture| {
+        fixture.ask_on_wire(BOB, ADA, Query::Ping);
+        let handshake = fixture.handshake(BOB, ADA);
+        accept(fixture.deliver(&handshake).wait(millis(10)).wake(ADA));
+    });
+}
+
+#[test]
+fn records_that_no_answer_gave() {
+    is_bounded(Check::ReplyMatchesRequest, &[STALL, MUTE], Duration::ZERO, |fixture| {
+        let request = fixture.find_nodes(BOB, ADA, &[256]);
+        let [first, ..] = fixture.split_reply(ADA, BOB);
+        fixture.deliver(&first).end(request, Reply::Partial(records([1])));
+    });
+}
+
+#[test]
+fn a_reply_that_never_came() {
+    is_bounded(Check::ReplyMatchesRequest, &[FORGERY], SETTLING, |fixture| {
+        _ = fixture.set_profile(BOB, Profile { reports: Reports::NONE, ..PROFILE }).ping(ADA, BOB)
+    });
+}
+
+#[test]
+fn a_request_ignored() {
+    is_bounded(Check::DeliveryHandled, &[MUTE], SETTLING, |fixture| {
+        let ping = fixture.send(BOB, ADA, kind::Ping, vec![]);
+        fixture.deliver(&ping);
+    });
+}
+
+#[test]
+fn a_reply_ignored() {
+    is_bounded(Check::DeliveryHandled, &[MUTE], SETTLING, |fixture| {
+        let request = fixture.ask(ADA, BOB);
+        let pong = fixture.answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
+        fixture.deliver(&pong);
+    });
+}
+
+#[test]
+fn a_part_dropped() {
+    is_bounded(Check::DeliveryHandled, &[STALL], Duration::ZERO, |fixture| {
+        let request = fixture.find_nodes(ADA, BOB, &[256]);
+        let [first, ..] = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+        fixture.deliver(&first).wait(REPLY_TIMEOUT).end(request, Reply::Missing);
+    });
+}
+
+#[test]
+fn an_early_timeout() {
+    for (disturbance, reach) in [(STALL, Duration::ZERO), (MUTE, SETTLING)] {
+        is_bounded(Check::DeliveryHandled, &[disturbance], reach, |fixture| {
+            let request = fixture.ask(ADA, BOB);
+            fixture.wait(millis(1)).wake(ADA).end(request, Reply::Missing);
+        });
+    }
+}
+
+#[test]
+fn a_valid_handshake_refused() {
+    is_bounded(Check::ValidHandshakeAccepted, &[MUTE], SETTLING, |fixture| {
+        let handshake = fixture.handshake(BOB, ADA);
+        fixture.deliver(&handshake);
+    });
+}
+
+#[test]
+fn a_failed_request() {
+    let disturbances = [STALL, MUTE, PAUSE, DELAY, LOSSES, CRASH];
+    is_bounded(Check::UndisturbedRequestSucceeds, &disturbances, SETTLING, |fixture| {
+        _ = fixture.ping_in_vain(ADA, BOB)
+    });
+}

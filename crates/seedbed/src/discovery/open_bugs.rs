@@ -1,0 +1,50 @@
+//! What the stock checks still get wrong. Each test is expected to fail, and `tests/open-bugs/kit` runs it.
+
+use super::checks::CheckSet;
+use super::fixture::*;
+
+const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..PROFILE };
+
+#[test]
+#[ignore = "AA18 is open"]
+fn a_slow_node_may_not_ignore_the_first_of_two_requests() {
+    let mut fixture = Fixture::of(Check::DeliveryHandled);
+    let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
+    let retry = fixture.deliver(&ping).wait(millis(90)).send(ADA, BOB, kind::Ping, vec![]);
+    fixture.deliver(&retry).wait(millis(1)).send(BOB, ADA, kind::Pong, vec![]);
+    fixture.wake(CAL).wait(secs(1)).fails("a request arrived and was ignored");
+}
+
+#[test]
+#[ignore = "AA34 is a limit"]
+fn a_challenge_may_expire_while_the_thread_that_checks_its_answer_sleeps() {
+    let mut fixture = Fixture::with(Check::ValidHandshakeAccepted, TAPPED);
+    let handshake = fixture.handshake(BOB, ADA);
+    fixture.wait(CHALLENGE_LIFETIME - millis(10)).deliver(&handshake);
+    fixture.wait(millis(20)).wake(ADA).wait(secs(1)).holds();
+}
+
+#[test]
+#[ignore = "AB3 is open"]
+fn the_request_in_a_handshake_may_not_be_sent_again_at_once() {
+    let mut fixture = Fixture::watched_by(CheckSet::ALL, TAPPED);
+    let request = fixture.ask_on_wire(ADA, BOB, Query::Talk);
+    fixture.handshake(ADA, BOB);
+    fixture.send_on_wire(request, Query::Talk).send(ADA, BOB, kind::TalkRequest, vec![]);
+    assert_ne!(fixture.reply_on_wire(request, &[]).wait(secs(2)).failed_checks(), []);
+}
+
+#[test]
+#[ignore = "TH1 is a limit"]
+fn a_lookup_may_not_spend_anothers_requests_on_a_dead_node() {
+    let mut fixture = Fixture::with(Check::LookupFindsClosest, TAPPED);
+    let lookup = fixture.calm().look_up(ADA, BOB);
+    let distances = Vec::from_iter(tag(DEE).log_distance(tag(BOB)));
+    let request = fixture.ask_on_wire(ADA, DEE, Query::FindNodes(distances));
+    fixture.reply_on_wire(request, &[BOB, CAL]).look_up(ADA, BOB);
+    for _ in 0..12 {
+        fixture.emit(ADA, Event::Wire(WireEvent::OpenerSent { peer: tag(BOB) })).wait(REQUEST_DEADLINE);
+    }
+    fixture.wait(secs(1)).emit(ADA, Event::LookupEnded { lookup, found: records_of(&[DEE]) });
+    fixture.fails("a lookup left out a closer node");
+}

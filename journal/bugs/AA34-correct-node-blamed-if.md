@@ -1,13 +1,16 @@
-# AA34. A correct node is blamed if it reads a batch under a rate limit, or checks a handshake on a thread that sleeps
+# AA34. A correct node is blamed if it checks a handshake on a thread that sleeps
 
-Status: open
+Status: limit
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+**Found by** a reader of the project's journal of bugs and its manual, a model. It was only read.
 
-- **Class:** Wrong failure
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Count reads, not arrivals
-- **Evidence:** Read
+**Fixed.** A node was blamed for dropping some of a batch that it read after a blocking call, since the kit counted each datagram against its limits as it arrived. A batch
+is now also counted when it is read. `a_limit_counts_a_batch_when_it_is_read` is the first case of it, and fails without the fix.
 
-No fix has been tried yet.
+**What is left.** One thread reads a handshake in time, and another sleeps past the challenge's expiry before it checks that. The log then has a delivery, a timer and
+silence. So has that of a node which refuses a valid handshake and is woken to drop the challenge. No rule on the log can pass the first and fail the second.
+Such a node takes its sleep off `challenge_lifetime`, which is then the time for which it really accepts an answer.
+
+**Test.** Expected to fail: `tests/open-bugs/kit/AA34`.
+
+Class: wrong failure.

@@ -15,4 +15,12 @@ Found in 0.4.0 by a reader of the commits and the design journal. Its class is m
 - **Evidence:** planted-regressions.md, checks-that-accept-defences.md
 - **What would settle it:** For each, see whether a run reaches it and whether a rule could see it
 
-No fix has been tried yet.
+The three that were never caught were traced by reading, and not run.
+
+| Edit | Why no rule sees it |
+| --- | --- |
+| `handshake-request-sent-twice` | Any node may send a request again, and no profile says how soon |
+| `changed-returner-not-promoted` | Through a tap, `upkeep-runs/pings` asks only for peers that have never failed |
+| `eviction-candidate-not-pinged` | `table-kept/keeps` protects only a peer that has not failed, and no profile promises a ping before an eviction |
+
+Each needs a new promise in the profile. No fix has been tried. Expected to fail: `tests/open-bugs/kit/AB3`, for the first.

@@ -16,4 +16,6 @@ For each core-second 0.4.0 is no worse on that defect. But the default count of 
 - **Evidence:** a0a7c370, mutants.md, mix-of-sizes.md. Run
 - **What would settle it:** Score both defaults on the same defects and budget
 
-No fix has been tried yet.
+**Fixed in part.** `suites/pull-request.toml` has 2,000 seeds, and catches all 49 defects. `fetched-record-overwrites` takes 906 runs, and each other at most 71.
+
+**What is left.** The default 100 runs still miss that defect, and the four mutants were not run again. Expected to fail: `tests/open-bugs/kit/AB4`.

@@ -54,3 +54,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
 - **Fix tried, or shown impossible:** Partly
 - **Left to try:** Sweep the faults that are off by default
 - **Evidence:** Read
+
+820 runs of the `discv5` crate with two workers and `preempt` had neither group. They had one other false alarm, [FK1](FK1-stall-between-two-parts.md).
+700 runs of the reference node passed with `failed_send`, `nat`, `rebind`, `swap_addresses`, `map_address`, `kill`, `mtu` and the hostile faults all added.

@@ -1,8 +1,6 @@
 # K50. The stock scenario never gives a node a batch of datagrams, so such bugs pass by default
 
-Status: open
-
-Only one part is open: by default the stock scenario finds no bug that needs a batch of datagrams.
+Status: fixed
 
 **Found by** a reading of the project's own journal and history.
 
@@ -30,18 +28,19 @@ the checks take what a node does to be its answer to the last datagram. In 16 ru
 groups, 10 times in all, such as "a request took another's reply" and "a pong gives the wrong address". They were not traced, but each rule
 rests on that assumption. Excusing a pause as widely as a stall should stop them, and would undo K26. The fault `preempt` does make batches, and catches that node.
 
-**Test.** Expected to fail: `tests/open-bugs/batches`. Each of these failed without its fix: `a_stray_reply_is_seen_even_if_the_true_one_is_on_its_way_and_says_the_same`,
+**Test.** Each of these failed without its fix: `a_stray_reply_is_seen_even_if_the_true_one_is_on_its_way_and_says_the_same`,
 `a_tap_shows_enough_failures_for_a_dead_peer_to_be_withheld`, `the_tap_shows_a_node_that_gives_out_dead_peers`, `that_jump_may_only_double_it`,
 `a_prompt_answer_to_a_retry_does_not_make_up_for_an_ignored_request` and `nor_does_taking_a_second_reply_make_up_for_ignoring_the_first`.
 `the_stock_scenario_keeps_a_longer_limit_on_faults` and `a_reply_that_is_only_claimed_fails_even_if_no_answer_is_reported` were not run against the old code. `memory_may_jump_once_but_not_keep_growing`
 had a ninefold jump, and now has a twofold one.
 
-## What is left
+## Batches, the second time
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+Three seeds in sixteen have the shape `batches`, if a node has sockets. Backlogs stay whole there, and a pause excuses what a stall does. The other thirteen keep K26's strictness,
+and the runs of plain nodes do not change.
 
-- **Class:** Wrong pass
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** Tried once; its false alarms were not traced
-- **Left to try:** Trace them, or add a shape with batches
-- **Evidence:** Read
+Of 500 such runs of the `discv5` crate, three were red. In two, the kit took a handshake to answer the last of two challenges in a batch. It now takes it to answer neither,
+after a stall or a blocking call too. The third was [AA33](AA33-large-sweep-discv5-crate.md). Then 1,200 runs had no false alarm.
+
+The case is now the test `a_pause_gives_a_node_a_batch`. `a_handshake_may_answer_either_of_two_challenges_that_were_read_together` fails without its fix.
+[AA18](AA18-stock-checks-miss-claimed.md) has what is left of the table above.

@@ -1,6 +1,6 @@
-# TH1. Through a tap, overlapping lookups can ask one dead peer without end
+# TH1. Through a tap, a lookup can spend on one dead peer the requests of those that overlap it
 
-Status: open
+Status: limit
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -20,12 +20,12 @@ whose `lookup_deadline` is under seven request deadlines, can still hide there.
 **Test.** `a_lookup_that_spent_its_time_on_one_dead_node_counts`. The tester's broken node is now caught, and the correct one passes its 16 seeds. For the tap,
 `a_tap_shows_a_lookup_that_spent_its_time_on_one_dead_node`, and `dead_peers_asked_for_ever_through_a_tap` in `.ci/variants`. Both failed without the fix.
 
-## What is left
+## Overlapping lookups
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+A request that any of several lookups can have made now counts for each, against six for every lookup that has been open beside it. So no node asks without end.
+`overlapping_lookups_may_each_spend_only_their_share_on_a_dead_node` is the first case of it, and fails without the fix.
 
-- **Class:** Wrong pass
-- **Trigger:** Ordinary fault
-- **Fix tried, or shown impossible:** Partly
-- **Left to try:** Bound the requests by the open lookups
-- **Evidence:** Read
+One lookup can still spend another's share. An opener names no lookup, so twelve of one are the same datagrams as six of each of two, which is lawful. No rule on the wire can
+tell them apart. With short lookups that always overlap, the bound is never reached. A node that reports its lookups' requests is judged exactly.
+
+Expected to fail: `tests/open-bugs/kit/TH1`.

@@ -48,3 +48,15 @@ fn a_lookup_may_not_spend_anothers_requests_on_a_dead_node() {
     fixture.wait(secs(1)).emit(ADA, Event::LookupEnded { lookup, found: records_of(&[DEE]) });
     fixture.fails("a lookup left out a closer node");
 }
+
+#[test]
+#[ignore = "AA33 is open"]
+fn a_nodes_own_ping_does_not_split_the_group_of_a_commanded_one_that_stays_unsent() {
+    let mut fixture = Fixture::with(Check::RequestEndsOnce, TAPPED);
+    fixture.handshake(ADA, BOB);
+    let (request, origin, peer) = (RequestId(901), Origin::Command(Ticket(1)), tag(BOB));
+    let (to, query) = (addr(BOB), Query::Ping);
+    fixture.emit(ADA, Event::RequestStarted { request, origin, peer, to, query, wire_id: None });
+    fixture.emit(ADA, Event::HandshakeAccepted { peer }).ask_on_wire(ADA, BOB, Query::Ping);
+    assert_eq!(fixture.wait(2 * REQUEST_DEADLINE).circumstance(), super::circumstances::UNSENT_ON_RENEWAL);
+}

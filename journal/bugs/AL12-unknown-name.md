@@ -13,6 +13,6 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 - **Control:** `localhost` is found. With a name server, the answer is `EAI_NONAME`.
 - **Cause:** `seedbed-kernel/src/sockets/forwarder.rs:30` leaves the query to a closed port. Only Rust nodes' hook says "unknown" (`seedbed-host/src/seal/libc/names.rs:118`). That promise's "IPv4 first" does not hold either: glibc listed IPv6 first.
 
-**Fix.** Without a server, the machine's forwarder answers that the name is unknown, to every resolver. `/etc/gai.conf` has glibc list IPv4 first.
+**Fix.** Without a server, the machine's forwarder answers that the name is unknown, to every resolver. glibc's order was right, and Rust nodes [now have it too](BI10-first-address-of-a-name.md).
 
 **Test.** `without_a_server_a_name_is_unknown_at_once`. It failed before the fix. The tester's case was run again, and passes.

@@ -16,7 +16,6 @@ impl Kernel {
             "/etc/hosts" => format!("127.0.0.1 localhost\n::1 localhost\n{} {name}", self.setup.address.ip()),
             // This is the node's own machine, which forwards queries to the name server.
             "/etc/resolv.conf" => "nameserver 127.0.0.1".into(),
-            "/etc/gai.conf" => "precedence ::ffff:0:0/96 100".into(),
             "/etc/machine-id" => format!("{:032x}", self.setup.machine_key()),
             "/etc/os-release" => "NAME=\"Linux\"\nID=linux".into(),
             "/etc/passwd" => format!("{USER_NAME}:x:{USER_ID}:{USER_ID}::{HOME}:/bin/sh"),

@@ -3,7 +3,7 @@
 //! A protocol may keep its keys, and a peer may keep old ones. So the node fails only once its peer shows, by a challenge,
 //! that it could not read that answer.
 
-use super::CHECK;
+use crate::discovery::checks::names::Check;
 use crate::discovery::excuses::Excuses;
 use crate::discovery::findings::Findings;
 use crate::discovery::history::History;
@@ -56,7 +56,7 @@ impl OldKeys {
                  session, and {peer_name} could not read that"
             );
             findings.fail(
-                CHECK,
+                Check::DeliveryHandled,
                 "the request in a handshake was answered under old keys",
                 [node, peer],
                 message,

@@ -1,5 +1,7 @@
 # Counting known failures, and shrinking in two stages
 
+Counting has since been [deleted](#no-counting).
+
 A default sweep of the `discv5` crate searched for 15% of its time. The rest proved listed failures again, while a new one often stayed a follower with thousands of decisions.
 Figures here are from a busy machine, where one attempt's time varies twofold.
 
@@ -116,3 +118,15 @@ So small networks get extraction only in long runs. Where extraction fails it co
 
 The fork server was profiled and left alone. An attempt of two nodes for one second costs 2.5 ms with the reference node and 11 ms with the crate. Fork is 12% and 5% of those.
 Zeroing huge pages for the heap is 29% of the crate's.
+
+## No counting
+
+Every budget above left a sweep that was large enough to pass what a smaller one failed ([AB10](bugs/AB10-known-failures-are-sampled.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Give 106 when the budget leaves any out | Rejected. No large night with a list could be green |
+| Let the client polish them all | Rejected. One machine would do most of the work of a thousand |
+| Each run shrinks all its failures | Chosen. It deletes the choice, and the work grows with the fleet |
+
+A follower that only a wide id covers used to get its last chance to stand alone on the client. Its run now gives it that, and keeps the result only if it is red.

@@ -1,15 +1,14 @@
 # AB10. A large sweep shrinks only some of its known failures, so a new bug that looks known until it is shrunk can pass
 
-Status: open
+Status: fixed
 
-**Found by** a reader of the commits and the design journal.
+**Found by** a reader of the commits and the design journal, a model.
 
-**How it shows.** Of 1,200 small runs, the last has a failure whose listed circumstance is a coincidence. Alone it exits 100. With the others it exits 0.
+**How it showed.** Of 1,200 small runs, the last had a failure whose listed circumstance is a coincidence. Alone it exited 100. With the others it exited 0.
 
-**Cause.** Known failures are counted. The seed chooses some to be shrunk, and polishing takes the first of the rest, within a budget.
+**Cause.** Known failures were counted. The seed chose some to be shrunk, and polishing took the first of the rest, within a budget.
 
-**Fix.** Since [AE3](AE3-more-seeds-are-green.md), a short test shrinks them all, and a larger one says how many it left out.
-Shrinking all of a night's is possible, and [takes most of the night](../counting-known-failures.md#the-list-changes-no-failure), which then misses the rare bugs that more runs would find.
-A sweep without its list shrinks every failure, and gives the same ids.
+**Fix.** Counting is deleted. Each run shrinks all its failures, and polishes a follower that only a wide id covers, so no answer depends on the sweep's size. `wait` polishes every failure that 0.4.0 counted.
+A night in which most runs have known failures [takes several times as long](../counting-known-failures.md#no-counting).
 
-**Test.** `tests/open-bugs/verdicts/known-beyond-the-budget.sh`.
+**Test.** `every_known_failure_of_a_sweep_is_shrunk_by_its_own_run` and `every_counted_failure_is_polished_in_whatever_order_the_verdicts_come`. Neither was run without the fix, but the tests that they replace asserted the opposite.

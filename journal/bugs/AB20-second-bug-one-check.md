@@ -1,11 +1,13 @@
 # AB20. A second bug of one check is folded beneath the first
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
+**Found by** a reader of the commits and the design journal, a model.
 
-- **Class:** Wrong answer
-- **Evidence:** 4293bd64, grouping-failures.md
-- **What would settle it:** Two defects of one check, of which one is in every run
+**How it showed.** With one bug in every run, a second bug of its check was shown as a variant, without its message.
 
-No fix has been tried yet.
+**Cause.** A group was folded if it never came first, even where no run had given it the chance.
+
+**Fix.** It is folded only if a second bug would always have come later with a chance of at most 5%. So a single run, or a night that is all red, folds no variant, and one bug can lead with more groups.
+
+**Test.** `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check`. It failed without the fix.

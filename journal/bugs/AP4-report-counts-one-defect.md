@@ -1,14 +1,13 @@
 # AP4. A report counts one defect as several distinct failures
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-- **Class:** Wrong answer
-- **Steps:** `run network L --seeds 0..40 --set defect=parts-mixed-across-restart`, or `run sessions C --seeds 0..12 --set bug=crossed`
-- **Expected:** One failure, or no claim that they differ
-- **Got:** "2 distinct failures" for one defect. In the second, all are one panic at one site. Listing `6bf9e5c99e` for `out` leaves the count at 2
+**How it showed.** A report said "2 distinct failures" for one defect.
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
+**Cause.** It counted groups, and nothing shows whether two groups are two bugs ([K23](K23-rare-signature.md)).
 
-No fix has been tried yet.
+**Fix.** It says how many groups there are, and that one bug can cause several. It costs nothing.
+
+**Test.** `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check` has the words.

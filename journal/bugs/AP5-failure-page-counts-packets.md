@@ -1,14 +1,13 @@
 # AP5. A failure's page counts packets to removed nodes among its faults
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-- **Class:** Wrong answer
-- **Steps:** View the example of `run sessions C --seeds 0..40 --set bug=split --fail-fast`
-- **Expected:** One fault behind it, the split
-- **Got:** Also nine of "tcp::Syn lost: the receiver is down", to nodes that the shrinker removed
+**How it showed.** Beside the one fault that a failure needed, its page listed nine of "tcp::Syn lost: the receiver is down".
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
+**Cause.** Any loss counted as a fault, though shrinking had removed the receiver.
 
-No fix has been tried yet.
+**Fix.** Such a loss is no fault. It costs nothing.
+
+**Test.** The browser test "a datagram for a node that shrinking removed is no fault". It failed without the fix.

@@ -1,14 +1,13 @@
 # AP6. The viewer draws a delayed datagram as undisturbed
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-- **Class:** Wrong answer
-- **Steps:** View `out/network-6-*.failure2.polished.seedbed`, and the arrow from event 55 to 73
-- **Expected:** Amber, as the legend says, since decision 56 delays it
-- **Got:** It looks undisturbed. `drawFlight` does not look at the row of a delay or a hold
+**How it showed.** The arrow of a delayed datagram was not amber, as the legend says.
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
+**Cause.** A delay or a hold is a row of its own, and only the send and the arrival were asked.
 
-No fix has been tried yet.
+**Fix.** The arrow asks those rows too. It costs nothing.
+
+**Test.** The browser test "a delayed datagram is amber, and a one-way partition's wall differs". It failed without the fix.

@@ -1,14 +1,13 @@
 # AP7. Following causes in the viewer skips a reboot and an earlier boot's part
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-- **Class:** Broken promise
-- **Steps:** Press Left in `out/run-1.html` until it stops
-- **Expected:** It reaches the first boot's delivered part (event 54) and the reboot (48)
-- **Got:** It skips both. In Original it reaches neither the crash nor the earlier part
+**How it showed.** For a reply that mixed two boots' parts, pressing Left reached neither the earlier part nor the reboot.
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
+**Cause.** The way back followed one cause of each event, and stopped only at decisions.
 
-No fix has been tried yet.
+**Fix.** It also stops at a part that an earlier boot sent, and at the restart between, in a schedule of any size. It costs nothing.
+
+**Test.** The browser test "the way back from a failure stops at a reboot, and at a part from the earlier boot". It failed without the fix.

@@ -1,14 +1,13 @@
 # AP8. A card's command lacks `--wall-limit`, so it does not repeat the run
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-- **Class:** Broken promise
-- **Steps:** Copy a card's command from AP2's report
-- **Expected:** It repeats the run, and the card names the limit
-- **Got:** The command lacks `--wall-limit`, and prints "Not reproduced" and `PASS`
+**How it showed.** With a limit of 50 ms no run finished. A card's command printed "Not reproduced" and `PASS`.
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
+**Cause.** A file held only limits that were above the usual ones.
 
-No fix has been tried yet.
+**Fix.** An inconclusive run's file holds lower ones too, from `run` and from a cluster, and `replay` uses them unless others are given. Files of 0.4.0 lack them.
+
+**Test.** `an_inconclusive_run_is_replayed_with_its_lower_limit`.

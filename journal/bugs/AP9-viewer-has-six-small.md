@@ -1,19 +1,13 @@
 # AP9. The viewer has six small faults in its walls, marks and titles
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a tester of the pages. Its class is model-labelled.
+**Found by** a tester of the pages, a model.
 
-AP9 is six smaller faults.
+**How it showed.** A partition had no wall if it isolated a node of the shared lane. TCP's news had no mark. A one-way partition looked like any other. An arrow whose send was off the page took no time. A known failure's title said `FAIL`. The command on a known group's card replayed as another group.
 
-- A partition has no wall or mark if the isolated node is in the shared lane (`a_node_that_never_comes_back_fails`, seed 0, Original, event 902).
-- TCP rows of the kind `news` have no mark, since `marks.js` lacks it.
-- A one-way partition is drawn like a two-way one, so a delivered arrow crosses the wall (seed 6, event 50).
-- With `--from`, an arrow whose send is off the page is drawn as if it took no time.
-- With every group of `out` listed, the command on the card `5eb89cc0ab` replays as the group `6bf9e5c99e`.
-- A known failure's page is headed `KNOWN`, and its title says `FAIL`.
+**Cause.** The first five were omissions in the page. In the last, the example had only been counted, and shrinking moved it.
 
+**Fix.** A wall runs through the shared lane, news and printed lines have marks, a one-way wall is dotted, such an arrow comes from the top, and the title says `KNOWN`. No example is counted any more ([AB10](AB10-known-failures-are-sampled.md)).
 
-This was seen in Chromium. `L` is `--package larkspur`, and `C` is `--package canaries`. `out` comes from `run network L --seeds 0..40 --set defect=duplicate-part-counted,parts-mixed-across-restart`.
-
-No fix has been tried yet.
+**Test.** Five browser tests in `truth.test.mjs`, which all failed without the fix, and `listing_a_group_does_not_make_it_grow`.

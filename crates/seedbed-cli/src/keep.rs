@@ -47,6 +47,13 @@ impl Args {
         };
         let origin = origin(&build, &trace)?;
         let package = Package::find(origin.package.as_deref())?;
+        if !origin.target.chars().all(|it| it.is_alphanumeric() || it == '_') {
+            return Err(BadInput(format!(
+                "the build says that its crate is {:?}, which is no crate's name",
+                origin.target
+            ))
+            .into());
+        }
         if package.skips_tests_of(&origin.target) {
             let why = Package::why_skipped(&origin.target);
             return Err(BadInput(format!("nothing would try this regression, because {why}")).into());

@@ -67,3 +67,13 @@ fn a_kept_failure_of_another_target_is_red_unless_cargo_shows_that_it_is_tried()
         .exits(RED)
         .says("leave out the target `other`");
 }
+
+#[test]
+fn nothing_is_kept_for_a_target_whose_name_is_a_path() {
+    let project = Project::new();
+    let file = project.catch("").1;
+    // The name has the length of the true one.
+    project.sh("LC_ALL=C sed s/commands/..\\\\/stray/g build > liar && chmod +x liar").exits(0);
+    project.sh(&format!("seedbed keep {file} --build ./liar")).exits(2).says("../stray");
+    assert!(!project.path("stray").exists());
+}

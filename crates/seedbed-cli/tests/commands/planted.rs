@@ -192,6 +192,11 @@ fn hasty(sim: &mut Sim<Asker>) -> Outcome {
 }
 
 #[seedbed::scenario]
+fn unhurried(sim: &mut Sim<Asker>) -> Outcome {
+    hasty(sim)
+}
+
+#[seedbed::scenario]
 fn hoard(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::Hoards, true, 1)
 }

@@ -150,3 +150,20 @@ fn an_error_in_a_later_seed_does_not_overtake_a_failure() {
         .exits(2)
         .says("makes no sense");
 }
+
+#[test]
+fn an_inconclusive_run_is_replayed_with_its_lower_limit() {
+    let project = Project::new();
+    std::fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'fails_when_large'\nseeds = 1").unwrap();
+    for command in ["run fails_when_large --seed 0", "sweep suite.toml"] {
+        let said = project
+            .sh(&format!("seedbed {command} --build ./build --memory-limit 100 --wall-limit 77s --json"));
+        let file = said.exits(106).last("verdict")["artifact"].as_str().unwrap().to_owned();
+        let limits = seedbed_format::Trace::read(&project.path(&file)).unwrap().limits;
+        assert_eq!((limits.time.map(|it| it.as_secs()), limits.memory), (Some(77), Some(100 << 20)));
+    }
+    let said = project.run("unhurried --seed 0 --wall-limit 1ms");
+    let replay = format!("seedbed replay {}", said.exits(106).last("verdict")["artifact"]);
+    project.sh(&replay).exits(106).says("Reproduced");
+    project.sh(&format!("{replay} --wall-limit 90s")).exits(0);
+}

@@ -124,6 +124,12 @@ impl Node for Peer {
                 }
                 let is_small = cx.random::<1>()[0] < 4;
                 assert!(!(is_small && self.has("panics-at-small-id")));
+                assert!(!(is_small && self.has("lacks-peers")), "the table is damaged");
+                assert!(!(is_small && self.has("lacks-keys")), "the table is damaged");
+                assert!(
+                    !(is_small && self.has("seldom-lacks-keys") && cx.random::<1>()[0] < 40),
+                    "a key is missing"
+                );
                 while is_small && self.has("hangs-at-small-id") {
                     std::hint::spin_loop();
                 }
@@ -582,4 +588,20 @@ fn the_search_near_a_schedule_has_no_more_faults_than_its_test() {
     for file in failures(&project, "one_loss --strategy exhaustive --seeds 0..3", 3) {
         adapt(&project, &file, "questions=2").exits(106).says("its scenario now does `command(");
     }
+}
+
+#[test]
+fn a_listed_panic_in_the_same_words_does_not_hide_a_regression() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=lacks-keys");
+    list_as_known(&project, &failure(&project, "steps --set how=mint --set code=lacks-peers"));
+    regression(&project, &file, "lacks-peers,lacks-keys").exits(RED).says("may hide its own");
+}
+
+#[test]
+fn a_panic_that_the_old_build_never_had_may_be_the_same_bug_however_rare_it_is() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=lacks-keys");
+    adapt(&project, &file, "code=draws-more,seldom-lacks-keys").exits(106).says("a key is missing");
+    adapt(&project, &file, "code=draws-more").exits(0);
 }

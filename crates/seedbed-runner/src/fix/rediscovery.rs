@@ -53,6 +53,8 @@ struct Fresh {
     siblings: BTreeMap<Signature, Vec<GroupId>>,
     /// Those of its other failures that may have taken the place of the wanted one.
     hiders: BTreeSet<Signature>,
+    /// Those of them that fail the wanted check in words that the old build never had, and are not listed.
+    reworded: BTreeSet<Signature>,
     /// The ids of its failures at other sites.
     elsewhere: BTreeSet<GroupId>,
     /// Why it was not judged to its end.
@@ -78,6 +80,13 @@ impl Fresh {
             whole if was_seen(whole.group()) && !wanted.is_unedited => whole,
             whole => Signature { circumstances: Vec::new(), ..whole },
         };
+        let is_reworded = |failure: &&Failure| {
+            failure.check == wanted.stored.failure.check
+                && failure.stored_check_and_cause() != wanted.stored.failure.stored_check_and_cause()
+                && !was_seen(name(failure).group())
+                && !wanted.known.contains(&failure.signature().group())
+        };
+        self.reworded.extend(failures.iter().filter(is_reworded).map(name));
         self.hiders.extend(suspects.chain(last).map(name));
     }
 }
@@ -160,7 +169,7 @@ impl Runner {
         let old = wanted.artifact.rate.as_ref();
         let (due, acceptance) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.as_ref());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
-        let (mut hiders, mut events) = (BTreeMap::<_, u32>::new(), 0);
+        let (mut hiders, mut reworded, mut events) = (BTreeMap::<_, u32>::new(), BTreeSet::new(), 0);
         let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known));
         let activity = self.options.activity.clone();
         let excuses = siblings.excuses();
@@ -184,6 +193,7 @@ impl Runner {
                 ruled_out.reaches_check |= fresh.judged.contains(&wanted.stored.failure.check);
                 ruled_out.other_failures += u32::from(fresh.has_other_failure);
                 fresh.hiders.into_iter().for_each(|it| *hiders.entry(it).or_default() += 1);
+                reworded.extend(fresh.reworded);
                 events += fresh.events;
                 let due = due.unwrap_or_default();
                 activity.set(format!("confirming: not found in {} of at least {due} runs", ruled_out.runs));
@@ -220,7 +230,9 @@ impl Runner {
         let doubt = match old.filter(|_| due.is_some()) {
             None if acceptance.is_some() => hiders.keys().next().map(|it| Staleness::Hidden(it.to_string())),
             None => Some(Staleness::Unmeasured(old.cloned())),
-            Some(old) => hider(old, &hiders, ruled_out.runs).map(|it| Staleness::Hidden(it.to_string())),
+            Some(old) => hider(old, &hiders, ruled_out.runs)
+                .or(hiders.keys().find(|it| reworded.contains(it)))
+                .map(|it| Staleness::Hidden(it.to_string())),
         };
         Ok(doubt.or(silence.map(Staleness::Silenced)).map_or(Finding::Absent(ruled_out), Finding::Unknown))
     }

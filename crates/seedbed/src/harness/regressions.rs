@@ -164,10 +164,7 @@ impl Regression<'_> {
 
     /// Whether the kept failure is found once the listed ones at other sites are not taken for it.
     fn is_found_beside_known(&self, runner: &mut Runner) -> Result<bool, Error> {
-        match runner.look_for(&mut self.trace.clone(), &BTreeMap::new(), |_| Ok(())) {
-            Err(alike @ Error::Undecided(Staleness::Alike(_) | Staleness::Sibling(_))) => Err(alike),
-            presence => Ok(matches!(presence, Ok(Presence::Found))),
-        }
+        Ok(runner.look_for(&mut self.trace.clone(), &BTreeMap::new(), |_| Ok(()))? == Presence::Found)
     }
 
     /// The first of some other failures that is neither expected nor known.

@@ -1,13 +1,13 @@
-# AA39. A late page draws no earlier impairment, and a node can tell that it is overheard. The estimate of time left was 20 s for 270
+# AA39. A node can tell that it is overheard
 
 Status: open
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+**Found by** a reader of the journal and the manual, a model.
 
-- **Class:** Wrong answer
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Carry them over; weigh by cost
-- **Evidence:** Read
+**How it showed.** Under `read_request_ids`, `LevelFilter::current` gives a level that the node did not set. Two other faults had this id: a page that began late drew no earlier impairment, and the estimate of time left was 20 s for 270.
 
-No fix has been tried yet.
+**Cause.** `tracing` shows a subscriber no event above that level. The page carried over only some kinds of fault, and the estimate took a suite's small first runs for a sample of the rest.
+
+**Fix.** The page carries impairments over, and there is no estimate for runs of several kinds. Nothing was tried for the level.
+
+**Test.** The browser test "a late page has the impairments that are in force, and no other", which failed without the fix, and `time_left_is_estimated_only_from_runs_of_the_same_kind`.

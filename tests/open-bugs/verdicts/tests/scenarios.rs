@@ -88,3 +88,91 @@ fn company(sim: &mut Sim<Late>) -> Outcome {
     sim.monitor(Blames(ada));
     sim.run_for(secs(2))
 }
+
+/// Speaks out of turn in one boot of so many.
+struct Unlucky;
+
+impl Node for Unlucky {
+    type Config = u32;
+    type Command = ();
+    type Event = u32;
+
+    fn boot(&odds: &u32, cx: &mut Context<u32>) -> Self {
+        if u32::from_le_bytes(cx.random()) % odds == 0 {
+            cx.emit(&0);
+        }
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u32>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(odds = 10))]
+fn gambles(sim: &mut Sim<Unlucky>) -> Outcome {
+    let odds = sim.param("odds")?;
+    sim.start("ada", odds);
+    sim.never("it speaks", event!(_)).during(secs(1))
+}
+
+/// Publishes that it is ready after so many seconds.
+struct Slow;
+
+impl Node for Slow {
+    type Config = u64;
+    type Command = ();
+    type Event = ();
+
+    fn boot(&seconds: &u64, cx: &mut Context<()>) -> Self {
+        cx.set_timer(secs(seconds), 0);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        cx.publish("ready", &true);
+    }
+}
+
+#[seedbed::scenario(params(seconds = 60))]
+fn polls(sim: &mut Sim<Slow>) -> Outcome {
+    let seconds = sim.param("seconds")?;
+    let ada = sim.start("ada", seconds);
+    for _ in 0..10 {
+        if sim.view().published(ada, "ready") != Some(true) {
+            sim.run_for(secs(1))?;
+        }
+    }
+    sim.check("it is ready", sim.view().published(ada, "ready") == Some(true))
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Buffer(Vec<u8>);
+
+impl std::fmt::Debug for Buffer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Buffer").field("bytes", &self.0).field("capacity", &self.0.capacity()).finish()
+    }
+}
+
+struct Buffers;
+
+impl Node for Buffers {
+    type Config = usize;
+    type Command = ();
+    type Event = Buffer;
+
+    fn boot(&capacity: &usize, cx: &mut Context<Buffer>) -> Self {
+        cx.emit(&Buffer(Vec::with_capacity(capacity)));
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Buffer>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(capacity = 0))]
+fn buffers(sim: &mut Sim<Buffers>) -> Outcome {
+    let capacity = sim.param("capacity")?;
+    sim.start("ada", capacity);
+    sim.never("it has bytes", event!(Buffer(bytes) if !bytes.is_empty())).during(secs(1))
+}

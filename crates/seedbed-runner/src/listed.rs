@@ -10,7 +10,8 @@ use seedbed_format::{
     StoredSchedule, Trace, Until,
 };
 
-use crate::{Error, Runner};
+use crate::error::Error;
+use crate::runner::Runner;
 
 pub(crate) fn is_listed(known: &BTreeSet<GroupId>, failure: &FailureSummary) -> bool {
     failure.covering_groups().iter().any(|id| known.contains(id))

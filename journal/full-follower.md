@@ -34,4 +34,4 @@ room is held only once it has rejoined, since the copy may need it.
 ## What was seen
 
 In the tester's case, with 700 MiB, the disk still failed twice before it waited: a flush writes 16 MiB, and the room for verdicts is 2 MiB there. It followed
-again with 247 MiB, so the log is now compacted after a copy of the state. The parts were not tried one by one.
+again with 247 MiB. The parts were not tried one by one.

@@ -247,7 +247,6 @@ impl RejoinAttempt<'_> {
                 let install = |store: &Store| {
                     store.install(state)?;
                     store.log.continue_from(store.applied()?)?;
-                    store.compact_log()?;
                     store.applied()
                 };
                 self.store.run(install).await?

@@ -1,15 +1,12 @@
-# AB13. A leader that is behind falls further behind: it stops attempts, and workers lose their sessions
+# AB13. A leader that is far behind may lose its workers' sessions, and fall further behind
 
 Status: open
 
-Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
+**Found by** a reader of the commits and the design journal, a model, in 0.4.0.
 
-Under load, a burst of sweeps held confirmations for 19 s and stopped 9,100 attempts. "A leader that is behind should probably stop no attempt." 078890e8 then stopped fewer.
-Two trials of twenty large sweeps left half of the slots idle, and only one was profiled. A late leader makes workers reconnect, and their handshakes make it later. Cheaper curves did not remove that loop.
-The benchmark's stand-ins got a window after only 40 of 1,000 stayed connected (3db65605). The published figures come from an idle machine.
+**How it showed.** Under load, a burst of sweeps held confirmations for 19 s and stopped 9,100 attempts. A late leader also made workers reconnect, and their handshakes made it later.
 
-- **Class:** Hang
-- **Evidence:** dispatching-at-scale.md, ledger-at-scale.md
-- **What would settle it:** A burst of 100 sweeps at a leader with one slow core
+**Fixed.** A leader that is a second behind in reading reports stops no attempt, until 2 s after it has caught up. Small sweeps wait meanwhile. The test is
+`a_leader_stops_no_attempt_until_it_has_caught_up`. It was written with the fix, and seen to fail with that switched off.
 
-No fix has been tried yet.
+**What remains.** The lost sessions were seen only with a benchmark's 1,000 stand-ins. They did not repeat with 12 workers and a leader on a small part of one core, so there is no case, and no fix was tried.

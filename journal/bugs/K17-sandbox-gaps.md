@@ -1,8 +1,8 @@
-# K17. Before Linux 6.12 a run can signal its worker's user's processes. Under root it can signal other runs
+# K17. Before Linux 6.12, where namespaces are denied, a run can signal other processes of its user
 
 Status: open
 
-Only the signals before Linux 6.12 remain, and no sound way to stop them was found.
+Before Linux 6.12 a build now gets its own namespace of process ids, which costs one idle process. What remains is a machine that denies one.
 
 Found by a reading of the project's own journal and manual.
 
@@ -29,12 +29,12 @@ those keys and ends their transfers, as a coordinator does. It costs one new mes
 leader learns of a revocation only when it is back.
 
 The signals are the limit. With Landlock's version given as 5, a confined shell did reach another process of its user. These ways out were
-examined, and none was built:
+examined, and only the namespace was built:
 
 | Way | Why it fails |
 | --- | --- |
 | Forbid the calls with seccomp | A build kills its attempts by process id, and `abort` signals its own. A filter is fixed before those ids exist, so it cannot tell them from others |
-| A namespace for process ids | An ordinary user needs a user namespace for it, which containers and some distributions deny. The gap would stay on those |
+| A namespace for process ids | An ordinary user needs a user namespace for it, which containers and some distributions deny. The gap stays on those |
 | Let the worker judge each call, through seccomp's notifications | An id can be reused between the judgement and the call, and it needs unsafe code in the fleet |
 | Refuse to start | It ends local sweeps on most machines, and drives operators to run workers as root |
 
@@ -50,16 +50,5 @@ since all are `nobody`. A user of its own gives a worker nearly that protection 
 `a_worker_is_told_of_each_key_that_is_revoked_and_of_those_from_before_it_joined` and `a_worker_passes_no_build_to_one_whose_key_is_revoked`.
 The last two need the new message, so they were not seen to fail. The signals have the expected failure `ledger/signals-before-6.12.py`.
 
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Security.
-- **Promise:** "A worker that cannot confine builds refuses to start". One that cannot switch users "needs 6.12 for the guard on signals" (operations.md).
-- **Steps:** start a worker as an ordinary user. A preloaded library gives Landlock's version as 5; no older kernel was tried. The build sends SIGCONT to a stopped process of that user.
-- **Got:** the worker starts with no warning, and the signal arrives, in 2 of 2.
-- **Control:** with the real version it does not arrive.
-- **Cause:** `sandbox.rs:210` accepts a ruleset that is only partly enforced.
-
-- **Fix tried, or shown impossible:** Four ways refused on paper
-- **Left to try:** A namespace for process ids where allowed
+`a_build_signals_no_process_outside_before_linux_6_12` covers the namespace. It was written with the fix, and seen to fail with that switched off. The first case is right now, and a local sweep ran that way. No older
+kernel was tried: a preloaded library gives Landlock's version as 5. The expected failure now also denies the namespace.

@@ -1,6 +1,6 @@
 # K61. A run that outlasts the gaps between its workers' deaths gets no verdict
 
-Status: open
+Status: limit
 
 Found by a reading of the project's own journal and manual.
 
@@ -51,12 +51,4 @@ checked that again. The schedule that stopped was a single trial with a suite of
 `a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed` covers the part that is promised. The expected failure
 `ledger/shrinking-starts-again.py` is the situation above, and is broken unless the run fails in the end.
 
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Hang
-- **Trigger:** Repeated faults
-- **Fix tried, or shown impossible:** One fix tried
-- **Left to try:** Save the failure before shrinking
-- **Evidence:** Read
+Saving the failure before shrinking would not mend that case either, since its time goes to the one attempt. It would also make a run's file depend on the faults.

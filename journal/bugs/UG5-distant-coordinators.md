@@ -1,27 +1,18 @@
-# UG5. Coordinators stop serving at a round trip of 750 ms, or one that grows to 600 ms
+# UG5. Coordinators stop serving at a round trip of 2 s, or one that grows while a coordinator is down
 
 Status: open
 
-**Found by** a tester of the fleet.
+**Found by** a tester of the fleet, a model.
 
-**How it showed.** With a round trip of 650 ms between coordinators, one was elected and never served. At 500 ms a sweep passed.
+**How it showed.** With a round trip of 650 ms between coordinators, one was elected and never served. After the first fix that took 750 ms, or a round trip that grew to 600 ms.
 
-**Cause.** By reading, a read waits 600 ms for a majority. A write needs a majority's answer to a message that was sent in the last 600 ms, which is openraft's lease and its longest election timeout.
+**Cause.** A write needs a majority's answer to a message that is younger than openraft's lease, which is fixed when Raft starts. A new connection had 3 s for four round trips.
 
-**Fix.** Before it starts Raft, a coordinator times the round trip to each peer. Beyond 200 ms it stretches its election timeouts in proportion, so a near cluster fails over as quickly as before.
-A new connection and its first call take four round trips, and get 3 s where they had 2. Coordinators that are 650 ms apart now serve, which is more than a geostationary link takes.
+**Fix.** A coordinator times its peers before it starts Raft, and stretches its timeouts beyond 200 ms. It goes on timing them every 2 s, and rejoins if a majority has been too far
+three times in a row. That costs three small calls a peer, and an election. A handshake goes on after its caller has given up, and a peer that was seen to need longer gets twice that.
+A paused one still gets 3 s.
 
-**What remains.** openraft fixes its lease when it starts, so a network that becomes that slow later needs a restart. Restarting Raft unasked would mean rejoining, and a majority that rejoins while a peer is
-dead waits for it (K40), so passing congestion could stop a cluster for good. And some limit on a connection there must be, since rejoining waits that long for a paused peer.
+**What remains.** It rejoins only if every peer answers, since rejoining would wait for a dead one (K40). A call still has 2 s. Stretching that too has not been tried.
 
-**Test.** `coordinators_that_are_further_apart_than_the_usual_election_timeout_serve`. Its relay also delays each new connection as TCP's handshake would, which the earlier case did not.
-
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Hang
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** Partly
-- **Left to try:** A setting for the timeouts
-- **Evidence:** Read
+**Test.** `coordinators_that_are_further_apart_than_the_usual_election_timeout_serve`, and `coordinators_whose_round_trip_grows_beyond_their_lease_serve_again`. The second was written with the
+fix, and seen to fail with that switched off. The expected failure `ledger/distant-coordinators.py` has 2.5 s. Its control, which grows to 1 s, failed before.

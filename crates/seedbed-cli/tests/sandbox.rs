@@ -198,3 +198,52 @@ fn nothing_is_confined_without_landlock() {
     };
     std::thread::spawn(without_landlock).join().unwrap();
 }
+
+#[test]
+fn a_build_that_only_its_owner_may_read_starts() {
+    for worker in workers() {
+        assert!(worker.run(&["install", "-m700", "/bin/sh", "build"]).status.success());
+        let output = worker.run_confined("key", &["./build", "-c", "echo started"]);
+        assert_eq!(output.stdout, b"started\n", "{output:?}");
+    }
+}
+
+#[test]
+fn a_build_signals_no_process_outside_before_linux_6_12() {
+    const OLDER_LANDLOCK: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <sys/syscall.h>
+        long syscall(long number, long a, long b, long c, long d, long e, long f) {
+            long (*real)(long, ...) = dlsym(RTLD_NEXT, "syscall");
+            return number == SYS_landlock_create_ruleset && (int)c == 1 ? 5 : real(number, a, b, c, d, e, f);
+        }"#;
+    for worker in workers() {
+        if !worker.run(&["unshare", if worker.user == 0 { "-p" } else { "-Up" }, "true"]).status.success() {
+            eprintln!("left out, since user {} cannot make a namespace", worker.user);
+            continue;
+        }
+        fs::write(worker.directory.path().join("older.c"), OLDER_LANDLOCK).unwrap();
+        assert!(
+            worker
+                .run(&["env", "TMPDIR=.", "cc", "-shared", "-fPIC", "-oolder.so", "older.c"])
+                .status
+                .success()
+        );
+        // Under root it stands for another run.
+        let neighbour = Worker::new(if worker.user == 0 { 65_534 } else { worker.user });
+        let seedbed = File::open(env!("CARGO_BIN_EXE_seedbed")).unwrap();
+        let script = format!("kill -0 $$ && echo started; kill -0 {}", neighbour.process.id());
+
+        let mut command = Command::new(format!("/proc/self/fd/{}", seedbed.as_raw_fd()));
+        command.args(["sandbox", "--hide", "key", "--", "/bin/sh", "-c", &script]);
+        let output = command
+            .uid(worker.user)
+            .current_dir(&worker.directory)
+            .env("LD_PRELOAD", "./older.so")
+            .output()
+            .unwrap();
+
+        assert!(output.stdout == b"started\n" && !output.status.success(), "{output:?}");
+    }
+}

@@ -9,7 +9,8 @@
 //! - see none of the worker's environment, and hold none of its descriptors: their stderr is a pipe to its log;
 //! - end when the worker does.
 //!
-//! Known gap: before Linux 6.12, a run on a worker that cannot switch users can signal that user's processes.
+//! They can signal only each other. Before Linux 6.12 that takes a namespace of process ids. Known gap: where such a kernel
+//! denies one, a run can signal the other processes of its user.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,16 +18,18 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::process::CommandExt;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use landlock::{
-    ABI, Access, AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
-    path_beneath_rules,
+    ABI, Access, AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr,
+    RulesetStatus, Scope, path_beneath_rules,
 };
+use nix::sched::CloneFlags;
 use rustix::fs::FileType;
 use rustix::io::FdFlags;
 use rustix::process::{Gid, Signal, Uid};
@@ -147,11 +150,19 @@ fn log_lines(printed: PipeReader) {
 /// Returns `Ok` only if `command` is empty. The confinement binds the calling thread and what it executes.
 pub fn enter(secret: &Path, log: Option<&Path>, command: &[OsString]) -> Result<()> {
     let Some((build, arguments)) = command.split_first() else { return confine(None, secret) };
+    if !scopes_signals() && !rustix::process::getpid().is_init() && unshare_process_ids().is_ok() {
+        match start_again_inside()? {}
+    }
     if let Some(log) = log {
         rustix::stdio::dup2_stderr(File::options().write(true).open(log)?)?;
     }
     // Opened first, because `nobody` may be unable to walk the path to the worker's cache.
     let file = File::open(build).with_context(|| format!("cannot open {}", build.display()))?;
+    let mode = file.metadata()?.permissions().mode();
+    if rustix::process::geteuid().is_root() && mode & 0o100 != 0 && mode & 0o005 != 0o005 {
+        // A umask may have kept it from `nobody`. If this fails, executing it says so.
+        let _ = file.set_permissions(PermissionsExt::from_mode(mode | 0o005));
+    }
     // Landlock's rule for this directory holds only while the kernel keeps its entry.
     let own_view = File::open("/proc/self")?;
     rustix::io::fcntl_setfd(&own_view, FdFlags::empty())?;
@@ -164,6 +175,24 @@ pub fn enter(secret: &Path, log: Option<&Path>, command: &[OsString]) -> Result<
     // Switching users clears this setting, so it comes last.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     match execute(&file, arguments).with_context(|| format!("cannot execute {}", build.display()))? {}
+}
+
+fn scopes_signals() -> bool {
+    Ruleset::default().set_compatibility(CompatLevel::HardRequirement).scope(Scope::Signal).is_ok()
+}
+
+/// Makes this process's next child the first of a namespace, in which no process outside has an id. Only root can do that
+/// without a namespace of users.
+fn unshare_process_ids() -> nix::Result<()> {
+    let users =
+        if rustix::process::geteuid().is_root() { CloneFlags::empty() } else { CloneFlags::CLONE_NEWUSER };
+    nix::sched::unshare(CloneFlags::CLONE_NEWPID | users)
+}
+
+/// Runs this same command as that child, and ends when it does.
+fn start_again_inside() -> Result<Infallible> {
+    let status = Command::new("/proc/self/exe").args(std::env::args_os().skip(1)).status()?;
+    std::process::exit(status.code().unwrap_or(128 + status.signal().unwrap_or_default()))
 }
 
 fn open_descriptors() -> Result<Vec<RawFd>> {

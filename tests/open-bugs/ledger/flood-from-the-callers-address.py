@@ -4,19 +4,21 @@
 The coordinator may have 96 files open. The control has no flood.
 """
 import collections
+import resource
 import threading
 
 from common import *
 
 
 def flood(port):
-    held = collections.deque(maxlen=500)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (11_000, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    held = collections.deque(maxlen=10_000)
     for number in range(100_000):
         held.append(socket.socket())
         held[-1].setblocking(False)
         held[-1].connect_ex(("127.0.0.1", port))
         if number % 10 == 0:
-            time.sleep(0.002)
+            time.sleep(0.005)
 
 
 def trial(is_control):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """K17. Before Linux 6.12, a build should not be able to signal another process of its worker's user.
 
-The older kernel is imitated by giving Landlock's version as 5. The control has the real one, which must be 6 or later.
+The older kernel is imitated by giving Landlock's version as 5, and it denies namespaces. The control has the real one, which must be 6 or later.
 """
 from common import *
 
@@ -13,6 +13,7 @@ long syscall(long number, long a, long b, long c, long d, long e, long f) {
     long (*real)(long, ...) = dlsym(RTLD_NEXT, "syscall");
     return number == SYS_landlock_create_ruleset && (int)c == 1 ? 5 : real(number, a, b, c, d, e, f);
 }
+int unshare(int flags) { return -1; }
 """
 USER = {"user": 54321} if os.geteuid() == 0 else {}
 

@@ -99,9 +99,8 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
     let Some(Role::Coordinator(id)) = role else {
         return add_to_list(&paths, "revoked", |cluster| cluster.revoked, key).map(|()| key);
     };
-    let (authority, record, ours) = load_authority(files)?;
-    let is_ours = |path: &PathBuf| read_membership(path).is_ok_and(|cluster| cluster.id == ours.id);
-    paths.extend(record.issued.values().map(|name| files.0.join(name)).filter(is_ours));
+    let (authority, _, ours) = load_authority(files)?;
+    paths.extend(files_of(&ours.id, &files.0)?);
     let revocation = match ours.revoked_coordinators.iter().find(|earlier| earlier.key == key) {
         Some(earlier) => earlier.clone(),
         None => authority.revoke(key).map_err(|error| ConfigError::new(&files.authority(), error))?,
@@ -117,6 +116,30 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
         })?;
     }
     Ok(key)
+}
+
+/// The configuration files of this cluster in `directory`, whatever their names. One that may be such, and cannot be read, is
+/// an error.
+fn files_of(cluster: &str, directory: &Path) -> Result<Vec<PathBuf>, ConfigError> {
+    /// Logs and backups may lie there too.
+    const BYTES_MAX: u64 = 1 << 20;
+    let mut found = Vec::new();
+    for entry in std::fs::read_dir(directory).map_err(|error| ConfigError::new(directory, error))? {
+        let path = entry.map_err(|error| ConfigError::new(directory, error))?.path();
+        if path.metadata().is_ok_and(|it| !it.is_file() || it.len() > BYTES_MAX) {
+            continue;
+        }
+        let may_be_ours = || {
+            path.extension().is_some_and(|it| it == "toml")
+                && std::fs::read_to_string(&path).ok().is_none_or(|text| text.contains(cluster))
+        };
+        match read_membership(&path) {
+            Ok(membership) if membership.id == cluster => found.push(path),
+            Err(error) if may_be_ours() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(found)
 }
 
 /// Adds `key` to the list with this `name` in the `[cluster]` table of each file, which `list_of` reads.
@@ -230,4 +253,18 @@ fn a_file_that_is_replaced_keeps_its_access_list() {
     let mut kept = vec![0; list.len()];
     getxattr(file.path(), NAME, &mut kept[..]).unwrap();
     assert_eq!(kept, list);
+}
+
+#[test]
+fn a_coordinators_key_is_revoked_in_files_of_any_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let files =
+        super::init(directory.path(), &super::Layout { coordinators: vec!["127.0.0.1:0".into()] }).unwrap();
+    let copy = files.0.join("pool.conf");
+    std::fs::copy(files.worker(), &copy).unwrap();
+    std::fs::write(files.0.join("suite.toml"), "[[runs]]").unwrap();
+
+    revoke(&files, files.coordinator(1).to_str().unwrap()).unwrap();
+
+    assert_eq!(read_membership(&copy).unwrap().revoked_coordinators.len(), 1);
 }

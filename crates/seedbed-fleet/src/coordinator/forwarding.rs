@@ -8,7 +8,7 @@ use anyhow::bail;
 use tokio::time::timeout;
 
 use crate::ledger::{Ledger, LedgerPhase};
-use crate::wire::{Caller, Connection, Endpoint, QUIET_AFTER, Role, Service};
+use crate::wire::{Caller, Connection, Endpoint, QUIET_AFTER, Service};
 
 /// Joins `connection` to the leader that this coordinator follows, until either end hangs up.
 pub(super) async fn forward(
@@ -35,7 +35,7 @@ pub(super) async fn serve_backup(
     mut connection: Connection,
 ) -> anyhow::Result<()> {
     let phase = ledger.phase().borrow().clone();
-    let (LedgerPhase::Following { leader }, Role::Submitter) = (phase, caller.role) else {
+    let LedgerPhase::Following { leader } = phase else {
         return ledger.serve_backup(connection).await;
     };
     if let Ok(hung_up) = timeout(QUIET_AFTER, connection.recv::<()>()).await {

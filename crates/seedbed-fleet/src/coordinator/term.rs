@@ -249,6 +249,9 @@ impl Term {
         loop {
             sleep(TICK).await;
             let mut handled = pin!(self.ticked.notified());
+            if self.ledger.had_room_for_files() {
+                self.tell(LeaderEvent::Room);
+            }
             self.tell(LeaderEvent::Tick);
             while timeout(TICK, handled.as_mut()).await.is_err() {
                 publish(self.load());

@@ -14,6 +14,7 @@ use super::command::{Command, CommandResult};
 use super::config::LedgerConfig;
 use super::disk_space::DiskSpace;
 use super::incarnation::Incarnation;
+use super::lifecycle::hanging;
 use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
 use super::raft::timing::{ELECTION_MS_MAX, stretched};
@@ -106,6 +107,12 @@ impl Ledger {
         self.0.uploads.begin(parts)
     }
 
+    /// Whether this disk, and those that a majority needs, had room for files when they were last measured.
+    pub(crate) fn had_room_for_files(&self) -> bool {
+        let own = self.0.incarnation().and_then(|it| it.store.last_space());
+        own.into_iter().chain(self.0.peers.followers_space()).all(|space| space.has_room_for_files())
+    }
+
     /// Fails if this disk, or one that a majority needs, is too low for a new sweep, a file or a verdict among `commands`.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
         let incarnation = self.incarnation()?;
@@ -189,10 +196,11 @@ impl Ledger {
     /// This coordinator's account of itself. It blocks while it measures the disk, unless that is known to hang.
     pub fn status(&self) -> LedgerStatus {
         let phase = self.0.phase.borrow().clone();
-        let (disk_bytes, space) = match self.0.incarnation().is_some_and(|it| it.disk_hangs()) {
-            true => (0, None),
-            false => (space_taken_by(&self.0.config.data), self.space()),
-        };
+        let (disk_bytes, space) =
+            match phase == hanging() || self.0.incarnation().is_some_and(|it| it.disk_hangs()) {
+                true => (0, None),
+                false => (space_taken_by(&self.0.config.data), self.space()),
+            };
         let mut status = LedgerStatus {
             id: self.0.config.id,
             phase,

@@ -39,7 +39,7 @@ enum IncarnationEnd {
     Doubt,
 }
 
-fn hanging() -> LedgerPhase {
+pub(super) fn hanging() -> LedgerPhase {
     LedgerPhase::DiskFailed { reason: "a write hangs".into() }
 }
 
@@ -83,9 +83,7 @@ impl Replica {
                         "{data} is damaged, and there is no other copy: {what}"
                     ));
                 }
-                IncarnationEnd::Store(StoreError::Damaged(_))
-                    if store::set_aside(&self.config.data, &self.config.cluster).is_ok() =>
-                {
+                IncarnationEnd::Store(StoreError::Damaged(_)) if self.set_aside() => {
                     tracing::warn!("the damaged data is set aside, and will be copied afresh from a peer");
                 }
                 IncarnationEnd::Store(_) => {
@@ -95,6 +93,17 @@ impl Replica {
                 }
             }
         }
+    }
+
+    fn set_aside(&self) -> bool {
+        let moved = store::set_aside(&self.config.data, &self.config.cluster);
+        moved
+            .map_err(|error| {
+                self.set_phase(LedgerPhase::DiskFailed {
+                    reason: format!("cannot set damaged data aside: {error}"),
+                })
+            })
+            .is_ok()
     }
 
     fn is_alone(&self) -> bool {
@@ -172,6 +181,7 @@ impl Replica {
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},
             // Nobody could replace a lone coordinator, and no lease would stop the probes from swamping a slow disk.
             never = upkeep::probe_disk(incarnation, raft), if !self.is_alone() => match never {},
+            never = upkeep::watch_distance(&self.peers) => match never {},
             never = stalls::watch_processor() => match never {},
         }
     }
@@ -224,7 +234,8 @@ impl Replica {
     ) -> StoreError {
         let (metrics, mut quorum, mut applied) = (raft.metrics(), QuorumWatch::default(), None);
         loop {
-            let (slack, led_at) = (self.peers.slack(), *incarnation.led_at.lock().unwrap());
+            let (slack, led_at) =
+                (self.peers.slack() + 2 * self.peers.round_trip(), *incarnation.led_at.lock().unwrap());
             let was_led_within = |limit| led_at.is_some_and(|at| at.elapsed() < limit);
             let phase = {
                 let metrics = metrics.borrow_watched();

@@ -37,7 +37,7 @@ use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError
 /// How long a peer may be silent in a call, besides the time to store its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
-/// A new connection and its first call take four round trips.
+/// A new connection and its first call take four round trips. A peer that has been seen to need more gets more.
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 /// The same, before the reply to a copy or an install.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
@@ -187,9 +187,15 @@ struct Peer {
     /// Whether it answered the latest request for its vote.
     is_voting: AtomicBool,
     serving: RwLock<()>,
+    /// How long the latest new connection took, even if that was too long for its caller.
+    connect_time: Arc<Mutex<Duration>>,
 }
 
 impl Peer {
+    fn connect_limit(&self) -> Duration {
+        CONNECT_LIMIT.max(*self.connect_time.lock().unwrap() * 2)
+    }
+
     fn recent_space(&self) -> Option<DiskSpace> {
         let (space, at) = (*self.space.lock().unwrap())?;
         (at.elapsed() < CALL_LIMIT + *self.slack.lock().unwrap()).then_some(space)
@@ -234,24 +240,38 @@ impl Peers {
 
     /// Times calls that need no disk, and returns the round trip to the furthest peer that answers.
     pub async fn measure_round_trip(&self) -> Duration {
-        let measure = async |id| {
-            let (mut exchange, mut quickest) = (self.open(id).await.ok()?, Duration::MAX);
-            for _ in 0..TIMED_CALLS {
-                let began = Instant::now();
-                exchange.ask(PeerRequest::Identify).await.ok()?;
-                quickest = quickest.min(began.elapsed());
-                if quickest < NEAR {
-                    break;
-                }
-            }
-            exchange.finish();
-            Some(quickest)
-        };
         let silent = self.silent_for(TRANSFER_LIMIT);
         let heard = self.ids().filter(|id| !silent.contains(id) && !self.unsurveyed().contains(id));
-        let longest = join_all(heard.map(measure)).await.into_iter().flatten().max().unwrap_or_default();
+        let longest = join_all(heard.map(|id| self.time_calls(id)))
+            .await
+            .into_iter()
+            .flatten()
+            .max()
+            .unwrap_or_default();
         *self.round_trip.lock().unwrap() = longest;
         longest
+    }
+
+    async fn time_calls(&self, id: CoordinatorId) -> Option<Duration> {
+        let (mut exchange, mut quickest) = (self.open(id).await.ok()?, Duration::MAX);
+        for _ in 0..TIMED_CALLS {
+            let began = Instant::now();
+            exchange.ask(PeerRequest::Identify).await.ok()?;
+            quickest = quickest.min(began.elapsed());
+            if quickest < NEAR {
+                break;
+            }
+        }
+        exchange.finish();
+        Some(quickest)
+    }
+
+    /// The round trip to the furthest peer of the nearest majority, if every peer answers.
+    pub async fn time_a_majority(&self) -> Option<Duration> {
+        let mut times: Vec<_> =
+            join_all(self.ids().map(|id| self.time_calls(id))).await.into_iter().collect::<Option<_>>()?;
+        times.sort_unstable();
+        times.into_iter().take(self.peers.len() / 2).next_back()
     }
 
     /// As last [measured](Self::measure_round_trip).
@@ -400,10 +420,23 @@ impl Peers {
         let idle = self.peer(to)?.idle.lock().unwrap().pop();
         let connection = match idle {
             Some(connection) => connection,
-            None => within(CONNECT_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
+            None => within(self.peer(to)?.connect_limit(), self.connect(to)).await?,
         };
         self.endpoint.require_valid_coordinator(connection.receiver.peer_key)?;
         Ok(PeerCall { connection, peers: self, to })
+    }
+
+    /// The handshake goes on if its caller gives up, which tells a distant peer from one that is paused.
+    async fn connect(&self, to: CoordinatorId) -> Result<Connection, WireError> {
+        let (endpoint, connect_time, began) =
+            (self.endpoint.clone(), self.peers[&to].connect_time.clone(), Instant::now());
+        let connect = async move {
+            endpoint
+                .connect(to, Service::Peer)
+                .await
+                .inspect(|_| *connect_time.lock().unwrap() = began.elapsed())
+        };
+        tokio::spawn(connect).await.unwrap_or(Err(WireError::Closed))
     }
 
     /// Whether `boot` is the process that answers at `id`'s address, and was never replaced.
@@ -419,7 +452,7 @@ impl Peers {
         let identify = async {
             let _identifying = peer.identifying.lock().await;
             if !is_trusted() {
-                let mut connection = self.endpoint.connect(id, Service::Peer).await?;
+                let mut connection = self.connect(id).await?;
                 connection.send(&self.stamp(PeerRequest::Identify)).await?;
                 let current: Stamped<PeerReply> = connection.recv().await?;
                 if !self.trust(
@@ -438,7 +471,7 @@ impl Peers {
                 is_trusted => Ok(is_trusted),
             }
         };
-        within(CONNECT_LIMIT, identify).await
+        within(peer.connect_limit(), identify).await
     }
 
     /// Trusts `boot` as coordinator `id`, in place of any other, if that is safe now.

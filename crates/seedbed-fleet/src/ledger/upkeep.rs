@@ -12,11 +12,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
+use super::raft::timing::{ELECTION_MS_MAX, stretched};
 use super::raft_types::Proposal;
 use super::replica::{Replica, propose};
 use super::store::Store;
 use super::stored::Storable;
-use super::{Command, CommandEffect, LedgerView, Retention, StoreError};
+use super::{Command, CommandEffect, Leadership, LedgerView, Retention, StoreError};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
@@ -34,6 +35,9 @@ const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// While there is no room for new sweeps, garbage is collected this often, and an upload waits only this long to be used.
 const URGENT_INTERVAL: Duration = Duration::from_secs(5);
 const URGENT_GRACE: Duration = Duration::from_secs(15);
+const DISTANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// This many in a row are more than passing congestion.
+const DISTANCE_FINDINGS: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
@@ -133,6 +137,23 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     }
 }
 
+/// Makes this coordinator rejoin once its peers have become too distant for the timeouts with which Raft started, since those
+/// cannot be changed. Rejoining needs every peer, so all must answer.
+pub async fn watch_distance(peers: &Peers) -> Infallible {
+    let (too_far, mut findings) = (stretched(ELECTION_MS_MAX, peers.round_trip()) * 5 / 6, 0);
+    loop {
+        sleep(DISTANCE_INTERVAL).await;
+        findings = if peers.time_a_majority().await >= Some(too_far) { findings + 1 } else { 0 };
+        if findings == DISTANCE_FINDINGS {
+            tracing::warn!(
+                "the round trip to a majority has grown beyond {} ms; rejoining with longer timeouts",
+                too_far.as_millis()
+            );
+            peers.doubt();
+        }
+    }
+}
+
 /// Has `merge` merge tables whenever it can.
 pub async fn merge_tables(
     store: &Arc<Store>,
@@ -166,16 +187,24 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
     let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
     let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
     let (mut counted_to, mut hastened_at) = (Instant::now(), Instant::now());
+    let (mut leadership, mut uncounted) = (replica.leadership.subscribe(), Duration::ZERO);
     loop {
         let is_asked = timeout(URGENT_INTERVAL, replica.garbage_due.notified()).await.is_ok();
         let is_urgent = is_garbage_in_the_way(replica, &incarnation.store).await;
-        if !is_asked && !is_urgent && counted_to.elapsed() < GARBAGE_INTERVAL {
+        let step = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
+        let has_led_throughout = {
+            let now = leadership.borrow_and_update();
+            !now.has_changed() && matches!(*now, Leadership::Leading { .. })
+        };
+        if has_led_throughout {
+            // A longer time means that this process was paused, and so did not lead.
+            uncounted += step.min(2 * GARBAGE_INTERVAL);
+        }
+        if !is_asked && !is_urgent && uncounted < GARBAGE_INTERVAL {
             continue;
         }
         // Time is counted even if the write then fails. Losing some keeps a sweep longer, which is harmless.
-        let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
-        // A longer time means that this process was paused, and so did not lead.
-        let elapsed = elapsed.min(2 * GARBAGE_INTERVAL);
+        let elapsed = std::mem::take(&mut uncounted);
         let wanted = Some(replica.uploads.parts()).filter(|_| !is_urgent).unwrap_or_default();
         // Just past this collection, so that the next takes the parts of an upload that has been given up.
         let keep = Command::KeepFiles(wanted, elapsed + Duration::from_nanos(1));

@@ -149,3 +149,21 @@ fn a_restore_goes_through_a_link_and_leaves_nothing_if_it_is_stopped() {
     ledger::restore(&backup, &link, &layout(3), &Default::default()).unwrap();
     assert!(target.join("coordinator-3/ledger").exists() && target.join("client.toml").exists());
 }
+
+#[test]
+fn a_backup_with_a_coordinators_file_goes_through_whichever_coordinator_it_reaches() {
+    story(async {
+        let (directory, cluster) = (tempfile::tempdir().unwrap(), Cluster::start(3));
+        cluster.submit(1).await;
+        // One of these two follows.
+        for reached in 0..2 {
+            let mut file = seedbed_fleet::config::CoordinatorConfig::load(&cluster.files.coordinator(3))
+                .unwrap()
+                .0
+                .cluster;
+            file.coordinators = vec![file.coordinators[reached].clone(); 3];
+            let endpoint = seedbed_fleet::wire::Endpoint::new(&file).unwrap();
+            ledger::back_up(&endpoint, &directory.path().join(reached.to_string())).await.unwrap();
+        }
+    });
+}

@@ -355,7 +355,8 @@ fn a_coordinator_whose_key_is_revoked_is_neither_served_nor_called_until_it_has_
         let leaked =
             Endpoint::new(&CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap().0.cluster)
                 .unwrap();
-        let unedited = cluster.files.0.join("copy.toml");
+        let elsewhere = tempfile::tempdir().unwrap();
+        let unedited = elsewhere.path().join("copy.toml");
         std::fs::copy(cluster.files.client(), &unedited).unwrap();
         let unaware = ClientConfig::load(&unedited).unwrap();
         let has_rejoined = |it: &(_, Result<CoordinatorStatus, _>)| {

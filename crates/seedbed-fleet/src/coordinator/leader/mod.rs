@@ -73,6 +73,8 @@ pub(crate) enum LeaderEvent {
     Recalled(Vec<(Run, Verdict)>),
     /// Reports have waited for a second or more to be handled.
     Behind,
+    /// The ledger has room for files.
+    Room,
     /// Another [`TICK`](crate::dispatch::TICK) has passed.
     Tick,
 }
@@ -85,6 +87,7 @@ impl Leader {
             sweeps: BTreeMap::new(),
             refresh_at: context.now,
             has_opened: false,
+            awaiting_room: Default::default(),
             sessions: Sessions::default(),
             writes: BTreeMap::new(),
             last_ticket: Ticket::default(),
@@ -115,6 +118,7 @@ impl Leader {
                 samples.iter().for_each(|(run, verdict)| self.dispatcher.learn_cost(run, verdict))
             }
             LeaderEvent::Behind => self.dispatcher.note_lag(context.now),
+            LeaderEvent::Room => self.awaiting_room.clear(),
             LeaderEvent::Tick => {
                 if context.now >= self.refresh_at {
                     self.refresh(context)?;

@@ -76,6 +76,9 @@ impl Leader {
             );
             return Ok(());
         }
+        if let Err(Refusal::NoRoom { .. }) = answer {
+            self.awaiting_room.insert(sweep);
+        }
         let (audit, is_new) = (Job::audit(sweep, run), answer == Ok(CommandEffect::New));
         if is_new {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);

@@ -1,6 +1,6 @@
 //! All that the leader holds in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,6 +24,8 @@ pub(crate) struct Leader {
     pub(super) refresh_at: Instant,
     /// Whether a client's sweep has been opened since the last effects. Those that open together share one tick.
     pub(super) has_opened: bool,
+    /// The sweeps of which a file has been refused since there was last room. Their runs are not repeated until there is.
+    pub(super) awaiting_room: BTreeSet<SweepId>,
     pub(super) sessions: Sessions,
     pub(super) writes: BTreeMap<Ticket, Write>,
     pub(super) last_ticket: Ticket,

@@ -46,7 +46,9 @@ impl Leader {
         }
         self.machines.retain(|id, _| still_open.contains(id));
         for id in open {
-            if !self.sweeps.contains_key(&id) || !(self.dispatcher.has_work(id) || self.is_writing_to(id)) {
+            let is_under_way =
+                || self.dispatcher.has_work(id) || self.is_writing_to(id) || self.awaiting_room.contains(&id);
+            if !self.sweeps.contains_key(&id) || !is_under_way() {
                 found(self.open(id, context))?;
             }
         }

@@ -148,17 +148,7 @@ fn leases_with_long_parameters_are_sent_in_messages_that_fit() {
 #[test]
 fn an_upload_begins_again_if_a_deleted_sweep_takes_its_file_along() {
     let mut it = Fixture::new(1);
-    let mut random = fastrand::Rng::with_seed(0);
-    let checkpoints = (1..).map(|events| Checkpoint { events, hash: random.u64(..).to_le_bytes() });
-    let checkpoints = checkpoints.take(INLINE_BYTES_MAX / 4).collect();
-    let log = LogSummary {
-        hash: Digest::default(),
-        checkpoints,
-        events: 1,
-        datagrams: 1,
-        nodes: 1,
-        time: VirtualTime::ZERO,
-    };
+    let log = large_log();
     for id in [1, 2] {
         let lease = it.submit(id, "seeds = 1").remove(0);
         let (verdict, file) = Trace::new(lease.build, lease.run, Evidence::Passed(log.clone())).verdict();
@@ -175,5 +165,41 @@ fn an_upload_begins_again_if_a_deleted_sweep_takes_its_file_along() {
         }
         it.commit_all();
         assert!(it.ledger.view().trace(SweepId(id), 0).is_ok());
+    }
+}
+
+/// Its trace is too large to travel with its verdict.
+fn large_log() -> LogSummary {
+    let mut random = fastrand::Rng::with_seed(0);
+    let checkpoints = (1..).map(|events| Checkpoint { events, hash: random.u64(..).to_le_bytes() });
+    let checkpoints = checkpoints.take(INLINE_BYTES_MAX / 4).collect();
+    LogSummary {
+        hash: Digest::default(),
+        checkpoints,
+        events: 1,
+        datagrams: 1,
+        nodes: 1,
+        time: VirtualTime::ZERO,
+    }
+}
+
+#[test]
+fn a_run_whose_file_was_refused_is_repeated_only_once_there_is_room() {
+    let mut it = Fixture::new(1);
+    let lease = it.submit(1, "seeds = 1").remove(0);
+    it.commit_all();
+    let (verdict, file) = Trace::new(lease.build, lease.run, Evidence::Passed(large_log())).verdict();
+    it.report(lease.job, JobResult::verdict(verdict, file));
+    let chunk = it.writes.iter().position(|(_, command)| matches!(command, Command::PutChunk { .. }));
+    let (ticket, _) = it.writes.remove(chunk.unwrap()).unwrap();
+    it.handle(LeaderEvent::Committed(ticket, Err(crate::ledger::Refusal::NoRoom { free_bytes: 0 })));
+    it.commit_all();
+    it.sent.clear();
+
+    for (event, is_repeated) in [(LeaderEvent::Tick, false), (LeaderEvent::Room, true)] {
+        it.handle(event);
+        it.now += Duration::from_secs(2);
+        it.handle(LeaderEvent::Tick);
+        assert_eq!(it.sent.iter().any(|message| matches!(message, ToWorker::Leases(_))), is_repeated);
     }
 }

@@ -11,15 +11,15 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 
 use super::durability::Durability;
-use super::journal::{self, journals};
+use super::journal::{self, KeptJournal, journals};
 use super::listing::{list, or_empty};
 use super::manifest::{Manifest, has_absurd_sections, trees};
 use super::settings::{self, SETTINGS_TREE};
 use crate::ledger::store_error::StoreError;
 
 /// Checks the database in `directory`, whose batches are written with `durability`, and makes its journals durable.
-/// Damaged files are left as they are.
-pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreError> {
+/// Damaged files are left as they are. Returns the journals as they were.
+pub fn prepare(directory: &Path, durability: Durability) -> Result<Vec<KeptJournal>, StoreError> {
     let damaged = |file: &Path| StoreError::Damaged(format!("{} is missing or corrupt", file.display()));
     let _lock = lock(directory)?;
     let (trees, journals) = (trees(directory)?, journals(directory)?);
@@ -32,10 +32,11 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
             }
         }
         let mut files = [version].into_iter().chain(journals.into_iter().map(|(_, path)| path));
-        return Ok(files.try_for_each(|path| or_empty(fs::remove_file(path)))?);
+        files.try_for_each(|path| or_empty(fs::remove_file(path)))?;
+        return Ok(Vec::new());
     }
     // fjall would take the directory for a new one, and fail for ever on the files that are in its way.
-    if !version.exists() {
+    if !version.try_exists()? {
         return Err(damaged(&version));
     }
     // fjall would number its writes from zero again, and the rows in its tables would come back as the later ones.
@@ -46,12 +47,14 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
     {
         return Err(damaged(&file?));
     }
+    let mut kept = Vec::new();
     for (_, path) in journals {
         let contents = journal::read_used(&path)?;
         if durability == Durability::Synced && journal::has_hole(&contents) {
             return Err(damaged(&path));
         }
         journal::write_again(&path, &contents)?;
+        kept.push(KeptJournal::new(path, contents)?);
     }
     trees.iter().try_for_each(|tree| remove_unlisted(tree))?;
     // The old settings work too, and the room for the new ones may only come as the state is opened.
@@ -63,7 +66,7 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreErro
             directory.display()
         );
     }
-    Ok(())
+    Ok(kept)
 }
 
 /// Removes what a compaction that failed has left, which may be all the room that there was.
@@ -122,4 +125,18 @@ fn damaged_file(tree: &Path, oldest_journal: &Path) -> io::Result<Option<PathBuf
     tables
         .find_map_first(|it| it.is_sound().map(|is_sound| (!is_sound).then_some(it.path)).transpose())
         .transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_looked_up_is_not_taken_for_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir_all(directory.path().join(SETTINGS_TREE)).unwrap();
+        std::os::unix::fs::symlink("version", directory.path().join("version")).unwrap();
+
+        assert!(matches!(prepare(directory.path(), Durability::Synced), Err(StoreError::Failed(_))));
+    }
 }

@@ -7,6 +7,7 @@
 //!   would be costly: a power cut that tore writes on two coordinators would leave two blank disks, and stall the
 //!   cluster.
 //! - Where each batch is synced before the next is written, one that has a sound batch after it was not torn.
+//! - A read that fails says nothing of what is stored.
 //!
 //! This reads the journal format of the pinned version of fjall. Tests tear and damage real journals.
 
@@ -79,6 +80,32 @@ pub fn write_again(path: &Path, journal: &[u8]) -> io::Result<()> {
     let file = OpenOptions::new().write(true).open(path)?;
     file.write_all_at(journal, 0)?;
     file.sync_all()
+}
+
+/// A journal's sound batches, from before fjall has read it.
+pub struct KeptJournal {
+    path: PathBuf,
+    /// fjall may remove a journal that it has read.
+    file: File,
+    batches: Vec<u8>,
+}
+
+impl KeptJournal {
+    pub fn new(path: PathBuf, mut contents: Vec<u8>) -> io::Result<KeptJournal> {
+        contents.truncate(Batches::of(&contents).length as usize);
+        Ok(KeptJournal { file: File::open(&path)?, path, batches: contents })
+    }
+
+    /// Whether it is seen to have them all still.
+    pub fn is_whole(&self) -> bool {
+        self.file.metadata().is_ok_and(|file| file.len() >= self.batches.len() as u64)
+    }
+
+    /// Puts them back. The database must be closed.
+    pub fn restore(&self) -> io::Result<()> {
+        OpenOptions::new().append(true).create(true).open(&self.path)?;
+        write_again(&self.path, &self.batches)
+    }
 }
 
 /// The sequence number of a journal's first batch, if that is sound.

@@ -9,6 +9,8 @@
 //! DATA/spare-room/zeros   Zeros that hold room back while the store is open
 //! ```
 //!
+//! A `ledger` that is a link or a mount point stays where it is, and `damaged` and `unidentified-*` are made within it.
+//!
 //! Anything else in `ledger` or `damaged` may be another ledger, as when the directory above the right one is given.
 
 use std::fs;
@@ -17,13 +19,16 @@ use std::path::{Path, PathBuf};
 
 use super::listing::{list, or_empty};
 use super::owner::Owner;
-use crate::durable::sync_directory;
+use crate::durable::{create_directory, sync_directory};
 use crate::ledger::store_error::StoreError;
 
 pub const LEDGER: &str = "ledger";
 pub const LOG: &str = "log";
 pub const SPARE_ROOM: &str = "spare-room";
 const DAMAGED: &str = "damaged";
+const UNIDENTIFIED: &str = "unidentified-";
+/// Ends the name of a directory into which databases are being moved.
+const PARTIAL: &str = "partial";
 
 pub fn state(root: &Path, generation: u64) -> PathBuf {
     root.join(format!("state-{generation:016x}"))
@@ -49,7 +54,12 @@ fn owners_in(root: &Path) -> io::Result<Vec<Owner>> {
 
 /// Whose the logs and states in `data` say they are, including those that are set aside.
 pub fn owners(data: &Path) -> io::Result<impl Iterator<Item = Owner>> {
-    Ok(owners_in(&data.join(LEDGER))?.into_iter().chain(owners_in(&data.join(DAMAGED))?))
+    let [beside, within] = places_aside(data).map(|aside| owners_in(&aside));
+    Ok(owners_in(&data.join(LEDGER))?.into_iter().chain(beside?).chain(within?))
+}
+
+fn places_aside(data: &Path) -> [PathBuf; 2] {
+    [data.join(DAMAGED), data.join(LEDGER).join(DAMAGED)]
 }
 
 /// Fails, having changed nothing, unless `data` is new or has the form of a data directory.
@@ -70,7 +80,12 @@ pub fn check(data: &Path) -> Result<(), StoreError> {
     }
     for root in [LEDGER, DAMAGED].map(|name| data.join(name)) {
         let known = [databases(&root)?, vec![root.join("lost+found")]].concat();
-        if let Some(foreign) = list(&root)?.into_iter().find(|path| !known.contains(path)) {
+        let is_aside = |path: &Path| {
+            path.file_stem()
+                .is_some_and(|name| name == DAMAGED || name.to_string_lossy().starts_with(UNIDENTIFIED))
+        };
+        if let Some(foreign) = list(&root)?.into_iter().find(|path| !known.contains(path) && !is_aside(path))
+        {
             let remedy =
                 format!("if the data is in {}, give that, and otherwise move this away", root.display());
             return refuse(&foreign, &remedy);
@@ -84,8 +99,9 @@ pub fn set_aside(data: &Path, cluster: &str) -> Result<(), StoreError> {
     check(data)?;
     // Data that was set aside earlier has not been replaced yet, so it holds more than this does, and is the one to
     // keep.
-    if list(&data.join(DAMAGED))?.is_empty() {
-        fs::rename(data.join(LEDGER), data.join(DAMAGED))?;
+    let [beside, within] = places_aside(data).map(|aside| list(&aside));
+    if beside?.is_empty() && within?.is_empty() {
+        move_ledger(&data.join(LEDGER), DAMAGED)?;
     } else {
         remove_ledger(&data.join(LEDGER), cluster)?;
     }
@@ -94,16 +110,47 @@ pub fn set_aside(data: &Path, cluster: &str) -> Result<(), StoreError> {
 
 /// Removes what was set aside, now that it has been replaced.
 pub fn remove_damaged(data: &Path, cluster: &str) -> io::Result<()> {
-    remove_ledger(&data.join(DAMAGED), cluster)
+    places_aside(data).iter().try_for_each(|aside| remove_ledger(aside, cluster))
+}
+
+/// Gives the ledger in `root` another name, and returns where it is then.
+fn move_ledger(root: &Path, name: &str) -> io::Result<PathBuf> {
+    if !root.symlink_metadata()?.is_symlink() {
+        match fs::rename(root, root.with_file_name(name)) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
+            renamed => return renamed.map(|()| root.with_file_name(name)),
+        }
+    }
+    move_within(root, name)
+}
+
+fn move_within(root: &Path, name: &str) -> io::Result<PathBuf> {
+    let (whole, partial) = (root.join(name), root.join(name).with_extension(PARTIAL));
+    create_directory(&partial)?;
+    for database in databases(root)? {
+        or_empty(fs::rename(&database, partial.join(database.file_name().expect("it has a name"))))?;
+    }
+    sync_directory(&partial)?;
+    fs::rename(partial, &whole)?;
+    sync_directory(root).map(|()| whole)
+}
+
+/// Goes on with a [`set_aside`] that was cut short, if there is one.
+pub fn finish_setting_aside(data: &Path) -> io::Result<()> {
+    let root = data.join(LEDGER);
+    if root.join(DAMAGED).with_extension(PARTIAL).try_exists()? {
+        move_within(&root, DAMAGED)?;
+    }
+    Ok(())
 }
 
 /// One that does not say that it is `cluster`'s is only moved.
 fn remove_ledger(root: &Path, cluster: &str) -> io::Result<()> {
     let owners = owners_in(root)?;
     let is_ours = !owners.is_empty() && owners.iter().all(|owner| owner.cluster == cluster);
-    if !is_ours && databases(root)?.iter().any(|database| database.exists()) {
-        let kept = root.with_file_name(format!("unidentified-{:08x}", fastrand::u32(..)));
-        fs::rename(root, &kept)?;
+    let present = list(root)?;
+    if !is_ours && databases(root)?.iter().any(|database| present.contains(database)) {
+        let kept = move_ledger(root, &format!("{UNIDENTIFIED}{:08x}", fastrand::u32(..)))?;
         tracing::warn!(
             "{} holds damaged data that may be another cluster's; remove it if it is not needed",
             kept.display()
@@ -113,7 +160,14 @@ fn remove_ledger(root: &Path, cluster: &str) -> io::Result<()> {
     // The log goes first, because a state without one is never taken for sound.
     databases(root)?.iter().try_for_each(|path| or_empty(fs::remove_dir_all(path)))?;
     match fs::remove_dir(root) {
-        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::DirectoryNotEmpty | ErrorKind::NotADirectory | ErrorKind::ResourceBusy
+            ) =>
+        {
+            Ok(())
+        }
         removed => or_empty(removed),
     }
 }

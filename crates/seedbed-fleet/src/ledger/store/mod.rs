@@ -55,7 +55,7 @@ pub use state::StateStore;
 
 /// Marks `data` as a founding disk of `cluster`: the only kind that may start without a history.
 pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
-    if data.join(LEDGER).exists() {
+    if data.join(LEDGER).try_exists()? {
         return Err(io::Error::new(ErrorKind::AlreadyExists, format!("{} holds a ledger", data.display())));
     }
     founder::write(data, cluster)
@@ -105,6 +105,7 @@ impl Store {
         layout::check(data)?;
         // This comes before any search for damage, since damaged data is replaced.
         layout::owners(data)?.try_for_each(|owner| check_owner(data, &owner, cluster))?;
+        layout::finish_setting_aside(data)?;
         let (root, room) = (data.join(LEDGER), Room::new(data));
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
@@ -144,7 +145,7 @@ impl Store {
     }
 
     fn begin_history_if_founder(&self, listed: usize) -> Result<(), StoreError> {
-        if !founder::path(&self.data).exists() {
+        if !founder::path(&self.data).try_exists()? {
             return Ok(());
         }
         let log = self.log.view()?;
@@ -408,15 +409,15 @@ fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateSt
     let named = log.view()?.generation()?;
     let generation = named.unwrap_or_else(|| fastrand::u64(..));
     let directory = layout::state(root, generation);
-    if named.is_some() && !directory.exists() {
+    if named.is_some() && !directory.try_exists()? {
         return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
     }
     let mut others = layout::states(root)?;
     others.retain(|path| *path != directory);
     // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
-    let is_used = |state: &PathBuf| !inspect::is_unused(state).unwrap_or(false);
-    if named.is_none() && !others.is_empty() && (!founder::path(data).exists() || others.iter().any(is_used))
-    {
+    let are_unused =
+        || others.iter().try_fold(true, |all, state| inspect::is_unused(state).map(|it| all && it));
+    if named.is_none() && !others.is_empty() && !(founder::path(data).try_exists()? && are_unused()?) {
         return Err(StoreError::Damaged("the log is missing".into()));
     }
     let state = StateStore::open(root, generation, open.token())?;

@@ -371,3 +371,39 @@ async fn the_manifest_before_a_damaged_one_is_not_used_once_the_journal_has_gone
         assert!(open(data).is_err() && manifest_of_log(data) == before);
     });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_behind_a_link_is_repaired_where_it_is() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..5).await;
+    cluster.stop(3).await;
+    let (ledger, elsewhere) = (cluster.data(3).join("ledger"), cluster.backup(3));
+    fs::rename(&ledger, &elsewhere).unwrap();
+    std::os::unix::fs::symlink(&elsewhere, &ledger).unwrap();
+    fs::remove_file(ledger.join("log/version")).unwrap();
+
+    cluster.start(3);
+
+    cluster.assert_saved(3, 5).await;
+    assert!(ledger.is_symlink() && !elsewhere.join("damaged").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_starts_on_a_hung_file_system_gives_its_status() {
+    let cluster = stopped_alone().await;
+    // Opening a pipe that has no writer hangs.
+    let pipe = cluster.data(1).join("ledger/log/pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    super::HUNG_DISKS.lock().unwrap().insert(cluster.data(1));
+    let ledger = cluster.start(1);
+    let phase = cluster.until(1, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })).await;
+
+    let status = tokio::task::spawn_blocking(move || ledger.status());
+    let status = tokio::time::timeout(std::time::Duration::from_secs(30), status).await;
+
+    super::HUNG_DISKS.lock().unwrap().remove(&cluster.data(1));
+    // It goes first, or the store could open it again.
+    fs::rename(pipe, cluster.backup(1)).unwrap();
+    let _writer = File::options().read(true).write(true).open(cluster.backup(1)).unwrap();
+    assert_eq!(status.unwrap().unwrap().phase, phase);
+}

@@ -116,3 +116,55 @@ async fn a_slow_follower_does_not_keep_the_leader_from_purging_its_log() {
     }
     soon("the purge", poll_until(is_purged)).await;
 }
+
+/// An address that leads to `target`. Each way takes as long as `delay` says at the time.
+async fn distant_way_to(target: String, delay: tokio::sync::watch::Receiver<Duration>) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await
+            && let Ok(called) = TcpStream::connect(&target).await
+        {
+            let [(from_caller, to_caller), (from_called, to_called)] =
+                [caller, called].map(TcpStream::into_split);
+            for (mut from, mut to) in [(from_caller, to_called), (from_called, to_caller)] {
+                let ((sent, mut travelling), delay) = (tokio::sync::mpsc::unbounded_channel(), delay.clone());
+                tokio::spawn(async move {
+                    let mut buffer = [0; 8192];
+                    while let Ok(length @ 1..) = from.read(&mut buffer).await {
+                        _ = sent
+                            .send((tokio::time::Instant::now() + *delay.borrow(), buffer[..length].to_vec()));
+                    }
+                });
+                tokio::spawn(async move {
+                    while let Some((due, bytes)) = travelling.recv().await {
+                        tokio::time::sleep_until(due).await;
+                        _ = to.write_all(&bytes).await;
+                    }
+                });
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
+    let (cluster, delay) = (Cluster::new(3).await, tokio::sync::watch::Sender::new(Duration::ZERO));
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        let mut file = cluster.membership(id);
+        for address in &mut file.coordinators {
+            *address = distant_way_to(address.clone(), delay.subscribe()).await;
+        }
+        cluster.start_with(id, cluster.data(id), &file);
+        cluster.until(id, LedgerPhase::has_rejoined).await;
+    }
+
+    delay.send_replace(Duration::from_millis(350));
+
+    // The first may still be within the old lease.
+    cluster.save(0..1).await;
+    cluster.save(1..2).await;
+    cluster.assert_saved(1, 2).await;
+}

@@ -238,3 +238,16 @@ async fn a_deletion_leaves_the_parts_of_an_upload_until_that_is_given_up() {
     drop(upload);
     delete_until_gone(shared).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_of_leader_do_not_put_the_clock_ahead() {
+    let began = std::time::Instant::now();
+    let cluster = Cluster::new(3).await;
+    for _ in 0..3 {
+        cluster.cut_off(&[cluster.leader().await.status().id]);
+        cluster.write(Vec::new()).await;
+    }
+    let clock =
+        cluster.ask(async |leader| leader.read(Position::default(), |view| Ok(view.clock()?)).await).await;
+    assert!(clock.unwrap().0 <= began.elapsed());
+}

@@ -572,8 +572,8 @@ impl PeerCall<'_> {
         match reply.message {
             PeerReply::Fenced if self.peers.may_be_early() => {}
             PeerReply::Fenced => drop(self.peers.fenced_by.set(self.to)),
-            // A coordinator whose disk has failed is as good as dead.
-            PeerReply::Unavailable => {}
+            // A coordinator whose disk has failed is as good as dead, and can still say who it is.
+            PeerReply::Unavailable | PeerReply::Identified { .. } => {}
             _ => *self.peers.peers[&self.to].answered_at.lock().unwrap() = Some(Instant::now()),
         }
         Ok(reply.message)

@@ -2,12 +2,7 @@
 
 use std::path::Path;
 
-use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-
-use super::command::Command;
-use super::raft_types::RaftEntry;
-use super::stored::Storable;
 
 /// The size of a file system, and how much of it is free.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -20,14 +15,6 @@ pub struct DiskSpace {
 /// at a quarter of that, which lets running sweeps end. Verdicts wait at a sixteenth, so that deletions, which are
 /// writes too, can still be made.
 const RESERVE_BYTES: u64 = 1 << 30;
-
-/// Whether a log entry brings a file or a verdict. The others are small, or free space.
-pub fn takes_room(entry: &RaftEntry) -> bool {
-    let EntryPayload::Normal(proposal) = &entry.payload else { return false };
-    let adds =
-        |it: &Command| matches!(it, Command::PutChunk { .. } | Command::Save { .. } | Command::OfFormat(..));
-    Vec::<Command>::decode(&proposal.commands).is_ok_and(|commands| commands.iter().any(adds))
-}
 
 impl DiskSpace {
     pub fn has_room_for_sweeps(&self) -> bool {

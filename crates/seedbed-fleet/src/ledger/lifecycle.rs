@@ -35,7 +35,7 @@ const PHASE_INTERVAL: Duration = Duration::from_millis(20);
 enum IncarnationEnd {
     Store(StoreError),
     Stopped(StopReason),
-    /// It has met a process or a history that the rejoin rule has not checked, or cannot follow as it is.
+    /// It has met a process or a history that the rejoin rule has not checked.
     Doubt,
 }
 
@@ -145,7 +145,7 @@ impl Replica {
             Err(error) = upkeep::scrub_files(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_log) => IncarnationEnd::Store(error),
             Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_state) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::compact_state(&incarnation.store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_refusals(&incarnation.store, &self.peers) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
         };
@@ -175,7 +175,7 @@ impl Replica {
         };
         tokio::select! {
             error = self.follow_phase(incarnation, raft, &backoff) => error,
-            Err(error) = upkeep::keep_spare_room(&incarnation.store) => error,
+            Err(error) = upkeep::compact_state(&incarnation.store) => error,
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},

@@ -31,7 +31,7 @@ use super::raft_types::{
 };
 use super::stalls::DiskPace;
 use super::store_error::StoreError;
-use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns, Weights};
+use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
 /// How long a peer may be silent in a call, besides the time to store its entries at [`SLOWEST_BYTES_PER_SECOND`].
@@ -66,17 +66,7 @@ pub enum PeerRequest {
     /// Asks for the history that follows an entry.
     Copy {
         after: Option<LogId>,
-        /// Whether the state is wanted, if that is further, even though the log has the entries.
-        prefers_state: bool,
     },
-    /// Asks how much that would be, for a disk whose log goes on to `last`. Entries are counted up to `counted_bytes`.
-    Weigh {
-        after: Option<LogId>,
-        last: Option<LogId>,
-        counted_bytes: u64,
-    },
-    /// Comes in place of entries that the peer said it has no room for, and that a majority takes without it.
-    StandAside,
     /// A leader sends its lineage until the peer has answered, and again when it is asked to.
     Append(AppendRequest, Option<Lineage>),
     PreVote(VoteRequest),
@@ -124,7 +114,6 @@ pub enum PeerReply {
     Transferred(TransferResponse),
     /// The peer takes no entries until it has the caller's lineage.
     LineageWanted,
-    Weighed(Weights),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -194,11 +183,6 @@ struct Peer {
 impl Peer {
     fn connect_limit(&self) -> Duration {
         CONNECT_LIMIT.max(*self.connect_time.lock().unwrap() * 2)
-    }
-
-    fn recent_space(&self) -> Option<DiskSpace> {
-        let (space, at) = (*self.space.lock().unwrap())?;
-        (at.elapsed() < CALL_LIMIT + *self.slack.lock().unwrap()).then_some(space)
     }
 }
 
@@ -285,15 +269,13 @@ impl Peers {
 
     /// The fullest disk of those followers that the roomiest majority needs. One that no longer follows is no part of it.
     pub fn followers_space(&self) -> Option<DiskSpace> {
-        let mut spaces = Vec::from_iter(self.peers.values().filter_map(Peer::recent_space));
+        let recent = |peer: &Peer| {
+            let (space, at) = (*peer.space.lock().unwrap())?;
+            (at.elapsed() < CALL_LIMIT + *peer.slack.lock().unwrap()).then_some(space)
+        };
+        let mut spaces = Vec::from_iter(self.peers.values().filter_map(recent));
         spaces.sort_by_key(DiskSpace::roominess);
         spaces.into_iter().rev().take(self.peers.len() / 2).next_back()
-    }
-
-    /// Whether a follower has no room for verdicts, and a majority without it has.
-    pub fn is_outgrown(&self, id: CoordinatorId) -> bool {
-        self.peers[&id].recent_space().is_some_and(|space| !space.has_room_for_verdicts())
-            && self.followers_space().is_some_and(|space| space.has_room_for_verdicts())
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {
@@ -537,7 +519,7 @@ impl PeerCall<'_> {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
                 CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
             }
-            PeerRequest::Copy { .. } | PeerRequest::Weigh { .. } => TRANSFER_LIMIT,
+            PeerRequest::Copy { .. } => TRANSFER_LIMIT,
             _ => CALL_LIMIT,
         };
         limit + self.peers.pace.slack().max(*self.peers.peers[&self.to].slack.lock().unwrap())

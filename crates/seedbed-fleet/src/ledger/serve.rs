@@ -18,10 +18,8 @@ use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Stamped};
 use super::raft::Raft;
 use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};
-use super::rejoin::fit::weigh;
 use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
-use super::status::LedgerPhase;
 use super::store::Store;
 use super::survey::DiskSurvey;
 use crate::wire::{Connection, CoordinatorId, WireError};
@@ -90,27 +88,7 @@ impl Caller<'_> {
                 )
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
-            PeerRequest::Copy { after, prefers_state } => {
-                return self.copy(&incarnation.store, after, prefers_state).await;
-            }
-            PeerRequest::Weigh { after, last, counted_bytes } => {
-                let is_led = matches!(
-                    *self.replica.phase.borrow(),
-                    LedgerPhase::Leading { .. } | LedgerPhase::Following { .. }
-                );
-                PeerReply::Weighed(
-                    incarnation
-                        .store
-                        .run(move |store| weigh(store, after, last, counted_bytes, is_led))
-                        .await?,
-                )
-            }
-            PeerRequest::StandAside => {
-                if incarnation.store.last_space().is_some_and(|space| !space.has_room_for_verdicts()) {
-                    self.replica.peers.doubt();
-                }
-                PeerReply::Unavailable
-            }
+            PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request, lineage) => {
                 check_terms(raft().await?, &request)?;
                 match incarnation.leader_check.judge(&incarnation.store, boot, &request, lineage).await? {
@@ -150,12 +128,7 @@ impl Caller<'_> {
         self.reply(reply).await
     }
 
-    async fn copy(
-        &mut self,
-        store: &Arc<Store>,
-        after: Option<LogId>,
-        prefers_state: bool,
-    ) -> Result<(), PeerError> {
+    async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
         let from = self.from;
         let read = move |store: &Store| {
             let log = store.log.view()?;
@@ -163,12 +136,11 @@ impl Caller<'_> {
                 return Ok((PeerReply::Retired, None));
             }
             store.note_copy();
-            let has_entries = log.holds(after)?;
-            if has_entries && !(prefers_state && store.applied()? > after) {
+            if log.holds(after)? {
                 let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
                 return Ok((PeerReply::Entries { source: store.report(&log)?, entries }, None));
             }
-            if !has_entries && after.next_index() >= log.head.purged.next_index() {
+            if after.next_index() >= log.head.purged.next_index() {
                 return Ok((PeerReply::Unavailable, None));
             }
             // The report is read after the state, so that its vote is at least that of any entry applied.

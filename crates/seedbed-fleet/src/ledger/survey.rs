@@ -61,15 +61,3 @@ pub struct Attendance {
     pub revoked: Vec<KeyId>,
     pub revocations: Vec<Revocation>,
 }
-
-/// The sizes of the two things that a peer could copy in order to catch up.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Weights {
-    /// The files and verdicts among the entries that it lacks, unless those are purged.
-    pub entry_bytes: Option<u64>,
-    pub state_bytes: u64,
-    /// Whether the state is further than the peer's own.
-    pub is_state_ahead: bool,
-    /// Whether the cluster has a leader meanwhile.
-    pub is_led: bool,
-}

@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use super::pipeline::Pipeline;
 use super::reachability::Reachability;
-use crate::ledger::disk_space::takes_room;
 use crate::ledger::history::Lineage;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{
@@ -92,9 +91,6 @@ impl PeerClient {
         if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
         {
             return Err(Unreachable::from_string("no majority answers this leader").into());
-        }
-        if peers.is_outgrown(self.to) && request.entries.iter().any(takes_room) {
-            return Ok(PeerRequest::StandAside);
         }
         let lineage = self.lineage_to_send(request.vote.leader_id).await?;
         Ok(PeerRequest::Append(request, lineage))

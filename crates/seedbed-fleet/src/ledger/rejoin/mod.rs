@@ -1,6 +1,5 @@
 //! Catching up before voting or answering: the [`RejoinGate`]'s steps, carried out on a real disk and network.
 
-pub(super) mod fit;
 pub(super) mod gate;
 
 #[cfg(test)]
@@ -14,7 +13,6 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use self::fit::Way;
 use self::gate::{RejoinGate, RejoinStep};
 
 use super::incarnation::Incarnation;
@@ -28,8 +26,6 @@ use crate::wire::{Connection, CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
-/// A disk that has no room to catch up asks this often whether the ledger has shrunk.
-const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 /// An attempt that has waited this long for a peer begins again, since the others may have retired that peer by now.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -88,7 +84,7 @@ impl RejoinAttempt<'_> {
     async fn run(&mut self) -> Result<bool, PeerError> {
         // Applied entries are committed, so every log that is worth copying agrees with ours that far.
         let mut agreed = self.store.run(Store::applied).await?;
-        let (started, mut way) = (Instant::now(), None);
+        let started = Instant::now();
         loop {
             let own = self.store.run(|store| store.report(&store.log.view()?)).await?;
             let step = self.gate.poll_step(own);
@@ -110,16 +106,7 @@ impl RejoinAttempt<'_> {
                 }
                 RejoinStep::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
                 RejoinStep::Copy(from) => {
-                    if way != Some(Way::Entries) {
-                        way = self.choose_way(from, agreed, own).await?;
-                    }
-                    let Some(way) = way else {
-                        let reason = "it has no room to catch up, until enough sweeps are deleted".into();
-                        (self.set_phase)(LedgerPhase::DiskFailed { reason });
-                        sleep(ROOM_INTERVAL).await;
-                        return Ok(false);
-                    };
-                    agreed = self.copy(from, agreed, own, way).await?;
+                    agreed = self.copy(from, agreed, own).await?;
                 }
                 RejoinStep::BeginAgain => return Err(PeerError::Unexpected),
                 RejoinStep::Open => {
@@ -199,35 +186,15 @@ impl RejoinAttempt<'_> {
         false
     }
 
-    async fn choose_way(
-        &self,
-        from: CoordinatorId,
-        agreed: Option<LogId>,
-        own: DiskReport,
-    ) -> Result<Option<Way>, PeerError> {
-        let measure = |store: &Store| Ok((store.room_for_a_copy(), store.state().stored_bytes()));
-        let (Some((space, room)), own_bytes) = self.store.run(measure).await? else {
-            return Ok(Some(Way::Entries));
-        };
-        let request =
-            PeerRequest::Weigh { after: agreed, last: own.last, counted_bytes: fit::counted_bytes(room) };
-        match self.peers.call(from, request).await? {
-            PeerReply::Weighed(weights) => Ok(fit::choose(weights, space, room, own_bytes)),
-            _ => Err(PeerError::Unexpected),
-        }
-    }
-
     /// Copies the piece of history that follows `agreed`, and returns its end.
     async fn copy(
         &self,
         from: CoordinatorId,
         agreed: Option<LogId>,
         own: DiskReport,
-        way: Way,
     ) -> Result<Option<LogId>, PeerError> {
         let mut exchange = self.peers.open(from).await?;
-        let reply =
-            exchange.ask(PeerRequest::Copy { after: agreed, prefers_state: way == Way::State }).await?;
+        let reply = exchange.ask(PeerRequest::Copy { after: agreed }).await?;
         if let PeerReply::Retired = reply {
             return Err(PeerError::Retired);
         }

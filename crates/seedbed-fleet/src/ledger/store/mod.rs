@@ -281,12 +281,11 @@ impl Store {
     /// Gives back the space of what was removed from the state, and if there was any, of the purged log too. Returns
     /// whether there was.
     pub fn compact(&self) -> Result<bool, StoreError> {
-        if self.state().compact(&self.room)? { self.compact_log().map(|()| true) } else { Ok(false) }
-    }
-
-    /// Gives back the space of the entries that the log has dropped, if there is room for that.
-    pub fn compact_log(&self) -> Result<(), StoreError> {
-        self.log.0.compact_within(0, &self.room).map(drop)
+        if self.state().compact(&self.room)? {
+            self.log.0.compact_within(0, &self.room).map(|_| true)
+        } else {
+            Ok(false)
+        }
     }
 
     /// Merges some of the log's tables, and returns whether it did.
@@ -321,11 +320,6 @@ impl Store {
     /// [`space`](Self::space), for async threads.
     pub async fn ask_for_space(self: &Arc<Store>) -> Option<DiskSpace> {
         self.run(|store| Ok(store.space())).await.ok()?
-    }
-
-    /// While no spare room is held: the space that holding it would leave, and the most that can be written.
-    pub fn room_for_a_copy(&self) -> Option<(DiskSpace, u64)> {
-        self.room.for_a_copy(self.log.0.stored_bytes() + self.state().stored_bytes())
     }
 
     pub fn has_room_for_sweeps(&self) -> bool {

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use super::spare::{SpareRoom, wanted_bytes};
+use super::spare::SpareRoom;
 use crate::ledger::disk_space::DiskSpace;
 
 /// What compactions leave for the deletions and votes that are written meanwhile.
@@ -37,12 +37,6 @@ impl Room {
             DiskSpace::at(&self.data)?
                 .without(*self.claimed_bytes.lock().unwrap() + self.spare.missing_bytes()),
         )
-    }
-
-    /// The space that the spare room for `stored` bytes would leave, and the most that can be written without that.
-    pub fn for_a_copy(&self, stored: u64) -> Option<(DiskSpace, u64)> {
-        let space = self.space()?;
-        Some((space.without(wanted_bytes(stored, &space)), space.free_bytes.saturating_sub(MARGIN_BYTES)))
     }
 
     /// Sets `bytes` aside, if there is that much. It gives up the spare room if nothing else will do.

@@ -19,11 +19,6 @@ const BYTES_MIN: u64 = 2 << 20;
 /// Enough to flush what the log and the state can hold in memory. A small disk gives an eighth.
 const BYTES_MAX: u64 = 128 << 20;
 
-/// How much to hold back for `stored` bytes.
-pub fn wanted_bytes(stored: u64, space: &DiskSpace) -> u64 {
-    (BYTES_MIN + stored).next_multiple_of(BYTES_MIN).min(BYTES_MAX).min(space.total_bytes / 8)
-}
-
 /// A file of zeros. Its space comes back when its store closes, as it does after a write has failed.
 pub struct SpareRoom {
     directory: PathBuf,
@@ -58,7 +53,8 @@ impl SpareRoom {
 
     /// Follows the `stored` bytes, which bound what a flush or a deletion can write. It never makes the disk low.
     pub fn adjust(&self, stored: u64, space: &DiskSpace) -> io::Result<()> {
-        let wanted = wanted_bytes(stored, space);
+        let wanted =
+            (BYTES_MIN + stored).next_multiple_of(BYTES_MIN).min(BYTES_MAX).min(space.total_bytes / 8);
         let file = self.file()?;
         let held = file.metadata()?.len();
         let left = DiskSpace { free_bytes: (space.free_bytes + held).saturating_sub(wanted), ..*space };

@@ -176,44 +176,6 @@ async fn an_upload_that_no_sweep_came_to_hold_soon_leaves_a_low_disk() {
     assert_eq!(ledger.read_local(|view| view.file(Digest::of(BUILD))).await.unwrap(), BUILD);
 }
 
-#[test]
-fn a_follower_that_the_ledger_has_outgrown_comes_back_once_sweeps_are_deleted() {
-    run_on_a_small_disk("ledger::tests::room::outgrow_a_follower");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "`a_follower_that_the_ledger_has_outgrown_comes_back_once_sweeps_are_deleted` runs it, on small disks"]
-async fn outgrow_a_follower() {
-    let mount = |options: &str, path: &Path| {
-        assert!(
-            std::process::Command::new("mount")
-                .args(["-t", "tmpfs", "-o", options, "tmpfs"])
-                .arg(path)
-                .status()
-                .unwrap()
-                .success()
-        );
-    };
-    mount("size=2g", &small_disk());
-    let (cluster, small) = (Cluster::new(3).await, small_disk().join("small"));
-    let [_, follower, _] = cluster.roles().await;
-    std::fs::create_dir(&small).unwrap();
-    mount("size=100m", &small);
-    cluster.stop(follower).await;
-    cluster.start_on(follower, small.clone());
-    cluster.until(follower, LedgerPhase::has_rejoined).await;
-    for id in 100..160 {
-        let build = noise(id, 1 << 20);
-        let sweep = submit(SweepId(id), SweepSpec { build_file: Digest::of(&build), ..spec() }, 1);
-        cluster.write(Command::upload(build).chain([sweep]).collect()).await;
-    }
-    cluster.until(follower, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })).await;
-
-    cluster.write((100..160).map(|id| Command::Delete(SweepId(id))).collect()).await;
-
-    cluster.assert_saved(follower, 0).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deletion_leaves_the_parts_of_an_upload_until_that_is_given_up() {
     let (cluster, contents) = (Cluster::new(1).await, [noise(1, 1000), noise(2, 1000)]);

@@ -1,0 +1,15 @@
+# BM1. A follower whose disk was low gave up its vote, so with another down the cluster stayed stalled
+
+Status: fixed
+
+**Found by** a tester of the fleet's fixes, a model. It came with a fix of [BE4](BE4-full-follower.md), and was in no release.
+
+**How it showed.** Another program left 1 MB free on one follower of three, and six verdicts were saved. The other follower was killed, and the room was given back.
+For 60 s nobody led, and the follower said `waiting for coordinator 3 before it rejoins`.
+
+**Cause.** The leader told the low follower to stand aside, which ended its incarnation. It had forgotten nothing, but had to pass the rejoin rule, which needs every peer.
+
+**Fix.** The fix of BE4 is undone, so that bug is open again.
+
+**Test.** None was added. `a_leader_takes_only_what_a_majority_has_room_for` has a low follower go on following. The tester's case was right on the commit before the fix of BE4,
+and was not rerun after the undoing.

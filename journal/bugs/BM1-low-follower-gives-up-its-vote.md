@@ -12,4 +12,4 @@ For 60 s nobody led, and the follower said `waiting for coordinator 3 before it 
 **Fix.** The fix of BE4 is undone, so that bug is open again.
 
 **Test.** None was added. `a_leader_takes_only_what_a_majority_has_room_for` has a low follower go on following. The tester's case was right on the commit before the fix of BE4,
-and was not rerun after the undoing.
+and is right again now, run without its control.

@@ -12,4 +12,4 @@ no room to catch up.
 **Fix.** The fix of BE4 is undone, so nothing is weighed before a copy, and that bug is open again.
 
 **Test.** None was added. The tester's case was right on the commit before the fix of BE4,
-and was not rerun after the undoing.
+and is right again now, run without its control.

@@ -18,6 +18,7 @@ use super::raft::{self, ElectionBackoff, Raft};
 use super::rejoin::rejoin;
 use super::replica::Replica;
 use super::stalls::{self, Hangs, QuorumWatch};
+use super::status::hanging;
 use super::store::{self, Store};
 use super::{LedgerPhase, StopReason, StoreError, retirement, upkeep};
 use crate::wire::ClusterIdentity;
@@ -37,10 +38,6 @@ enum IncarnationEnd {
     Stopped(StopReason),
     /// It has met a process or a history that the rejoin rule has not checked.
     Doubt,
-}
-
-pub(super) fn hanging() -> LedgerPhase {
-    LedgerPhase::DiskFailed { reason: "a write hangs".into() }
 }
 
 impl Replica {

@@ -92,6 +92,10 @@ pub enum LedgerPhase {
     },
 }
 
+pub(super) fn hanging() -> LedgerPhase {
+    LedgerPhase::DiskFailed { reason: "a write hangs".into() }
+}
+
 impl LedgerPhase {
     /// Whether the coordinator has rejoined, and so votes.
     pub fn has_rejoined(&self) -> bool {

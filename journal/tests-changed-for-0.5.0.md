@@ -57,3 +57,39 @@ For these, the evidence is the tester's case, which failed before the fix.
 - Those of reports and commands: AE5, K22, AF3, AF4, AF6, AF7, AF10, AM2, AM5, AM6, AP2, AP3, BB8 and BB9. AP2 and AP3 have no case.
 - Those of AA30, AI8, BC1, BC3, BC4, BC5, AQ8, AH7, BA12 and BH1.
 - Those of AE8, AA6, K47, AS4, BH5, BH8, BA2, BA6, BA9 to BA11, AA14, AJ13, BG3 and BG4.
+
+## After a2cb95d7
+
+A model that wrote none of these changes read them, and ran none. What it found less strict is not yet mended, and belongs to AB17. BE4's fix has since been undone.
+
+| Test | Change and why | As strict? |
+| --- | --- | --- |
+| `a_counted_example_that_is_polished_into_an_unlisted_failure_is_red`, and its twin for `cargo test` | The run's own shrinking now finds the unlisted failure (AB10) | No. Polishing can still turn a listed failure red, and they no longer reach that path |
+| `no_way_of_following_a_sweep_passes…` | The red sweep gives 100 without polishing, where it gave 106 (AB10) | No. It loses that path too, and the unpolished sweep's JUnit file may now have a `failure` for its `error` |
+| `the_cluster_remembers_a_divergence…`, `a_night_that_is_interrupted_while_polishing…` | A longer scenario, so that only polishing meets the leak or the hang | Yes. The seeds, signals and assertions are the same |
+| The other tests of counted failures, and `the_first_counted_failures_are_polished…` | Every failure must be shrunk, as without a list (AB10) | Yes, stricter |
+| `the_seed_chooses_a_few_known_failures_to_be_shrunk` | Deleted with the sampling | Yes. A new test demands all of 20 |
+| `a_group_is_folded_while…` | Folding needs runs without the first failure (AB20), and the words changed (AP4) | Yes. It adds a case that must not fold |
+| The stock scenario | Three seeds in 16 give batches to nodes with sockets (K50) | No, in those seeds. A pause there now excuses what a stall does. They can find bugs that need a batch |
+| `a_pause_gives_a_node_a_batch` | K50's case became a test | Yes for the default faults. Its second row, with `preempt`, is gone |
+| The profiles of the `discv5` crate and of ChainSafe's node | They declare `drops_session_on_challenging` (ER3) | Yes. Every node had that excuse |
+| `a_part_may_arrive_before_a_stalled_peers_tap…` | It asks FINDNODE, since NODES cannot answer a ping | Yes. The assertions are the same |
+| The `discv5` crate's known list | Four ids are removed (AA19) | Yes, stricter |
+| The suite for pull requests | 2,000 seeds, where it had 500 | Yes. It keeps the old seeds |
+| Two tests of calls long after a pause | They demanded TV1's late or missing `EINTR`. One test demands it within 1 ms | Yes, stricter |
+| `a_job_of_the_pool_outlives_run…` | It demanded ER7's wrong pass | Yes. All three ways must fail, and a job with no task must pass |
+| `of_a_very_long_pass…` | It demanded that a late impure call pass | Yes, stricter. That call must be caught |
+| Three tests of shared decoding | Deleted with its hooks (AK2) | Yes. A new test demands that each node owns its record |
+| `nodes_get_the_results_of_a_process_without_hooks` | It prints one more point, and replaces AK6's case | No, as that case's replacement. In the release profile it passes without the fix |
+| The cases of AH3 and AL13 | Deleted with their fixes | No. Their replacements polish no sweep without a submitter, and take no snapshot |
+| The cases of other fixed bugs | Deleted with their fixes | Each entry names a test in their place. Most were not compared line by line |
+| Tests of names, and `each_node_has_a_machine_of_its_own` | IPv4 first was the bug (BI10) | Yes. The order is still exact |
+| The model of scenarios | It has a turn at a resumption (TV1), and waits for a monitor's late alarms (ER2) | Yes. Only its predictions changed |
+| The tests of stuck nodes and deadlocks | More programs, and one more way to stop | Yes. The old ones remain |
+| `a_link_to_nothing_is_left_out…` | A link to `.` is now kept, so the circle is a link to itself (AL6) | Yes. The error is the same, though nothing asserts that the first is kept |
+| `each_escape_is_named`, `random_changes_to_a_mapped_file`, and the tests of JL3 and JL4 | An exit names its function, half the stores change no byte, and two tests are no longer ignored | Yes, stricter |
+| `a_coordinator_whose_key_is_revoked…` | A fresh endpoint asks for the phase, since the old one learns of the revocation (ER9). The unedited file lies elsewhere (BK4) | Yes. It adds two assertions |
+| `a_backup_taken_under_load…` | A restored sweep must have no submitter (AH3) | Yes. The rest is compared exactly, under the same load |
+| `a_burst_of_quick_sweeps…`, and the dispatcher's model | Stops are stored, and counted there (AG9) | Yes. The counts, times and seeds are the same |
+| The case of FF3 | Its flood holds 10,000 connections in place of 500, and opens them more slowly | Yes in what it demands, but its workload changed |
+| The case of K17 | It also denies namespaces, which is what remains | Yes. A new test has the old form, where namespaces are allowed |

@@ -11,3 +11,5 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 - **Evidence:** Read
 
 No fix has been tried yet.
+
+On a2cb95d7, the first four fiftieths of each table of the night passed on a local cluster, untuned: 4,800 runs of 60,000. The rest has not run.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It is folded only if a second bug would always have come later with a chance of at most 5%. So a single run, or a night that is all red, folds no variant, and one bug can lead with more groups.
 
 **Test.** `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check`. It failed without the fix.
+
+**What is left:** BN5.

@@ -12,3 +12,5 @@ Status: fixed
 inherits from its takeover, so the one stop of such a run may come late in it.
 
 **Test.** `no_run_is_stopped_twice_whenever_leaders_change`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now.
+
+**What is left:** FR5.

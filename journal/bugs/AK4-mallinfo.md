@@ -9,3 +9,5 @@ seal: one seed gives "the same event log". A node that emits its use of memory f
 **Fix.** `mallinfo` and `mallinfo2` describe the caller's own heap, `malloc_trim` frees nothing, and `malloc_info` is refused. It costs nothing.
 
 **Test.** The program `mallinfo` of `on_linux`, which also runs on the real kernel. It failed without the fix. The first case now passes.
+
+**What is left:** BO5.

@@ -16,3 +16,5 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 **Fix.** An exit or a refusal names the innermost frame outside the C library. For an interpreter that is a function of the interpreter, and `seedbed log` has what it printed.
 
 **Test.** `each_escape_is_named`. It failed before the fix. The tester's case was run again, and passes.
+
+**What is left:** FR7.

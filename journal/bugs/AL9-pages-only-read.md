@@ -17,3 +17,5 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 The first fix read the exact count from `/proc/self/statm`. A worker's sandbox forbids that, so no executable started there, as the sweep of `.ci/executables` showed.
 
 **Test.** `pages_that_were_only_read_take_no_memory`. It failed before the fix. The tester's case was run again, and passes.
+
+**What is left:** FR6.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** An inconclusive run's file holds lower ones too, from `run` and from a cluster, and `replay` uses them unless others are given. Files of 0.4.0 lack them.
 
 **Test.** `an_inconclusive_run_is_replayed_with_its_lower_limit`.
+
+**What is left:** FR4.

@@ -24,3 +24,5 @@ It costs a search of the asker's open requests for each request that arrives, an
 **Test.** `only_an_answer_with_the_requests_own_id_counts`, `only_an_answer_of_which_every_part_leaves_counts` and
 `the_answer_to_a_handshake_may_not_be_under_keys_that_it_replaced` failed without the fix. The tester's script was run again, and both its nodes are caught.
 The two nodes that are not in it were tried only as those tests.
+
+**What is left:** BN4 and FR2.

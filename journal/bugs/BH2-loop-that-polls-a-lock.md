@@ -18,3 +18,5 @@ Class: wrong pass. It takes a polling loop and a lock that is held over a sleep,
 A stopped node whose worker has wanted a lock for under 12 s gets its timers until then.
 
 **Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.
+
+**What is left:** BL1 and BL5.

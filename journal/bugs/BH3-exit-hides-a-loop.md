@@ -18,3 +18,5 @@ Class: wrong pass, or at least an unlisted limit. It takes a graceful shutdown.
 A thread that exits has itself left its loop. That it was a runtime with an endless task cannot be seen, since a poller that has had its last command makes the same calls.
 
 **Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.
+
+**What is left:** BL7 and FR1.

@@ -19,3 +19,5 @@ lets such threads run there while the constructors do, and refuses a plain node 
 constructors for the server, and the scenario runs them inside the seal. A rehearsal cannot start threads, so such a build does not share its own functions, and is warned.
 
 **Test.** `constructors_may_start_threads_and_hook_the_runtime`, with `a_plain_node_may_not_give_work_to_a_constructors_thread`. It failed without the fix. The first case now passes.
+
+The fix caused BO3 and BO6.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** If the workspace has features, such a test compiles the regression's own build. A file that does not know its features is stale there until `keep --confirm`. That costs a build for each test that an alias or a user starts, and needs cargo. FV1 is what is left.
 
 **Test.** `a_regression_is_not_green_because_either_side_does_not_know_its_features`. It failed without the fix.
+
+**What is left:** BN1 and FV1.

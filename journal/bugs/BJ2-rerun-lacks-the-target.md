@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It also has the flags that chose targets, the platform and cargo's configuration. It costs nothing.
 
 **Test.** `the_command_to_rerun_a_test_has_its_targets_and_configuration`. It failed without the fix.
+
+**What is left:** BN2.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The source of a run's own strategy is a part of the test, like the scenario's. Any edit of it needs `keep --confirm`. XA2's limit holds for a strategy as for a scenario, and files of 0.4.0 lack the hash.
 
 **Test.** `runs_of_an_edited_strategy_confirm_no_fix`. It failed without the fix.
+
+**What is left:** FR4.

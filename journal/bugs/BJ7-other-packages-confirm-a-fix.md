@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The packages stay, and a pass with other ones is stale unless the workspace has one member.
 
 **Test.** `a_build_without_the_packages_of_the_failures_confirms_no_fix` has the first half, and failed without the fix. The tester's script showed the second.
+
+The fix caused BN3.

@@ -12,3 +12,5 @@ Class: wrong pass.
 **Fix.** The count of the pool's threads is deleted. Where no exit is allowed, tasks are always kept. A node that leaves both a task and a job with an effect now needs `allow_exits`, or must await the job.
 
 **Test.** `returns::a_job_of_the_pool_does_not_hide_a_task_that_run_has_left`, which is the first case with the opposite expectation. It failed without the fix.
+
+**What is left:** BO1.

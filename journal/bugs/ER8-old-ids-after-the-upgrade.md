@@ -8,3 +8,5 @@ The ids of panics changed. With unchanged code, a listed one is red, and the war
 night from each side exits 100. The changelog gives the step. No fix has been tried.
 
 Class: wrong failure.
+
+A case with the canaries' `sessions` and `bug=crossed`, without a list, did not show it: `compare` of a night from each side did not exit 100.

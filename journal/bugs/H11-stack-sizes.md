@@ -13,3 +13,5 @@ done, since the kernel puts a trap's frame on the thread's. The least size is no
 What stacks with equal offsets cost in the cache was not measured. Frames still differ between profiles, so the judgement is of the build under test.
 
 **Test.** `stacks::a_stack_overflows_where_it_does_on_linux` measures a real thread's room, and demands a pass 1.5 KiB within it and a failure 0.5 KiB beyond. It failed without the fix. The first case now passes.
+
+**What is left:** BO2.

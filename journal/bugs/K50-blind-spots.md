@@ -44,3 +44,5 @@ after a stall or a blocking call too. The third was [AA33](AA33-large-sweep-disc
 
 The case is now the test `a_pause_gives_a_node_a_batch`. `a_handshake_may_answer_either_of_two_challenges_that_were_read_together` fails without its fix.
 [AA18](AA18-stock-checks-miss-claimed.md) has what is left of the table above.
+
+**What is left:** FR3.

@@ -37,3 +37,5 @@ These are left:
 `tests/scenario-model`, and `verdicts::a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass` in `crates/seedbed/tests/exhaustive`. `an_audit_compares_every_attempt_of_a_search_and_all_that_follows_a_failure` and `a_replay_of_a_search_that_passed_compares_every_attempt` in `crates/seedbed-cli/tests/commands/sweep.rs`.
 
 The fixes of 0.5.0 added to this. AM1's rule for a dropped table, the race of AQ2, and `--bisect` with a panic of 0.4.0 have no test.
+
+No test covers BI3's cookie, the second half of BJ7, BK3's interrupted move, AK6 in a release build, or the polishing of a counted failure of 0.4.0 into an unlisted one.

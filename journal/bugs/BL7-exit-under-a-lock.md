@@ -1,0 +1,17 @@
+# BL7. An endless loop passes if another thread exits while it holds the lock that the loop polls
+
+Status: open
+
+**Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
+
+**Promise.** real-code.md: a node that is busy "when one of its threads exits, must go idle by itself within 10 s, or the run does not pass" (BH3).
+
+**How it showed.** A thread locks, unlocks and yields for the whole 3 s of its boot. On a command, `main` locks the same state, saves it and calls `process::exit(0)` with the guard still in scope. Seeds 0..4 pass.
+
+**Control.** If the guard is dropped just before the exit, the run does not pass.
+
+**Cause** (by reading). The exiting thread is suspended for good with its lock, so the loop stops at that lock when it is run on. No timer is left, so `run_until_idle` returns `Idles` although `held_up_work` is `Some`. The rule of 12 s without work is met only because the examination froze the holder.
+
+**Fix.** None has been tried.
+
+**Test.** Expected to fail: `tests/open-bugs/BL7/exit-under-a-lock.sh`.

@@ -33,6 +33,8 @@ fn main() {
         ("cc", "first.c", None),
         ("cc", "counter.c", Some(compiled("first.c.so"))),
         ("c++", "worker.cpp", None),
+        ("cc", "needy.c", None),
+        ("c++", "habits.cpp", None),
     ] {
         let (library, mut command) = (compiled(&format!("{name}.so")), Command::new(compiler));
         command

@@ -10,4 +10,4 @@ seal: one seed gives "the same event log". A node that emits its use of memory f
 
 **Test.** The program `mallinfo` of `on_linux`, which also runs on the real kernel. It failed without the fix. The first case now passes.
 
-**What is left:** BO5.
+The fix left BO5, which is fixed too.

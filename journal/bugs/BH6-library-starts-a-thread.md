@@ -20,4 +20,4 @@ constructors for the server, and the scenario runs them inside the seal. A rehea
 
 **Test.** `constructors_may_start_threads_and_hook_the_runtime`, with `a_plain_node_may_not_give_work_to_a_constructors_thread`. It failed without the fix. The first case now passes.
 
-The fix caused BO3 and BO6.
+The fix caused BO3, BO6 and GH5, which are fixed.

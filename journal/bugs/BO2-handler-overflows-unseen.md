@@ -1,6 +1,6 @@
 # BO2. A signal handler can still overflow its stack by under 32 KiB and pass (what is left of H11)
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to hosting, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 The opposite also showed (2 of 2, no script): a handler with `SA_ONSTACK` and an alternate stack of 1 MiB that uses 200 KB passes on Linux, and "overflowed its stack" here, since `sigaltstack` is ignored. A search of the manual found no word of that.
 
-**Fix.** None has been tried.
+**Fix.** A handler is the node's code wherever it is called from, so `stack_margin::out_of_trap` closes the margin for it. The opposite fault is [GH1](GH1-sigaltstack-is-ignored.md).
 
-**Test.** Expected to fail: `tests/open-bugs/BO2/handler-overflows-unseen.sh`.
+**Test.** `stacks::a_handler_overflows_the_stack_that_it_has_on_linux`, with signals that are raised in a trap and outside one. It failed without the fix. The first case now passes.

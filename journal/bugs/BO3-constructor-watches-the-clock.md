@@ -1,6 +1,6 @@
 # BO3. A library's constructor that watches the clock for 10 ms now hangs every attempt
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to hosting, a model. Class: hang.
 
@@ -13,6 +13,6 @@ Constructors that wait for their own thread's `usleep(1000)`, by `yield` or by a
 
 **Cause,** inferred. The scenario now runs libraries' constructors inside the seal, where a busy wait does not move its clock. `early_threads::wait` moves it only for a blocking wait.
 
-**Fix.** None has been tried.
+**Fix.** While constructors run, the scenario and a plain node can be suspended as a node with a `main` can, so a loop that reads a clock, yields or reads `rdtsc` lets time pass and other threads run. The scenario's clocks then go back to the run's time. See [the constructors of every process](../constructors-everywhere.md).
 
-**Test.** Expected to fail: `tests/open-bugs/BO3/constructor-watches-the-clock.sh`.
+**Test.** `constructors_work_in_every_process` in `examples/executables/tests/libraries.rs`. It hung without the fix. The first case now passes.

@@ -1,6 +1,6 @@
 # BO4. No run concludes if the build links libcap-ng, whose constructor probes with prctl
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to hosting, a model. Class: wrong failure.
 
@@ -13,6 +13,6 @@ At edbfad8f^ the probe was refused too, as a node's `no-escape`, so only the ver
 
 **Cause,** by reading. Only paths and `socket` ask `is_starting`. Any other call that is not simulated is refused in a constructor too.
 
-**Fix.** None has been tried.
+**Fix.** In a constructor, any call that is not simulated fails with `ENOSYS`, as in a sandbox. So does starting a process. A constructor that goes on without such a call is no longer reported. See [the constructors of every process](../constructors-everywhere.md).
 
-**Test.** Expected to fail: `tests/open-bugs/BO4/constructor-probes-with-prctl.sh`.
+**Test.** `constructors_work_in_every_process` in `examples/executables/tests/libraries.rs`. It hung without the fix. The first case now passes.

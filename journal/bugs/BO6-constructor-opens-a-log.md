@@ -1,6 +1,6 @@
 # BO6. No run concludes any more if a library's constructor must create a file
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to hosting, a model. Class: wrong failure.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause.** The scenario now runs the libraries' constructors inside the seal, and its `fopen` for writing fails.
 
-**Fix.** None has been tried.
+**Fix.** The scenario has a disk of its own for its constructors, and keeps the files that they leave open. Sockets and syncs work there too, and in a plain node. The server loads `C.UTF-8` for all. A library's constructor that fails in the scenario all the same counts only if the scenario uses that library. See [the constructors of every process](../constructors-everywhere.md).
 
-**Test.** Expected to fail: `tests/open-bugs/BO6/constructor-opens-a-log.sh`.
+**Test.** `constructors_work_in_every_process` in `examples/executables/tests/libraries.rs`. It hung without the fix. The first case now passes. `a_process_may_not_use_what_its_constructors_could_only_seem_to_get` guards the other side.

@@ -13,4 +13,4 @@ Class: wrong pass.
 
 **Test.** `returns::a_job_of_the_pool_does_not_hide_a_task_that_run_has_left`, which is the first case with the opposite expectation. It failed without the fix.
 
-**What is left:** BO1.
+The fix left BO1, which is fixed too.

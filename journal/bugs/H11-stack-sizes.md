@@ -14,4 +14,4 @@ What stacks with equal offsets cost in the cache was not measured. Frames still 
 
 **Test.** `stacks::a_stack_overflows_where_it_does_on_linux` measures a real thread's room, and demands a pass 1.5 KiB within it and a failure 0.5 KiB beyond. It failed without the fix. The first case now passes.
 
-**What is left:** BO2.
+The fix left BO2, which is fixed too.

@@ -154,7 +154,8 @@ impl Kernel {
 
     /// Counts a call that is about to be handled, and may have the thread wait first.
     pub(crate) fn count_call(&mut self, host: &dyn Host, can_wait: bool) -> Outcome<()> {
-        if host.is_outside() {
+        // The scenario has no turns to go idle between, and its clocks show the time of the run.
+        if host.is_outside() || self.setup.role == Role::Scenario && !host.is_starting() {
             return Ok(());
         }
         self.busy.work.calls += 1;
@@ -163,7 +164,7 @@ impl Kernel {
 
     #[cold]
     fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
-        let (thread, role) = (self.running_thread(), self.setup.role);
+        let thread = self.running_thread();
         let own = self.busy.work.since(self.busy.start);
         if own.lasted >= LOOP_MAX && self.busy.has_left_run && self.busy.offer == Offer::NotMade {
             self.busy.extra_time = OFFER_TIME;
@@ -171,11 +172,6 @@ impl Kernel {
         }
         let busy = &mut self.busy;
         busy.paused.retain(|&paused| paused != thread);
-        // The scenario has no turns to go idle between, and its clocks show the time of the run.
-        if role == Role::Scenario {
-            busy.work.calls = 0;
-            return Ok(());
-        }
         if own.lasted >= LOOP_MAX + busy.extra_time {
             return Err(refuse(
                 "kept its runtime busy without ever waiting",

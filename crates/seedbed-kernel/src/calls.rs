@@ -47,7 +47,7 @@ pub trait Host {
         true
     }
 
-    /// Whether constructors are running. No user can stop their probes, so where there is no disk they find files absent.
+    /// Whether constructors are running. No user can stop their probes, so what is not simulated is absent, and not refused.
     fn is_starting(&self) -> bool {
         false
     }
@@ -83,6 +83,12 @@ pub struct Refusal {
 impl Refusal {
     /// The action of a process that sends itself `SIGABRT`.
     pub const ABORT: &str = "aborted the process";
+    pub(crate) const NEW_PROCESS: &str = "started a thread or a process";
+
+    /// Whether the call asks for something that a kernel or a sandbox may lack.
+    pub(crate) fn is_for_want_of_a_feature(&self) -> bool {
+        self.action.ends_with("not simulated") || self.action == Self::NEW_PROCESS
+    }
 }
 
 /// A system call that is being answered.

@@ -54,11 +54,17 @@ impl Kernel {
     ) -> Answer {
         let handler = handler(number).unwrap_or(process::unknown);
         let call = &mut Call { number, arguments, memory, host };
+        self.is_early = self.setup.role != Role::Main && call.host.is_starting();
         self.note_answer_to_offer(call);
         self.descriptors.kept = self.threads.kept_object();
         let outcome = self.interrupt_after_pause(call).unwrap_or_else(|| {
-            self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call))
+            self.check_socket(call)?;
+            self.count_call(call.host, self.can_wait(call.host))?;
+            handler(self, call)
         });
+        if self.setup.role != Role::Main {
+            self.traffic.clear();
+        }
         self.descriptors.kept = None;
         if matches!(outcome, Err(Stop::Blocked)) && calls::takes_one_descriptor(number) {
             self.threads.wait_on((arguments[0] as u32).into());
@@ -66,6 +72,9 @@ impl Kernel {
         let answer = match outcome {
             Ok(result) => Answer::Done(result.cast_signed()),
             Err(Stop::Failed(errno)) => Answer::Done(-i64::from(errno.into_raw())),
+            Err(Stop::Refused(refusal)) if call.host.is_starting() && refusal.is_for_want_of_a_feature() => {
+                Answer::Done(-i64::from(libc::ENOSYS))
+            }
             Err(Stop::Refused(refusal)) => Answer::Refused(refusal),
             Err(Stop::Blocked) => return self.block_unless_interrupted(call),
         };

@@ -29,6 +29,8 @@ pub struct Kernel {
     pub(crate) setup: Setup,
     /// The time of the present turn. It runs ahead of the turn in a busy node that cannot be suspended.
     pub(crate) now: VirtualTime,
+    /// Whether the call is from the [constructors](crate::constructors) of a process that has no `main`.
+    pub(crate) is_early: bool,
     pub(crate) busy: Busy,
     pub(crate) clocks: Clocks,
     pub(crate) descriptors: Descriptors,
@@ -57,6 +59,7 @@ impl Kernel {
         Self {
             setup,
             now: VirtualTime::ZERO,
+            is_early: false,
             busy: Busy::default(),
             clocks: Clocks::new(&setup),
             descriptors: Descriptors::new(),

@@ -15,6 +15,7 @@ mod calls;
 mod channels;
 mod clocks;
 mod constants;
+mod constructors;
 mod counters;
 mod descriptors;
 mod dispatch;

@@ -9,6 +9,7 @@ use std::slice;
 use seedbed_sim::prefetch::prefetch;
 
 use crate::seal::memory::layout::Region;
+use crate::seal::memory::statics::unprotected;
 
 /// The C library copies more than this with `rep movsb`, which is slow to start.
 const PIECE: usize = 2048;
@@ -39,7 +40,7 @@ impl Frames {
         self.bytes.clear();
         // SAFETY: the caller's promise.
         let frames = unsafe { slice::from_raw_parts(lowest as _, self.top - lowest) };
-        frames.chunks(PIECE).for_each(|piece| self.bytes.extend_from_slice(piece));
+        unprotected(|| frames.chunks(PIECE).for_each(|piece| self.bytes.extend_from_slice(piece)));
     }
 
     /// Puts the frames back where they were.
@@ -48,9 +49,11 @@ impl Frames {
     /// The stack must be unused.
     pub(super) unsafe fn restore(&self) {
         let lowest = (self.top - self.bytes.len()) as *mut MaybeUninit<u8>;
-        for (offset, piece) in (0..).step_by(PIECE).zip(self.bytes.chunks(PIECE)) {
-            // SAFETY: the caller's promise.
-            unsafe { lowest.add(offset).copy_from_nonoverlapping(piece.as_ptr(), piece.len()) };
-        }
+        unprotected(|| {
+            for (offset, piece) in (0..).step_by(PIECE).zip(self.bytes.chunks(PIECE)) {
+                // SAFETY: the caller's promise.
+                unsafe { lowest.add(offset).copy_from_nonoverlapping(piece.as_ptr(), piece.len()) };
+            }
+        });
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Coroutine {
     pub(crate) stack: Range<usize>,
     /// Where its frames begin.
     top: usize,
+    /// Where the [margin](stack_margin) begins of the stack that it is on. The one that all nodes share has none.
+    limit: usize,
     /// `None` until it has run.
     continuation: Option<Continuation>,
     float_mode: FloatMode,
@@ -59,13 +61,6 @@ pub(crate) struct Coroutine {
     pub(crate) is_detached: bool,
     /// The addresses of the standard library's scopes that cannot end before it does.
     pub(crate) scopes: Vec<u64>,
-}
-
-impl Coroutine {
-    /// Where the [margin](stack_margin) of its stack begins. The stack that all nodes share has none.
-    fn limit(&self) -> usize {
-        if self.stack == Region::RUNTIMES.stack() { 0 } else { self.stack.start }
-    }
 }
 
 /// The threads of one boot.
@@ -180,6 +175,7 @@ impl Coroutines {
         self.live.resize_with(self.live.len().max(thread.index() + 1), || None);
         self.live[thread.index()].insert(Coroutine {
             record,
+            limit: if stack == Region::RUNTIMES.stack() { 0 } else { stack.start },
             stack,
             top,
             continuation: None,
@@ -286,7 +282,7 @@ impl Coroutines {
         // SAFETY: the caller's promise. The coroutine runs none of the node's code, and suspends itself where it was.
         unsafe {
             self.restore_frames();
-            stack_margin::enter(self.get(thread).limit(), None);
+            stack_margin::enter(self.get(thread).limit, None);
             if let Some(continuation) = &self.get(thread).continuation {
                 WANTED_BACKTRACE.set(Some(NonNull::from(&mut backtrace)));
                 SCHEDULER.switch_to(continuation);
@@ -309,12 +305,12 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
         (
             coroutine.record,
             coroutine.top,
-            coroutine.limit(),
+            coroutine.limit,
             coroutine.continuation.take(),
             coroutine.float_mode,
         )
     });
-    let (record, top, limit, continuation, mut float_mode) = state.expect("a node is running");
+    let (record, top, mut limit, continuation, mut float_mode) = state.expect("a node is running");
     // SAFETY: the caller's promise. The stack is intact or unused, and the record is selected only meanwhile.
     unsafe {
         let main_mode = (thread != ThreadId::MAIN).then(|| {
@@ -327,7 +323,7 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
             Some(continuation) => SCHEDULER.switch_to(&continuation),
             None => SCHEDULER.call_on(top, &mut || first_frame()),
         }
-        stack_margin::leave();
+        limit = stack_margin::leave();
         if let Some(main_mode) = main_mode {
             float_mode = main_mode.install();
             Record::home().select();
@@ -337,6 +333,7 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
         all.running = None;
         if let Some(coroutine) = &mut all.live[thread.index()] {
             (coroutine.continuation, coroutine.float_mode) = (Some(SUSPENDED.take()), float_mode);
+            coroutine.limit = limit;
         }
     });
 }

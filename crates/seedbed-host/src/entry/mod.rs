@@ -5,6 +5,7 @@
 //! neither move the node's addresses nor count as the node's memory.
 
 pub(crate) mod exit;
+mod handler_stack;
 mod memory;
 pub(crate) mod points;
 pub(crate) mod running;
@@ -20,7 +21,7 @@ use seedbed_format::Exit;
 use seedbed_format::schedule::Point;
 use seedbed_kernel::{Answer, Errno, Host, Kernel, Sysno, Traffic};
 
-use crate::hosted::classifier;
+use crate::hosted::{classifier, pool_jobs};
 use crate::seal::current;
 use crate::seal::memory::heap::Lent;
 use crate::seal::memory::{anonymous_memory, layout, mapped_files, mmap};
@@ -28,7 +29,7 @@ use crate::seal::state::seal_state;
 use crate::seal::traps::fault::refuse;
 use crate::seal::traps::{containment, spins};
 use memory::OwnMemory;
-pub(crate) use running::{as_node, kernel_of_no_node, start_scenario, with_calls_to, with_kernel, with_port};
+pub(crate) use running::{LoneMachine, as_node, start_scenario, with_kernel, with_port};
 pub(crate) use waiting::suspend;
 
 seal_state! {
@@ -45,19 +46,21 @@ seal_state! {
 #[inline]
 pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
     let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);
-    let is_futex_wait = || {
-        [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(arguments[1] as i32 & libc::FUTEX_CMD_MASK))
-    };
-    if number == Sysno::sched_yield || number == Sysno::futex && is_futex_wait() {
+    let is_futex_wait = number == Sysno::futex
+        && [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
+            .contains(&(arguments[1] as i32 & libc::FUTEX_CMD_MASK));
+    if number == Sysno::sched_yield || is_futex_wait {
         spins::note_giving_way();
     }
     points::note_call();
     if !is_clock_read {
         points::pass(Point::Call);
     }
+    let idle = is_futex_wait.then(pool_jobs::begin_wait);
     // SAFETY: the caller's promise.
     let result =
         unsafe { read_clock_quickly(number, arguments).unwrap_or_else(|| answer(number, arguments)) };
+    drop(idle);
     points::pass(if is_clock_read { Point::ClockRead } else { Point::Return });
     result
 }
@@ -100,6 +103,10 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
     }
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
+    }
+    if number == Sysno::sigaltstack {
+        // SAFETY: the caller's promise.
+        return as_register(handler_stack::set(&mut unsafe { OwnMemory::new() }, arguments).and(Ok(0)));
     }
     // SAFETY: the caller's promise.
     let mapped =

@@ -3,12 +3,14 @@
 //! Invariant: [`KERNEL`] and [`PORT`] point to a boot's kernel and port only during [`as_node`]. No code of the node's
 //! runs while either is lent out.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, UnsafeCell};
 use std::net::Ipv4Addr;
 use std::ptr::NonNull;
+use std::time::Duration;
 
 use seedbed_kernel::{Host, Kernel, Role, Setup};
 use seedbed_sim::Port;
+use seedbed_sim::disk::{Files, LoneDisk};
 
 use super::memory::OwnMemory;
 use crate::seal::memory::heap::Heap;
@@ -23,27 +25,43 @@ seal_state! {
     static KERNEL: Cell<Option<NonNull<RefCell<Kernel>>>> = Cell::new(None);
     /// The port of the turn that is under way.
     static PORT: Cell<Option<NonNull<&'static mut dyn Port>>> = Cell::new(None);
+    /// The disk of whoever is running, if that is no node.
+    static DISK: Cell<Option<NonNull<UnsafeCell<LoneDisk>>>> = Cell::new(None);
 }
 
-/// Gives the scenario's own code a new kernel, which lasts as long as the attempt.
+/// What a process that is no node runs on. It has no network, and its disk is only for its constructors.
+pub(crate) struct LoneMachine {
+    kernel: RefCell<Kernel>,
+    disk: UnsafeCell<LoneDisk>,
+}
+
+impl LoneMachine {
+    pub(crate) fn new(seed: u64) -> Self {
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        let setup = Setup { seed, node: None, boot: 0, address, prefix: 8, ipv6: None, role: Role::Scenario };
+        Self { kernel: Kernel::new(setup).into(), disk: UnsafeCell::default() }
+    }
+
+    /// Runs `code`, whose calls come here.
+    pub(crate) fn answer<R>(&self, code: impl FnOnce() -> R) -> R {
+        let before = (KERNEL.get(), DISK.get(), PORT.take());
+        self.select();
+        let result = code();
+        KERNEL.set(before.0);
+        DISK.set(before.1);
+        PORT.set(before.2);
+        result
+    }
+
+    fn select(&self) {
+        KERNEL.set(Some(NonNull::from(&self.kernel)));
+        DISK.set(Some(NonNull::from(&self.disk)));
+    }
+}
+
+/// Gives the scenario's own code a new machine, which lasts as long as the attempt.
 pub(crate) fn start_scenario(seed: u64) {
-    KERNEL.set(Some(NonNull::from(Box::leak(Box::new(kernel_of_no_node(seed))))));
-}
-
-/// A kernel such as the scenario has, with no disk and no network.
-pub(crate) fn kernel_of_no_node(seed: u64) -> RefCell<Kernel> {
-    let address = (Ipv4Addr::LOCALHOST, 0).into();
-    Kernel::new(Setup { seed, node: None, boot: 0, address, prefix: 8, ipv6: None, role: Role::Scenario })
-        .into()
-}
-
-/// Runs `code`, whose calls go to a kernel that is no node's.
-pub(crate) fn with_calls_to<R>(kernel: &RefCell<Kernel>, code: impl FnOnce() -> R) -> R {
-    let before = (KERNEL.replace(Some(kernel.into())), PORT.take());
-    let result = code();
-    KERNEL.set(before.0);
-    PORT.set(before.1);
-    result
+    Box::leak(Box::new(LoneMachine::new(seed))).select();
 }
 
 /// Runs a node's turn, whose calls go to `kernel` and whose effects to `port`. The turn is given the port too, and must
@@ -70,6 +88,14 @@ impl Host for Seal {
     fn port(&mut self) -> Option<&mut dyn Port> {
         // SAFETY: see the module's invariant. A `Seal` exists only while the kernel is borrowed, so there is only one.
         PORT.get().map(|mut port| unsafe { &mut **port.as_mut() } as &mut dyn Port)
+    }
+
+    fn files(&mut self, calendar: Duration) -> Option<Files<'_>> {
+        match self.port() {
+            Some(port) => Some(port.files(calendar)),
+            // SAFETY: as for the port.
+            None => DISK.get().map(|disk| unsafe { &mut *disk.as_ref().get() }.files(calendar)),
+        }
     }
 
     fn random(&mut self) -> u64 {

@@ -5,7 +5,7 @@ use seedbed_kernel::Wait;
 use super::points;
 use super::running::with_kernel;
 use crate::coroutines::{self, with_coroutines};
-use crate::seal::interruptibility::Interruptibility;
+use crate::seal::interruptibility::{Interruptibility, uninterrupted};
 use crate::seal::traps::fault::refuse;
 use crate::seal::{current, outside};
 
@@ -14,10 +14,10 @@ use crate::seal::{current, outside};
 pub(crate) fn suspend() {
     if with_coroutines(|all| all.is_running()) != Some(true) {
         let wait = with_coroutines(|all| all.early_wait).flatten();
-        if outside::is_outside() || !wait.is_some_and(|wait| wait()) {
+        if outside::is_outside() || !wait.is_some_and(uninterrupted) {
             refuse_to_wait();
         }
-        return;
+        return points::begin_slice();
     }
     if outside::is_outside() {
         if !crate::sharing::waiting::wait(suspend) {

@@ -1,7 +1,7 @@
-//! The threads that constructors start in a process which can have none: the scenario, or a plain node.
+//! The constructors of a process that has no threads of its own: the scenario, or a plain node.
 //!
-//! Every process of a build runs every constructor, whichever node the library is for. So such threads do run, whenever the
-//! constructors wait. After that they stay where they are, and a node that wakes one is refused.
+//! Every process of a build runs every constructor, whichever node the library is for. So constructors may wait, and the
+//! threads that they start run meanwhile. After that those stay where they are, and a node that wakes one is refused.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,19 +10,58 @@ use seedbed_kernel::ThreadId;
 
 use super::pthread;
 use crate::coroutines::{self, Coroutines, with_coroutines};
-use crate::entry::with_kernel;
+use crate::entry::{with_kernel, with_port};
+use crate::seal::current::NODE;
+use crate::seal::interruptibility::{Interruptibility, uninterrupted};
 use crate::seal::libc::startup;
+use crate::seal::memory::heap::Heap;
+use crate::seal::memory::layout::Region;
+use crate::seal::memory::libraries::Private;
+use crate::seal::memory::thread_record::Record;
+use crate::seal::memory::{mapped_files, stack_margin};
+use crate::seal::traps::containment::{REFUSED, contain};
 use crate::seal::traps::fault::refuse;
 
-/// Whether the running process has any. Each has its own statics.
-static EXIST: AtomicBool = AtomicBool::new(false);
+/// Whether they have left the running process a thread or a mapped file. Each process has its own statics.
+static HAS_LEFTOVERS: AtomicBool = AtomicBool::new(false);
 
 /// Runs the constructors of such a process.
 pub(crate) fn construct() {
     Coroutines::early(wait).lend(|| {
-        startup::construct();
-        let_run();
+        startup::construct_with(|library, run| {
+            let run = || {
+                Interruptibility::of_new_thread().restore();
+                run();
+            };
+            uninterrupted(|| match library {
+                Some(library) if NODE.get().is_none() => attempt(library, run),
+                Some(_) => run(),
+                None => (run(), let_run()).1,
+            });
+        });
     });
+    with_kernel(|kernel, _| {
+        HAS_LEFTOVERS.store(kernel.threads_started() > 1 || kernel.has_mapped_files(), Relaxed);
+        kernel.end_constructors();
+    });
+}
+
+/// Runs a library's constructors for the scenario. They may need what only a node is given, such as a file of settings, so
+/// their fault counts only if the scenario goes on to use the library.
+fn attempt(library: &Private, run: impl Fn()) {
+    let progress = || with_kernel(|kernel, _| (kernel.now(), kernel.threads_started()));
+    let before = progress();
+    // SAFETY: no node has begun, so the stack is unused. What is abandoned lies in the library's statics, which are closed.
+    if Heap::SIMULATOR.during(|| unsafe { contain(Region::NODES.stack().end, &run) }).is_none() {
+        // SAFETY: the thread that was running never runs again.
+        unsafe { Record::home().select() };
+        stack_margin::leave();
+        with_coroutines(Coroutines::forget_running);
+        with_kernel(|kernel, _| kernel.abandon_constructor());
+        library.fault.set(REFUSED.get().or(Some("panicked")));
+        library.close();
+    }
+    library.has_waited.set(progress() != before);
 }
 
 /// Whether the caller is a constructor of such a process.
@@ -33,7 +72,6 @@ fn is_constructor() -> bool {
 /// Lets them run until all wait. A constructor that spins for one would never give it the processor.
 pub(super) fn let_run() {
     if is_constructor() && with_kernel(|kernel, _| kernel.threads_started() > 1) {
-        EXIST.store(true, Relaxed);
         std::thread::sleep(Duration::from_nanos(1));
     }
 }
@@ -54,12 +92,15 @@ fn wait() -> bool {
     }
 }
 
-/// Refuses a node that has given one of them something to do.
+/// Ends a plain node's turn. It is refused if it has given one of those threads something to do.
 #[inline]
-pub(crate) fn refuse_if_woken() {
-    let is_woken =
-        || with_kernel(|kernel, _| kernel.threads().any(|it| it.id != ThreadId::MAIN && it.wait.is_none()));
-    if EXIST.load(Relaxed) && is_woken() {
+pub(crate) fn end_turn() {
+    if !HAS_LEFTOVERS.load(Relaxed) {
+        return;
+    }
+    // This also turns its stores into writes.
+    if with_port(|kernel, _| kernel.threads().any(|it| it.id != ThreadId::MAIN && it.wait.is_none())) {
         refuse("woke a thread", || "a constructor had started it".into());
     }
+    mapped_files::end_turn();
 }

@@ -10,6 +10,7 @@ pub(crate) mod foreign_waits;
 mod holders;
 mod link;
 pub(crate) mod locals;
+pub(crate) mod pool_jobs;
 pub(crate) mod pthread;
 pub(crate) mod rests;
 mod scheduler;

@@ -81,8 +81,8 @@ fn exit(result: *mut c_void) -> ! {
 /// Whether the caller is one of a node's threads, or a constructor.
 fn is_thread() -> bool {
     is_sealed()
-        && !is_contained()
-        && with_coroutines(|all| all.is_running() || all.early_wait.is_some()).unwrap_or(false)
+        && with_coroutines(|all| all.is_running() && !is_contained() || all.early_wait.is_some())
+            == Some(true)
 }
 
 fn id_of(handle: usize) -> Option<ThreadId> {

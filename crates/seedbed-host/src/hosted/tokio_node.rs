@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::{Handle, Runtime};
 
 use super::link::{Link, Linked};
+use super::pool_jobs;
 use super::scheduler::{self, Main, PROCESSORS, with_threads};
-use crate::entry::exit;
+use crate::entry::{exit, with_kernel};
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -85,8 +86,7 @@ impl<T: TokioNode> Launch for Tokio<T> {
 fn main<T: TokioNode>(config: &[u8]) {
     #[inline(never)]
     fn runtime() -> Box<Runtime> {
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_all().thread_name("tokio-rt-worker").build();
+        let runtime = pool_jobs::watch(tokio::runtime::Builder::new_current_thread().enable_all()).build();
         Box::new(runtime.expect("the seal answers every call that a runtime needs"))
     }
     #[inline(never)]
@@ -94,13 +94,29 @@ fn main<T: TokioNode>(config: &[u8]) {
         Box::pin(async move {
             T::run(decode(config), Link::new()).await;
             with_threads(|all| all.has_run_returned = true);
-            // Dropping the runtime ends its tasks in silence.
-            // Where no exit is allowed the tasks are rather kept, so that they fail the run if they were meant to serve.
-            if !exit::is_allowed() && Handle::current().metrics().num_alive_tasks() > 0 {
+            if keeps_runtime().await {
                 scheduler::outlive_main();
                 std::future::pending().await
             }
         })
     }
     runtime().block_on(task::<T>(config))
+}
+
+/// Dropping the runtime would end in silence the tasks that `run` has left, and any that a job or a thread spawns later.
+/// Where no exit is allowed it is rather kept, so that they fail the run if they were meant to serve.
+///
+/// Until there is such a task, `main` waits for the pool's jobs, as on Linux. One that uses the runtime's timers or sockets finds
+/// it shut down.
+async fn keeps_runtime() -> bool {
+    let has_tasks = || Handle::current().metrics().num_alive_tasks() > 0;
+    if !exit::is_allowed() && !has_tasks() && pool_jobs::any() {
+        // This takes any wake that is left from `run`.
+        tokio::task::yield_now().await;
+        if !has_tasks() {
+            pool_jobs::wait().await;
+        }
+    }
+    let has_threads = with_kernel(|kernel, _| kernel.threads_started() > 1);
+    !exit::is_allowed() && (has_tasks() || has_threads && !pool_jobs::any())
 }

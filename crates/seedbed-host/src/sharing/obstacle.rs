@@ -22,7 +22,9 @@ impl Obstacle {
             }
             Self::WritesArgument => "it writes to an argument, if only to lock it or to fill a cache",
             Self::Waits => "it has had to wait, as for another thread's lock",
-            Self::NeedsNode => "it depends on a static that the node has set, or on a system call",
+            Self::NeedsNode => {
+                "it depends on a static that the node has set, or on a system call, if only in a library's constructor"
+            }
         }
     }
 }

@@ -9,13 +9,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use seedbed_kernel::Kernel;
 use seedbed_sim::Setup;
 
 use super::budget;
 use super::obstacle::Obstacle;
 use crate::coroutines::with_coroutines;
-use crate::entry::{self, points};
+use crate::entry::{self, LoneMachine, points};
 use crate::seal::current;
 use crate::seal::libc::{libc_state, startup};
 use crate::seal::memory::heap::Heap;
@@ -51,7 +50,7 @@ type Locks = RefCell<BTreeMap<usize, u8>>;
 
 struct Process {
     image: Image,
-    kernel: RefCell<Kernel>,
+    machine: LoneMachine,
     /// The heap of the constructors and of `prepare`, which a call may only read.
     tables: Range<usize>,
     /// The bytes of statics that calls write to and leave as they were, with those values.
@@ -87,22 +86,24 @@ impl Stage {
         let heap = HEAP.take().unwrap_or_else(|| Heap::SIMULATOR.split_off(HEAP_SIZE));
         let mut process = self.0.borrow_mut();
         let is_new = process.is_none();
-        let Process { image, kernel, tables, locks } = &mut **process.get_or_insert_with(|| {
+        let Process { image, machine, tables, locks } = &mut **process.get_or_insert_with(|| {
             let tables = Heap::SIMULATOR.reserve_pages(TABLES_SIZE, 0);
-            Process {
-                image: Image::default(),
-                kernel: entry::kernel_of_no_node(0),
-                tables,
-                locks: Locks::default(),
-            }
-            .into()
+            Process { image: Image::default(), machine: LoneMachine::new(0), tables, locks: Locks::default() }
+                .into()
         });
         let run = || {
             if is_new {
                 // SAFETY: the pages are untouched, and stay mapped.
                 unsafe { Heap::create(tables.clone(), None, 0..0) }.during(|| {
                     startup::prepare(&Setup::default());
-                    startup::construct();
+                    budget::start(PREPARE_TIME_MAX);
+                    // Nothing here can wait, so a call that needs such a library faults.
+                    startup::construct_with(|library, run| {
+                        match library.filter(|it| it.has_waited.get() || it.fault.get().is_some()) {
+                            Some(library) => library.close(),
+                            None => run(),
+                        }
+                    });
                     map_keys::initialise();
                     budget::start(PREPARE_TIME_MAX);
                     prepare();
@@ -133,9 +134,7 @@ impl Stage {
         };
         // SAFETY: hooks do nothing during a rehearsal, so none nests. What is abandoned lies in the stage's own memory. An
         // argument that refers to a static finds that static's first value, and the call then fails or has another result.
-        let result = entry::with_calls_to(kernel, || unsafe {
-            private::as_no_node(image, || outside_on(heap, guarded))
-        });
+        let result = machine.answer(|| unsafe { private::as_no_node(image, || outside_on(heap, guarded)) });
         budget::stop();
         HEAP.set(result.map(|_| heap));
         result.unwrap_or_else(|| {

@@ -120,11 +120,13 @@ fn unsupported(_: &mut Kernel, _: &mut Call<'_>) -> Outcome {
 impl Kernel {
     /// Whether the code that makes the calls can use files.
     fn has_disk(&self, host: &dyn Host) -> bool {
-        self.setup.role != Role::Scenario && host.guards_files()
+        (self.setup.role != Role::Scenario || host.is_starting()) && host.guards_files()
     }
 
-    /// The node's disk. `path` is only for a refusal.
+    /// The node's disk, for a call that names `path` if that is not empty. The scenario keeps only the files that its
+    /// constructors have left open.
     fn disk<'a>(&mut self, host: &'a mut dyn Host, path: &[u8]) -> Outcome<Disk<'a>> {
+        let may_use = self.has_disk(host) || path.is_empty() && self.files.holds_any();
         let path = || String::from_utf8_lossy(path).into_owned();
         if self.setup.role != Role::Scenario && !host.guards_files() {
             let remedy = "Files are simulated only where system calls can be trapped, since the C library could \
@@ -135,7 +137,10 @@ impl Kernel {
                 format!("{}. {remedy}", path()),
             ));
         }
-        let mut disk = host.files(self.calendar()).ok_or_else(|| refuse("used a real file", path()))?;
+        let mut disk = host
+            .files(self.calendar())
+            .filter(|_| may_use)
+            .ok_or_else(|| refuse("used a real file", path()))?;
         for inode in std::mem::take(&mut self.files.unheld) {
             self.files.release_if_unused(&mut disk, inode);
         }

@@ -55,6 +55,10 @@ impl Files {
         *self.holds.entry(inode).or_default() += 1;
     }
 
+    pub(super) fn holds_any(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
     pub(super) fn let_go(&mut self, inode: InodeId) {
         match self.holds.get_mut(&inode) {
             Some(count @ 2..) => *count -= 1,

@@ -26,7 +26,9 @@ impl Kernel {
         scopes: &[(SyncScope, Option<ObjectId>)],
         result: u64,
     ) -> Outcome {
-        if self.setup.role == Role::Handlers {
+        if self.setup.role == Role::Scenario || self.is_early {
+            return Ok(result);
+        } else if self.setup.role == Role::Handlers {
             let remedy = "A handler cannot wait for the disk. Call `cx.sync`, which covers files too";
             return Err(refuse("synced a file in a handler", remedy));
         }

@@ -8,7 +8,7 @@ mod system_files;
 
 use syscalls::{Errno, Sysno};
 
-use crate::calls::{Call, Outcome, refuse};
+use crate::calls::{Call, Outcome, Refusal, refuse};
 use crate::kernel::{Handler, Kernel};
 use identity::padded;
 
@@ -172,7 +172,7 @@ fn prctl(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 pub(crate) fn unknown(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     use Sysno::*;
     Err(match call.number {
-        clone | clone3 | fork | vfork | execve | execveat => refuse("started a thread or a process", ""),
+        clone | clone3 | fork | vfork | execve | execveat => refuse(Refusal::NEW_PROCESS, ""),
         other => refuse("made a system call that is not simulated", other.name()),
     })
 }

@@ -19,6 +19,7 @@ use crate::abi::Buffer;
 use crate::calls::{Call, Outcome};
 use crate::kernel::Kernel;
 use crate::network::{Device, Ip, Route};
+use crate::setup::Role;
 use crate::state::object_id::ObjectId;
 
 /// How much of a datagram fits in the ICMP message about it, for IPv4 and for IPv6.
@@ -69,6 +70,9 @@ impl Kernel {
         device: Option<Device>,
     ) -> Result<Route, Errno> {
         let route = self.network.route(bound, to.ip, device);
+        if self.setup.role != Role::Main && !route.is_ok_and(|it| self.network.is_local(it.destination)) {
+            return Err(Errno::ENETUNREACH);
+        }
         if matches!(route, Err(Errno::ENETUNREACH)) && !self.network.has_version_of(to.ip) {
             self.report_stray(to);
         }

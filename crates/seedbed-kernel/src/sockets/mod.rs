@@ -99,17 +99,13 @@ impl Kernel {
 
 fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [domain, kind, protocol, ..] = call.integers();
-    if kernel.setup.role != Role::Main {
-        // Every process of a build runs the constructors that only one node's library needs.
-        return Err(if call.host.is_starting() {
-            Errno::EAFNOSUPPORT.into()
-        } else {
-            refuse("opened a real socket", "")
-        });
+    let has_network = kernel.setup.role == Role::Main;
+    if !has_network && !kernel.is_early {
+        return Err(refuse("opened a real socket", ""));
     }
     let object = new_socket(domain, kind & !TYPE_FLAGS, protocol)?;
     if matches!(&object, Object::Inet(socket) if socket.is_tcp()) && kernel.stack.is_none() {
-        kernel.stack = Some(call.host.stack().ok_or_else(|| refuse("opened a real socket", ""))?);
+        kernel.stack = Some(has_network.then(|| call.host.stack()).flatten().unwrap_or_default());
     }
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
 }

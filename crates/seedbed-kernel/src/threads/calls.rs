@@ -10,7 +10,6 @@ use super::{futexes, scheduling};
 use crate::abi::Timespec;
 use crate::calls::{Call, Outcome, Stop};
 use crate::kernel::{Handler, Kernel};
-use crate::setup::Role;
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::futex, futexes::futex),
@@ -53,8 +52,8 @@ fn sleep_for(kernel: &mut Kernel, duration: Duration) -> Outcome {
     Err(kernel.threads.block(Wait::Sleep, Some(deadline)))
 }
 
-fn sched_yield(kernel: &mut Kernel, _: &mut Call<'_>) -> Outcome {
-    if kernel.setup.role != Role::Main || kernel.threads.progress().replace(0).is_some() {
+fn sched_yield(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    if !kernel.can_wait(call.host) || kernel.threads.progress().replace(0).is_some() {
         return Ok(0);
     }
     kernel.threads.yield_running(kernel.now);

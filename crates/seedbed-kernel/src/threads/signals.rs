@@ -21,7 +21,6 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::rt_sigprocmask, sigprocmask),
     (Sysno::rt_sigtimedwait, sigtimedwait),
     (Sysno::pause, |kernel, _| Err(kernel.threads.block(Wait::Sleep, None))),
-    (Sysno::sigaltstack, sigaltstack),
     (Sysno::kill, kill),
     (Sysno::tgkill, tgkill),
 ];
@@ -372,12 +371,6 @@ fn sigtimedwait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         Some(deadline) if deadline <= kernel.now => Err(Errno::EAGAIN.into()),
         deadline => Err(kernel.threads.block(Wait::Signal, deadline)),
     }
-}
-
-/// Handlers always run on the thread's own stack, so another one is accepted and never reported.
-fn sigaltstack(_: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    call.memory.put_if_asked(call.arguments[1], &[0, libc::SS_DISABLE as u64, 0])?;
-    Ok(0)
 }
 
 /// The node is the only process on its machine.

@@ -74,6 +74,16 @@ impl Kernel {
         threads.wake_all(Wait::End(threads.running));
     }
 
+    /// Suspends for good all but the main thread, and ends that one's call.
+    pub(crate) fn abandon_other_threads(&mut self) {
+        for (index, thread) in &mut self.threads.all {
+            let wait = (index != ThreadId::MAIN.index()).then_some(Wait::Sleep);
+            (thread.wait, thread.wakes_at) = (wait, None);
+        }
+        (self.threads.running, self.threads.is_yielding) = (ThreadId::MAIN, false);
+        self.end_call();
+    }
+
     /// Suspends the running thread until another has ended.
     pub fn wait_for_end(&mut self, thread: ThreadId) {
         self.threads.block(Wait::End(thread), None);

@@ -5,7 +5,7 @@ use std::ptr::null_mut;
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_NONE, PROT_READ};
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Link};
+use seedbed::{Blocking, BlockingNode, Link, Tokio, TokioNode};
 use seedbed_format::Conclusion;
 
 use crate::fixture::{attempt, events, in_shell, run, runner, runner_with};
@@ -118,4 +118,74 @@ fn the_limit_of_locked_memory_changes_nothing() {
 #[test]
 fn a_backtrace_sees_none_of_the_machines_libraries() {
     is_alike_under(r#"LD_PRELOAD=libutil.so.1 exec "$@""#, "false");
+}
+
+/// Closes a page of the stack that tokio nodes run on, and waits. At a command it writes there.
+struct Guard;
+
+impl TokioNode for Guard {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    async fn run(closes: bool, link: Link<Self>) {
+        let mut frame = [1u8; 256 << 10];
+        let page = black_box(&mut frame).as_mut_ptr().map_addr(|start| (start + 8192).next_multiple_of(4096));
+        // SAFETY: the page lies in the frame, and a fault ends the node.
+        unsafe {
+            assert!(!closes || libc::mprotect(page.cast(), 4096, PROT_NONE) == 0);
+            link.blocking_command();
+            page.write_volatile(2);
+        }
+    }
+}
+
+#[seedbed::scenario(params(writes = false))]
+fn guarded_stack(sim: &mut Sim<Tokio<Guard>>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", true), sim.start("bob", false));
+    sim.run_for(secs(1))?;
+    sim.restart(ada);
+    sim.command(bob, ());
+    sim.run_for(secs(1))?;
+    if sim.param("writes")? {
+        sim.command(ada, ());
+    }
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_page_of_the_stack_stays_closed_for_that_boot_alone() {
+    let mut runner = runner();
+    let [idle, writing] = ["false", "true"]
+        .map(|writes| attempt(&mut runner, &run("guarded_stack", &[("writes", writes)])).conclusion);
+    assert_eq!(idle, Conclusion::Passed);
+    assert_eq!(writing.failure().unwrap().nodes, [NodeId(0)]);
+}
+
+/// Reports the C library's guard of stack frames, which frames with a buffer leave behind in memory.
+struct Sentry;
+
+impl BlockingNode for Sentry {
+    type Config = ();
+    type Command = ();
+    type Event = u64;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let guard: u64;
+        // SAFETY: the ABI puts it there.
+        unsafe { std::arch::asm!("mov {}, fs:0x28", out(reg) guard) };
+        link.emit(&guard);
+    }
+}
+
+#[seedbed::scenario]
+fn sentry(sim: &mut Sim<Blocking<Sentry>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(1..)).within(secs(1)).map(drop)
+}
+
+#[test]
+fn the_guard_of_frames_is_the_same_in_every_process() {
+    let [first, second] = [(); 2].map(|()| events(&mut runner(), &run("sentry", &[])));
+    assert_eq!((first.0.conclusion, first.1), (Conclusion::Passed, second.1));
 }

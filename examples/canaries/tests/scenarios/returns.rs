@@ -6,7 +6,7 @@ use std::thread;
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Exit, Link, Signal, Tokio, TokioNode, exited};
-use seedbed_format::Conclusion;
+use seedbed_format::{Conclusion, Run};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::fixture::{attempt, events, run, runner};
@@ -316,4 +316,95 @@ fn no_tcp_socket_outlives_the_return() {
 fn a_run_that_starts_a_thread_and_gives_up_at_once_has_ended() {
     let conclusion = attempt(&mut runner(), &run("forgets", &[("way", "thread")])).conclusion;
     assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
+}
+
+/// Returns with no task, and leaves a job or a thread that does later what the configuration names.
+struct Delegator;
+
+impl TokioNode for Delegator {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    async fn run(way: String, link: Link<Self>) {
+        use tokio::task::spawn_blocking;
+        let runtime = tokio::runtime::Handle::current();
+        let server = async move { (tokio::time::sleep(millis(500)).await, link.emit(&())) };
+        let (rest, emit) = (|| thread::sleep(millis(100)), move || link.emit(&()));
+        let own_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        if way.ends_with("in-an-old-pool") {
+            spawn_blocking(|| ()).await.unwrap();
+        }
+        match way.trim_end_matches("-in-an-old-pool") {
+            "job-spawns" => drop(spawn_blocking(|| drop(tokio::spawn(server)))),
+            "job-spawns-later" => drop(spawn_blocking(move || (rest(), tokio::spawn(server)))),
+            "job-spawns-a-short-task" => {
+                drop(spawn_blocking(move || (rest(), tokio::spawn(async move { emit() }), rest())));
+            }
+            "job-spawns-and-stays" => drop(spawn_blocking(|| (tokio::spawn(server), thread::park()))),
+            "job-of-a-job-spawns" => {
+                drop(spawn_blocking(move || spawn_blocking(move || (rest(), tokio::spawn(server)))));
+            }
+            "thread-spawns" => drop(thread::spawn(move || (rest(), runtime.spawn(server)))),
+            "thread-spawns-after-a-job" => {
+                drop((spawn_blocking(rest), thread::spawn(move || (rest(), rest(), runtime.spawn(server)))));
+            }
+            "thread-emits-after-a-job" => {
+                drop((spawn_blocking(rest), thread::spawn(move || (rest(), rest(), emit()))));
+            }
+            "thread-emits" => drop(thread::spawn(emit)),
+            "job-uses-the-timer" => drop(spawn_blocking(move || (rest(), runtime.block_on(server)))),
+            "job-emits" => drop(spawn_blocking(move || (rest(), emit()))),
+            "second-job-emits" => {
+                drop((spawn_blocking(rest), spawn_blocking(move || (rest(), rest(), emit()))));
+            }
+            "job-joins-a-thread" => {
+                drop(spawn_blocking(move || thread::spawn(move || (rest(), emit())).join()))
+            }
+            "job-has-a-runtime" => drop(spawn_blocking(move || {
+                own_runtime().block_on(async { tokio::spawn(server).await.unwrap() })
+            })),
+            other => panic!("no way is called {other}"),
+        }
+    }
+}
+
+#[seedbed::scenario(params(way = ""))]
+fn delegates(sim: &mut Sim<Tokio<Delegator>>) -> Outcome {
+    let way = sim.param("way")?;
+    sim.start("ada", way);
+    sim.wait(event!(())).within(secs(2))?;
+    sim.run_for(secs(20))
+}
+
+#[test]
+fn a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence() {
+    const OUTLIVED: Option<&str> = Some("a node went on after its `main` had returned");
+    let mut runner = runner();
+    for (way, cause) in [
+        ("job-spawns", OUTLIVED),
+        ("job-spawns-later", OUTLIVED),
+        ("job-spawns-a-short-task", OUTLIVED),
+        ("job-spawns-and-stays", OUTLIVED),
+        ("job-of-a-job-spawns", OUTLIVED),
+        ("thread-spawns", OUTLIVED),
+        ("thread-spawns-after-a-job", OUTLIVED),
+        ("thread-emits-after-a-job", OUTLIVED),
+        ("thread-emits", OUTLIVED),
+        ("job-uses-the-timer", Some("is being shutdown")),
+        ("job-emits", None),
+        ("second-job-emits", None),
+        ("job-joins-a-thread", None),
+        ("job-has-a-runtime", None),
+    ] {
+        for (seed, way) in (0..6).zip([way.into(), format!("{way}-in-an-old-pool")].iter().cycle()) {
+            let conclusion =
+                attempt(&mut runner, &Run { seed, ..run("delegates", &[("way", way)]) }).conclusion;
+            let is_right = match (cause, conclusion.failure()) {
+                (Some(cause), Some(failure)) => failure.cause == cause || failure.message.contains(cause),
+                _ => cause.is_none() && conclusion == Conclusion::Passed,
+            };
+            assert!(is_right, "{way}, seed {seed}: {conclusion:?}");
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! A thread's stack ends where it would on Linux, although seedbed answers its calls on that stack.
 
 use std::hint::black_box;
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use seedbed::prelude::*;
@@ -84,6 +86,72 @@ fn a_stack_overflows_where_it_does_on_linux() {
                 beyond.failure().is_some_and(|it| it.cause.contains("overflowed")),
                 "{size} {calls} {beyond:?}"
             );
+        }
+    }
+}
+
+/// On a thread with 64 KiB, a signal's handler goes so many KiB deep and then sleeps. It may have a stack of so many KiB.
+struct Handler;
+
+impl BlockingNode for Handler {
+    type Config = (usize, usize, bool);
+    type Command = ();
+    type Event = ();
+
+    fn main((depth, own_stack, is_trapped): Self::Config, _: Link<Blocking<Self>>) {
+        static DEPTH: AtomicUsize = AtomicUsize::new(0);
+        extern "C" fn dive(_: i32) {
+            let local = 0u8;
+            // SAFETY: no preconditions.
+            let sleep = || _ = unsafe { libc::usleep(1) };
+            descend(black_box(&raw const local).addr() - DEPTH.load(Relaxed), &sleep);
+        }
+        DEPTH.store(depth << 10, Relaxed);
+        // SAFETY: the stack is leaked, and a zeroed action is valid.
+        on_stack(64 << 10, move |top| unsafe {
+            let (ss_sp, ss_size) = (vec![0u8; own_stack << 10].leak().as_mut_ptr().cast(), own_stack << 10);
+            libc::sigaltstack(&libc::stack_t { ss_sp, ss_size, ss_flags: 0 }, null_mut());
+            let (sa_sigaction, sa_flags) = ((dive as *const ()).addr(), libc::SA_ONSTACK);
+            let action = libc::sigaction { sa_sigaction, sa_flags, ..std::mem::zeroed() };
+            libc::sigaction(libc::SIGUSR1, &action, null_mut());
+            for _ in 0..2 {
+                match is_trapped {
+                    true => libc::raise(libc::SIGUSR1),
+                    false => libc::pthread_kill(libc::pthread_self(), libc::SIGUSR1),
+                };
+            }
+            // SAFETY: no preconditions.
+            (descend(top - (54 << 10), &|| _ = libc::usleep(1)), 0).1
+        });
+    }
+}
+
+#[seedbed::scenario(params(depth = 0, own_stack = 0, is_trapped = false))]
+fn handler_dives(sim: &mut Sim<Blocking<Handler>>) -> Outcome {
+    let config = (sim.param("depth")?, sim.param("own_stack")?, sim.param("is_trapped")?);
+    sim.start("ada", config);
+    sim.run_for(secs(5))
+}
+
+#[test]
+fn a_handler_overflows_the_stack_that_it_has_on_linux() {
+    let mut runner = runner();
+    for (depth, own_stack, overflows) in [
+        ("40", "0", false),
+        ("66", "0", true),
+        ("83", "0", true),
+        ("200", "1024", false),
+        ("2", "8", false),
+        ("20", "16", true),
+    ] {
+        for is_trapped in ["false", "true"] {
+            let parameters = [("depth", depth), ("own_stack", own_stack), ("is_trapped", is_trapped)];
+            let conclusion = attempt(&mut runner, &run("handler_dives", &parameters)).conclusion;
+            let is_right = match conclusion.failure() {
+                Some(failure) => overflows && failure.cause.contains("overflowed"),
+                None => !overflows && conclusion == Conclusion::Passed,
+            };
+            assert!(is_right, "{parameters:?}: {conclusion:?}");
         }
     }
 }

@@ -54,6 +54,12 @@ pub(crate) fn variables() -> [Range<usize>; 5] {
     [addresses(&raw const environ), addresses(&raw const _IO_list_all), options, errors, addresses(errno)]
 }
 
+/// Loads the one locale that has files and that every machine has. The library keeps it, so sealed code finds it too.
+pub(crate) fn load_locale() {
+    // SAFETY: the name is a C string.
+    unsafe { libc::newlocale(libc::LC_ALL_MASK, c"C.UTF-8".as_ptr(), ptr::null_mut()) };
+}
+
 /// Has `getopt` forget where another process left off, if this is the caller's first use of it. It has no result.
 fn before_options() -> Option<c_int> {
     // SAFETY: one thread runs at a time.

@@ -14,7 +14,7 @@ use super::interpose::interpose;
 use super::libc_state;
 use crate::entry::with_kernel;
 use crate::seal::current::{self, IS_CONSTRUCTING};
-use crate::seal::memory::libraries::{self, Constructor};
+use crate::seal::memory::libraries::{self, Constructor, Private};
 use crate::seal::printing::logging;
 use crate::seal::state::is_sealed;
 
@@ -42,6 +42,11 @@ fn c_list<'a>(strings: impl IntoIterator<Item = &'a CStr>) -> *mut *mut c_char {
 
 /// Runs the libraries' constructors and then the executable's, as before `main`. One of them gives `std` the arguments.
 pub(crate) fn construct() {
+    construct_with(|_, run| run());
+}
+
+/// [`construct`], which leaves it to `each` to run the constructors of a library, and at last those of the executable.
+pub(crate) fn construct_with(mut each: impl FnMut(Option<&Private>, &dyn Fn())) {
     unsafe extern "C" {
         static __init_array_start: [Constructor; 0];
         static __init_array_end: [Constructor; 0];
@@ -54,9 +59,9 @@ pub(crate) fn construct() {
     unsafe {
         let own = slice::from_raw_parts(ptr::with_exposed_provenance::<Constructor>(start.addr()), count);
         let given = (0..).take_while(|&index| !(*arguments.add(index)).is_null()).count();
-        for constructor in libraries::constructors().chain(own.iter().copied()) {
-            constructor(given as c_int, arguments, environment);
-        }
+        let run = |all: &[Constructor]| all.iter().for_each(|it| it(given as c_int, arguments, environment));
+        libraries::private().for_each(|library| each(Some(library), &|| run(&library.constructors)));
+        each(None, &|| run(own));
     }
     IS_CONSTRUCTING.store(false, Relaxed);
 }

@@ -10,6 +10,7 @@ use super::mapped_files::holds_file;
 use super::private::with_running;
 use super::{heap, layout, statics};
 use crate::seal::state::unsealed;
+use crate::seal::traps::probe::probe;
 
 /// Has the real kernel carry out a call, as on a machine that locks any amount of memory, has no huge pages set aside, and
 /// acts on no hint.
@@ -34,6 +35,24 @@ pub(super) unsafe fn carry_out(
     }
     // SAFETY: the caller's promise.
     unsealed(|| unsafe { syscalls::syscall6(number, a, b, c, d, e, f) })
+}
+
+/// Touches each of these mapped pages, if the advice asks for that. Older kernels do not know it.
+///
+/// # Safety
+/// They must be the caller's.
+unsafe fn populate(pages: Range<usize>, advice: c_int) -> Result<usize, Errno> {
+    // SAFETY: the caller's promise. Each byte keeps its value.
+    let touch = |page: usize| unsafe {
+        let byte = (page as *const u8).read_volatile();
+        if advice == libc::MADV_POPULATE_WRITE {
+            (page as *mut u8).write_volatile(byte);
+        }
+    };
+    let is_asked = matches!(advice, libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE);
+    // SAFETY: it holds nothing.
+    let fails = is_asked && !unsafe { probe(|| pages.clone().step_by(layout::PAGE).for_each(touch)) };
+    if fails { Err(Errno::EINVAL) } else { Ok(0) }
 }
 
 /// Whether these pages are of a heap, a stack or statics, which a later boot will use.
@@ -82,7 +101,8 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> Option<Result<u
             heap::refund(length);
             pass_on(arguments)
         }
-        madvise => pass_on(arguments),
+        // SAFETY: the caller's promise.
+        madvise => pass_on(arguments).and_then(|_| unsafe { populate(pages(), third as c_int) }),
         mprotect => pass_on(arguments).inspect(|_| note_access(pages(), third)),
         mremap => Err(Errno::ENOMEM),
         _ => return None,

@@ -77,7 +77,7 @@ impl Region {
     pub(crate) const SIMULATOR: Self = Self::numbered(0);
     /// The stack on which every turn starts, and the first chunk and stripes of every node's heap. Those are packed so
     /// that nodes share huge pages, which spares the processor's cache of address translations.
-    pub(super) const NODES: Self = Self::numbered(1);
+    pub(crate) const NODES: Self = Self::numbered(1);
     /// The stack on which tokio's runtimes take turns.
     pub(crate) const RUNTIMES: Self = Self::numbered(2);
     /// All of them, from the lowest up.

@@ -3,7 +3,7 @@
 //! What a library's constructors allocate, start or hook cannot be copied. So the loader is kept from running them for the
 //! server, and the scenario and every boot run them for themselves.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ffi::{CStr, c_char, c_int};
 use std::ops::Range;
 use std::{mem, slice};
@@ -12,7 +12,8 @@ use elf::abi;
 use seedbed_format::protocol;
 
 use super::layout::{self, without};
-use super::thread_record;
+use super::{statics, thread_record};
+use crate::seal::current;
 use crate::seal::state::seal_state;
 use crate::seal::symbols::executable::Executable;
 
@@ -37,9 +38,36 @@ struct Library {
     object: Executable,
 }
 
+/// A library that each process constructs for itself.
+pub(crate) struct Private {
+    library: Library,
+    pub(crate) constructors: Vec<Constructor>,
+    /// Whether its constructors took time or started a thread in the scenario.
+    pub(crate) has_waited: Cell<bool>,
+    /// What they did there that cut them short.
+    pub(crate) fault: Cell<Option<&'static str>>,
+}
+
 seal_state! {
-    /// Those that each boot has to itself, with their constructors. Each comes after those that it needs.
-    static PRIVATE: OnceCell<Vec<(Library, Vec<Constructor>)>> = OnceCell::new();
+    /// Each comes after those that it needs.
+    static PRIVATE: OnceCell<Vec<Private>> = OnceCell::new();
+}
+
+impl Private {
+    /// Has any use of its statics fault in the running process, which has not constructed them.
+    pub(crate) fn close(&self) {
+        let mut pages = Vec::from_iter(self.library.statics().into_iter().map(layout::pages_of));
+        // The loader reads this section in any process.
+        for (_, section) in self.library.object.segments(libc::PT_DYNAMIC) {
+            let hole = layout::pages_of(section);
+            pages = pages.into_iter().flat_map(|range| without(range, &hole)).collect();
+        }
+        for pages in pages {
+            // SAFETY: a fault there ends the process.
+            unsafe { layout::protect(&pages, libc::PROT_NONE) };
+            statics::note_access(pages, libc::PROT_NONE);
+        }
+    }
 }
 
 impl Library {
@@ -92,16 +120,45 @@ impl Library {
         for (place, value) in
             changes.into_iter().flat_map(|(tag, value)| self.places(tag).map(move |at| (at, value)))
         {
-            let page = layout::pages_of(place..place + 1);
-            // SAFETY: only the loader reads the value, and it has not done so yet. The page gets its access back.
-            unsafe {
-                layout::protect(&page, libc::PROT_READ | libc::PROT_WRITE);
-                *(place as *mut usize) = value;
-                if self.object.frozen().any(|frozen| frozen.start < page.end && page.end <= frozen.end) {
-                    layout::protect(&page, libc::PROT_READ);
-                }
+            // SAFETY: only the loader reads the value, and it has not done so yet.
+            unsafe { self.overwrite(place, value) };
+        }
+    }
+
+    /// Changes a word of the loader's, whose page may have been made read-only.
+    ///
+    /// # Safety
+    /// The value must suit whatever reads it.
+    unsafe fn overwrite(&self, place: usize, value: usize) {
+        let page = layout::pages_of(place..place + 1);
+        // SAFETY: the caller's promise. The page gets its access back.
+        unsafe {
+            layout::protect(&page, libc::PROT_READ | libc::PROT_WRITE);
+            *(place as *mut usize) = value;
+            if self.object.frozen().any(|frozen| frozen.start < page.end && page.end <= frozen.end) {
+                layout::protect(&page, libc::PROT_READ);
             }
         }
+    }
+
+    /// Each place where the loader puts the address of a symbol, with that symbol's name.
+    fn imports(&self) -> impl Iterator<Item = (usize, &CStr)> {
+        let tables = [(abi::DT_RELA, abi::DT_RELASZ), (abi::DT_JMPREL, abi::DT_PLTRELSZ)];
+        // SAFETY: these tags give lists of relocations.
+        let all = tables.into_iter().filter_map(|(start, size)| unsafe {
+            let count = self.values(size).sum::<usize>() / size_of::<libc::Elf64_Rela>();
+            Some(slice::from_raw_parts(self.address(start)? as *const libc::Elf64_Rela, count))
+        });
+        let [symbols, names] = [abi::DT_SYMTAB, abi::DT_STRTAB].map(|tag| self.address(tag).unwrap_or(0));
+        let kinds = [abi::R_X86_64_64, abi::R_X86_64_GLOB_DAT, abi::R_X86_64_JUMP_SLOT];
+        // SAFETY: each of those kinds names a symbol.
+        all.flatten().filter(move |it| kinds.contains(&(it.r_info as u32))).map(move |it| unsafe {
+            let symbol = &*(symbols as *const libc::Elf64_Sym).add((it.r_info >> 32) as usize);
+            (
+                self.object.bias() + it.r_offset as usize,
+                CStr::from_ptr((names + symbol.st_name as usize) as _),
+            )
+        })
     }
 
     /// The loader has made some of those addresses absolute, and not others.
@@ -173,27 +230,44 @@ pub(super) unsafe fn put_off_constructors(environment: *mut *mut c_char) {
         let library = left.remove(ready.or(left.len().checked_sub(1))?);
         let constructors = library.constructors().collect();
         library.hide_constructors();
-        Some((library, constructors))
+        Some(Private { library, constructors, has_waited: false.into(), fault: None.into() })
     });
     _ = PRIVATE.set(in_order.collect());
 }
 
-fn private() -> impl Iterator<Item = &'static (Library, Vec<Constructor>)> {
+/// Has each library call other functions in place of some. `stand_in` is given a name, and whether the caller is the C library.
+///
+/// # Safety
+/// Each must do what the named one does, and no other thread may be running.
+pub(super) unsafe fn redirect(stand_in: impl Fn(&CStr, bool) -> Option<usize>) {
+    for library in Library::all() {
+        let is_libc = library.is_named("libc.so");
+        for (place, name) in library.imports() {
+            // SAFETY: the caller's promise.
+            stand_in(name, is_libc).inspect(|&function| unsafe { library.overwrite(place, function) });
+        }
+    }
+}
+
+/// What a process must construct before the executable, in order.
+pub(crate) fn private() -> impl Iterator<Item = &'static Private> {
     PRIVATE.get().into_iter().flatten()
 }
 
 /// The libraries' statics of which each boot has a copy.
 pub(crate) fn statics() -> impl Iterator<Item = Range<usize>> {
     let of_cpp = Library::all().filter(|it| it.is_named(CPP_RUNTIME)).flat_map(|it| it.statics());
-    private().flat_map(|(library, _)| library.statics()).chain(of_cpp)
-}
-
-/// What a process must run before the executable's own constructors, in order.
-pub(crate) fn constructors() -> impl Iterator<Item = Constructor> {
-    private().flat_map(|(_, constructors)| constructors).copied()
+    private().flat_map(|it| it.library.statics()).chain(of_cpp)
 }
 
 /// Whether the address lies in a library that each boot constructs for itself.
 pub(crate) fn is_private(address: usize) -> bool {
-    private().any(|(library, _)| library.contains(address))
+    private().any(|it| it.library.contains(address))
+}
+
+/// Explains a fault of the scenario's at this address, if that is in a library which it could not construct.
+pub(crate) fn why_closed(address: usize) -> Option<String> {
+    let private = private().find(|it| it.library.contains(address) && current::NODE.get().is_none())?;
+    let name = String::from_utf8_lossy(file_name(private.library.object.path()));
+    Some(format!("only nodes can use {name}, since its constructor {} in the scenario", private.fault.get()?))
 }

@@ -14,6 +14,7 @@ use seedbed_format::{NodeId, VirtualTime};
 
 use super::allocators::export_weakly;
 use super::heap::{Block, Heap};
+use super::{libraries, library_heap};
 use crate::entry::points;
 use crate::seal::libc::interpose::{self, interpose};
 use crate::seal::state::seal_state;
@@ -105,7 +106,10 @@ pub(super) unsafe extern "C" fn resize(old: *mut u8, size: usize, caller: usize)
             None if old.is_null() && executable::contains(caller) => malloc(size),
             None => {
                 let real = interpose::resolve(&REAL, "realloc\0");
-                mem::transmute::<usize, unsafe extern "C" fn(*mut u8, usize) -> *mut u8>(real)(old, size)
+                let new =
+                    mem::transmute::<usize, unsafe extern "C" fn(*mut u8, usize) -> *mut u8>(real)(old, size);
+                let was_of_libc = (!new.is_null() || size == 0).then(|| library_heap::forget(old)).flatten();
+                library_heap::note(new, size, was_of_libc.unwrap_or_else(|| !libraries::is_private(caller)))
             }
         }
     }
@@ -129,7 +133,7 @@ interpose! {
         })
     }
 
-    fn free(pointer: *mut u8) -> () where Some(block) = Block::of(pointer) => {
+    fn free(pointer: *mut u8) -> () where Some(block) = Block::of(pointer).or_else(|| library_heap::forget(pointer).and(None)) => {
         block.free();
     }
 
@@ -163,7 +167,7 @@ interpose! {
     }
 
     fn mallinfo2() -> libc::mallinfo2 where Some(heap) = Heap::current() => {
-        let (arena, uordblks) = (heap.charged(), heap.live());
+        let [arena, uordblks] = [heap.charged(), heap.live()].map(|own| own + library_heap::bytes());
         libc::mallinfo2 { arena, uordblks, fordblks: arena.saturating_sub(uordblks), ..mem::zeroed() }
     }
 

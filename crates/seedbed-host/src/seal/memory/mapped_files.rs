@@ -26,14 +26,14 @@ pub(super) fn holds_file(start: usize, length: usize) -> bool {
         == Some(true)
 }
 
-/// Makes a change for the running node's kernel.
+/// Makes a change for the running node's kernel. Any other process has no room to map a file.
 ///
 /// # Safety
 /// Nothing may still use the memory that it replaces or unmaps.
 pub(crate) unsafe fn change(change: MemoryChange) -> Result<u64, Errno> {
     // SAFETY: the caller's promise.
     let changed = with_running(|running| unsafe { change_in(&mut running.mappings.borrow_mut(), change) });
-    changed.expect("only a node has files").map(|address| address as u64)
+    changed.unwrap_or(Err(Errno::ENODEV)).map(|address| address as u64)
 }
 
 /// # Safety

@@ -6,6 +6,7 @@ pub(crate) mod anonymous_memory;
 pub(crate) mod heap;
 pub(crate) mod layout;
 pub(crate) mod libraries;
+pub(super) mod library_heap;
 pub(crate) mod malloc;
 pub(crate) mod map_keys;
 pub(crate) mod mapped_files;

@@ -11,6 +11,7 @@ use seedbed_format::NodeId;
 
 use super::heap::{self, Heap};
 use super::layout::{self, AddressSpace, PAGE, Region};
+use super::library_heap::LibraryBlocks;
 use super::mappings::Mappings;
 use super::statics::{self, Image};
 use super::thread_record::Record;
@@ -35,7 +36,8 @@ pub(crate) struct PrivateMemory {
 /// All of a boot's memory but its statics.
 pub(super) struct Allocations {
     space: AddressSpace,
-    heap: Heap,
+    pub(super) heap: Heap,
+    pub(super) library_blocks: RefCell<LibraryBlocks>,
     /// For code of the node's that must not move the node's addresses. Each [`Side`]'s is made when first needed.
     side_heaps: [OnceCell<Heap>; 2],
     pub(super) mappings: RefCell<Mappings>,
@@ -56,15 +58,24 @@ impl PrivateMemory {
         let (side_heaps, mappings) =
             (Default::default(), RefCell::new(Mappings::new(mappings, space.file_room())));
         Self {
-            allocations: Allocations { space, heap, side_heaps, mappings, has_protected: false.into() },
+            allocations: Allocations {
+                space,
+                heap,
+                library_blocks: Default::default(),
+                side_heaps,
+                mappings,
+                has_protected: false.into(),
+            },
             image: Image::default(),
             float_mode: FloatMode::DEFAULT,
         }
     }
 
-    /// The bytes that the node has allocated or mapped, and not yet given back.
+    /// The bytes that the node has allocated or mapped, and not yet given back. What the C library holds for it is left out,
+    /// since its caches are paid for by whichever node comes first.
     pub(crate) fn live_bytes(&self) -> usize {
-        self.allocations.heap.live() + self.allocations.mappings.borrow().bytes()
+        let Allocations { heap, mappings, library_blocks, .. } = &self.allocations;
+        heap.live() + mappings.borrow().bytes() + library_blocks.borrow().bytes[0]
     }
 
     /// Prefetches what every turn reads: the statics, and the heap's count of live bytes.
@@ -104,7 +115,7 @@ impl PrivateMemory {
 
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
-        let Allocations { space, heap, side_heaps, mappings, has_protected } = &mut self.allocations;
+        let Allocations { space, heap, side_heaps, mappings, has_protected, .. } = &mut self.allocations;
         if has_protected.get() {
             space.unprotect();
         }

@@ -56,13 +56,27 @@ pub(crate) fn enter(limit: usize, own_heap: Option<Heap>) {
     OWN_HEAP.set(own_heap);
 }
 
-/// Ends that. The caller must be on another stack.
+/// Ends that, and returns the limit. The caller must be on another stack.
 #[inline]
-pub(crate) fn leave() {
+pub(crate) fn leave() -> usize {
+    move_to(0)
+}
+
+/// Watches the margin of another stack, to which the caller has moved, and returns the former limit.
+#[inline]
+pub(crate) fn move_to(limit: usize) -> usize {
     if IS_OPEN.get() {
         set_open(false);
     }
-    LIMIT.set(0);
+    LIMIT.replace(limit)
+}
+
+/// Runs code of the node's from within a call, which may have been trapped.
+pub(crate) fn out_of_trap(code: impl FnOnce()) {
+    let was_in_trap = IS_IN_TRAP.replace(false);
+    close_for_node();
+    code();
+    IS_IN_TRAP.set(was_in_trap);
 }
 
 /// Closes the margin if the caller returns to the node's own code.

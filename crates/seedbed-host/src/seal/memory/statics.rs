@@ -15,7 +15,7 @@ use std::ops::Range;
 use seedbed_sim::prefetch::prefetch;
 
 use super::heap::{Heap, Lent};
-use super::layout::{self, without};
+use super::layout::{self, Region, without};
 use super::snapshot::{Line, Snapshot, Words};
 use crate::seal::state::{self, seal_state};
 use crate::seal::symbols::executable::{Executable, LargeStatics};
@@ -24,7 +24,7 @@ use crate::seal::symbols::executable::{Executable, LargeStatics};
 #[derive(Default)]
 pub(crate) struct Image(Vec<Words>, Protections);
 
-/// The pages of statics whose access an owner has changed, with that access.
+/// The pages of statics and of shared stacks whose access an owner has changed, with that access.
 #[derive(Clone, Default)]
 struct Protections(Vec<(Range<usize>, c_int)>);
 
@@ -105,9 +105,10 @@ pub(crate) fn is_private(address: usize) -> bool {
         .any(|range| range.contains(&address))
 }
 
-/// The pages of statics that lie among these.
+/// The pages among these that every boot uses in turn: those of statics, and of the stacks that nodes share.
 pub(super) fn pages_among(pages: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     let all = RANGES.get().into_iter().flatten().cloned().map(layout::pages_of);
+    let all = all.chain([Region::NODES, Region::RUNTIMES].map(Region::stack));
     all.map(move |own| own.start.max(pages.start)..own.end.min(pages.end)).filter(|both| !both.is_empty())
 }
 
@@ -121,6 +122,14 @@ pub(super) fn note_access(pages: Range<usize>, access: c_int) {
             *list = others.chain([(pages.clone(), access)]).collect();
         });
     }
+}
+
+/// Runs `code` with all of those pages open.
+#[inline]
+pub(crate) fn unprotected(code: impl FnOnce()) {
+    STATICS.borrow().protections.set(false);
+    code();
+    STATICS.borrow().protections.set(true);
 }
 
 /// The address and the value of each word that is not pristine for whoever is running.

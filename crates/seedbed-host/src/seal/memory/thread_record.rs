@@ -31,6 +31,8 @@ const ALIGNMENT_MIN: usize = 64;
 const FIRST_LOCK_ID: u32 = 1 << 22;
 /// From the link in a `pthread_mutex_t` to its futex, which the x86-64 ABI fixes.
 const LINK_TO_FUTEX: isize = -32;
+/// What C code puts beside a buffer on its stack. The library would draw one for each process.
+const FRAME_GUARD: u64 = 0x9e37_79b9_7f4a_7c00;
 /// The bit of `AT_HWCAP2` by which Linux lets programs write `fs` themselves, and the call that does it otherwise.
 const HWCAP2_FSGSBASE: u64 = 2;
 const ARCH_SET_FS: usize = 0x1002;
@@ -109,6 +111,8 @@ fn thread_local_blocks() -> Vec<Block> {
 /// Makes the calling thread home. The C library must have started it, so that its record ends where its stack does.
 pub(crate) fn prepare() {
     let Record(address) = Record::selected();
+    // SAFETY: the ABI puts the guard there. No frame that has a copy of the old one will return.
+    unsafe { asm!("mov fs:0x28, {}", in(reg) FRAME_GUARD, options(nostack, preserves_flags)) };
     let (mut stack, mut stack_size) = (ptr::null_mut(), 0);
     // SAFETY: the attributes are initialised before they are read, and the record lies within the stack.
     let (words, id, features) = unsafe {

@@ -10,6 +10,8 @@ seal_state! {
     static IS_CONTAINED: Cell<bool> = Cell::new(false);
     /// The address that the latest crash concerned.
     pub(crate) static FAULT_ADDRESS: Cell<usize> = Cell::new(0);
+    /// What the latest code that was refused had done.
+    pub(crate) static REFUSED: Cell<Option<&'static str>> = Cell::new(None);
 }
 
 /// Whether the calling code runs within [`contain`].
@@ -26,6 +28,7 @@ pub(crate) fn is_contained() -> bool {
 pub(crate) unsafe fn contain<R>(top: usize, mut code: impl FnMut() -> R) -> Option<R> {
     let mut result = None;
     FAULT_ADDRESS.set(0);
+    REFUSED.set(None);
     IS_CONTAINED.set(true);
     // SAFETY: the caller's promise.
     unsafe { CALLER.call_on(top, &mut || result = Some(code())) };

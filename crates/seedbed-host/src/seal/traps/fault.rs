@@ -86,6 +86,7 @@ extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()
 /// add what differs from case to case.
 #[cold]
 pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> ! {
+    containment::REFUSED.set(Some(action));
     containment::give_up();
     Heap::SIMULATOR.select();
     if NODE.get().is_some() && std::thread::panicking() {

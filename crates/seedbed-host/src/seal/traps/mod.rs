@@ -25,7 +25,7 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP,
 use seedbed_format::protocol::Guard;
 
 use super::memory::private::FloatMode;
-use super::memory::{mapped_files, stack_margin};
+use super::memory::{libraries, mapped_files, stack_margin};
 use super::state::{SEALED, TRAPS_SYSTEM_CALLS};
 use super::symbols::executable;
 use crate::entry;
@@ -238,5 +238,5 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
         _ if address.abs_diff(registers[REG_RSP as usize] as usize) < STACK_SLACK => "overflowed its stack",
         _ => "touched invalid memory",
     };
-    refuse(cause, String::new)
+    refuse(cause, || libraries::why_closed(address).unwrap_or_default())
 }

@@ -135,7 +135,14 @@ pub(in crate::files) fn advise(kernel: &mut Kernel, call: &mut Call<'_>) -> Outc
     if advice == libc::MADV_REMOVE {
         return Err(refuse("punched a hole with `MADV_REMOVE`", "Use `fallocate` instead"));
     }
-    if advice != libc::MADV_POPULATE_WRITE || length == 0 {
+    let needed = match advice {
+        libc::MADV_POPULATE_READ if length > 0 => libc::PROT_READ,
+        libc::MADV_POPULATE_WRITE if length > 0 => PROT_WRITE,
+        _ => return Ok(0),
+    };
+    if kernel.files.mappings.within(pages(start, length)?).any(|mapping| mapping.access & needed == 0) {
+        return Err(Errno::EINVAL.into());
+    } else if needed != PROT_WRITE {
         return Ok(0);
     }
     let mut disk = kernel.disk(call.host, b"")?;

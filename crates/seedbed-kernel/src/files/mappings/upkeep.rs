@@ -16,9 +16,14 @@ impl Kernel {
     /// at the end of its turn, so that a crash keeps or loses stores as it does writes.
     #[inline]
     pub fn collect_stores(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
-        if !self.files.mappings.caches.is_empty() {
+        if self.has_mapped_files() {
             self.collect_from_caches(memory, host);
         }
+    }
+
+    /// Whether there can be any such stores.
+    pub fn has_mapped_files(&self) -> bool {
+        !self.files.mappings.caches.is_empty()
     }
 
     fn collect_from_caches(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
@@ -87,7 +92,7 @@ impl Kernel {
                 _ if access & PROT_WRITE == 0 => {}
                 Sharing::Copy => {}
                 Sharing::Shared { may_write: false } => return Err(Errno::EACCES.into()),
-                Sharing::Shared { .. } if self.setup.role == Role::Handlers => {
+                Sharing::Shared { .. } if self.setup.role == Role::Handlers && !self.is_early => {
                     return Err(refuse(
                         "mapped a file for writing in a handler",
                         "Write to the file instead",

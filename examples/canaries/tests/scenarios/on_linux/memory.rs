@@ -28,7 +28,31 @@ pub const PROGRAMS: &[Program] = &[
         "[[-1, 3], [-1, 3], [-1, -1], [-1, 1]]",
     ),
     ("punched-hole", punched_hole, "[4, 2, 3]"),
+    ("populated", populated, "[[[22, 22], [0, 22], [0, 0]], [[22, 22], [0, 22], [0, 0]]]"),
 ];
+
+/// The errors of populating anonymous pages and those of a file, for reading and for writing, with each access.
+fn populated() -> String {
+    use libc::{MADV_POPULATE_READ, MADV_POPULATE_WRITE, MAP_SHARED, PROT_NONE, PROT_READ, PROT_WRITE};
+    fs::write("pages", [1; 8192]).unwrap();
+    let file = fs::File::options().read(true).write(true).open("pages").unwrap();
+    let errors = [(libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1), (MAP_SHARED, file.as_raw_fd())].map(
+        |(flags, file)| {
+            // SAFETY: the kernel chooses the address, and only the second page changes its access.
+            [PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE].map(|access| unsafe {
+                let pages = libc::mmap(ptr::null_mut(), 8192, PROT_READ | PROT_WRITE, flags, file, 0);
+                libc::mprotect(pages.byte_add(4096), 4096, access);
+                [MADV_POPULATE_READ, MADV_POPULATE_WRITE].map(|advice| {
+                    match libc::madvise(pages, 8192, advice) {
+                        0 => 0,
+                        _ => std::io::Error::last_os_error().raw_os_error().unwrap(),
+                    }
+                })
+            })
+        },
+    );
+    format!("{errors:?}")
+}
 
 /// Each call fails with `EFAULT`, and the process goes on.
 fn invalid_buffers() -> String {

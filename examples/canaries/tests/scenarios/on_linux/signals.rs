@@ -24,7 +24,45 @@ pub const PROGRAMS: &[Program] = &[
     ("broken-pipe", broken_pipe, "BrokenPipe [0, 1]"),
     ("unconnected-stream", unconnected_stream, "[(-1, 0), (-1, 1)]"),
     ("short-sleeps", short_sleeps, "true"),
+    (
+        "handlers-stack",
+        handlers_stack,
+        "[(0, 2, 0), (12, 2, 0), (22, 2, 0), (0, 0, 65536), (1, 1, 65536), (0, 2, 0)]",
+    ),
 ];
+
+/// The error of each change of the handlers' stack, with its flags and size afterwards. One is made in a handler.
+fn handlers_stack() -> String {
+    static ANSWERS: Mutex<Vec<(i32, c_int, usize)>> = Mutex::new(Vec::new());
+    fn set(ss_flags: c_int, ss_size: usize) {
+        let ss_sp = vec![0u8; ss_size].leak().as_mut_ptr().cast();
+        let mut stack = libc::stack_t { ss_sp, ss_flags, ss_size };
+        // SAFETY: the stack is leaked.
+        let error = unsafe {
+            let error = (libc::sigaltstack(&stack, ptr::null_mut()) != 0).then(io::Error::last_os_error);
+            libc::sigaltstack(ptr::null(), &mut stack);
+            error.and_then(|it| it.raw_os_error()).unwrap_or(0)
+        };
+        ANSWERS.lock().unwrap().push((error, stack.ss_flags, stack.ss_size));
+    }
+    extern "C" fn disable(_: c_int) {
+        set(libc::SS_DISABLE, 0);
+    }
+    disable(0);
+    [(0, 100), (77, 1 << 16), (0, 1 << 16)].into_iter().for_each(|(flags, size)| set(flags, size));
+    // SAFETY: a zeroed action is valid, and the handler interrupts nothing.
+    unsafe {
+        let (sa_sigaction, sa_flags) = ((disable as *const ()).addr(), libc::SA_ONSTACK);
+        libc::sigaction(
+            libc::SIGUSR1,
+            &libc::sigaction { sa_sigaction, sa_flags, ..mem::zeroed() },
+            ptr::null_mut(),
+        );
+        libc::raise(libc::SIGUSR1);
+    }
+    disable(0);
+    format!("{:?}", ANSWERS.lock().unwrap())
+}
 
 static HANDLED: AtomicU32 = AtomicU32::new(0);
 

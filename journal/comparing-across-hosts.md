@@ -40,7 +40,7 @@ came out, some only after 9,000 runs. These could have mattered to a program:
 
 | Corner | Why it is not modelled |
 | --- | --- |
-| `EPOLLOUT` comes again after each UDP send | tokio would poll once more for each, and no correct program waits for it |
+| `EPOLLOUT` comes again after each UDP send | tokio would poll once more for each, and we thought that no correct program waits for it. It is modelled since [AB15](bugs/AB15-comparison-with-linux-leaves.md) |
 | `IP_MTU` after the cached route is dropped | We modelled the cache for `IP_TOS` and failed connects. Three more ways to drop it turned up in 1,000 runs, so it is asked only after `connect` |
 | `SO_BROADCAST` switched off after `connect` | It depends on the same cache. The model always checks |
 | `SO_REUSEADDR` or `SO_REUSEPORT` changed on a bound TCP socket | Linux keeps a summary for the port that goes stale |

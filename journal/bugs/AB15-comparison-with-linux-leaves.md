@@ -1,24 +1,22 @@
-# AB15. The comparison with Linux leaves out the corners in which it differed. One difference of TCP was never explained
+# AB15. The comparison with Linux leaves out a few corners in which it differs
 
 Status: open
 
 Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
 
-The journal lists nine corners that the steps avoid. Programs can meet these:
+The journal listed nine corners that the steps avoided, and a difference with a backlog of 0 that was never explained.
 
-- `EPOLLOUT` does not come again after each UDP send.
-- Which socket of several with `SO_REUSEPORT` gets a datagram, and when a receive buffer is full.
-- `SO_REUSEADDR` that changes on a bound TCP socket, and `SO_BROADCAST` that changes after `connect`.
-- A send from 0.0.0.0, as by a DHCP client, gives `ENETUNREACH`.
+**Fixed.** An edge-triggered `EPOLLOUT` comes again after each UDP send, and the steps no longer avoid that. Five subjects failed without the fix, and the first case now passes. It costs a runtime one more poll in each turn with a send.
+Backlogs of 0 to 2 are now drawn among the other steps between hosts, in `tcp_with_small_backlogs_answers_as_linux_does`. The old difference did not come back, which fits its likely cause, the SYN cookies that the model then lacked.
 
-A difference with a backlog of 0 "that we did not explain" was met by giving small backlogs a step of their own. SYN cookies are only its "likely cause".
-Linux's repetitions are filtered out, so no timer is compared. CI runs 60 or 150 seeds, and some differences needed 9,000.
-The independent model of scenarios has no TCP, IPv6, multicast, homes or names either. limits.md says only that it has no files.
+**What cannot be compared.** Linux picks among sockets with `SO_REUSEPORT` by a secret hash, and what a packet takes of a receive buffer depends on the driver.
 
-- **Class:** Wrong answer?
-- **Evidence:** comparing-across-hosts.md, tcp.md, ipv6-and-groups.md
-- **What would settle it:** Thousands of seeds, with small backlogs among the other steps
+**What is left.** No fix was tried for these:
 
-No fix has been tried yet.
+- `SO_REUSEADDR` that changes on a bound TCP socket, and `SO_BROADCAST` that changes after `connect`. Linux answers from what it has cached.
+- A send from 0.0.0.0 by a node without IPv4, as by a DHCP client, gives `ENETUNREACH`.
+- Linux's repetitions are filtered out, so no timer is compared. The independent model of scenarios has no TCP, IPv6, multicast, homes or names.
 
-`tests/open-bugs/scenarios/writable-again.sh` shows one of them.
+**Case.** `tests/open-bugs/scenarios/late-option.sh` shows the first.
+
+Class: wrong answer of a call. Trigger: rare.

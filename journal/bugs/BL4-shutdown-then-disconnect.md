@@ -1,6 +1,6 @@
 # BL4. The FIN of a shutdown is lost if the socket is disconnected in the same turn
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: small.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause** (by reading). fefd635e stages `ShutWriting`, but `Stack::abort` still acts at once, so the connection is gone before the shutdown is applied. The earlier code was not run.
 
-**Fix.** None has been tried.
+**Fix.** A disconnection first carries out a staged shutdown, whose segment takes that call's place among the staged ones.
 
-**Test.** Expected to fail: `tests/open-bugs/BL4/shutdown-then-disconnect.sh`.
+**Test.** `tcp::turns::a_disconnection_comes_after_the_calls_before_it`. It failed without the fix. The first case now passes.

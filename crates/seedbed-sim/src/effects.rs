@@ -33,6 +33,7 @@ pub(crate) enum Effect {
     Sync {
         token: u64,
         scope: SyncScope,
+        can_fail: bool,
     },
     Emit(Span),
     /// It is always the last.
@@ -109,6 +110,8 @@ pub(crate) struct Effects {
     /// Whether the boot, whose first turn this is, gets a turn at the end of each pause.
     pub hears_resumptions: bool,
     pub points: PointCounts,
+    /// Those of its sockets, if they have changed.
+    pub udp_ports: Option<Vec<u16>>,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
     pub unread_since: Option<VirtualTime>,
     /// Why the node's code stopped after its last effect, if it did not return.
@@ -144,7 +147,7 @@ impl Effects {
         self.reliances = Default::default();
         self.hears_resumptions = false;
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
-        (self.unread_since, self.busy_loop) = (None, None);
+        (self.unread_since, self.busy_loop, self.udp_ports) = (None, None, None);
     }
 }
 

@@ -84,6 +84,10 @@ pub trait Port: Driver {
     #[doc(hidden)]
     fn report_points(&mut self, points: PointCounts);
 
+    /// Reports the ports that the node's UDP sockets now have, from the first socket to the last.
+    #[doc(hidden)]
+    fn report_udp_ports(&mut self, ports: &[u16]);
+
     /// Reports that the node has only now read a datagram that arrived at this time.
     #[doc(hidden)]
     fn report_late_read(&mut self, arrived_at: VirtualTime);

@@ -58,6 +58,10 @@ impl Port for TurnPort<'_> {
         self.boot.ipv6
     }
 
+    fn report_udp_ports(&mut self, ports: &[u16]) {
+        self.effects.udp_ports = Some(ports.into());
+    }
+
     fn report_stray(&mut self, to: SocketAddr) {
         self.effects.list.push(Effect::Stray(to));
     }
@@ -217,7 +221,7 @@ impl Disk for TurnPort<'_> {
     }
 
     fn sync(&mut self, token: u64) {
-        self.effects.list.push(Effect::Sync { token, scope: SyncScope::Disk });
+        self.effects.list.push(Effect::Sync { token, scope: SyncScope::Disk, can_fail: false });
     }
 }
 

@@ -1,5 +1,9 @@
-//! Sharing beside `secp256k1`'s feature `rand`, which seedbed's own workspace leaves off.
+//! Sharing beside `secp256k1`'s feature `rand`, and `k256`'s debug assertions, which seedbed's own workspace leaves off.
 
+use std::hint::black_box;
+
+use k256::elliptic_curve::ops::MulByGeneratorVartime;
+use k256::{ProjectivePoint, Scalar};
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
 
@@ -24,4 +28,26 @@ impl BlockingNode for Keys {
 fn sharing_draws_nothing_from_a_nodes_generator(sim: &mut Sim<Blocking<Keys>>) -> Outcome {
     sim.start("ada", ());
     sim.wait(event!(_)).within(secs(1)).map(drop)
+}
+
+/// Prints the opposite of a known multiple. With debug assertions, that shows whether its coordinates are normalised.
+struct Printer;
+
+impl BlockingNode for Printer {
+    type Config = ();
+    type Command = ();
+    type Event = String;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let key = ProjectivePoint::mul_by_generator(&black_box(Scalar::from(7u64)));
+        let opposite =
+            || ProjectivePoint::mul_by_generator_and_mul_add_vartime(&Scalar::ZERO, &-Scalar::ONE, &key);
+        link.emit(&format!("{:?}", [(); 3].map(|()| opposite())));
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_printed_point_is_the_same_without_sharing(sim: &mut Sim<Blocking<Printer>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(text if text.contains("normalized"))).within(secs(1)).map(drop)
 }

@@ -65,6 +65,7 @@ impl Port for Boundary<'_> {
         fn report_unknown_name(&mut self, name: &str);
         fn stack(&mut self) -> SharedStack;
         fn report_staged(&mut self);
+        fn report_udp_ports(&mut self, ports: &[u16]);
         fn refuse_datagram(&mut self);
         fn exit(&mut self, exit: Exit) -> bool;
         fn planned_stalls(&mut self) -> Option<&[Stall]>;

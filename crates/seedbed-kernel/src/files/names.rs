@@ -28,7 +28,7 @@ pub(super) fn make_directory(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcom
     let (mut disk, place) = kernel.locate(call.host, &path, LastLink::Keep)?;
     check_free(&disk, &place, true)?;
     // A directory takes up a page, even when it is empty. An empty file takes up none.
-    if disk.is_full() {
+    if disk.is_full(place.entry.directory) {
         return Err(Errno::ENOSPC.into());
     }
     let mode = mode as u32 & 0o1777 & !kernel.files.umask;

@@ -252,9 +252,9 @@ pub(super) fn statfs(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     } else {
         Subject::descriptor(descriptor)
     };
-    let (disk, _) = subject.find(kernel, call)?.ok_or(Errno::ENOSYS)?;
+    let (disk, inode) = subject.find(kernel, call)?.ok_or(Errno::ENOSYS)?;
     let (inodes, used) = disk.usage();
-    let free_blocks = if disk.is_full() { 0 } else { CAPACITY.saturating_sub(used) / PAGE };
+    let free_blocks = if disk.is_full(inode) { 0 } else { CAPACITY.saturating_sub(used) / PAGE };
     let statfs = Statfs {
         kind: libc::EXT4_SUPER_MAGIC,
         block_size: PAGE,

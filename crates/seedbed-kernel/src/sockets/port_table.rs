@@ -15,6 +15,8 @@ pub(crate) struct Ports {
     /// The socket that took the latest datagram from the network. It may have been closed since.
     pub latest_receiver: Option<ObjectId>,
     pub(super) may_be_low: bool,
+    /// Whether a socket has been bound or released since the world was last told.
+    pub has_changed: bool,
 }
 
 impl Ports {
@@ -24,6 +26,7 @@ impl Ports {
             generator: SplitMix64(setup.boot_key()),
             latest_receiver: None,
             may_be_low: false,
+            has_changed: false,
         }
     }
 
@@ -32,6 +35,7 @@ impl Ports {
     }
 
     pub(super) fn insert(&mut self, port: u16, id: ObjectId) {
+        self.has_changed = true;
         self.bound.insert(self.bound.partition_point(|entry| entry.0 <= port), (port, id));
     }
 
@@ -45,6 +49,7 @@ impl Ports {
 
     /// Frees the socket's port, if it has one.
     pub fn release(&mut self, id: ObjectId) {
+        self.has_changed = true;
         self.bound.retain(|(_, holder)| *holder != id);
     }
 }

@@ -31,8 +31,7 @@ fn clash_with_connection(socket: &InetSocket, (ends, settings): (Ends, Settings)
     let is_on = |option| socket.options.is_on(libc::SOL_SOCKET, option);
     let may_share = settings.reuses_port && is_on(libc::SO_REUSEPORT)
         || settings.reuses_address && is_on(libc::SO_REUSEADDR);
-    let is_tied =
-        settings.is_tied || [ends.local, ends.remote].iter().any(|end| Ip::from(end.ip()).needs_scope());
+    let is_tied = settings.is_tied || Ip::from(ends.remote.ip()).needs_scope();
     let is_on_another_device =
         is_tied && socket.device_index().is_some_and(|own| own != Device::Ethernet.index());
     !may_share
@@ -58,6 +57,14 @@ impl Kernel {
     /// Whether some UDP socket is bound to a port.
     pub fn has_udp_socket_on(&self, port: u16) -> bool {
         self.sockets_on(Protocol::Udp, port).next().is_some()
+    }
+
+    /// The ports on which other machines can reach its UDP sockets, by the order of their objects.
+    pub(crate) fn udp_ports(&self) -> Vec<u16> {
+        let is_reached = |socket: &InetSocket| !socket.is_tcp() && !self.network.is_loopback(socket.local.ip);
+        let mut bound = Vec::from_iter(self.ports.bound.iter().filter(|(_, id)| is_reached(self.inet(*id))));
+        bound.sort_by_key(|(_, id)| *id);
+        bound.into_iter().map(|(port, _)| *port).collect()
     }
 
     /// The sockets that are bound to a port, oldest first.
@@ -155,8 +162,9 @@ impl Kernel {
     /// Gives the socket the port `asked`, or any if that is zero.
     fn take_port(&mut self, id: ObjectId, asked: u16) -> Result<(), Errno> {
         let port = match asked {
-            0 => self
-                .ephemeral_port(self.inet(id).protocol, |stack, port| stack.holders(port).next().is_none()),
+            0 => self.ephemeral_port(self.inet(id).protocol, 1, |stack, port| {
+                stack.holders(port).next().is_none()
+            }),
             _ => Some(asked).filter(|&port| !self.is_taken(id, port)),
         };
         let port = port.ok_or(Errno::EADDRINUSE)?;
@@ -168,17 +176,25 @@ impl Kernel {
     /// Gives a dialling socket an ephemeral port, unless it has a port. Closed connections with other ends may have that too.
     pub(super) fn bind_for_dial(&mut self, id: ObjectId, ends: impl Fn(u16) -> Ends) -> Option<u16> {
         if self.inet(id).local.port == 0 {
-            let port = self.ephemeral_port(Protocol::Tcp, |stack, port| stack.can_choose(ends(port)))?;
+            let port = self.ephemeral_port(Protocol::Tcp, 0, |stack, port| stack.can_choose(ends(port)))?;
             self.inet_mut(id).local.port = port;
             self.ports.insert(port, id);
         }
         Some(self.inet(id).local.port)
     }
 
-    /// The first free port from a random start, as Linux picks it. One of TCP must also suit the stack.
-    fn ephemeral_port(&mut self, protocol: Protocol, suits: impl Fn(&Stack, u16) -> bool) -> Option<u16> {
+    /// The first free port from a random start, as Linux picks it. One of TCP must also suit the stack, and has this
+    /// parity while there is such a port: dials take even ones, and binds odd ones.
+    fn ephemeral_port(
+        &mut self,
+        protocol: Protocol,
+        parity: u16,
+        suits: impl Fn(&Stack, u16) -> bool,
+    ) -> Option<u16> {
         let skipped = self.ports.generator.next_u64() as usize % EPHEMERAL.len();
-        let mut ports = EPHEMERAL.cycle().skip(skipped).take(EPHEMERAL.len());
+        let skipped = if protocol == Protocol::Tcp { skipped & !1 } else { skipped };
+        let all = EPHEMERAL.cycle().skip(skipped).take(EPHEMERAL.len());
+        let mut ports = all.clone().filter(|port| protocol != Protocol::Tcp || port % 2 == parity).chain(all);
         let is_held = |port| protocol == Protocol::Tcp && !suits(&self.stack(), port);
         ports.find(|&port| self.sockets_on(protocol, port).next().is_none() && !is_held(port))
     }

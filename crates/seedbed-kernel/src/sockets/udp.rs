@@ -165,6 +165,8 @@ pub(super) fn send(
     {
         kernel.transmit(id, datagram);
     }
+    // Linux says so whenever a datagram has left the socket's buffer.
+    kernel.notify(id, EPOLLOUT);
     Ok(length)
 }
 

@@ -56,6 +56,9 @@ impl Kernel {
     /// Ends a turn, with a timer for the earliest deadline. An earlier timer is left in place, since most waits are
     /// cut short by a datagram and then asked for again.
     pub fn end(&mut self, port: &mut dyn Port) {
+        if std::mem::take(&mut self.ports.has_changed) {
+            port.report_udp_ports(&self.udp_ports());
+        }
         if let Some(busy_loop) = self.present_loop() {
             port.report_loop(busy_loop);
         }

@@ -114,10 +114,19 @@ pub fn compare_across_hosts<Context>(seeds: u64, context: &Context, steps: &[Ste
 
 /// The same for TCP, whose connections outlast a run. So each run has ports of its own, until the hosts are replaced.
 pub fn compare_connections<Context: Sync>(seeds: u64, context: &Context, steps: &[Step<Context>]) {
+    compare_connections_in(chosen(seeds), context, steps);
+}
+
+/// The same with these very seeds.
+pub fn compare_connections_in<Context: Sync>(
+    seeds: std::ops::Range<u64>,
+    context: &Context,
+    steps: &[Step<Context>],
+) {
     const RUNS_ON_THE_SAME_HOSTS: usize = 15;
     // A step that dials several times takes the ports of several steps.
     const STEPS_MAX: u16 = (2 * STEPS_IN_A_RUN * HOSTS.len()) as u16;
-    for seeds in Vec::from_iter(chosen(seeds)).chunks(RUNS_ON_THE_SAME_HOSTS) {
+    for seeds in Vec::from_iter(seeds).chunks(RUNS_ON_THE_SAME_HOSTS) {
         let compare = || {
             let namespaces = Wire::between_tamed_namespaces();
             for (number, &seed) in (0..).zip(seeds) {

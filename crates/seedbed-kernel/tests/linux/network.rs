@@ -248,3 +248,23 @@ fn a_stream_that_is_tied_to_loopback_is_refused_a_dial_and_a_listen() {
         );
     }
 }
+
+/// So a loop that dials the port which a closed listener was given never connects to itself.
+#[test]
+fn a_dial_takes_an_even_port_and_a_bind_an_odd_one() {
+    for mut machine in [Machine::Real, Machine::model(0)] {
+        let _lock = crate::machine::DESCRIPTORS.lock();
+        let mut parities = |_| {
+            let sockets =
+                [(); 2].map(|()| call!(machine, socket, AF_INET, SOCK_STREAM | SOCK_NONBLOCK).unwrap());
+            machine.with_name(Sysno::bind, sockets[0], address("127.0.0.1:0")).unwrap();
+            call!(machine, listen, sockets[0], 1).unwrap();
+            let listener = machine.name(Sysno::getsockname, sockets[0]).unwrap().unwrap();
+            _ = machine.with_name(Sysno::connect, sockets[1], listener);
+            let dialler = machine.name(Sysno::getsockname, sockets[1]).unwrap().unwrap();
+            sockets.into_iter().for_each(|socket| _ = call!(machine, close, socket));
+            [listener, dialler].map(|it| it.port() % 2)
+        };
+        assert_eq!([(); 20].map(&mut parities), [[1, 0]; 20]);
+    }
+}

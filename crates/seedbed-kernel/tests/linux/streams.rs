@@ -76,10 +76,8 @@ pub fn control_epoll<Context>(side: &mut Side, _: &Context) -> String {
     let (slot, operation) =
         (side.slot(), side.pick(&[EPOLL_CTL_ADD, EPOLL_CTL_ADD, EPOLL_CTL_MOD, EPOLL_CTL_DEL]));
     let events = side.pick(&[EPOLLIN, EPOLLIN, EPOLLOUT, EPOLLIN | EPOLLOUT | EPOLLRDHUP]);
-    // Releases of Linux differ in how often they repeat that a descriptor is still writable. All repeat it after each UDP
-    // send, where the model spares a runtime the turn.
-    let is_udp = side.machine.option(side.slots[slot], (SOL_SOCKET, SO_PROTOCOL)) == Ok(IPPROTO_UDP);
-    let edges = if (is_linux_old() || is_udp) && events != EPOLLIN { 0 } else { EPOLLET };
+    // Releases of Linux differ in how often they repeat that a descriptor is still writable.
+    let edges = if is_linux_old() && events != EPOLLIN { 0 } else { EPOLLET };
     let events = events | side.pick(&[0, EPOLLONESHOT, edges]);
     let event = epoll_event { events: events as u32, u64: slot as u64 };
     let (epoll, descriptor) = (side.slots[EPOLL_SLOT], side.slots[slot]);

@@ -78,10 +78,10 @@ impl Files<'_> {
         self.disk.operations
     }
 
-    /// Whether changes that need more space fail.
-    pub fn is_full(&self) -> bool {
+    /// Whether changes that need more space fail, in the file system that holds this inode.
+    pub fn is_full(&self, inode: InodeId) -> bool {
         self.effects.note_reliance(Reliance::DiskSpace);
-        self.now < self.disk.full_until
+        self.now < self.disk.full_until && self.is_on_disk(inode)
     }
 
     /// Gives the disk the files of the image from which the node runs `program`. That is no operation, and no crash undoes it.
@@ -133,7 +133,7 @@ impl Files<'_> {
         let what = match attribute {
             Attribute::Reserved(start, end) => {
                 let mut pages = start / PAGE..end.div_ceil(PAGE);
-                if self.is_full() && pages.any(|page| self.is_hole(inode, page * PAGE)) {
+                if self.is_full(inode) && pages.any(|page| self.is_hole(inode, page * PAGE)) {
                     return Err(DiskFull);
                 }
                 match start {
@@ -178,12 +178,16 @@ impl Files<'_> {
 
     /// Starts a sync. It ends in an input that has this token.
     pub fn sync(&mut self, scope: SyncScope, token: u64) {
-        self.effects.list.push(Effect::Sync { token, scope });
+        let can_fail = match scope {
+            SyncScope::Disk => false,
+            SyncScope::Inode(inode) | SyncScope::Bytes { file: inode, .. } => self.is_on_disk(inode),
+        };
+        self.effects.list.push(Effect::Sync { token, scope, can_fail });
     }
 
     /// Whether the page at this offset can be written.
     pub fn has_space_at(&self, file: InodeId, offset: u64) -> bool {
-        !self.is_full() || !self.is_hole(file, offset)
+        !self.is_full(file) || !self.is_hole(file, offset)
     }
 
     /// Whether the page at this offset has been neither written nor reserved.

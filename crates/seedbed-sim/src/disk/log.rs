@@ -96,6 +96,8 @@ struct Sync {
     cause: EventId,
     token: u64,
     scope: SyncScope,
+    /// A sync of the whole disk has no way to report an error, and one in memory has none to report.
+    can_fail: bool,
     /// How many operations came before it.
     operations: u64,
 }
@@ -140,6 +142,8 @@ pub(crate) struct DiskLog {
     /// How many operations there have been since the power came on.
     operations: u64,
     under_way: Vec<Sync>,
+    /// The paths and contents of a new setup's files, which wait for the next boot.
+    pub awaited_files: Vec<(String, Vec<u8>)>,
     /// The number of operations at which obsolete ones are next looked for.
     next_pruning: u64,
     /// The sync of a file or directory fails if it finishes before this time.
@@ -195,17 +199,16 @@ impl DiskLog {
         DiskUpdate::Abandoned(forgotten)
     }
 
-    pub fn start_sync(&mut self, id: EventId, cause: EventId, token: u64, scope: SyncScope) {
-        self.under_way.push(Sync { id, cause, token, scope, operations: self.operations });
+    pub fn start_sync(&mut self, id: EventId, cause: EventId, token: u64, scope: SyncScope, can_fail: bool) {
+        self.under_way.push(Sync { id, cause, token, scope, can_fail, operations: self.operations });
     }
 
     /// Settles the operations that the sync covers, unless it belongs to an earlier boot.
     ///
-    /// A sync that fails gives up on its file's bytes, as Linux does: the next sync succeeds without them. A sync of the
-    /// whole disk has no way to report an error, and so never fails.
+    /// A sync that fails gives up on its file's bytes, as Linux does: the next sync succeeds without them.
     pub fn finish_sync(&mut self, id: EventId, now: VirtualTime) -> Option<FinishedSync> {
         let sync = self.under_way.remove(self.under_way.iter().position(|sync| sync.id == id)?);
-        let has_failed = sync.scope != SyncScope::Disk && now < self.failing_until;
+        let has_failed = sync.can_fail && now < self.failing_until;
         self.has_failed |= has_failed;
         let update = match sync.scope {
             SyncScope::Disk => {
@@ -221,6 +224,12 @@ impl DiskLog {
             }
         };
         Some(FinishedSync { cause: sync.cause, token: sync.token, has_failed, update })
+    }
+
+    /// Makes durable at once what a sync of this inode would.
+    pub fn flush_inode(&mut self, inode: InodeId) -> DiskUpdate {
+        let is_covered = |it: &Operation| it.reach.is_covered_by(SyncScope::Inode(inode));
+        DiskUpdate::Durable(self.take([None, Some(inode)], |list| list.iter().map(is_covered).collect()))
     }
 
     /// Makes every operation durable at once.
@@ -240,7 +249,8 @@ impl DiskLog {
 
     /// Forgets every operation and sync, as a loss of power or a new disk does.
     pub fn clear(&mut self) {
-        *self = Self { failing_until: self.failing_until, ..Self::default() };
+        let awaited_files = std::mem::take(&mut self.awaited_files);
+        *self = Self { failing_until: self.failing_until, awaited_files, ..Self::default() };
     }
 
     /// Removes from these lists the chosen operations and those that they depend on, and returns their numbers in order.

@@ -16,6 +16,11 @@ impl Tree {
         let is_top = IN_MEMORY.iter().any(|path| self.inode_at(path) == Some(inode));
         if is_top { inode } else { self.inodes.get(&inode).map_or(InodeId::ROOT, |inode| inode.file_system) }
     }
+
+    /// Whether this inode is on the disk, and so meets its faults.
+    pub fn is_on_disk(&self, inode: InodeId) -> bool {
+        self.file_system_of(inode) == InodeId::ROOT
+    }
 }
 
 impl Disk {

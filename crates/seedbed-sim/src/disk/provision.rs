@@ -81,7 +81,7 @@ impl Disk {
     }
 
     /// Puts a file on the disk durably, with the directories above it, in place of anything that is in their way.
-    /// No unsynced operation may be visible.
+    /// No unsynced operation may be visible [on its way](Self::unsettled_along).
     pub fn install_file(&mut self, path: &str, bytes: &[u8]) {
         self.format();
         let entry = self.install_parents(path);
@@ -100,6 +100,21 @@ impl Disk {
             self.apply_durably(&Change::Data(file, offset, part.into()));
         }
         self.apply_durably(&Change::Attribute(file, Attribute::Times { accessed: INSTALLED, modified }));
+    }
+
+    /// The inodes whose unsynced operations could undo a file at this path: each directory in which the next name has changed,
+    /// and the file itself.
+    pub fn unsettled_along(&self, path: &str) -> Vec<InodeId> {
+        let (mut unsettled, mut next) = (Vec::new(), Some(InodeId::ROOT));
+        for name in names(path) {
+            let Some(directory) = next else { break };
+            let mut changed = self.unsynced.values().flat_map(|(change, _)| change.entries());
+            if changed.any(|(entry, _)| entry.directory == directory && entry.name == name.as_bytes()) {
+                unsettled.push(directory);
+            }
+            next = self.visible.find(directory, name.as_bytes());
+        }
+        unsettled.into_iter().chain(next).collect()
     }
 
     /// Puts the files of an image on the disk durably, unless it has had them already. They replace those of an earlier

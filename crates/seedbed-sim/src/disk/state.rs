@@ -89,6 +89,7 @@ impl Disk {
             DiskUpdate::Killed(operations) => self.end_process(operations),
             DiskUpdate::PowerLost(kept) => self.lose_power(kept),
             DiskUpdate::Installed(path, bytes) => self.install_before_rest_of_turn(&path, &bytes),
+            DiskUpdate::Provided(path, bytes) => self.install_file(&path, &bytes),
             DiskUpdate::Wiped => *self = Self { full_until: self.full_until, ..Self::default() },
         }
         self.free_released_inodes();

@@ -55,7 +55,7 @@ impl Machine {
     }
 
     fn sync_scope(&mut self, scope: SyncScope, now: u64) -> bool {
-        self.log.start_sync(EventId(0), EventId(0), 0, scope);
+        self.log.start_sync(EventId(0), EventId(0), 0, scope, scope != SyncScope::Disk);
         let finished = self.log.finish_sync(EventId(0), VirtualTime(now)).unwrap();
         self.disk.update(finished.update);
         !finished.has_failed

@@ -22,4 +22,6 @@ pub(crate) enum DiskUpdate {
     Wiped,
     /// The scenario puts a file at this path.
     Installed(String, Vec<u8>),
+    /// A new setup does, while the node is down. Operations elsewhere may be unsynced.
+    Provided(String, Vec<u8>),
 }

@@ -226,6 +226,15 @@ impl Stack {
     /// Parts a connection from its socket and ends it at once. Says whether that cut it short.
     pub fn abort(&mut self, id: ConnectionId) -> bool {
         self.disown(id);
+        // The connection will be gone when the world comes to a shutdown, so its segment takes its place.
+        if let Some(place) =
+            self.staged.iter().position(|it| matches!(*it, Staged::ShutWriting(other) if other == id))
+        {
+            self.change(id, Connection::finish);
+            if let Some(end) = self.out.segments.pop_back() {
+                self.staged[place] = Staged::Segment(end);
+            }
+        }
         self.call(id, Connection::abort)
     }
 

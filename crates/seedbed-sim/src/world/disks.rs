@@ -49,8 +49,27 @@ impl World {
         self.record_expiry(node, &format!("{fault:?}"), id, end);
     }
 
+    /// Puts the files of a new setup on the disk as soon as the node is down.
+    pub fn provide_files<'a>(&mut self, node: NodeId, files: impl Iterator<Item = (&'a str, &'a [u8])>) {
+        self.nodes.disk(node).awaited_files.extend(files.map(|(path, bytes)| (path.into(), bytes.into())));
+        if !self.nodes[node.index()].up {
+            self.install_awaited_files(node);
+        }
+    }
+
+    /// Does that. Only what lies on the way to them is synced, so a later crash can still take the node's other writes.
+    pub(super) fn install_awaited_files(&mut self, node: NodeId) {
+        for (path, bytes) in std::mem::take(&mut self.nodes.disk(node).awaited_files) {
+            for inode in self.turns.processes.disk(node).unsettled_along(&path) {
+                self.turns.processes.update_disk(node, self.nodes.disk(node).flush_inode(inode));
+            }
+            self.turns.processes.update_disk(node, DiskUpdate::Provided(path, bytes));
+        }
+    }
+
     /// Syncs the whole disk first, so that no earlier operation can undo the file at a crash.
     pub fn write_file(&mut self, node: NodeId, path: &str, contents: &[u8]) {
+        self.nodes.disk(node).awaited_files.retain(|(other, _)| other != path);
         self.turns.processes.update_disk(node, self.nodes.disk(node).flush());
         self.turns.processes.update_disk(node, DiskUpdate::Installed(path.into(), contents.into()));
     }

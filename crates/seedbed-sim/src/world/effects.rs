@@ -84,9 +84,9 @@ impl World {
                     turns.processes.update_disk(node, update);
                 }
             }
-            Effect::Sync { token, scope } => {
+            Effect::Sync { token, scope, can_fail } => {
                 let id = turns.next_id(cause, Branch::Sync, None);
-                nodes.disk(node).start_sync(id, cause, token, scope);
+                nodes.disk(node).start_sync(id, cause, token, scope, can_fail);
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
             Effect::Stray(to) => self.note_stray(node, to),

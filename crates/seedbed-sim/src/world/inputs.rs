@@ -13,6 +13,7 @@ use seedbed_format::{EventId, NodeId};
 impl World {
     pub fn boot(&mut self, node: NodeId, id: EventId) {
         self.nodes.boot(node, id, self.routes.address(node), &mut self.timeline);
+        self.install_awaited_files(node);
         self.start_turn(node, id, InputKind::Boot);
     }
 
@@ -229,6 +230,10 @@ impl World {
         }
         if let InputKind::Boot = handled.input {
             self.nodes.set_hears_resumptions(node, self.turns.hears_resumptions());
+            self.routes.services.forget(node);
+        }
+        if let Some(ports) = self.turns.take_udp_ports() {
+            self.routes.services.note(node, ports);
         }
         if let Some(since) = self.turns.unread_since() {
             self.nodes.note_late_read(node, since..turn.now);

@@ -70,6 +70,7 @@ pub(crate) struct Routes {
     forwarded: BTreeMap<(u8, u16, bool), NodeId>,
     /// For each node and port of UDP whose latest datagram has left through a NAT, the source that it got.
     public_sources: BTreeMap<(NodeId, u16), SocketAddr>,
+    pub services: super::services::Services,
     name_server: Option<NodeId>,
     /// A port of a shared NAT that has just got a new mapping, until the world has dealt with that.
     pub taken_port: Option<TakenPort>,
@@ -403,8 +404,7 @@ impl Routes {
         forgery.node().is_none_or(|node| node.index() < self.sites.len())
     }
 
-    /// Where `viewer` finds the service of a declared node that `owner` has at `address`. One node's own port stands
-    /// for another's, and any other port for itself.
+    /// Where `viewer` finds the service of a declared node that `owner` has at `address`.
     pub fn same_service(
         &self,
         node: NodeId,
@@ -422,9 +422,11 @@ impl Routes {
         };
         let owner = owner
             .filter(|&owner| Some(owner) != self.name_server)
-            .and_then(|owner| self.sites.get(owner.index()));
-        if let Some(port) = port.filter(|&port| owner.is_none_or(|owner| owner.address.port() != port)) {
-            found.set_port(port);
+            .and_then(|owner| Some((owner, self.sites.get(owner.index())?.address.port())));
+        if let Some(port) = port {
+            found.set_port(
+                owner.map_or(port, |owner| self.services.counterpart(port, owner, (node, found.port()))),
+            );
         }
         let is_outside = found.is_ipv4() && viewer.is_none_or(|viewer| !self.are_inside(node, viewer));
         self.public_sources.get(&(node, found.port())).copied().filter(|_| is_outside).unwrap_or(found)

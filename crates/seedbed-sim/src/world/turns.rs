@@ -150,6 +150,12 @@ impl Turns {
         self.effects.hears_resumptions
     }
 
+    /// The ports of the node's UDP sockets, if the latest turn has changed them.
+    #[inline]
+    pub(super) fn take_udp_ports(&mut self) -> Option<Vec<u16>> {
+        self.effects.udp_ports.take()
+    }
+
     /// The bytes that the effects refer to.
     #[inline]
     pub(super) fn bytes(&self) -> &Bytes {

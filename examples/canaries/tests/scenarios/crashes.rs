@@ -220,3 +220,87 @@ fn power_takes_the_files_that_linux_keeps_in_memory(sim: &mut Sim<Blocking<Scrib
     let left = Vec::from_iter(sim.files(ada).into_iter().filter(|path| path != "/link"));
     sim.check_eq("the setup's is put back", left, ["/run/secrets/given", "/var/lib/key"])
 }
+
+/// Writes and syncs a page in the directory that it is given, and makes one inside it. Reports which of those work.
+struct Prober;
+
+impl BlockingNode for Prober {
+    type Config = ();
+    type Command = String;
+    type Event = [bool; 4];
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        loop {
+            let directory = std::path::PathBuf::from(link.blocking_command());
+            let mut file = File::create(directory.join("file")).unwrap();
+            let outcomes = [
+                file.write_all(&[1; 4096]),
+                file.sync_all(),
+                File::open(&directory).unwrap().sync_all(),
+                fs::create_dir(directory.join("inner")),
+            ];
+            link.emit(&outcomes.map(|it| it.is_ok()));
+        }
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn no_fault_of_the_disk_touches_what_is_in_memory(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.fill_disk(ada, secs(10));
+    sim.fail_syncs(ada, secs(10));
+    for (directory, works) in [("/run", true), ("/run/inner", true), ("/dev/shm", true), ("/var/lib", false)]
+    {
+        sim.command(ada, directory.into());
+        let outcomes = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq("only the disk fails", outcomes, [works; 4])?;
+    }
+    Ok(())
+}
+
+/// At its first boot it writes a key, and each file that its configuration names, and syncs nothing.
+struct Careless;
+
+impl BlockingNode for Careless {
+    type Config = Vec<String>;
+    type Command = ();
+    type Event = ();
+
+    fn main(paths: Vec<String>, link: Link<Blocking<Self>>) {
+        if std::env::var("LATER").is_err() {
+            for path in paths.iter().map(String::as_str).chain(["/var/lib/key"]).map(std::path::Path::new) {
+                fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, "own")).unwrap();
+            }
+        }
+        link.emit(&());
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 40)]
+fn a_new_setup_waits_for_the_next_boot_and_saves_only_its_own_files(
+    sim: &mut Sim<Blocking<Careless>>,
+) -> Outcome {
+    const GIVEN: [&str; 3] = ["/etc/new", "/etc/replaced", "/made/deep/new"];
+    for (name, is_killed_first) in [("ada", false), ("bob", true)] {
+        let node = sim.start(name, vec![GIVEN[1].into(), "/made/deep/other".into()]);
+        sim.wait(event!(()).on(node)).within(secs(1))?;
+        sim.set_up(
+            node,
+            GIVEN.iter().fold(Setup::new().env("LATER", 1), |all, path| all.file(*path, "given")),
+        );
+        sim.check("this boot has none of them", sim.read_file(node, GIVEN[0]).is_none())?;
+        if is_killed_first {
+            sim.kill(node);
+            sim.restart(node);
+            sim.run_for(secs(1))?;
+        }
+        sim.restart(node);
+        sim.run_for(secs(1))?;
+        sim.check("all are there", GIVEN.iter().all(|it| sim.read_file(node, it) == Some(b"given".into())))?;
+        let is_lost = sim.read_file(node, "/var/lib/key").is_none();
+        sim.sometimes("the key is lost at once", is_lost && !is_killed_first);
+        sim.sometimes("the key is lost after a kill", is_lost && is_killed_first);
+    }
+    Ok(())
+}

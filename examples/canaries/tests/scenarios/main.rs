@@ -16,6 +16,7 @@ mod memory;
 mod names;
 mod on_linux;
 mod outside;
+mod own_ports;
 mod pages;
 mod panics;
 mod pauses;

@@ -63,3 +63,47 @@ fn qsort_keeps_equal_elements_in_order(sim: &mut Sim<Tokio<Sorter>>) -> Outcome 
     sim.wait(event!(true)).within(millis(1))?;
     Ok(())
 }
+
+/// Reports the name of its thread, and as a tokio node also that of one which it has started first.
+struct Named;
+
+fn own_name() -> Option<String> {
+    std::thread::current().name().map(Into::into)
+}
+
+impl TokioNode for Named {
+    type Config = ();
+    type Command = ();
+    type Event = [Option<String>; 2];
+
+    async fn run((): (), link: Link<Self>) {
+        let other = std::thread::spawn(own_name).join().unwrap();
+        link.emit(&[own_name(), other]);
+    }
+}
+
+impl Node for Named {
+    type Config = ();
+    type Command = ();
+    type Event = [Option<String>; 2];
+
+    fn boot((): &(), cx: &mut Context<Self::Event>) -> Self {
+        cx.emit(&[own_name(), None]);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Self::Event>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::test(seeds = 1)]
+fn only_the_main_thread_is_called_main(sim: &mut Sim<Named>) -> Outcome {
+    for (start, name) in [Sim::start_as::<Tokio<Named>>, Sim::start].into_iter().zip(["ada", "bob"]) {
+        let node = start(sim, name, ());
+        for _ in 0..2 {
+            let names = sim.wait(event!(_).on(node)).within(secs(1))?.event;
+            sim.check_eq("as in any program", names, [Some("main".into()), None])?;
+            sim.restart(node);
+        }
+    }
+    Ok(())
+}

@@ -3,7 +3,6 @@ use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Impairment, Link, Place, micros, state};
 use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
 use std::time::{Instant, SystemTime};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,14 +38,12 @@ impl BlockingNode for Actor {
                 std::thread::spawn(move || (0..rounds).for_each(|_| std::hint::spin_loop())).join().unwrap();
                 report(start.elapsed() > millis(20));
             }
-            "polls" => unsafe {
-                let (epoll, edge) = (libc::epoll_create1(0), if control { 0 } else { libc::EPOLLET });
-                let mut event = libc::epoll_event { events: (libc::EPOLLOUT | edge) as u32, u64: 0 };
-                libc::epoll_ctl(epoll, libc::EPOLL_CTL_ADD, socket.as_raw_fd(), &mut event);
-                libc::epoll_wait(epoll, &mut event, 1, 0);
-                socket.send_to(&[1], link.address()).unwrap();
-                report(libc::epoll_wait(epoll, &mut event, 1, 100) == 0);
-            },
+            "broadcasts" => {
+                let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+                socket.set_broadcast(true).and_then(|()| socket.connect("127.255.255.255:9")).unwrap();
+                socket.set_broadcast(control).unwrap();
+                report(socket.send(&[1]).is_err());
+            }
             "reads" => {
                 let start = SystemTime::now();
                 std::thread::sleep(secs(1));

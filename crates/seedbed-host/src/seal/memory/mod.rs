@@ -7,6 +7,7 @@ pub(crate) mod heap;
 pub(crate) mod layout;
 pub(crate) mod libraries;
 pub(super) mod library_heap;
+pub(super) mod main_thread;
 pub(crate) mod malloc;
 pub(crate) mod map_keys;
 pub(crate) mod mapped_files;

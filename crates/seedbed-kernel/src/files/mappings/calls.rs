@@ -151,7 +151,7 @@ pub(in crate::files) fn advise(kernel: &mut Kernel, call: &mut Call<'_>) -> Outc
         for mapping in kernel.files.mappings.within(page..page + PAGE) {
             if mapping.writes_through(mapping.access) && disk.is_hole(mapping.inode, mapping.offset_of(page))
             {
-                if disk.is_full() {
+                if disk.is_full(mapping.inode) {
                     return Err(Errno::EFAULT.into());
                 }
                 mapping.rewrite(&mut disk, page);

@@ -96,9 +96,10 @@ impl Host {
         let (mut machine, mut ports) = (self.model_with(seed), BTreeSet::new());
         (0..300).all(|_| {
             let socket = machine.bound("0.0.0.0:0");
-            let name = machine.name(Sysno::getsockname, socket).unwrap();
+            let name = machine.name(Sysno::getsockname, socket).unwrap().unwrap();
             machine.call(Sysno::close, &[socket]).unwrap();
-            ports.insert(name)
+            // TCP would take one of the same pair.
+            ports.insert(name.port() / 2)
         })
     }
 

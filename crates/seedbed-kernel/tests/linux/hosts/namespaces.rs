@@ -73,6 +73,9 @@ impl Namespace {
             let routes = ip("route show table all\n");
             let usable = routes.lines().filter(|route| !route.starts_with(['b', 'm']));
             ip(&String::from_iter(usable.map(|route| format!("route replace {route} {TAMED}\n"))));
+            // No route can replace a local one of IPv6, which comes first for as long as it exists.
+            let kept = routes.lines().filter(|route| route.starts_with("local") && route.contains(':'));
+            ip(&String::from_iter(kept.map(|route| format!("route delete {route}\n"))));
         }
         all
     }

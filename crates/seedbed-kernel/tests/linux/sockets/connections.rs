@@ -10,7 +10,7 @@ use super::names::Place::*;
 use super::names::{bind, connect, describe_name, disconnect, listen, names, pick_name, shutdown};
 use super::options::{Group, get_option, set_option};
 use super::{Choices, Subject, TCP, visit};
-use crate::differential::{CLOSED, Side, Step, compare_connections, look};
+use crate::differential::{CLOSED, Side, Step, compare_connections, compare_connections_in, look};
 use crate::hosts::{HOSTS, isolated};
 use crate::machine::call;
 use crate::streams::{control_epoll, open_epoll, wait_on_epoll};
@@ -49,7 +49,11 @@ fn bound_stream(side: &mut Side, choices: &Choices) -> (usize, bool) {
 }
 
 fn serve(side: &mut Side, choices: &Choices) -> String {
-    let ((socket, is_bound), backlog) = (bound_stream(side, choices), side.pick(&[100, -1]));
+    serve_with(side, choices, &[100, -1])
+}
+
+fn serve_with(side: &mut Side, choices: &Choices, backlogs: &[i32]) -> String {
+    let ((socket, is_bound), backlog) = (bound_stream(side, choices), side.pick(backlogs));
     format!("serve {:?}", is_bound.then(|| super::names::listen_alone(side, socket, backlog)))
 }
 
@@ -324,6 +328,17 @@ fn tcp_fills_buffers_and_backlogs_as_linux_does() {
 }
 
 #[test]
+fn tcp_with_small_backlogs_answers_as_linux_does() {
+    let serve: Step<Choices> = (1, |side, choices| serve_with(side, choices, &[0, 0, 1, 2]));
+    isolated(|| {
+        for (choices, steps) in [BETWEEN_HOSTS, HANDSHAKES] {
+            let steps = [&[serve, (steps[1].0, serve.1)], &steps[2..]].concat();
+            compare_connections(SEEDS / 2, &choices, &steps);
+        }
+    });
+}
+
+#[test]
 fn tcp_within_a_host_answers_as_linux_does() {
     isolated(|| compare_connections(SEEDS, &WITHIN_A_HOST.0, WITHIN_A_HOST.1));
 }
@@ -348,8 +363,7 @@ fn tcp_dials_fail_as_on_linux() {
     isolated(|| compare_connections(SEEDS, &DIALS.0, DIALS.1));
 }
 
-#[test]
-fn tcp_by_the_wrong_interface_fails_as_on_linux() {
+fn by_the_wrong_interface() -> [Subject; 2] {
     const STEPS: &[Step<Choices>] = &[
         (2, serve),
         (4, open),
@@ -373,5 +387,20 @@ fn tcp_by_the_wrong_interface_fails_as_on_linux() {
         reached: &[Peer, PeerV6, PeerLinkLocal, PeerOn(9)],
         ..OVER_IPV6.0
     };
-    isolated(|| [of_ipv6, of_both].iter().for_each(|choices| compare_connections(SEEDS / 2, choices, STEPS)));
+    [(of_ipv6, STEPS), (of_both, STEPS)]
+}
+
+#[test]
+fn tcp_by_the_wrong_interface_fails_as_on_linux() {
+    isolated(|| by_the_wrong_interface().iter().for_each(|it| compare_connections(SEEDS / 2, &it.0, it.1)));
+}
+
+#[test]
+fn sequences_that_once_differed_answer_as_linux_does() {
+    let [of_ipv6, of_both] = by_the_wrong_interface();
+    isolated(|| {
+        for (seed, subject) in [(100_165, &of_ipv6), (100_165, &of_both), (100_350, &WITHIN_A_HOST)] {
+            compare_connections_in(seed..seed + 1, &subject.0, subject.1);
+        }
+    });
 }

@@ -36,9 +36,12 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Gives the node this setup from its next boot on. For a background node, that can be its first. The setup's
-    /// files are [written](Self::write_file) at once.
+    /// files are put on the disk durably before that boot, and the node's other writes stay unsynced.
     pub fn set_up(&mut self, node: NodeId, setup: Setup) {
-        setup.files().for_each(|(path, contents)| self.write_file(node, path, contents));
+        if setup.files().next().is_some() {
+            note!(self, "set_up({node:?})");
+            self.act_between_turns(|world| world.provide_files(node, setup.files()));
+        }
         self.world.turns.processes.set_up(node, setup);
     }
 

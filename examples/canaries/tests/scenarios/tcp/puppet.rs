@@ -7,7 +7,7 @@ use std::time::Duration;
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link, Links};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockAddr, SockAddrStorage, Socket, TcpKeepalive, Type};
 
 use Order::*;
 
@@ -29,6 +29,8 @@ pub enum Order {
     Receive,
     ReceiveAll,
     Finish,
+    /// Connects to no address.
+    Disconnect,
     Close,
     ResetOnClose,
     KeepAlive,
@@ -99,6 +101,8 @@ impl Puppet {
             Sleep(time) => std::thread::sleep(time),
             ReceiveDatagram => return UdpSocket::bind(own)?.recv(&mut [0]),
             Finish => stream().shutdown(Shutdown::Write)?,
+            // SAFETY: zeros are an address of no family.
+            Disconnect => stream().connect(&unsafe { SockAddr::new(SockAddrStorage::zeroed(), 16) })?,
             Close => self.stream = None,
             ResetOnClose => stream().set_linger(Some(Duration::ZERO))?,
             KeepAlive => stream().set_tcp_keepalive(

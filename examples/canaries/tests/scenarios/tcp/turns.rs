@@ -127,3 +127,19 @@ fn keepalives_go_on_before_a_write(sim: &mut Stage) -> Outcome {
     sim.run_for(secs(1))?;
     ask(sim, ada, Receive, "2", AT_ONCE)
 }
+
+#[seedbed::test(seeds = 1)]
+fn a_disconnection_comes_after_the_calls_before_it(sim: &mut Stage) -> Outcome {
+    let (ada, bob) = connected(sim)?;
+    for (orders, answers) in [
+        (vec![Finish, Disconnect], &["0"][..]),
+        (vec![Send(vec![3]), Finish, Finish, Disconnect], &["3", "0"]),
+        (vec![Send(vec![3]), Disconnect], &["3", "ConnectionReset"]),
+    ] {
+        [Sleep(secs(1))].into_iter().chain(orders).for_each(|order| sim.command(ada, order));
+        sim.run_for(secs(2))?;
+        answers.iter().try_for_each(|answer| ask(sim, bob, Receive, answer, AT_ONCE))?;
+        connect(sim, ada, bob)?;
+    }
+    Ok(())
+}

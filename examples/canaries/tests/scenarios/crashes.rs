@@ -287,7 +287,7 @@ fn a_new_setup_waits_for_the_next_boot_and_saves_only_its_own_files(
         sim.wait(event!(()).on(node)).within(secs(1))?;
         sim.set_up(
             node,
-            GIVEN.iter().fold(Setup::new().env("LATER", 1), |all, path| all.file(*path, "given")),
+            GIVEN.iter().fold(Setup::new().env("LATER", 1), |all, path| all.file(path, "given")),
         );
         sim.check("this boot has none of them", sim.read_file(node, GIVEN[0]).is_none())?;
         if is_killed_first {

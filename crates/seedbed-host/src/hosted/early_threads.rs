@@ -18,7 +18,7 @@ use crate::seal::memory::heap::Heap;
 use crate::seal::memory::layout::Region;
 use crate::seal::memory::libraries::Private;
 use crate::seal::memory::thread_record::Record;
-use crate::seal::memory::{mapped_files, stack_margin};
+use crate::seal::memory::{mapped_files, stack_margin, statics};
 use crate::seal::traps::containment::{REFUSED, contain};
 use crate::seal::traps::fault::refuse;
 
@@ -59,7 +59,7 @@ fn attempt(library: &Private, run: impl Fn()) {
         with_coroutines(Coroutines::forget_running);
         with_kernel(|kernel, _| kernel.abandon_constructor());
         library.fault.set(REFUSED.get().or(Some("panicked")));
-        library.close();
+        statics::close(library.pages());
     }
     library.has_waited.set(progress() != before);
 }

@@ -100,7 +100,7 @@ impl Stage {
                     // Nothing here can wait, so a call that needs such a library faults.
                     startup::construct_with(|library, run| {
                         match library.filter(|it| it.has_waited.get() || it.fault.get().is_some()) {
-                            Some(library) => library.close(),
+                            Some(library) => statics::close(library.pages()),
                             None => run(),
                         }
                     });

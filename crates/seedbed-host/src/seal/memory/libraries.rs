@@ -12,7 +12,7 @@ use elf::abi;
 use seedbed_format::protocol;
 
 use super::layout::{self, without};
-use super::{statics, thread_record};
+use super::thread_record;
 use crate::seal::current;
 use crate::seal::state::seal_state;
 use crate::seal::symbols::executable::Executable;
@@ -54,19 +54,15 @@ seal_state! {
 }
 
 impl Private {
-    /// Has any use of its statics fault in the running process, which has not constructed them.
-    pub(crate) fn close(&self) {
+    /// The pages of its statics that only its own code uses.
+    pub(crate) fn pages(&self) -> Vec<Range<usize>> {
         let mut pages = Vec::from_iter(self.library.statics().into_iter().map(layout::pages_of));
         // The loader reads this section in any process.
         for (_, section) in self.library.object.segments(libc::PT_DYNAMIC) {
             let hole = layout::pages_of(section);
             pages = pages.into_iter().flat_map(|range| without(range, &hole)).collect();
         }
-        for pages in pages {
-            // SAFETY: a fault there ends the process.
-            unsafe { layout::protect(&pages, libc::PROT_NONE) };
-            statics::note_access(pages, libc::PROT_NONE);
-        }
+        pages
     }
 }
 

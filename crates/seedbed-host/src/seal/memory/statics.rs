@@ -124,7 +124,16 @@ pub(super) fn note_access(pages: Range<usize>, access: c_int) {
     }
 }
 
-/// Runs `code` with all of those pages open.
+/// Has any use of these pages fault in the running process, which has not constructed their statics.
+pub(crate) fn close(all: Vec<Range<usize>>) {
+    for pages in all {
+        // SAFETY: a fault there ends the process.
+        unsafe { layout::protect(&pages, libc::PROT_NONE) };
+        note_access(pages, libc::PROT_NONE);
+    }
+}
+
+/// Runs `code` with every page open.
 #[inline]
 pub(crate) fn unprotected(code: impl FnOnce()) {
     STATICS.borrow().protections.set(false);

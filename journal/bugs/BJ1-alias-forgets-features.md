@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `a_regression_is_not_green_because_either_side_does_not_know_its_features`. It failed without the fix.
 
-**What is left:** BN1 and FV1.
+**It left** BN1 and FV1.

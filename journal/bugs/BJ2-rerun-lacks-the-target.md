@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `the_command_to_rerun_a_test_has_its_targets_and_configuration`. It failed without the fix.
 
-**What is left:** BN2.
+**It left** BN2.

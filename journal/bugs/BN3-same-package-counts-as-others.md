@@ -1,6 +1,6 @@
 # BN3. `--adapt --build` calls a true fix stale for "other packages", although both builds chose the same one and no member has features
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to verdicts and the kit, a model. Class: small.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause.** `doubt_about_build` (`seedbed-runner/src/fix/compilation.rs`) compares `packages` as spelled. `None`, `Some([])` and `Some(["--package=own"])` here all mean the one package, as `forget_deleted_features` in `keep.rs` already knows.
 
-**Fix.** None has been tried.
+**Fix.** Builds that [saw the same features](../observing-the-build.md) are alike, however they were asked for. For files of 0.4.0, every spelling of the build's own package alone is one request.
 
-**Test.** Expected to fail: `tests/open-bugs/BN3/same-package-counts-as-others.sh`.
+**Test.** `one_package_is_the_same_however_it_was_chosen`, and the second row of `without_a_recipe_only_what_both_builds_saw…`. They were not run without the fix. The tester's case was run again, and passes.

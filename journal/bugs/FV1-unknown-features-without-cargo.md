@@ -1,6 +1,6 @@
 # FV1. A regression whose features are unknown is green if cargo shows no features in the workspace
 
-Status: open
+Status: fixed
 
 **Found by** the author of [BJ1](BJ1-alias-forgets-features.md)'s fix, a model.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** Only cargo can say that features exist, and it is asked only about the workspace's members.
 
-**Fix.** None was tried. A build would have to record the features of all its crates.
+**Fix.** That of [BN1](BN1-feature-of-an-outside-crate.md). Comparing what two builds saw needs no cargo. If they differ, and the failure's build cannot be compiled, the test is red.
+So is a regression of 0.4.0 in an executable that is started by hand where there is no cargo, until `keep --confirm` has recorded a build.
 
-**Test.** Expected to fail: `tests/open-bugs/FV1/no-cargo-to-ask.sh`.
+**Test.** `without_a_recipe_only_what_both_builds_saw_of_their_features_confirms_a_fix` runs without cargo. It was not run without the fix. The case was run again, and passes.

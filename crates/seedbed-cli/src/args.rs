@@ -82,7 +82,7 @@ impl BuildArgs {
     }
 
     /// A recipe for `package`, with the user's choices. Features belong to their package.
-    pub fn amend(&self, recipe: &Recipe, package: Option<&str>) -> Recipe {
+    fn amend(&self, recipe: &Recipe, package: Option<&str>) -> Recipe {
         let is_other = self.package.as_deref().zip(package).is_some_and(|(chosen, own)| chosen != own);
         if is_other || self.chooses_features() {
             let packages = recipe.packages.clone().filter(|_| !is_other);

@@ -54,40 +54,31 @@ pub fn is_out_of_time(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Cancelled))
 }
 
-/// The build on which a failure is tried.
-pub struct Changed {
-    pub build: Build,
-    pub recipe: Option<Recipe>,
-    /// Whether the failure's build may have had other features, so that a pass shows nothing.
-    pub is_guessed: bool,
-}
-
-impl Changed {
-    /// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.
-    /// Away from that code, the kept build will do if the user `only_sets` parameters.
-    pub fn new(file: &Path, trace: &Trace, build: &BuildArgs, only_sets: bool) -> anyhow::Result<Self> {
-        if build.build.is_some() {
-            return Ok(Self { build: build.resolve()?, recipe: None, is_guessed: false });
-        }
-        let kept = Build::beside(file, trace)?;
-        let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
-        let target =
-            origin.clone().map(Target::from).or_else(|| Regressions::target_of(file)).unwrap_or_default();
-        let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
-        if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
-            say("note: using the build that made the file; run this in its project to try changed code");
-            return Ok(Self { build: kept, recipe: trace.recipe.clone(), is_guessed: false });
-        }
-        let guess = || {
-            let profile =
-                origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
-            Recipe { profile: profile.map(String::from), ..Recipe::default() }
-        };
-        let is_told = trace.recipe.is_some() || build.package.is_some() || build.chooses_features();
-        let is_guessed = !is_told && package?.has_features_around;
-        let recipe = trace.recipe.clone().unwrap_or_else(guess);
-        let compiled = build.resolve_as(target.clone(), &recipe)?;
-        let recipe = Some(build.amend(&recipe, target.package.as_deref())).filter(|_| !is_guessed);
-        Ok(Self { build: compiled, recipe, is_guessed })
+/// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.
+/// Away from that code, the kept build will do if the user `only_sets` parameters.
+pub fn changed_build(
+    file: &Path,
+    trace: &Trace,
+    build: &BuildArgs,
+    only_sets: bool,
+) -> anyhow::Result<Build> {
+    if build.build.is_some() {
+        return Ok(build.resolve()?);
     }
+    let kept = Build::beside(file, trace)?;
+    let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
+    let target =
+        origin.clone().map(Target::from).or_else(|| Regressions::target_of(file)).unwrap_or_default();
+    let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
+    if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
+        say("note: using the build that made the file; run this in its project to try changed code");
+        return Ok(kept);
+    }
+    // A wrong guess gives a build that is seen to differ.
+    let guess = || {
+        let by_assertions =
+            origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
+        Recipe { profile: trace.flags.profile().or(by_assertions).map(String::from), ..Recipe::default() }
+    };
+    Ok(build.resolve_as(target, &trace.recipe.clone().unwrap_or_else(guess))?)
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use seedbed_format::{Rate, Trace, Which};
+use seedbed_format::{Rate, Recipe, Trace, Which};
 use seedbed_report::{Status, json, say};
 use seedbed_runner::{Build, Error, Package, Presence, Regressions, Runner, Staleness};
 
 use crate::args::{BuildArgs, LimitArgs, origin};
-use crate::changed::{Changed, EffortArgs, start_for_trial};
+use crate::changed::{EffortArgs, changed_build, start_for_trial};
 use crate::exit::BadInput;
 
 const EXAMPLES: &str = "\
@@ -42,7 +42,7 @@ impl Args {
             forget_deleted_features(&self.file, &mut trace);
         }
         let build = match self.confirm {
-            true => Changed::new(&self.file, &trace, &self.build, false)?.build,
+            true => changed_build(&self.file, &trace, &self.build, false)?,
             false => self.build.resolve_for(&self.file, &trace)?,
         };
         let origin = origin(&build, &trace)?;
@@ -70,6 +70,9 @@ impl Args {
                 break;
             }
         }
+        if !self.confirm && trace.recipe.is_none() && trace.flags.knows_dependencies() {
+            trace.recipe = self.find_recipe(&trace);
+        }
         let regressions = Regressions::of(package.directory(), &origin.target);
         if !self.confirm {
             trace.artifact().into_iter().for_each(|artifact| tell_rate(artifact.rate.as_ref()));
@@ -85,6 +88,14 @@ impl Args {
             json::print(&serde_json::json!({"type": "kept", "path": kept.to_string_lossy()}))?;
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// What to ask cargo for, if that is seen to give the kind of build that failed. With it, a regression outlives changes
+    /// to its dependencies.
+    fn find_recipe(&self, trace: &Trace) -> Option<Recipe> {
+        let build = changed_build(&self.file, trace, &self.build, false).ok()?;
+        let origin = origin(&build, trace).ok()?;
+        build.recipe(&origin).filter(|_| build.departure_from(trace, &origin).is_none())
     }
 
     /// Records that `build` has the fix. If it fails or hangs, gives the status to exit with.
@@ -127,11 +138,7 @@ fn forget_deleted_features(file: &Path, trace: &mut Trace) {
         && let Some(Ok(package)) = Regressions::target_of(file).map(|it| Package::find(it.package.as_deref()))
     {
         // With several packages, a feature may be another's.
-        let is_alone = match recipe.packages.as_deref() {
-            None => true,
-            Some([]) => package.directory() == package.workspace_root,
-            Some(flags) => flags == [format!("--package={}", package.name)],
-        };
+        let is_alone = package.is_all_that_is_chosen(recipe);
         let is_deleted = |name: &str| is_alone && !name.contains('/') && !package.features.contains_key(name);
         recipe.features.retain(|flag| !flag.strip_prefix("--features=").is_some_and(is_deleted));
     }

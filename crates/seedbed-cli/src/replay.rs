@@ -12,7 +12,7 @@ use seedbed_report::{Status, difference, say, story};
 use seedbed_runner::{Adapted, Build, FailureAlarm, Options, Presence, Runner, Staleness};
 
 use crate::args::{SetArgs, TraceArgs, positive_duration};
-use crate::changed::{Changed, EffortArgs, is_out_of_time, start_for_trial};
+use crate::changed::{EffortArgs, changed_build, is_out_of_time, start_for_trial};
 use crate::exit::{self, BadInput};
 use crate::out::{save_as, spare_input};
 
@@ -33,9 +33,6 @@ pub const ABORT: u8 = 128;
 
 const TIME_DEFAULT: Duration = Duration::from_secs(180);
 const OUT_OF_TIME: &str = "the time was up before the failure was found or ruled out, so seedbed cannot tell; allow more with --for";
-
-const UNKNOWN_FEATURES: &str = "the file does not say which features its build had, and the default ones may hide its bug; \
-    give --features, or --package to confirm the default ones";
 
 /// Replay a trace or artifact, with the build that made it
 #[derive(clap::Args)]
@@ -153,7 +150,7 @@ impl Args {
         let TraceArgs { file, limits, .. } = &self.stored;
         let mut trace = Trace::read(file)?;
         spare_input(file, self.out.as_deref(), "--out")?;
-        let Changed { build: changed, recipe, is_guessed } = self.changed_build(&trace)?;
+        let changed = self.changed_build(&trace)?;
         let (options, which, changes) =
             (self.effort.options(limits), self.stored.which(), self.changes(&trace));
         let adapted = options.watch(self.effort.time_limit(self.time, TIME_DEFAULT), say, || {
@@ -184,8 +181,7 @@ impl Args {
         if let Some(out) = &self.out {
             let mut runner = Runner::start(&changed, self.effort.options(limits))?;
             let saved = runner.adapted_trace(&trace, &changes, &adapted)?;
-            let recipe = saved.recipe.clone().or(recipe).filter(|_| saved.outcome() == RunOutcome::Fail);
-            save_as(out, &Trace { recipe, ..saved }, &changed)?;
+            save_as(out, &saved, &changed)?;
         }
 
         let recorded =
@@ -200,10 +196,6 @@ impl Args {
                 say(&story(failing, self.out.as_deref()));
                 say("The stored schedule no longer has its failure, but this other one does.");
                 (failing.outcome().to_string(), failing.outcome().into(), ending)
-            }
-            Adapted::Pass(ending, _) if is_guessed => {
-                say(&format!("STALE nothing failed, but {UNKNOWN_FEATURES}."));
-                ("stale".into(), Status::Inconclusive, ending)
             }
             Adapted::Pass(ending, _) if !self.without.is_empty() => {
                 say("PASS every check held under the rest of the schedule. No other schedule was tried.");
@@ -227,7 +219,9 @@ impl Args {
                 say(&format!("STALE the schedule does not show a fix: {why}. {}", why.advice()));
                 ("stale".into(), Status::Inconclusive, ending)
             }
-            Adapted::Stale(ending, why) if !self.without.is_empty() => {
+            Adapted::Stale(ending, why)
+                if !self.without.is_empty() && !matches!(why, Staleness::OtherBuild(_)) =>
+            {
                 say(&format!("STALE nothing failed, but the rest of the schedule has changed too: {why}."));
                 ("stale".into(), Status::Inconclusive, ending)
             }
@@ -253,17 +247,15 @@ impl Args {
         ensure!(trace.outcome() == RunOutcome::Fail, BadInput("only a failure can be bisected".into()));
         let options = self.effort.options(&self.stored.limits);
         let mut look = || {
-            let Changed { build, is_guessed, .. } = self.changed_build(&trace)?;
-            let presence = options.watch(self.effort.time_limit(self.time, TIME_DEFAULT), say, || {
+            let build = self.changed_build(&trace)?;
+            options.watch(self.effort.time_limit(self.time, TIME_DEFAULT), say, || {
                 let own = self.own_runner(&mut trace, &build, Which::Shrunk, &options)?;
                 let (mut runner, changes) = (start_for_trial(&build, &options)?, self.changes(&trace));
                 runner.look_back();
                 anyhow::Ok(runner.look_for(&mut trace, &changes, |trace| {
                     own.map_or(Ok(()), |mut own| own.measure(trace, self.effort.time()))
                 })?)
-            })?;
-            ensure!(presence == Presence::Found || !is_guessed, UNKNOWN_FEATURES);
-            Ok(presence)
+            })
         };
         let (status, text) = match look() {
             Ok(Presence::Found) => (BAD, "FAIL this code has the failure".into()),
@@ -310,10 +302,10 @@ impl Args {
         Ok(None)
     }
 
-    fn changed_build(&self, trace: &Trace) -> anyhow::Result<Changed> {
+    fn changed_build(&self, trace: &Trace) -> anyhow::Result<Build> {
         let TraceArgs { file, build, .. } = &self.stored;
         let only_sets = !self.bisect && !build.is_given() && !self.set.settings().is_empty();
-        Changed::new(file, trace, build, only_sets)
+        changed_build(file, trace, build, only_sets)
     }
 }
 

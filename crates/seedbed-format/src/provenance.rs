@@ -35,12 +35,30 @@ impl Recipe {
 }
 
 /// The flags that decided what a scenario's crate means: each `--cfg`, the processor's features, and whether assertions and
-/// overflows are checked. They are compared, and never given to a compiler.
+/// overflows are checked. If the build could see them, they include its profile and a digest of the features of all the crates
+/// that it uses. They are compared, and never given to a compiler.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct CompilerFlags(BTreeSet<String>);
 
 impl CompilerFlags {
+    const PROFILE: &str = "profile ";
+    const DEPENDENCIES: &str = "dependencies ";
+
+    /// The cargo profile, if the build saw it. That of seedbed's commands counts as `test`.
+    pub fn profile(&self) -> Option<&str> {
+        self.0.iter().find_map(|it| it.strip_prefix(Self::PROFILE))
+    }
+
+    /// Whether the build saw the features of the crates that it uses.
+    pub fn knows_dependencies(&self) -> bool {
+        self.dependencies().is_some()
+    }
+
+    fn dependencies(&self) -> Option<&str> {
+        self.0.iter().find_map(|it| it.strip_prefix(Self::DEPENDENCIES))
+    }
+
     /// Whether the build does not say, as none did before release 0.5.0.
     pub fn is_unknown(&self) -> bool {
         self.0.is_empty()
@@ -52,17 +70,27 @@ impl CompilerFlags {
         self.0.iter().chain(more).cloned().collect()
     }
 
-    /// Those that name no feature of cargo's.
+    /// Those that depend neither on the choice of features nor on the profile's name.
     #[must_use]
     pub fn without_features(&self) -> Self {
-        self.0.iter().filter(|it| !it.starts_with("--cfg feature=")).cloned().collect()
+        let chosen = ["--cfg feature=", Self::DEPENDENCIES, Self::PROFILE];
+        self.0.iter().filter(|it| !chosen.iter().any(|start| it.starts_with(start))).cloned().collect()
     }
 
     /// A clause that names a difference from the flags of a failure's build, if both are known.
     pub fn departure_from(&self, old: &Self) -> Option<String> {
-        let lost = old.0.difference(&self.0).map(|it| format!("its build had `{it}`, and this one has not"));
-        let added = self.0.difference(&old.0).map(|it| format!("this build has `{it}`, and its own had not"));
-        lost.chain(added).next().filter(|_| !self.is_unknown() && !old.is_unknown())
+        let is_named = |it: &&String| !it.starts_with(Self::DEPENDENCIES);
+        let (lost, added) =
+            (old.0.difference(&self.0).find(is_named), self.0.difference(&old.0).find(is_named));
+        let clause = match (lost, added) {
+            (Some(it), _) => format!("its build had `{it}`, and this one has not"),
+            (_, Some(it)) => format!("this build has `{it}`, and its own had not"),
+            _ if self.dependencies() != old.dependencies() => {
+                "its build had other features in a dependency".into()
+            }
+            _ => return None,
+        };
+        Some(clause).filter(|_| !self.is_unknown() && !old.is_unknown())
     }
 }
 

@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod dependencies;
 mod flags;
 mod helpers;
 mod libraries;

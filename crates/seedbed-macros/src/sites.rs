@@ -30,7 +30,8 @@ pub(crate) fn register() -> TokenStream {
     let mut packages = BTreeMap::new();
     add_package(Path::new(&package), true, &mut packages);
     let arguments = crate::flags::arguments();
-    let flags = &crate::flags::meaningful(&arguments) | &crate::flags::of_packages(Path::new(&package));
+    let mut flags = &crate::flags::meaningful(&arguments) | &crate::flags::of_packages(Path::new(&package));
+    flags.extend(crate::dependencies::observe(&arguments).into_iter().flatten());
     let remappings = &remappings(arguments.into_iter());
     let root = &root;
     let files = packages

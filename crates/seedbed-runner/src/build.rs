@@ -51,15 +51,15 @@ pub struct Build {
     libraries: Arc<Libraries>,
     pub(crate) provenance: Provenance,
     /// How cargo has just compiled it.
-    pub(crate) compilation: Option<Box<Compilation>>,
+    pub(crate) compilation: Box<Compilation>,
     /// The copy that was last found whole, with its time of modification. Hashing it takes longer than a short run.
     whole_copy: Arc<Mutex<Option<(PathBuf, SystemTime)>>>,
 }
 
 /// What cargo was asked for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Compilation {
-    pub recipe: Recipe,
+    pub recipe: Option<Recipe>,
     /// Its `--config` flags that set a single package's assertions, which a scenario's crate cannot see.
     pub configuration: Vec<String>,
 }
@@ -68,11 +68,11 @@ impl Build {
     /// How it was compiled, if that is known. `origin` is that of one of its scenarios.
     pub fn recipe(&self, origin: &BuildOrigin) -> Option<Recipe> {
         let of_command = origin.features.clone().map(|features| Recipe { features, ..Recipe::default() });
-        self.compilation.as_ref().map(|it| it.recipe.clone()).or(of_command)
+        self.compilation.recipe.clone().or(of_command)
     }
 
     pub(crate) fn flags(&self, origin: &BuildOrigin) -> CompilerFlags {
-        origin.flags.and(self.compilation.as_ref().map_or(&[], |it| &it.configuration))
+        origin.flags.and(&self.compilation.configuration)
     }
 
     /// Reads the executable at `path` to take its digest.
@@ -94,7 +94,7 @@ impl Build {
                 modified,
                 libraries,
                 provenance: Provenance::default(),
-                compilation: None,
+                compilation: Box::default(),
                 whole_copy: Arc::default(),
             })
         };

@@ -9,8 +9,8 @@ use std::time::Duration;
 use seedbed_format::log::Executed;
 use seedbed_format::protocol::{Usage, Version};
 use seedbed_format::{
-    Attempt, Choices, Coverage, Digest, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace,
-    Until, Verdict,
+    Attempt, Choices, Coverage, Digest, Divergence, Ending, Evidence, Extent, Run, Strategy, Trace, Until,
+    Verdict,
 };
 
 use crate::alarms::Alarms;
@@ -221,8 +221,7 @@ impl Runner {
             _ => self.raised_limits(&run.scenario),
         };
         let origin = self.scenario(&run.scenario).ok().filter(|_| matches!(evidence, Evidence::Failed(_)));
-        let features = origin.and_then(|listing| listing.origin.features.clone());
-        let recipe = features.map(|features| Recipe { features, ..Recipe::default() });
+        let recipe = origin.and_then(|it| self.build.recipe(&it.origin));
         let has_places = origin.is_some() && self.has_places();
         let flags = origin.map(|it| self.build.flags(&it.origin)).unwrap_or_default();
         Trace { limits, recipe, flags, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }

@@ -51,7 +51,7 @@ mod unshared;
 
 pub use activity::Activity;
 pub use build::Build;
-pub use cargo::{Features, Package, Target, other_flags_of_this_test, recipe_of_this_test};
+pub use cargo::{Features, Package, Target, command_of_this_test, recipe_of_this_test};
 pub use dispute::{Dispute, DisputeRole};
 pub use error::Error;
 pub use fix::{Adapted, Presence, RuledOut, Staleness};

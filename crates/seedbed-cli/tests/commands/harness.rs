@@ -16,12 +16,8 @@ fn a_red_test_prints_commands_that_show_its_failure_again() {
     let said = project.test("", "red").exits(RED).says("error[answered-once]").says("planted.rs:");
     project.sh(said.offered("replay")).exits(100).says("Reproduced");
 
-    let (seed, cargo) = said.offered("rerun").split_once(' ').unwrap();
-    assert!(
-        cargo.starts_with("cargo test")
-            && cargo.ends_with("--package seedbed-cli -- --include-ignored --exact planted::red")
-    );
-    assert_eq!(project.test(seed, "red").exits(RED).offered("replay"), said.offered("replay"));
+    let again = project.sh(&format!("{} --nocapture", said.offered("rerun"))).exits(RED);
+    assert_eq!(again.says("Earlier seeds that passed: 0").offered("replay"), said.offered("replay"));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seedbed_format::{Digest, Rate, Recipe, Trace};
+use seedbed_format::{CompilerFlags, Digest, Rate, Recipe, Trace};
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
@@ -22,6 +22,30 @@ fn project() -> Project {
         .sh(&format!("install script cargo && mkdir tests && touch tests/commands.rs && {features}"))
         .exits(0);
     project
+}
+
+/// The same, with a second member.
+fn project_of_two() -> Project {
+    let project = project();
+    fs::create_dir(project.path("other")).unwrap();
+    fs::write(project.path("other/Cargo.toml"), "package.name = 'other'\nlib.path = '../lib.rs'").unwrap();
+    project.sh(r"sed -i 's/^.workspace.$/&\nmembers = [\x22other\x22]/' Cargo.toml").exits(0);
+    project
+}
+
+/// The file that release 0.4.0 would have written for another build, with this recipe.
+fn of_old_release(trace: &Trace, recipe: Option<Recipe>) -> Trace {
+    Trace { recipe, flags: CompilerFlags::default(), build: Digest::of(b"old"), ..trace.clone() }
+}
+
+/// The file of a build in which a dependency had other features, with this recipe.
+fn with_other_features(trace: &Trace, recipe: Option<Recipe>) -> Trace {
+    let seen = [format!("profile {}", trace.flags.profile().unwrap()), "dependencies 0".into()];
+    Trace { flags: trace.flags.without_features().and(&seen), ..of_old_release(trace, recipe) }
+}
+
+fn strict() -> Recipe {
+    Recipe { features: vec!["--features=strict".into()], ..Recipe::default() }
 }
 
 #[test]
@@ -64,14 +88,12 @@ fn a_regression_that_means_nothing_with_these_features_is_tried_with_its_own() {
     trace.artifact_mut().unwrap().shrunk.rules = 0;
     let mut gone = trace.clone();
     gone.run.scenario = "gone".into();
-    let strict = Recipe { features: vec!["--features=strict".into()], ..Recipe::default() };
     for (trace, complaint) in [(trace, "is stale"), (gone, "no scenario `gone`")] {
-        for recipe in [Recipe::default(), strict.clone()] {
-            let trace = Trace { recipe: Some(recipe.clone()), ..trace.clone() };
+        for trace in [trace.clone(), with_other_features(&trace, Some(strict()))] {
             Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
             project.test("CARGO=./cargo", "kept_regressions_of_duplicate").exits(101).says(complaint);
             let asked = fs::read_to_string(project.path("asked")).unwrap_or_default();
-            assert_eq!(asked.contains("--features=strict"), recipe == strict, "{asked}");
+            assert_eq!(asked.contains("--features=strict"), trace.recipe.is_some(), "{asked}");
             project.sh("rm -rf seedbed-regressions asked").exits(0);
         }
     }
@@ -80,25 +102,121 @@ fn a_regression_that_means_nothing_with_these_features_is_tried_with_its_own() {
 #[test]
 fn a_pass_confirms_nothing_while_the_features_of_the_failure_are_unknown() {
     let project = project();
-    let file = project.catch("").1;
-    let replay =
-        |how: &str| project.sh(&format!("CARGO=./cargo seedbed replay {file} --set fixed=true {how}"));
-    replay("--adapt --shrunk").exits(106).says("which features");
-    replay("--adapt --shrunk --test commands").exits(106).says("which features");
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    let replay = |how: &str| project.sh(&format!("CARGO=./cargo seedbed replay {kept} {how}"));
+    fs::write(&kept, of_old_release(&trace, None).encode()).unwrap();
+    for how in ["", "--test commands", "--package seedbed-cli", "--build ./build"] {
+        replay(&format!("--adapt --shrunk {how}")).exits(106).says("which features");
+    }
+    replay("--adapt --shrunk --without 1").exits(106).says("which features");
     replay("--bisect").exits(125).says("which features");
-    replay("--adapt --shrunk --package seedbed-cli").exits(0);
 
-    let recipe = Some(Recipe { features: vec!["--features=strict".into()], ..Recipe::default() });
-    let trace = Trace { recipe, ..Trace::read(&project.path(&file)).unwrap() };
-    fs::write(project.path(&file), trace.encode()).unwrap();
+    fs::write(&kept, of_old_release(&trace, Some(strict())).encode()).unwrap();
     replay("--adapt --shrunk").exits(0);
     // Once for cargo, and once for the build to report.
     assert_eq!(fs::read_to_string(project.path("asked")).unwrap().matches("--features=strict").count(), 2);
 }
 
+/// Neither the workspace's features nor cargo's presence has a say.
+#[test]
+fn without_a_recipe_only_what_both_builds_saw_of_their_features_confirms_a_fix() {
+    let project = Project::new();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    let other_profile = trace.flags.and(&["profile fuzz".into()]);
+    for (trace, is_alike) in [
+        (Trace { flags: trace.flags.clone(), ..of_old_release(&trace, None) }, true),
+        (Trace { flags: trace.flags.clone(), ..of_old_release(&trace, Some(strict())) }, true),
+        (Trace { flags: other_profile, ..of_old_release(&trace, None) }, false),
+        (with_other_features(&trace, None), false),
+        (with_other_features(&trace, Some(Recipe::default())), false),
+        (of_old_release(&trace, Some(Recipe::default())), false),
+        (of_old_release(&trace, None), false),
+    ] {
+        fs::write(&kept, trace.encode()).unwrap();
+        adapt(&project, &kept, "fixed=true").exits(if is_alike { 0 } else { 106 });
+        let test = || project.test("CARGO=false", "kept_regressions_of_duplicate");
+        let said = test().exits(if is_alike { 0 } else { RED });
+        if !is_alike {
+            project.sh(&format!("{} --build ./build", said.offered("confirm"))).exits(0);
+            test().exits(0);
+        }
+    }
+}
+
+#[test]
+fn a_kept_failure_gets_the_recipe_that_is_seen_to_give_its_build() {
+    let project = project();
+    let file = project.catch("").1;
+    let trace = Trace::read(&project.path(&file)).unwrap();
+    let other = Trace { flags: with_other_features(&trace, None).flags, ..trace.clone() };
+    for (trace, has_recipe) in [(trace, true), (other, false)] {
+        fs::write(project.path(&file), trace.encode()).unwrap();
+        let kept = project.sh(&format!("CARGO=./cargo seedbed keep {file} --json")).exits(0).last("kept");
+        assert_eq!(
+            Trace::read(kept["path"].as_str().unwrap().as_ref()).unwrap().recipe.is_some(),
+            has_recipe
+        );
+    }
+}
+
+#[test]
+fn one_package_is_the_same_however_it_was_chosen() {
+    let project = project_of_two();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    fs::write(project.path("test"), "./build planted::kept_regressions_of_duplicate --exact; exit").unwrap();
+    project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
+    for (packages, is_same) in [
+        (None, true),
+        (Some(vec![]), true),
+        (Some(vec!["--package=seedbed-cli".into()]), true),
+        (Some(vec!["--workspace".into()]), false),
+    ] {
+        let recipe = Recipe { packages, ..Recipe::default() };
+        fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
+        project.sh("rm -f asked; CARGO=./cargo bin/cargo test --package seedbed-cli").exits(0);
+        assert_eq!(project.path("asked").exists(), !is_same);
+    }
+}
+
+#[test]
+fn a_packages_own_assertions_count_wherever_cargo_was_given_them() {
+    let project = Project::new();
+    let setting = "profile.test.package.store.overflow-checks=true";
+    fs::write(project.path("t"), "./build --ignored --nocapture --exact planted::red; exit").unwrap();
+    fs::write(project.path("checked.toml"), setting).unwrap();
+    project.sh("mkdir bin .cargo && ln -s /bin/sh bin/cargo && cp t test").exits(0);
+    for (alias, flags, is_set) in [
+        ("test".into(), "t --config net.offline=true".into(), false),
+        ("test".into(), format!("t --config {setting}"), true),
+        ("test".into(), "test --config=checked.toml".into(), true),
+        (format!("test --config {setting}"), "t".into(), true),
+    ] {
+        fs::write(project.path(".cargo/config.toml"), format!("alias.t = '{alias}'")).unwrap();
+        let said = project.sh(&format!("bin/cargo {flags}")).exits(RED);
+        let file = said.offered("keep").rsplit(' ').next().unwrap();
+        let seen = Trace::read(&project.path(file)).unwrap().flags;
+        assert_eq!(format!("{seen:?}").contains("--config"), is_set, "{alias}, {flags}");
+    }
+}
+
+#[test]
+fn the_command_to_rerun_a_test_has_the_alias_that_started_it() {
+    let project = project();
+    fs::write(project.path("t"), r#"while [ "$1" != -- ]; do shift; done; shift; ./build "$@"; exit"#)
+        .unwrap();
+    project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
+    let said =
+        project.sh("bin/cargo t -F store/fast -- --ignored --nocapture --exact planted::red").exits(RED);
+    assert!(said.offered("rerun").contains(" cargo t -F store/fast -- "), "{said:?}");
+    project.sh(&format!("PATH=bin {}", said.offered("rerun"))).exits(RED);
+}
+
 #[test]
 fn a_regression_that_passes_in_another_kind_of_build_is_tried_in_its_own() {
-    let project = project();
+    let project = project_of_two();
     let kept = keep(&project, &project.catch("").1);
     let trace = set_in(&kept, "fixed", "true");
     fs::write(
@@ -114,7 +232,7 @@ fn a_regression_that_passes_in_another_kind_of_build_is_tried_in_its_own() {
         (Recipe { features: vec!["--features=strict".into()], ..usual.clone() }, Some("--features=strict")),
         (Recipe { packages: Some(vec!["--workspace".into()]), ..usual }, Some("--workspace")),
     ] {
-        fs::write(&kept, Trace { recipe: Some(recipe), ..trace.clone() }.encode()).unwrap();
+        fs::write(&kept, with_other_features(&trace, Some(recipe)).encode()).unwrap();
         project.sh("rm -f asked; CARGO=./cargo bin/cargo test").exits(0);
         let asked = fs::read_to_string(project.path("asked")).unwrap_or_default();
         assert!(flag.map_or(asked.is_empty(), |flag| asked.contains(flag)), "{flag:?}: {asked}");
@@ -168,12 +286,11 @@ fn a_regression_is_not_green_because_either_side_does_not_know_its_features() {
     let trace = set_in(&kept, "fixed", "true");
     let test = || project.test("CARGO=./cargo", "kept_regressions_of_duplicate");
 
-    let recipe = Some(Recipe { features: vec!["--features=strict".into()], ..Recipe::default() });
-    fs::write(&kept, Trace { recipe, ..trace.clone() }.encode()).unwrap();
+    fs::write(&kept, of_old_release(&trace, Some(strict())).encode()).unwrap();
     test().exits(0);
     assert!(fs::read_to_string(project.path("asked")).unwrap().contains("--features=strict"));
 
-    fs::write(&kept, Trace { recipe: None, ..trace }.encode()).unwrap();
+    fs::write(&kept, of_old_release(&trace, None).encode()).unwrap();
     let said = test().exits(RED).says("which features");
     project.sh(&format!("CARGO=./cargo {}", said.offered("confirm"))).exits(0);
     test().exits(0);

@@ -11,7 +11,6 @@ use super::command::cargo;
 use super::package::Package;
 use super::target::{Features, Target, USUAL_TARGET};
 use super::{invocation, profile, tuning};
-use crate::build::Compilation;
 use crate::{Build, Error, Options, Runner};
 
 impl Target {
@@ -77,8 +76,7 @@ impl Target {
         match &builds[..] {
             [(_, build)] => {
                 let mut build = build.clone();
-                build.compilation =
-                    Some(Compilation { recipe: recipe.clone(), configuration: Vec::new() }.into());
+                build.compilation.recipe = Some(recipe.clone());
                 Ok(build)
             }
             [] => Err(Error::Input(format!(

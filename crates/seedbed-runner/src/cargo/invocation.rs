@@ -1,7 +1,7 @@
-//! How cargo compiled the test executable that is running.
+//! What cargo was asked for, when it compiled the test executable that is running.
 //!
-//! Cargo tells a test neither its profile, nor its features, nor the packages that were chosen with it, whose features are
-//! unified with its own. But cargo, or nextest, is the test's parent process, and has them on its command line.
+//! Cargo, or nextest, is the test's parent process, and its command line says how to compile changed code alike. An alias
+//! or a runner hides that, and nothing is then assumed: a build has its own record of what it was compiled from.
 
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
@@ -38,9 +38,8 @@ pub(super) struct Invocation {
 impl Invocation {
     /// The one that has started this process, if any.
     pub fn of_this_test() -> Option<Self> {
-        let parent = PathBuf::from(format!("/proc/{}", parent_id()));
-        let line = String::from_utf8(fs::read(parent.join("cmdline")).ok()?).ok()?;
-        let here = fs::read_link(parent.join("cwd")).ok()?;
+        let line = line_of_parent()?;
+        let here = fs::read_link(format!("/proc/{}/cwd", parent_id())).ok()?;
         let package = fs::canonicalize(env::var_os("CARGO_MANIFEST_DIR")?).ok()?;
         let is_root = package.join("Cargo.lock").exists();
         let parsed = parse(&line, |directory| !is_root && here.join(directory).starts_with(&package))?;
@@ -63,10 +62,59 @@ pub fn recipe_of_this_test() -> Option<Recipe> {
     Invocation::of_this_test().map(|invocation| invocation.recipe)
 }
 
-/// The flags beside its [recipe](recipe_of_this_test) that `cargo test` needs to start this process's executable again.
-pub fn other_flags_of_this_test() -> Vec<String> {
-    let Invocation { targets, configuration, platform, .. } = Invocation::of_this_test().unwrap_or_default();
-    targets.into_iter().chain(configuration).chain(platform.map(|it| format!("--target={it}"))).collect()
+/// A command that has cargo start this process's executable again, up to the test's own arguments. `package` is the test's.
+pub fn command_of_this_test(package: Option<&str>) -> Option<Vec<String>> {
+    let Some(Invocation { recipe, targets, configuration, platform, .. }) = Invocation::of_this_test() else {
+        return alias_again(&line_of_parent()?, env::args().skip(1));
+    };
+    let profile = recipe.profile.filter(|name| name != "test").map(|name| match name.as_str() {
+        "release" => "--release".into(),
+        _ => format!("--profile={name}"),
+    });
+    let own = || package.iter().flat_map(|&name| ["--package".into(), name.into()]).collect();
+    let chosen = recipe.packages.unwrap_or_else(own).into_iter().chain(recipe.features).chain(targets);
+    let flags = profile.into_iter().chain(chosen).chain(configuration);
+    let flags = flags.chain(platform.map(|it| format!("--target={it}")));
+    Some(["cargo".into(), "test".into()].into_iter().chain(flags).chain(["--".into()]).collect())
+}
+
+/// The `--config` flags that may have set a single package's assertions for this test. No build can see those.
+pub(super) fn settings_of_packages() -> Vec<String> {
+    let mut line = line_of_parent().unwrap_or_default();
+    if Invocation::of_this_test().is_none() && line.split('\0').next().is_some_and(is_cargo) {
+        // One alias may use another, so all count.
+        let commands = super::command::cargo().arg("--list").output().map(|it| it.stdout).unwrap_or_default();
+        line += &String::from_utf8_lossy(&commands).replace([' ', '\n'], "\0");
+    }
+    let sets_assertions = |word: &&str| {
+        let file =
+            word.ends_with(".toml").then(|| Path::new(&format!("/proc/{}/cwd", parent_id())).join(word));
+        let text = file.and_then(|file| fs::read_to_string(file).ok()).unwrap_or(word.to_string());
+        text.contains(".package.")
+            && ["debug-assertions", "overflow-checks"].iter().any(|key| text.contains(key))
+    };
+    let words = Vec::from_iter(line.split('\0'));
+    let values = words
+        .windows(2)
+        .filter_map(|pair| pair[1].strip_prefix("--config=").or((pair[0] == "--config").then_some(pair[1])));
+    values.filter(sets_assertions).map(|it| format!("--config={it}")).collect()
+}
+
+fn is_cargo(program: &str) -> bool {
+    Path::new(program).ends_with("cargo")
+}
+
+fn line_of_parent() -> Option<String> {
+    fs::read_to_string(format!("/proc/{}/cmdline", parent_id())).ok()
+}
+
+/// An alias means the same again. But if it gives the test `arguments` of its own, more may not get there as they are.
+fn alias_again(line: &str, mut arguments: impl Iterator<Item = String>) -> Option<Vec<String>> {
+    let words = Vec::from_iter(line.split_terminator('\0'));
+    let (program, rest) = words.split_first()?;
+    let is_plain = is_cargo(program) && arguments.all(|it| rest.contains(&it.as_str()));
+    let flags = rest.iter().copied().take_while(|&word| word != "--");
+    is_plain.then(|| ["cargo"].into_iter().chain(flags).chain(["--"]).map(String::from).collect())
 }
 
 /// Reads a command line whose words end in zero bytes. `is_in_member` says whether cargo, started in a directory, would
@@ -205,6 +253,24 @@ mod tests {
         ] {
             let recipe = parse(&line.replace(' ', "\0"), |_| true).unwrap().recipe;
             assert_eq!(recipe.profile.as_deref(), Some(expected), "{line}");
+        }
+    }
+
+    #[test]
+    fn an_alias_is_repeated_unless_it_gives_the_test_arguments() {
+        for (line, arguments, expected) in [
+            ("/bin/cargo t -F store/fast", "", Some("cargo t -F store/fast --")),
+            (
+                "cargo t --test slow adds -- --nocapture",
+                "adds --nocapture",
+                Some("cargo t --test slow adds --"),
+            ),
+            ("cargo loud", "--nocapture", None),
+            ("cargo bench", "--bench", None),
+            ("sh -c test", "", None),
+        ] {
+            let again = alias_again(&line.replace(' ', "\0"), arguments.split_whitespace().map(String::from));
+            assert_eq!(again.map(|words| words.join(" ")).as_deref(), expected, "{line}");
         }
     }
 

@@ -14,6 +14,6 @@ mod target;
 mod training;
 mod tuning;
 
-pub use invocation::{other_flags_of_this_test, recipe_of_this_test};
+pub use invocation::{command_of_this_test, recipe_of_this_test};
 pub use package::Package;
 pub use target::{Features, Target};

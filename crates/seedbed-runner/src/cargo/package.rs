@@ -36,12 +36,12 @@ pub struct Package {
     /// Where its workspace is compiled to.
     #[serde(skip)]
     pub(super) directories: Directories,
-    /// Whether any member of its workspace has features.
-    #[serde(skip)]
-    pub has_features_around: bool,
     /// Whether it is its workspace's only member.
     #[serde(skip)]
-    pub(crate) is_alone: bool,
+    is_alone: bool,
+    /// Whether it is all that cargo chooses at the workspace's root, without a flag.
+    #[serde(skip)]
+    is_sole_default: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -61,6 +61,7 @@ pub(super) struct CargoTarget {
 struct Metadata {
     packages: Vec<Package>,
     workspace_root: PathBuf,
+    workspace_default_members: Vec<String>,
     #[serde(flatten)]
     directories: Directories,
 }
@@ -74,7 +75,8 @@ impl Package {
     /// The same, with the absolute path `here` in place of the current directory.
     pub(crate) fn find_around(name: Option<&str>, here: &Path) -> Result<Self, Error> {
         let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
-        let Ok(Metadata { packages, workspace_root, directories }) = serde_json::from_slice(&output.stdout)
+        let Ok(Metadata { packages, workspace_root, workspace_default_members, directories }) =
+            serde_json::from_slice(&output.stdout)
         else {
             let why = String::from_utf8_lossy(&output.stderr);
             return Err(Error::Input(format!(
@@ -96,12 +98,11 @@ impl Package {
                 })
             }
         };
-        let has_features_around = packages.iter().any(|package| !package.features.is_empty());
         found
             .map(|package| Self {
                 workspace_root,
                 directories,
-                has_features_around,
+                is_sole_default: workspace_default_members == [package.id.as_str()],
                 is_alone: packages.len() == 1,
                 ..package.clone()
             })
@@ -111,6 +112,15 @@ impl Package {
     /// The directory of its manifest.
     pub fn directory(&self) -> &Path {
         self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
+    }
+
+    /// Whether a recipe for its tests chooses no other package, however that is spelled.
+    pub fn is_all_that_is_chosen(&self, recipe: &Recipe) -> bool {
+        match recipe.packages.as_deref() {
+            None => true,
+            Some([]) => self.is_sole_default,
+            Some(flags) => self.is_alone || flags.iter().all(|it| *it == format!("--package={}", self.name)),
+        }
     }
 
     /// Whether one of its targets is a crate of this name.

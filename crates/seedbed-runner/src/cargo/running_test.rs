@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use super::command::output;
 use super::image_sources;
-use super::invocation::Invocation;
+use super::invocation::{Invocation, recipe_of_this_test, settings_of_packages};
 use super::output::Directories;
 use super::package::Package;
 use crate::build::Compilation;
@@ -28,13 +28,8 @@ impl Build {
         let libraries = env::var_os(SEARCH_PATH).unwrap_or_default();
         let compiled = env::split_paths(&libraries).filter(|directory| directories.hold(directory));
         let mut build = Self::open_compiled(&executable, compiled)?;
-        build.compilation =
-            Invocation::of_this_test().map(|Invocation { recipe, mut configuration, .. }| {
-                let keys = ["debug-assertions", "overflow-checks"];
-                configuration
-                    .retain(|it| it.contains(".package.") && keys.iter().any(|key| it.contains(key)));
-                Compilation { recipe, configuration }.into()
-            });
+        *build.compilation =
+            Compilation { recipe: recipe_of_this_test(), configuration: settings_of_packages() };
         Ok((build, directories.target_directory))
     }
 }

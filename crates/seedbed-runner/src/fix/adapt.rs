@@ -172,7 +172,10 @@ impl Runner {
                 edited.horizon.map(|_| Horizon { declarations: u64::MAX, time: edited.log.time });
         }
         let run = self.changed_run(trace, changes)?;
-        self.apply(trace, &artifact, which, &run)
+        Ok(match (self.apply(trace, &artifact, which, &run)?, self.doubt_about_build(trace)?) {
+            (Adapted::Pass(ending, _), Some(why)) => Adapted::Stale(ending, why),
+            (applied, _) => applied,
+        })
     }
 
     /// An ordinary trace of what an adaptation of `trace` with these changes executed.

@@ -1,37 +1,55 @@
 //! Whether a build was compiled as the failure's was. With other features, assertions or flags, a bug may be only out of sight.
+//!
+//! Two things can show it. The builds may have seen the same features in all their crates, as they were compiled. Or cargo
+//! may have been asked for the same, and what that comes to is then part of the code. Nothing else does.
 
-use seedbed_format::Trace;
+use seedbed_format::protocol::BuildOrigin;
+use seedbed_format::{CompilerFlags, Recipe, Trace};
 
 use super::stale::Staleness;
+use crate::build::Build;
 use crate::cargo::Package;
 use crate::error::Error;
 use crate::runner::Runner;
 
+impl Build {
+    /// A clause that says why this may be another kind of build than a failure's, and than each that a user has accepted.
+    /// `origin` is that of one of its scenarios.
+    pub fn departure_from(&self, trace: &Trace, origin: &BuildOrigin) -> Option<String> {
+        let (flags, recipes) = (self.flags(origin), self.recipe(origin).zip(trace.recipe.as_ref()));
+        if recipes.as_ref().is_some_and(|(is, was)| !is.has_profile_like(was)) {
+            return Some("its build had another profile".into());
+        }
+        let is_same_request = recipes.as_ref().map(|(is, was)| is_same_request(is, was, origin));
+        let departure = |old: &CompilerFlags, is_accepted: bool| match is_same_request {
+            Some(true) => flags.without_features().departure_from(&old.without_features()),
+            _ if flags.knows_dependencies() && old.knows_dependencies() => flags.departure_from(old),
+            Some(false) => Some("its build was compiled with other features or packages".into()),
+            None if self.digest() == trace.build || (is_accepted && flags == *old) => {
+                flags.departure_from(old)
+            }
+            None if trace.recipe.is_none() && !old.knows_dependencies() => {
+                Some("its file does not say which features its build had".into())
+            }
+            None => Some("it is not known which features this build has, beside the failure's".into()),
+        };
+        let accepted = trace.artifact().and_then(|it| it.acceptance.as_ref());
+        let is_accepted = accepted.iter().flat_map(|it| &it.flags).any(|old| departure(old, true).is_none());
+        departure(&trace.flags, false).filter(|_| !is_accepted)
+    }
+}
+
+fn is_same_request(one: &Recipe, other: &Recipe, origin: &BuildOrigin) -> bool {
+    let is_own_twice = |own: Package| own.is_all_that_is_chosen(one) && own.is_all_that_is_chosen(other);
+    one.features == other.features
+        && (one.packages == other.packages
+            || Package::find(origin.package.as_deref()).is_ok_and(is_own_twice))
+}
+
 impl Runner {
-    /// How this build was compiled otherwise than that of a failure, unless a user has accepted it.
+    /// Why a pass of this build shows nothing about a failure's.
     pub(super) fn doubt_about_build(&self, trace: &Trace) -> Result<Option<Staleness>, Error> {
         let origin = &self.scenario(&trace.run.scenario)?.origin;
-        let flags = self.build.flags(origin);
-        let acceptance = trace.artifact().and_then(|it| it.acceptance.as_ref());
-        let is_accepted = acceptance.is_some_and(|it| it.flags.contains(&flags));
-        let why = match (self.build.recipe(origin), &trace.recipe) {
-            (Some(is), Some(was)) if is.features != was.features => {
-                Some("its build had other features".into())
-            }
-            (Some(is), Some(was)) if !is.has_profile_like(was) => {
-                Some("its build had another profile".into())
-            }
-            (Some(is), Some(was))
-                if is.packages != was.packages
-                    && !Package::find(origin.package.as_deref()).is_ok_and(|it| it.is_alone) =>
-            {
-                Some("its build was compiled with other packages, whose features it had too".into())
-            }
-            _ if is_accepted => None,
-            // What the same choice of features comes to is part of the code.
-            (Some(_), Some(_)) => flags.without_features().departure_from(&trace.flags.without_features()),
-            _ => flags.departure_from(&trace.flags),
-        };
-        Ok(why.map(Staleness::OtherBuild))
+        Ok(self.build.departure_from(trace, origin).map(Staleness::OtherBuild))
     }
 }

@@ -99,6 +99,7 @@ impl Runner {
         let finding = self.past_other_sites(&mut wanted, |runner, wanted| runner.rediscover(wanted));
         Ok(match (self.settle(&wanted, finding)?, self.doubt_about_build(trace)?) {
             (Finding::Absent(_), Some(why)) => Finding::Unknown(why),
+            (unmeasured @ Finding::Unknown(Staleness::Unmeasured(None)), _) => unmeasured,
             (Finding::Unknown(other), Some(why)) if !other.shows_bug() => Finding::Unknown(why),
             (finding, _) => finding,
         })

@@ -9,8 +9,8 @@ use std::sync::OnceLock;
 use std::thread;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Recipe, Seeds, suggest};
-use seedbed_runner::{Build, Options, Runner, recipe_of_this_test};
+use seedbed_format::{Seeds, suggest};
+use seedbed_runner::{Build, Options, Runner};
 
 use super::kept::{Kept, REGRESSIONS};
 use super::red::warn;
@@ -33,8 +33,6 @@ pub(super) struct Environment {
     pub build: Build,
     /// Of each scenario, by name.
     pub origins: BTreeMap<String, BuildOrigin>,
-    /// How cargo compiled the build, if it has also started it.
-    pub recipe: Option<Recipe>,
     pub kept: Kept,
     /// Where artifacts go.
     pub out: PathBuf,
@@ -71,7 +69,6 @@ impl Environment {
             out: std::path::absolute(target.join("seedbed"))?,
             build,
             origins: runner.scenarios().iter().map(|one| (one.name.clone(), one.origin.clone())).collect(),
-            recipe: recipe_of_this_test(),
             kept: Kept::read(&runner, compiled_in, has_no_regressions)?,
             seed: variable(SEED, Seeds::parse_one)?,
             seeds: variable(SEEDS, str::parse)?,

@@ -190,7 +190,7 @@ pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
 fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
     // At a workspace's root, cargo chooses packages without a flag.
     let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
-    let ours = choices(&recipe_of_this_test().unwrap_or_default());
-    let own = trace.recipe.as_ref().filter(|own| choices(own) != ours)?;
+    let ours = recipe_of_this_test().as_ref().map(choices);
+    let own = trace.recipe.as_ref().filter(|own| Some(choices(own)) != ours)?;
     Target::from(origin.clone()).compile_as(own).ok()
 }

@@ -14,10 +14,9 @@ mod test;
 use std::ops::Range;
 use std::time::Duration;
 
-use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Artifact, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
+use seedbed_format::{Artifact, Parameter, Plan, Seeds, Series, Strategy, Trace};
 use seedbed_report::{ObjectionKind, Saved, Tally, shell_word, story, without_ci_commands};
-use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner, command_of_this_test};
 
 use crate::discovery::Network;
 use environment::Environment;
@@ -202,7 +201,6 @@ impl Test {
 
     /// Saves a trace with this build, and returns its story.
     fn tell(self, environment: &Environment, trace: &Trace) -> Result<String, Red> {
-        let trace = &Trace { recipe: trace.recipe.clone().or(environment.recipe.clone()), ..trace.clone() };
         self.tell_with(environment, &environment.build, trace)
     }
 
@@ -219,22 +217,18 @@ impl Test {
     }
 
     fn rerun(self, environment: &Environment, path: &str, seed: u64) -> String {
-        let BuildOrigin { package, debug, .. } = &environment.origins[self.scenario];
-        let guess = Recipe { profile: (!debug).then(|| "release".into()), ..Recipe::default() };
-        let Recipe { profile, features, packages } = environment.recipe.clone().unwrap_or(guess);
-        let profile = profile.filter(|name| name != "test").map(|name| match name.as_str() {
-            "release" => "--release".into(),
-            _ => format!("--profile={name}"),
-        });
-        let own = || package.iter().flat_map(|name| ["--package".into(), name.clone()]).collect();
-        let flags = profile
-            .into_iter()
-            .chain(packages.unwrap_or_else(own))
-            .chain(features)
-            .chain(seedbed_runner::other_flags_of_this_test());
-        let flags = String::from_iter(flags.map(|flag| format!(" {}", shell_word(&flag))));
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);
-        format!("SEEDBED_SEED={seed} cargo test{flags} -- --include-ignored --exact {}", shell_word(test))
+        let package = environment.origins[self.scenario].package.as_deref();
+        let library_path = environment.build.environment();
+        let (variable, words) = match command_of_this_test(package) {
+            Some(cargo) => (None, cargo),
+            None => (library_path, vec![environment.build.path().to_string_lossy().into()]),
+        };
+        let variable =
+            variable.map(|(name, value)| format!(" {name}={}", shell_word(&value.to_string_lossy())));
+        let words = words.iter().map(String::as_str).chain(["--include-ignored", "--exact", test]);
+        let words = String::from_iter(words.map(|word| format!(" {}", shell_word(word))));
+        format!("SEEDBED_SEED={seed}{}{words}", variable.unwrap_or_default())
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
 use seedbed_report::shell_word;
-use seedbed_runner::{Adapted, Build, Error, Options, Package, Presence, Runner, Staleness, Target};
+use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
 
 use super::environment::Environment;
 use super::kept::{self, Kept};
@@ -62,31 +62,21 @@ impl Regression<'_> {
     fn find_fault(&self) -> Result<Option<Red>, Error> {
         let (here, origin) = (self.build()?, &self.environment.origins[self.test.scenario]);
         let found = self.find_fault_in(&here);
-        let may_have_features =
-            || Package::find(origin.package.as_deref()).is_ok_and(|it| it.has_features_around);
-        let (Some(own), ours) = (&self.trace.recipe, here.recipe(origin)) else {
-            return match found {
-                Ok(None) if self.artifact.acceptance.is_none() && may_have_features() => {
-                    Err(Error::Undecided(Staleness::OtherBuild(
-                        "its file does not say which features its build had".into(),
-                    )))
-                }
-                found => found,
-            };
-        };
-        // Where either profile will do, cargo has little or nothing to compile for this executable's.
-        let profile = ours.as_ref().filter(|it| it.has_profile_like(own)).unwrap_or(own).profile.clone();
-        let own = Recipe { profile, ..own.clone() };
-        let is_other = ours.as_ref().map(|ours| *ours != own);
-        let needs_own = match &found {
-            Ok(None) => is_other.unwrap_or_else(|| !own.features.is_empty() || may_have_features()),
-            Err(Error::Undecided(Staleness::OtherBuild(_))) => is_other != Some(false),
-            Err(Error::Undecided(why)) if why.shows_bug() => false,
+        let may_be_mended_by_own = match &found {
             // Other features can give the nodes another conversation, in which the schedule never meant anything.
-            Err(Error::Undecided(_) | Error::Input(_)) => is_other.unwrap_or(!own.features.is_empty()),
+            Ok(None) | Err(Error::Input(_)) => true,
+            Err(Error::Undecided(why)) => !why.shows_bug(),
             Ok(Some(_)) | Err(_) => false,
         };
-        if !needs_own {
+        let is_other = || here.departure_from(self.trace, origin).is_some();
+        let Some(own) = self.trace.recipe.as_ref().filter(|_| may_be_mended_by_own && is_other()) else {
+            return found;
+        };
+        // Where either profile will do, cargo has little or nothing to compile for this executable's.
+        let ours = here.recipe(origin);
+        let profile = ours.as_ref().filter(|it| it.has_profile_like(own)).unwrap_or(own).profile.clone();
+        let own = Recipe { profile, ..own.clone() };
+        if ours.as_ref() == Some(&own) {
             return found;
         }
         match Target::from(origin.clone()).compile_as(&own) {
@@ -203,8 +193,7 @@ impl Regression<'_> {
     }
 
     fn red(&self, build: &Build, trace: &Trace, what: &str) -> Red {
-        let recipe = trace.recipe.clone().or(self.environment.recipe.clone());
-        let story = self.test.tell_with(self.environment, build, &Trace { recipe, ..trace.clone() });
+        let story = self.test.tell_with(self.environment, build, trace);
         let story = story.unwrap_or_else(|Red(text)| text);
         Red(format!("The kept regression {}{what}.\n\n{story}", self.file.display()))
     }

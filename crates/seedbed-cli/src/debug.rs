@@ -64,12 +64,8 @@ impl Args {
             .into());
         }
         let build = build.resolve_for(file, &trace)?;
-        if let Some(mark) = build.distrusted_by() {
-            let why = format!(
-                "another key submitted this build, and gdb has no sandbox; delete {} to trust it",
-                mark.display()
-            );
-            return Err(BadInput(why).into());
+        if !build.is_trusted() {
+            return Err(BadInput(seedbed_runner::UNTRUSTED.into()).into());
         }
         let mut runner = limits.start(&build)?;
         runner.restore(&mut trace, which)?;

@@ -88,15 +88,20 @@ impl OutFolder {
         if !self.is_alone || fs::read_dir(&self.path)?.flatten().any(|entry| needs_a_build(entry.path())) {
             return Ok(());
         }
-        let current = Build::kept_path(&self.path, current);
-        self.remove_listed(|file| file != current)
+        let current = Build::kept_files(&self.path, current);
+        self.remove_listed(|file| current.iter().all(|it| it != file))
     }
 
     /// Saves a run's file, with its build beside it, and returns the file's path.
     pub fn save(&self, judged: &JudgedRun, build: &Build) -> anyhow::Result<PathBuf> {
         self.will_write_run(&judged.trace, judged.verdict.checksum)?;
-        self.will_write(&Build::kept_path(&self.path, build.digest()))?;
+        self.will_keep(build.digest())?;
         Ok(build.save_with(&judged.trace, &self.path)?)
+    }
+
+    /// Lists the files of a build that is about to be kept here.
+    pub fn will_keep(&self, build: Digest) -> io::Result<()> {
+        Build::kept_files(&self.path, build).iter().try_for_each(|file| self.will_write(file))
     }
 
     /// Lists the files of a run and of its later failures, which are about to be written here. Returns the run's.

@@ -101,7 +101,7 @@ impl Args {
         folder.remove_other_builds(build.digest())?;
         if self.out.is_some() {
             // `seedbed compare` tries other sweeps' failures on it, so it is needed even if every run passes.
-            folder.will_write(&Build::kept_path(folder.path(), build.digest()))?;
+            folder.will_keep(build.digest())?;
             build.keep_in(folder.path())?;
         }
 

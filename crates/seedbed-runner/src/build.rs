@@ -20,6 +20,7 @@ use seedbed_format::{CompilerFlags, DecodeError, Digest, Provenance, ReadError, 
 
 use crate::error::Error;
 use crate::libraries::{Libraries, SEARCH_PATH};
+use crate::trust;
 
 const KEPT: &str = "builds";
 
@@ -49,6 +50,7 @@ pub struct Build {
     digest: Digest,
     modified: SystemTime,
     libraries: Arc<Libraries>,
+    is_trusted: bool,
     pub(crate) provenance: Provenance,
     /// How cargo has just compiled it.
     pub(crate) compilation: Box<Compilation>,
@@ -93,6 +95,7 @@ impl Build {
                 digest,
                 modified,
                 libraries,
+                is_trusted: true,
                 provenance: Provenance::default(),
                 compilation: Box::default(),
                 whole_copy: Arc::default(),
@@ -133,7 +136,7 @@ impl Build {
             let damaged = io::Error::other("it is damaged, since its digest is not its name; delete it");
             return Err(Error::Unusable(path, damaged));
         }
-        Ok(Some(build))
+        Ok(Some(Self { is_trusted: trust::is_granted_to_all() || trust::is_granted(&path), ..build }))
     }
 
     /// Whether the build with this digest is kept for the files in `directory`, whole and ready to start.
@@ -146,20 +149,24 @@ impl Build {
         directory.join(KEPT).join(digest.to_string())
     }
 
-    /// The file whose presence says that an executable is another user's, so that it starts only in a sandbox.
-    pub fn distrust_path(executable: &Path) -> PathBuf {
-        executable.with_added_extension("untrusted")
+    /// The files that keeping the build with this digest writes in `directory`, apart from its libraries.
+    pub fn kept_files(directory: &Path, digest: Digest) -> [PathBuf; 2] {
+        let path = Self::kept_path(directory, digest);
+        [trust::mark_of(&path), path]
     }
 
-    /// Writes that file. Call it before the executable is written.
-    pub fn distrust(executable: &Path) -> io::Result<()> {
-        let text = "Another key submitted this build, so it starts only in a sandbox. Delete this file to trust it.\n";
-        write_whole(&Self::distrust_path(executable), 0o666, |file| file.write_all(text.as_bytes()))
+    /// Lets the build with this digest, which has been found whole in `directory`, start without a sandbox.
+    pub fn trust_in(directory: &Path, digest: Digest) -> Result<(), Error> {
+        let kept = Self::kept_path(directory, digest);
+        if trust::is_granted(&kept) {
+            return Ok(());
+        }
+        trust::grant(&kept).map_err(|error| Error::Io(kept, error))
     }
 
-    /// Its [`distrust_path`](Self::distrust_path), if there is such a file.
-    pub fn distrusted_by(&self) -> Option<PathBuf> {
-        Some(Self::distrust_path(&self.path)).filter(|path| path.exists())
+    /// Whether the user named it, compiled it or kept it. One that was only found beside a file starts in a sandbox.
+    pub fn is_trusted(&self) -> bool {
+        self.is_trusted
     }
 
     /// The executable's absolute path.
@@ -188,14 +195,14 @@ impl Build {
         if !Self::is_kept_in(directory, self.digest) {
             self.copy_to(&kept)?;
         }
+        if self.is_trusted {
+            Self::trust_in(directory, self.digest)?;
+        }
         *whole_copy = present();
         Ok(())
     }
 
     fn copy_to(&self, kept: &Path) -> Result<(), Error> {
-        if self.distrusted_by().is_some() {
-            Self::distrust(kept).map_err(|error| Error::Io(kept.into(), error))?;
-        }
         let code = fs::read(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
         self.check_unchanged()?;
         let written = self
@@ -227,7 +234,7 @@ impl Build {
         let own = Some(Self::kept_path(directory, self.digest)).filter(|own| own.exists())?;
         let builds = File::open(directory.join(KEPT)).ok()?;
         builds.try_lock().ok()?;
-        // A name with a dot is a copy that is still being written, or a build's libraries.
+        // A name with a dot is a copy that is still being written, or a build's libraries or mark.
         let files = fs::read_dir(directory.join(KEPT)).ok()?.flatten().map(|file| file.path());
         let mut others: Vec<_> = files
             .filter(|path| {
@@ -250,7 +257,7 @@ impl Build {
         }
         for path in unneeded {
             fs::remove_file(&path).ok()?;
-            _ = fs::remove_file(Self::distrust_path(&path));
+            _ = fs::remove_file(trust::mark_of(&path));
             _ = fs::remove_dir_all(Libraries::directory(&path));
         }
         Some(())

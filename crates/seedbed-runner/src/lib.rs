@@ -46,6 +46,7 @@ mod shrink;
 mod shrink_further;
 mod stored_events;
 mod tries;
+mod trust;
 mod uncalled;
 mod unshared;
 
@@ -65,4 +66,5 @@ pub use runner::Runner;
 pub use search::Search;
 pub use server::Cancel;
 pub use tries::{FailureAlarm, LaterFailure, TRIES, Tries};
+pub use trust::UNTRUSTED;
 pub use uncalled::Uncalled;

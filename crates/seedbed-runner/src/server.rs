@@ -5,7 +5,6 @@ mod channel;
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, BufReader};
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
@@ -18,6 +17,7 @@ use self::channel::Channel;
 use crate::build::Build;
 use crate::error::Error;
 use crate::options::Options;
+use crate::trust::UNTRUSTED;
 
 /// How long a build may take to start, at least and by default. It starts in milliseconds, unless a constructor waits.
 const START_MIN: Duration = Duration::from_secs(10);
@@ -74,7 +74,7 @@ impl Server {
         let patience = wall_limit.map_or(START_DEFAULT, |limit| limit.max(START_MIN));
         let (requests, stdin) = Channel::new(patience).map_err(unstartable)?;
         let (replies, stdout) = Channel::new(patience).map_err(unstartable)?;
-        let sandbox = build.distrusted_by().map(sandbox_hiding).transpose().map_err(unstartable)?;
+        let sandbox = (!build.is_trusted()).then(|| sandbox_for(build)).transpose()?;
         let mut words =
             sandbox.as_ref().unwrap_or(wrapper).iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
         let mut process = Command::new(words.next().expect("the build is always there"))
@@ -113,6 +113,7 @@ impl Server {
             }
             Err(ProtocolError::Closed) => Err(match address_space_advice().filter(|_| server.has_failed()) {
                 Some(advice) => Error::Unusable(build.path().into(), io::Error::other(advice)),
+                None if sandbox.is_some() => untrusted(build),
                 None => Error::Protocol(build.path().into(), ProtocolError::NotABuild),
             }),
             Err(ProtocolError::Io(error)) if error.kind() == io::ErrorKind::TimedOut => {
@@ -163,9 +164,19 @@ impl Drop for Server {
     }
 }
 
-/// The words that start a build as a worker does. Only the `seedbed` command opens builds that were downloaded.
-fn sandbox_hiding(file: PathBuf) -> io::Result<Vec<OsString>> {
-    Ok(vec![std::env::current_exe()?.into(), "sandbox".into(), "--hide".into(), file.into(), "--".into()])
+/// The words that start a build as a worker does. Only the `seedbed` command opens builds that it finds beside a file.
+fn sandbox_for(build: &Build) -> Result<Vec<OsString>, Error> {
+    // The command that confines it would load those libraries too.
+    if build.environment().is_some() {
+        return Err(untrusted(build));
+    }
+    let seedbed = std::env::current_exe().map_err(|error| Error::Unstartable(build.path().into(), error))?;
+    // The sandbox checks itself on something that a build must not see.
+    Ok(vec![seedbed.into(), "sandbox".into(), "--hide".into(), "/".into(), "--".into()])
+}
+
+fn untrusted(build: &Build) -> Error {
+    Error::Unusable(build.path().into(), io::Error::other(UNTRUSTED))
 }
 
 /// What to change, if this machine does not let a build reserve its heaps.

@@ -183,14 +183,13 @@ pub async fn keep_build(
     directory: &Path,
     is_trusted: bool,
 ) -> anyhow::Result<()> {
-    if Build::is_kept_in(directory, spec.build) {
-        return Ok(());
+    if !Build::is_kept_in(directory, spec.build) {
+        write_file(&Build::kept_path(directory, spec.build), 0o777, &client.build(spec).await?)?;
     }
-    let path = Build::kept_path(directory, spec.build);
-    if !is_trusted {
-        Build::distrust(&path).with_context(|| format!("cannot write beside {}", path.display()))?;
+    if is_trusted {
+        Build::trust_in(directory, spec.build)?;
     }
-    write_file(&path, 0o777, &client.build(spec).await?)
+    Ok(())
 }
 
 /// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.

@@ -320,7 +320,7 @@ impl<'a> Files<'a> {
 
     async fn keep_build(&self, client: &mut Client, sweep: &Sweep, is_trusted: bool) -> anyhow::Result<()> {
         let directory = self.folder.path();
-        self.folder.will_write(&Build::kept_path(directory, sweep.spec.build))?;
+        self.folder.will_keep(sweep.spec.build)?;
         // The local file may have been rebuilt since it was submitted, and then the cluster's copy is needed.
         let submitted = self.local_build.filter(|build| build.digest() == sweep.spec.build);
         if submitted.is_some_and(|build| build.keep_in(directory).is_ok()) {

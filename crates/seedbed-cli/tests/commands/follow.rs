@@ -94,5 +94,5 @@ fn a_build_that_another_key_submitted_starts_only_in_a_sandbox() {
         sh(&format!("LD_DEBUG=files LD_DEBUG_OUTPUT=$PWD/loaded seedbed replay {folder}/0")).exits(100);
         sh(&format!("grep -q {folder}/builds loaded.*")).exits(is_confined.into());
     }
-    sh("seedbed debug fetched/0").exits(2).says("to trust it");
+    sh("seedbed debug fetched/0").exits(2).says("If you trust it");
 }

@@ -159,7 +159,8 @@ fn old_builds_are_pruned_unless_the_user_chose_the_directory() {
     project.catch("--out chosen");
 
     let count = |directory: &str| fs::read_dir(project.path(directory).join("builds")).unwrap().count();
-    assert_eq!(["seedbed", "target/seedbed", "chosen"].map(count), [20, 20, 31]);
+    // Each has the mark of one build too.
+    assert_eq!(["seedbed", "target/seedbed", "chosen"].map(count), [20 + 1, 20 + 1, 31 + 1]);
     assert!(project.path("seedbed/builds/12").exists() && !project.path("seedbed/builds/11").exists());
     project.sh(said.offered("replay")).exits(100);
 }
@@ -171,7 +172,8 @@ fn no_build_is_pruned_while_an_artifact_needs_it_or_while_it_is_being_copied() {
     let litter = "touch -d @1 * && for n in $(seq 30); do touch -d @9$n $n .partial-$n; done";
     project.sh(&format!("cp build next && echo >>next && cd target/seedbed/builds && {litter}")).exits(0);
     project.sh("seedbed run duplicate --build ./next --strategy dense --seeds 0..300 --fail-fast").exits(100);
-    assert_eq!(fs::read_dir(project.path("target/seedbed/builds")).unwrap().count(), 20 + 1 + 30);
+    // Two of the builds have marks.
+    assert_eq!(fs::read_dir(project.path("target/seedbed/builds")).unwrap().count(), 20 + 1 + 30 + 2);
     project.sh(said.offered("replay")).exits(100);
 }
 

@@ -116,7 +116,8 @@ fn earlier_artifacts_go_and_the_users_own_files_stay() {
         .sh("rm out/mine.seedbed build && (cat out/builds/*; echo another) > build && chmod +x build")
         .exits(0);
     run_green();
-    assert_eq!(project.sh("ls -A out/builds | wc -l; cmp build out/builds/*").exits(0).stdout, "1\n");
+    // The other file is its mark.
+    assert_eq!(project.sh("ls -A out/builds | wc -l; cmp build out/builds/*").exits(0).stdout, "2\n");
 }
 
 #[test]

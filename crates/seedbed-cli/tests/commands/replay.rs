@@ -109,3 +109,48 @@ fn a_shared_library_that_cargo_compiled_is_part_of_its_build() {
     std::fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'wordy'\nseeds = 1").unwrap();
     project.sh("seedbed sweep suite.toml --build debug/deps/tests").exits(2).says("link it statically");
 }
+
+#[test]
+fn only_a_build_that_this_user_kept_in_place_starts_outside_the_sandbox() {
+    let project = Project::new();
+    let file = project.catch("--out own").1;
+    let name = file.strip_prefix("own/").unwrap();
+    // The loader of every process that sees these variables writes a file that names its program.
+    let runs_freely = |command: &str, status| {
+        project
+            .sh(&format!("rm -f loaded.*; LD_DEBUG=files LD_DEBUG_OUTPUT=$PWD/loaded {command}"))
+            .exits(status);
+        project.sh("grep -q /builds/ loaded.*").status == 0
+    };
+    let replay = |folder: &str| format!("seedbed replay {folder}/{name}");
+    project.sh("mv own moved && cp -a moved theirs").exits(0);
+    assert!(runs_freely(&replay("moved"), 100));
+    assert!(!runs_freely(&replay("theirs"), 100));
+    assert!(!runs_freely(&format!("seedbed log theirs/{name} >/dev/null"), 0));
+    assert!(!runs_freely(
+        &format!("{} --adapt --shrunk --build ./build --set fixed=true", replay("theirs")),
+        0
+    ));
+    project.sh(&format!("seedbed debug theirs/{name}")).exits(2).says("SEEDBED_TRUST_BUILDS=1");
+
+    // Saving it elsewhere is no way out, and neither is a link to one that is trusted.
+    assert!(!runs_freely(&format!("seedbed shrink theirs/{name} --out saved/{name}"), 0));
+    project.sh("cp -as $PWD/moved linked").exits(0);
+    assert!(!runs_freely(&replay("saved"), 100) && !runs_freely(&replay("linked"), 100));
+
+    assert!(runs_freely(&format!("SEEDBED_TRUST_BUILDS=1 {}", replay("theirs")), 100));
+    project.catch("--out theirs");
+    assert!(runs_freely(&replay("theirs"), 100));
+}
+
+#[test]
+fn the_libraries_of_a_build_that_is_not_trusted_are_never_loaded() {
+    let project = Project::new();
+    project.sh("mkdir build.libraries && echo code >build.libraries/libnode.so").exits(0);
+    let file = project.catch("--out own").1;
+    project.sh(&format!("seedbed replay {file}")).exits(100);
+    project
+        .sh(&format!("cp -a own theirs && seedbed replay theirs/{}", &file[4..]))
+        .exits(2)
+        .says("If you trust it");
+}

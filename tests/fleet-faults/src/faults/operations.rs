@@ -191,8 +191,9 @@ async fn share_chunks(cluster: &Cluster<'_>, rng: &mut Rng) -> Result<()> {
     ask(cluster, &["wait", &sweeps[1]], 0).await?;
     let trace = directory.path().join("0.seedbed").display().to_string();
     ask(cluster, &["fetch", &sweeps[1], "0", "--with-build", "--out", &trace], 0).await?;
-    let fetched =
-        std::fs::read_dir(directory.path().join("builds"))?.next().context("no build came back")??;
+    let fetched = (std::fs::read_dir(directory.path().join("builds"))?.flatten())
+        .find(|it| it.path().extension().is_none())
+        .context("no build came back")?;
     ensure!(std::fs::read(fetched.path())? == std::fs::read(&file)?, "a build has changed");
     ask(cluster, &["delete", &sweeps[1]], 0).await.map(drop)
 }

@@ -79,6 +79,8 @@ Bugs still split. `zero-wait-never-ends` has four groups and `record-refresh-ban
 
 ## Variants
 
+This rule was later deleted, since it folded second bugs (AB20, BN5). Every group that can stand alone now leads.
+
 One defect led a report with up to six groups. With `duplicate-part-counted` all were of `reply-whole`, in different circumstances. They shrink free of each other, so they are no followers.
 But the sweep has evidence that no single run has: in 80 default runs, the 24 that failed all began with the same group, and the other four groups only ever came after it.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check`. It failed without the fix.
 
-**What is left:** BN5.
+**It left** BN5, whose fix deleted this rule and its test.

@@ -1,6 +1,6 @@
 # BN5. A second bug of one check is still folded beneath the first, if the same runs provoke both
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to verdicts and the kit, a model. Class: small.
 
@@ -12,6 +12,8 @@ Status: open
 
 **Cause.** `weigh_repeats` (`seedbed-report/src/tally/groups.rs`) takes two bugs for independent, and gets (4/22)^3. Both need disturbed split replies, so they come in the same runs.
 
-**Fix.** None has been tried.
+**Fix.** The guess is deleted: only a group of followers is folded. No rule on the order of failures can do better, since two bugs that need the same runs give the same verdicts as one bug with two groups.
 
-**Test.** Expected to fail: `tests/open-bugs/BN5/run`.
+**Cost.** One bug can lead a report with more groups, five for `duplicate-part-counted`, and each is polished as a leading one. The `group` line has no `variant`.
+
+**Test.** `a_group_that_can_stand_alone_leads_although_it_has_only_come_after_another`. It was not run without the fix, but the test that it replaces demanded the fold in its second row. The tester's case was run again, and passes.

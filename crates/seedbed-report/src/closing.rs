@@ -84,11 +84,8 @@ impl Tally {
         let new = self.new_and_known_groups().0;
         let folded = new.iter().filter(|group| !group.is_leading()).count();
         let leading = counted((new.len() - folded) as u64, "group") + " of failures";
-        let damage = match (folded, new.iter().any(|group| group.is_variant())) {
-            (0, _) => String::new(),
-            (_, false) => format!(", and {folded} more that may be only damage"),
-            (_, true) => format!(", and {folded} more that may be only variants or damage"),
-        };
+        let damage =
+            if folded == 0 { String::new() } else { format!(", and {folded} more that may be only damage") };
         let overlap =
             if new.len() > 1 { " One bug can cause several, and a run can have several." } else { "" };
         (!new.is_empty()).then(|| format!("{leading}{damage}.{overlap}"))

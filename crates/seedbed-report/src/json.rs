@@ -163,7 +163,6 @@ pub struct GroupLine<'a> {
     runs: u64,
     known: bool,
     follower: bool,
-    variant: bool,
     shrunk: Option<Shrunk>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
@@ -183,7 +182,6 @@ impl<'a> GroupLine<'a> {
             runs: group.runs,
             known: group.known.is_some(),
             follower: group.is_follower(),
-            variant: group.is_variant(),
             shrunk: group.smallest.failure.as_ref().and_then(|failure| failure.shrunk),
             reason: group.known.as_deref(),
             run: group.smallest.number,

@@ -20,8 +20,6 @@ const GROUPS_MAX: usize = 1000;
 const LISTED_MAX: usize = 20;
 /// How many are kept for its sample.
 const SAMPLED_MAX: usize = 1000;
-/// A group is no variant if a second bug would have only followed others with more than this probability.
-const CHANCE_MAX: f64 = 0.05;
 
 /// A run that did not pass.
 #[derive(Clone, Debug)]
@@ -134,10 +132,6 @@ pub(crate) struct FailureGroup {
     pub wide_id: Option<GroupId>,
     /// An id in the list of known failures that earlier releases gave it, and that no longer covers it.
     pub refused_id: Option<GroupId>,
-    /// Whether each of its failures that is not known [repeats a check](repeats_check).
-    only_repeats: bool,
-    /// Whether so many runs fail its check that a second bug might well have done the same.
-    may_be_chance: bool,
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
@@ -155,18 +149,9 @@ impl FailureGroup {
         self.smallest.failure.as_ref().is_some_and(|failure| failure.is_follower)
     }
 
-    /// Whether it can stand alone, but was only ever seen after another new failure of its check.
-    pub fn is_variant(&self) -> bool {
-        self.only_repeats && !self.may_be_chance && self.known.is_none() && !self.is_follower()
-    }
-
     /// Why the reports fold it beneath the other new groups, if they do. It is as red as they are.
     pub fn why_folded(&self) -> Option<&'static str> {
-        let damage = (self.known.is_none() && self.is_follower())
-            .then_some("it may be only an earlier failure's damage");
-        damage.or(self
-            .is_variant()
-            .then_some("it only came after another failure of its check, and may be the same bug"))
+        (self.known.is_none() && self.is_follower()).then_some("it may be only an earlier failure's damage")
     }
 
     pub fn is_leading(&self) -> bool {
@@ -206,10 +191,6 @@ pub(crate) struct FailureGroups {
     /// How many groups began with a known failure, and how many with a new one.
     known_made: usize,
     new_made: usize,
-    /// The groups that have only repeated a check.
-    repeating: BTreeSet<GroupId>,
-    /// For each scenario, how many runs it has had, and how many of them failed each check.
-    scenarios: BTreeMap<String, (u64, BTreeMap<String, u64>)>,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
     /// How many runs of each scenario had a failure with this id only until it was shrunk.
@@ -224,34 +205,11 @@ impl FailureGroups {
         for (index, failure) in saved.verdict.failures.iter().enumerate() {
             let reason = known.entry_for(&saved.run.scenario, failure).map(|entry| entry.reason.as_str());
             let is_counted = !counted.insert(failure.group());
-            let repeats = repeats_check(saved, index, known);
-            if let Some(group) = self.add_to(saved, index, reason, is_counted, repeats) {
+            if let Some(group) = self.add_to(saved, index, reason, is_counted) {
                 let is_listed = |&id: &GroupId| known.find(&saved.run.scenario, id).is_some();
                 group.refused_id = group.refused_id.or(failure.refused_groups().into_iter().find(is_listed));
-                self.repeating.extend(repeats.then(|| failure.group()));
             }
         }
-        self.weigh_repeats(saved);
-    }
-
-    /// Counts the run, and decides again which groups may have followed others by chance.
-    fn weigh_repeats(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
-        let (runs, failed) = self.scenarios.entry(run.scenario.clone()).or_default();
-        *runs += 1;
-        let grouped = verdict.failures.iter().filter(|it| self.by_id.contains_key(&it.group()));
-        for check in BTreeSet::from_iter(grouped.map(|failure| &failure.check)) {
-            *failed.entry(check.clone()).or_default() += 1;
-        }
-        self.repeating.retain(|id| {
-            let group = self.by_id.get_mut(id).expect("no group is removed");
-            let chances = group.runs_by_scenario.iter().map(|(scenario, &own)| {
-                let (runs, failed) = &self.scenarios[scenario];
-                (failed.get(&group.signature.check).map_or(1.0, |&it| it as f64 / *runs as f64))
-                    .powf(own as f64)
-            });
-            group.may_be_chance = chances.product::<f64>() > CHANCE_MAX;
-            group.only_repeats
-        });
     }
 
     /// Adds a failure to its group, and the run too unless it `is_counted` there already.
@@ -261,7 +219,6 @@ impl FailureGroups {
         index: usize,
         reason: Option<&str>,
         is_counted: bool,
-        repeats: bool,
     ) -> Option<&mut FailureGroup> {
         let failure = &saved.verdict.failures[index];
         let id = failure.group();
@@ -282,8 +239,6 @@ impl FailureGroups {
             known: reason.map(String::from),
             wide_id: None,
             refused_id: None,
-            only_repeats: true,
-            may_be_chance: true,
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
             sample: BTreeMap::new(),
@@ -295,7 +250,6 @@ impl FailureGroups {
             group.first_runs = [(saved.number, group.smallest.clone())].into();
         }
         group.wide_id = group.wide_id.or(failure.wide_group());
-        group.only_repeats &= repeats || reason.is_some();
         if is_counted {
             return Some(group);
         }
@@ -349,26 +303,10 @@ impl FailureGroups {
         self.by_id.values().filter(|group| group.known.is_none()).count()
     }
 
-    /// The groups: those that are not known first, ending with variants and then followers, and otherwise the commonest first.
+    /// The groups: those that are not known first, ending with followers, and otherwise the commonest first.
     pub fn sorted(&self) -> Vec<&FailureGroup> {
         let mut groups: Vec<_> = self.by_id.values().collect();
-        groups.sort_by_key(|group| {
-            (group.known.is_some(), group.is_follower(), group.is_variant(), Reverse(group.runs))
-        });
+        groups.sort_by_key(|group| (group.known.is_some(), group.is_follower(), Reverse(group.runs)));
         groups
     }
-}
-
-/// Whether the run had already failed this check at this site, in a failure that is new and stands alone.
-///
-/// One bug fails a check in several circumstances, of which the commonest comes first. A second bug would sooner or later come
-/// first itself, in a run that lacks the other. See `journal/grouping-failures.md`.
-fn repeats_check(Saved { run, verdict, .. }: Saved<'_>, index: usize, known: &KnownFailures) -> bool {
-    let own = verdict.failures[index].signature();
-    !own.is_vague()
-        && verdict.failures[..index].iter().any(|earlier| {
-            (&earlier.check, earlier.signature().site()) == (&own.check, own.site())
-                && !earlier.is_follower
-                && known.entry_for(&run.scenario, earlier).is_none()
-        })
 }

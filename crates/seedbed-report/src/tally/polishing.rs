@@ -49,7 +49,7 @@ impl Tally {
         let Some(failure) = verdict.failure() else { return };
         if self.is_unmasked(example, trace) {
             let saved = Saved { number, run: &trace.run, verdict: &verdict, artifact: file };
-            self.groups.add_to(saved, 0, None, failure.group() == id, false);
+            self.groups.add_to(saved, 0, None, failure.group() == id);
             if self.unmasked.insert(number) {
                 self.withdraw_excuse(saved);
             }

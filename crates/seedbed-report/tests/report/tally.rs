@@ -49,35 +49,27 @@ fn tally_of(planned: u64, verdicts: &[Verdict]) -> Tally {
 }
 
 #[test]
-fn a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check() {
+fn a_group_that_can_stand_alone_leads_although_it_has_only_come_after_another() {
     let [common, rare] = ["common", "rare"].map(|cause| failure(cause, 2));
-    let after = |first: &FailureSummary| Verdict {
-        failures: vec![first.clone(), rare.failures[0].clone()],
+    let both = |is_follower| Verdict {
+        failures: vec![
+            common.failures[0].clone(),
+            FailureSummary { is_follower, ..rare.failures[0].clone() },
+        ],
         ..rare.clone()
     };
-    let first = &common.failures[0];
-    let says = |tally: Tally, text: &str| {
-        assert!(tally.status() == Status::Failed && tally.to_string().contains(text), "{tally}");
-    };
-
-    let mut seldom = vec![trace("", 0, passed()).verdict().0; 20];
-    seldom.extend([common.clone(), after(first), after(first)]);
-    says(tally_of(23, &seldom), "1 group of failures, and 1 more");
-    // A second bug can come first only in a run that lacks the other.
-    says(tally_of(3, &seldom[20..]), "2 groups of failures.");
-    says(tally_of(2, &[rare.clone(), after(first)]), "2 groups of failures.");
-    says(tally_of(2, &[after(first), rare.clone()]), "2 groups of failures.");
-    let elsewhere = vec![format!("{}a site", seedbed_format::Failure::AT_SITE)];
-    for other in [
-        FailureSummary { check: "another".into(), ..first.clone() },
-        FailureSummary { circumstances: elsewhere, ..first.clone() },
+    // Two bugs that need the same circumstances come in the same few runs.
+    for (passes, is_follower, text) in [
+        (0, false, "2 groups of failures."),
+        (20, false, "2 groups of failures."),
+        (500, false, "2 groups of failures."),
+        (20, true, "1 group of failures, and 1 more that may be only damage."),
     ] {
-        says(tally_of(1, &[after(&other)]), "2 groups of failures.");
+        let mut verdicts = vec![trace("", 0, passed()).verdict().0; passes];
+        verdicts.extend([common.clone(), both(is_follower), both(is_follower), both(is_follower)]);
+        let tally = tally_of(verdicts.len() as u64, &verdicts);
+        assert!(tally.status() == Status::Failed && tally.to_string().contains(text), "{tally}");
     }
-    let entry = serde_json::from_value(json!({"group": first.group(), "reason": "later"})).unwrap();
-    let mut listed = Tally::new(1).with_known(seedbed_format::KnownFailures(vec![entry]));
-    record(&mut listed, 0, "network", &after(first));
-    says(listed, "1 group of failures.");
 }
 
 #[test]

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It says how many groups there are, and that one bug can cause several. It costs nothing.
 
-**Test.** `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check` has the words.
+**Test.** Until BN5 deleted that kind of fold, `a_group_is_folded_while_it_has_only_come_after_another_new_failure_of_its_check` has the words.

@@ -294,6 +294,13 @@ fn a_regression_is_not_green_because_either_side_does_not_know_its_features() {
     let said = test().exits(RED).says("which features");
     project.sh(&format!("CARGO=./cargo {}", said.offered("confirm"))).exits(0);
     test().exits(0);
+
+    // What a user confirmed under 0.4.0 stays confirmed.
+    let (kept, confirmed) = Regressions::of(&project.path(""), "commands").load().unwrap().remove(0);
+    let mut confirmed = of_old_release(&confirmed, None);
+    confirmed.artifact_mut().unwrap().acceptance.as_mut().unwrap().flags.clear();
+    fs::write(kept, confirmed.encode()).unwrap();
+    test().exits(0);
 }
 
 #[test]

@@ -35,7 +35,9 @@ impl Build {
         };
         let accepted = trace.artifact().and_then(|it| it.acceptance.as_ref());
         let is_accepted = accepted.iter().flat_map(|it| &it.flags).any(|old| departure(old, true).is_none());
-        departure(&trace.flags, false).filter(|_| !is_accepted)
+        // Release 0.4.0 stored a user's word without any build.
+        let is_on_word_alone = trace.recipe.is_none() && accepted.is_some_and(|it| it.flags.is_empty());
+        departure(&trace.flags, false).filter(|_| !is_accepted && !is_on_word_alone)
     }
 }
 

@@ -64,8 +64,8 @@ A model that wrote none of these changes read them, and ran none. What it found 
 
 | Test | Change and why | As strict? |
 | --- | --- | --- |
-| `a_counted_example_that_is_polished_into_an_unlisted_failure_is_red`, and its twin for `cargo test` | The run's own shrinking now finds the unlisted failure (AB10) | No. Polishing can still turn a listed failure red, and they no longer reach that path |
-| `no_way_of_following_a_sweep_passes…` | The red sweep gives 100 without polishing, where it gave 106 (AB10) | No. It loses that path too, and the unpolished sweep's JUnit file may now have a `failure` for its `error` |
+| `a_counted_example_that_is_polished_into_an_unlisted_failure_is_red`, and its twin for `cargo test` | The run's own shrinking now finds the unlisted failure (AB10) | They were not, since they no longer reached polishing. New tests of `run` and `cargo test` do, with a follower that only polishing frees. A run now does that polishing itself, so the client's is reached only by a verdict of 0.4.0, which a third test gives it |
+| `no_way_of_following_a_sweep_passes…` | The red sweep gives 100 without polishing, where it gave 106 (AB10) | It was not. It now has that follower too, and demands an `error` for 106 and a `failure` for 100 |
 | `the_cluster_remembers_a_divergence…`, `a_night_that_is_interrupted_while_polishing…` | A longer scenario, so that only polishing meets the leak or the hang | Yes. The seeds, signals and assertions are the same |
 | The other tests of counted failures, and `the_first_counted_failures_are_polished…` | Every failure must be shrunk, as without a list (AB10) | Yes, stricter |
 | `the_seed_chooses_a_few_known_failures_to_be_shrunk` | Deleted with the sampling | Yes. A new test demands all of 20 |

@@ -12,3 +12,4 @@ Status: fixed
 A night in which most runs have known failures [takes several times as long](../counting-known-failures.md#no-counting).
 
 **Test.** `every_known_failure_of_a_sweep_is_shrunk_by_its_own_run` and `every_counted_failure_is_polished_in_whatever_order_the_verdicts_come`. Neither was run without the fix, but the tests that they replace asserted the opposite.
+`a_listed_follower_that_polishing_frees_is_red_in_every_run_that_has_it` has the follower, and fails without `unmask_followers`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `an_inconclusive_run_is_replayed_with_its_lower_limit`.
 
-**What is left:** FR4.
+**It left** FR4.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `runs_of_an_edited_strategy_confirm_no_fix`. It failed without the fix.
 
-**What is left:** FR4.
+**It left** FR4.

@@ -1,4 +1,4 @@
-# WE4. Polishing goes on for minutes after `--for`
+# WE4. Known groups are polished after the time of `--for` is up
 
 Status: open
 
@@ -12,10 +12,10 @@ A counted example now comes from its group's smallest run, and gets a third of a
 
 ## What is left
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
+After `--for`, the groups that are not known are now polished for a tenth of that time, and a warning names those that were left. The night is red whatever becomes of them.
+`a_night_of_a_given_length_does_not_wait_long_for_the_example_of_a_new_group` shows it, and was still running after 100 s without the fix. A short night's report may have larger examples for it.
 
-- **Class:** Broken promise
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Stop, and give 106
-- **Evidence:** Read
+The examples of known groups are still polished after the time is up, for at most a sixteenth of a budget each, or for as long as one of their attempts hangs.
+That is the replay which can give 107, and it can begin only after the last verdict. Stopping it would give 106 to every night of a given length that has a known failure, so it was not built.
+
+**Test.** Expected to fail: `tests/open-bugs/verdicts/polishing-after-the-time.sh`, which now has a known group.

@@ -1,18 +1,24 @@
 //! The second stage of shrinking: each group's smallest example is polished.
 //!
 //! The result is a file of its own beside the run's, so no verdict, file or checksum changes. It begins once every verdict is
-//! in, so that all who follow one sweep execute the same examples.
+//! in, so that all who follow one sweep execute the same examples. Those of known groups can keep a night from being green, so
+//! no clock stops them.
 
 use std::num::NonZeroUsize;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Context;
 use seedbed_format::{Digest, Trace};
 use seedbed_report::{GroupExample, Reporter};
 use seedbed_runner::{Build, Cancel, Error, Polishing};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::time::{Instant, timeout_at};
 
 use crate::out::{OutFolder, save_as};
+
+/// After a sweep with `--for`, the groups that are not known are polished for this fraction of its time.
+const OVERTIME_DIVISOR: u32 = 10;
 
 /// Polishes the examples of one report. Dropping it stops it.
 pub struct Polisher<'a> {
@@ -20,7 +26,9 @@ pub struct Polisher<'a> {
     build: Build,
     cancel: Cancel,
     results: UnboundedReceiver<(GroupExample, Result<Option<Trace>, Error>)>,
-    left: usize,
+    left: Vec<GroupExample>,
+    /// When those that are not known are given up.
+    deadline: Option<Instant>,
 }
 
 impl Drop for Polisher<'_> {
@@ -36,15 +44,20 @@ impl<'a> Polisher<'a> {
         folder: &'a OutFolder,
         build: Digest,
         jobs: NonZeroUsize,
+        time_limit: Option<Duration>,
     ) -> Option<Self> {
-        let examples = Some(reporter.tally().examples()).filter(|examples| !examples.is_empty())?;
+        let mut examples = Some(reporter.tally().examples()).filter(|examples| !examples.is_empty())?;
+        let deadline = time_limit.and_then(|time| Instant::now().checked_add(time / OVERTIME_DIVISOR));
+        if deadline.is_some() {
+            examples.sort_by_key(|example| !example.is_known);
+        }
         reporter.polishing();
         let kept = || Build::kept_in(folder.path(), build)?.context("its build is not beside it");
         let give_up =
             |error| examples.iter().for_each(|it| reporter.left_unpolished(it, &format!("{error:#}")));
         let (build, cancel) = (kept().map_err(give_up).ok()?, Cancel::default());
         let polishing = Polishing { build: build.clone(), jobs, cancel: cancel.clone() };
-        let ((sender, results), left) = (mpsc::unbounded_channel(), examples.len());
+        let ((sender, results), left) = (mpsc::unbounded_channel(), examples.clone());
         let open = |example: &GroupExample| {
             let file = example.file.as_deref().expect("the file of every failed run is saved");
             Ok((Trace::read(file)?, example.is_leading))
@@ -53,15 +66,24 @@ impl<'a> Polisher<'a> {
         thread::spawn(move || {
             polishing.execute(&examples, open, |it, result| _ = sender.send((it.clone(), result)))
         });
-        Some(Self { folder, build, cancel, results, left })
+        Some(Self { folder, build, cancel, results, left, deadline })
     }
 
     /// Gives polished examples to the report, up to the next that does not replay. That counts as an audit that gave another
     /// hash, and its run's number and that hash are returned.
     pub async fn next_divergence(&mut self, reporter: &mut Reporter) -> Option<(u64, Digest)> {
-        while self.left > 0 {
-            let (example, result) = self.results.recv().await.expect("polishing does not panic");
-            self.left -= 1;
+        while !self.left.is_empty() {
+            let next = match self.deadline.filter(|_| self.left.iter().all(|it| !it.is_known)) {
+                Some(deadline) => timeout_at(deadline, self.results.recv()).await,
+                None => Ok(self.results.recv().await),
+            };
+            let Ok(next) = next else {
+                let why = "the time was up, and `seedbed shrink` can go on with it";
+                self.left.drain(..).for_each(|example| reporter.left_unpolished(&example, why));
+                break;
+            };
+            let (example, result) = next.expect("polishing does not panic");
+            self.left.retain(|it| (it.number, it.index) != (example.number, example.index));
             let saved = match result {
                 Err(error @ Error::LogMismatch { found, .. }) => {
                     reporter.example_diverged(&example, &error);
@@ -90,8 +112,14 @@ impl<'a> Polisher<'a> {
 }
 
 /// Polishes the examples of a report whose verdicts are all in, `jobs` at once.
-pub async fn examples(reporter: &mut Reporter, folder: &OutFolder, build: Digest, jobs: NonZeroUsize) {
-    if let Some(mut polisher) = Polisher::start(reporter, folder, build, jobs) {
+pub async fn examples(
+    reporter: &mut Reporter,
+    folder: &OutFolder,
+    build: Digest,
+    jobs: NonZeroUsize,
+    time_limit: Option<Duration>,
+) {
+    if let Some(mut polisher) = Polisher::start(reporter, folder, build, jobs, time_limit) {
         while polisher.next_divergence(reporter).await.is_some() {}
     }
 }

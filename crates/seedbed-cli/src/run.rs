@@ -199,7 +199,7 @@ async fn execute_until_stopped(
     let (progress, long_runs) = std::sync::mpsc::channel();
     let options = Options { progress: Some(progress), ..options };
     let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
-    let (count, digest) = (jobs.count, build.digest());
+    let (count, digest, time_limit) = (jobs.count, build.digest(), jobs.time_limit);
     let executing = thread::spawn(move || jobs.execute(&build, &options, &plan, send));
     loop {
         tokio::select! {
@@ -225,6 +225,6 @@ async fn execute_until_stopped(
     tokio::select! {
         biased;
         () = stop => Ok(Ended::Interrupted),
-        () = crate::polish::examples(reporter, folder, digest, count) => Ok(Ended::Finished),
+        () = crate::polish::examples(reporter, folder, digest, count, time_limit) => Ok(Ended::Finished),
     }
 }

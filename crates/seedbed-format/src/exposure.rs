@@ -74,6 +74,8 @@ impl Script {
     pub const CALLS_MAX: usize = 50_000;
     /// The name of the part that is in the scenario's own crate.
     pub const OWN_PART: &str = "its scenario's source";
+    /// How the name of the part begins that is a user's strategy.
+    pub const STRATEGY_PART: &str = "the strategy ";
     const MARKED_MAX: usize = 64;
 
     /// Adds the scenario's next call.
@@ -130,7 +132,12 @@ impl Script {
                 && (is_listed || self.rest.zip(old.rest).is_some_and(|(is, was)| is[reading] == was[reading]))
         };
         if (0..2).any(is_same) {
-            return self.edited_part(old).map(|it| format!("{it} has been edited"));
+            let is_unrecorded =
+                |it: &&String| it.starts_with(Self::STRATEGY_PART) && !old.parts.contains_key(*it);
+            let unrecorded = self.parts.keys().find(is_unrecorded);
+            let unrecorded =
+                unrecorded.map(|it| format!("an earlier release does not record what {it} does"));
+            return self.edited_part(old).map(|it| format!("{it} has been edited")).or(unrecorded);
         }
         let mut marked = calls.iter().zip(old.marks.as_bytes().chunks(2));
         Some(match marked.find(|(call, mark)| call.mark().as_bytes() != *mark) {

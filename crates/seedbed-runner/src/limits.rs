@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::{Limits, Usage};
-use seedbed_format::{Attempt, RaisedLimits, Trace, Until};
+use seedbed_format::{Attempt, Evidence, RaisedLimits, Trace, Until, parse_duration};
 
 use crate::{Error, Runner};
 
@@ -19,6 +19,20 @@ fn memory_for(attempt: &Attempt, limit: u64) -> u64 {
     let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len() as u64);
     let description = if attempt.survey.is_some() || attempt.log.is_some() { limit } else { 0 };
     limit.saturating_add(decisions * DECISION_BYTES).saturating_add(description)
+}
+
+/// The limits that a run's attempts met. Releases up to 0.4.0 stored a lowered one only in these sentences.
+fn limits_met(reasons: &[String]) -> RaisedLimits {
+    let between = |before, after| {
+        reasons.iter().filter_map(move |it| it.strip_prefix::<&str>(before)?.strip_suffix::<&str>(after))
+    };
+    let times =
+        between("still running after ", " of processor time").chain(between("made no progress for ", ""));
+    let sizes = between("needed more than ", " MiB of memory");
+    RaisedLimits {
+        time: times.filter_map(|it| parse_duration(it).ok()).min(),
+        memory: sizes.filter_map(|it| it.parse::<u64>().ok()?.checked_mul(1 << 20)).min(),
+    }
 }
 
 impl Runner {
@@ -94,6 +108,13 @@ impl Runner {
             return Err(Error::WrongBuild { expected, found });
         }
         self.stored_limits = trace.limits;
+        if let Evidence::Inconclusive(reasons) = &trace.evidence {
+            let (met, usual) = (limits_met(reasons), self.usual_time_limit(&trace.run.scenario));
+            self.stored_limits = RaisedLimits {
+                time: trace.limits.time.or(met.time.filter(|&it| it < usual.min(Limits::default().stuck))),
+                memory: trace.limits.memory.or(met.memory.filter(|&it| it < Limits::default().memory)),
+            };
+        }
         let has_failed = trace.artifact().is_some();
         self.extra_cpu =
             if has_failed { self.extra_for_confirming(&trace.run.scenario) } else { Duration::ZERO };

@@ -142,7 +142,9 @@ pub fn execute(scenario: &Scenario, attempt: &Attempt, host: Box<dyn Host>) -> E
     // A user's strategy decides what fresh runs try, so it is part of the test.
     if let (Some(script), Strategy::Custom(name)) = (&mut ending.script, attempt.run.strategy) {
         let registered = crate::strategy::CUSTOM_STRATEGIES.iter().filter(|it| it.name == name.as_str());
-        script.parts.extend(registered.map(|it| (format!("the strategy `{name}`"), it.source)));
+        script.parts.extend(
+            registered.map(|it| (format!("{}`{name}`", seedbed_format::Script::STRATEGY_PART), it.source)),
+        );
     }
     ending
 }

@@ -1,6 +1,6 @@
 //! Trying the examples of two sweeps on each other's builds, on all cores and with the most telling first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -146,6 +146,12 @@ impl Trials {
         ensure!(search == Search::Wide || is_alike, "its parameters differ");
         let is_fair =
             is_alike || has_edited_table(&own_sweep.record.subject.plan, &subject.plan, &stored.run);
+        let changes =
+            String::from_iter(differing(&trace.run.parameters, &stored.run.parameters).map(|name| {
+                let [is, was] =
+                    [&trace, &stored].map(|it| it.run.parameters.get(name).map_or("its default", |it| it));
+                format!("; `{name}` was {was}, and was tried as {is}")
+            }));
         let mut runner = Runner::start(&build, options.clone())?;
         if stored.artifact().is_some_and(|artifact| artifact.is_counted) {
             if runner.repeats_counted(&trace)? {
@@ -170,7 +176,7 @@ impl Trials {
         }
         Ok(match presence? {
             Presence::Found => Trial::Fails,
-            Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}")),
+            Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}{changes}")),
         })
     }
 }
@@ -219,21 +225,32 @@ fn parameters_in(series: &Series, run: &Run) -> BTreeMap<String, String> {
     series.settings.iter().map(value).collect()
 }
 
-/// Whether the `other` plan has fixed values in place of those of `run`, so that a trial with them speaks for it. One value
-/// of a range does not, and nor does a table that the run's `own` plan has as well.
+/// Whether the `other` plan has fixed values in place of the fixed ones of `run`, so that a trial with them speaks for it. No
+/// value speaks for a range, and nor does a table that the run's `own` plan has as well.
 fn has_edited_table(own: &Plan, other: &Plan, run: &Run) -> bool {
-    let is_redrawn = |(name, setting): (&String, &Setting)| {
-        matches!(setting, Setting::Drawn { .. })
-            && !run.parameters.get(name).is_some_and(|it| setting.includes(it))
-    };
-    nearest_series(other, run).is_some_and(|Series { scenario, settings, .. }| {
-        !settings.iter().any(is_redrawn)
-            && own.series().all(|(_, it)| (&it.scenario, &it.settings) != (scenario, settings))
+    nearest_series(other, run).is_some_and(|tried| {
+        let parameters = parameters_in(tried, run);
+        let is_drawn = |name: &String| {
+            let mut tables = nearest_series(own, run).into_iter().chain([tried]);
+            tables.any(|table| matches!(table.settings.get(name), Some(Setting::Drawn { .. })))
+        };
+        !differing(&parameters, &run.parameters).any(is_drawn)
+            && own.series().all(|(_, it)| (&it.scenario, &it.settings) != (&tried.scenario, &tried.settings))
     })
 }
 
-/// How far apart two runs' parameters are. Sharing changes no run, and earlier releases left it out of their files.
+/// The parameters in which two runs differ. Sharing changes no run, and earlier releases left it out of their files.
+fn differing<'a>(
+    one: &'a BTreeMap<String, String>,
+    other: &'a BTreeMap<String, String>,
+) -> impl Iterator<Item = &'a String> {
+    let names = BTreeSet::from_iter(one.keys().chain(other.keys())).into_iter();
+    names.filter(|&name| name != Parameter::SHARING && one.get(name) != other.get(name))
+}
+
+/// How far apart they are. Another value counts for more than none.
 fn differences(one: &BTreeMap<String, String>, other: &BTreeMap<String, String>) -> usize {
-    let names = one.keys().chain(other.keys()).filter(|&name| name != Parameter::SHARING);
-    names.filter(|&name| one.get(name) != other.get(name)).count()
+    differing(one, other)
+        .map(|name| usize::from(one.contains_key(name)) + usize::from(other.contains_key(name)))
+        .sum()
 }

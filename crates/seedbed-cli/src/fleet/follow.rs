@@ -202,7 +202,10 @@ async fn polish(
     folder: &OutFolder,
 ) -> anyhow::Result<()> {
     let jobs = std::thread::available_parallelism()?;
-    let Some(mut polisher) = Polisher::start(reporter, folder, sweep.spec.build, jobs) else { return Ok(()) };
+    let Some(mut polisher) = Polisher::start(reporter, folder, sweep.spec.build, jobs, sweep.spec.time_limit)
+    else {
+        return Ok(());
+    };
     while let Some((run, log_hash)) = polisher.next_divergence(reporter).await {
         client.report_mismatch(sweep.id, run, log_hash).await?;
     }

@@ -195,13 +195,42 @@ fn an_example_keeps_its_parameters_if_the_other_night_could_have_drawn_them() {
     night("found", "0..100", "1..100").exits(100);
     night("wider", "100..104", "1..120").exits(0);
     night("narrower", "100..104", "1..50").exits(0);
-    for (other, status, expected) in [("wider", 0, "it copes still"), ("narrower", 106, "it copes undecided")]
-    {
+    night("one_value", "100..104", "50").exits(0);
+    project.run("overloaded --out default --seeds 100..104").exits(0);
+    for (other, status, expected) in [
+        ("wider", 0, "it copes still"),
+        ("narrower", 106, "it copes undecided"),
+        ("one_value", 106, "it copes undecided"),
+        ("default", 106, "it copes undecided"),
+    ] {
         for nights in [format!("found {other}"), format!("{other} found")] {
             assert_eq!(
                 statuses(&project.sh(&format!("seedbed compare {nights} --json")).exits(status)),
                 [expected]
             );
         }
+    }
+}
+
+#[test]
+fn a_group_that_is_gone_with_another_fixed_value_names_that_value() {
+    let project = Project::new();
+    night(&project, "old", "--seeds 0..20").exits(100);
+    night(&project, "new", "--seeds 0..20 --set takes_late=false").exits(0);
+    let said = project.sh("seedbed compare old new").exits(0);
+    assert!((said.stdout + &said.stderr).contains("`takes_late` was its default, and was tried as false"));
+}
+
+#[test]
+fn a_table_that_was_dropped_leaves_its_group_undecided() {
+    let project = Project::new();
+    let table = |load| format!("[[runs]]\nscenario = 'overloaded'\nseeds = 2\nset = {{ load = {load} }}\n");
+    for (name, suite, status) in [("both", table(50) + &table(95), 100), ("one", table(50), 0)] {
+        fs::write(project.path("suite.toml"), suite).unwrap();
+        project.sh(&format!("seedbed sweep suite.toml --build ./build --out {name}")).exits(status);
+    }
+    for nights in ["both one", "one both"] {
+        let said = project.sh(&format!("seedbed compare {nights} --json")).exits(106);
+        assert_eq!(statuses(&said), ["it copes undecided"]);
     }
 }

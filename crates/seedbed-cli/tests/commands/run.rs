@@ -167,3 +167,18 @@ fn an_inconclusive_run_is_replayed_with_its_lower_limit() {
     project.sh(&replay).exits(106).says("Reproduced");
     project.sh(&format!("{replay} --wall-limit 90s")).exits(0);
 }
+
+#[test]
+fn a_lower_limit_that_release_0_4_0_stored_only_in_its_reasons_is_used_too() {
+    let project = Project::new();
+    for run in
+        ["unhurried --wall-limit 1ms", "unhurried --wall-limit 1500us", "fails_when_large --memory-limit 100"]
+    {
+        let said = project.run(&format!("{run} --seed 0")).exits(106);
+        let file = project.path(said.last("verdict")["artifact"].as_str().unwrap());
+        let trace = seedbed_format::Trace::read(&file).unwrap();
+        std::fs::write(&file, seedbed_format::Trace { limits: Default::default(), ..trace }.encode())
+            .unwrap();
+        project.sh(&format!("seedbed replay {}", file.display())).exits(106).says("Reproduced");
+    }
+}

@@ -415,4 +415,17 @@ fn runs_of_an_edited_strategy_confirm_no_fix() {
     *script = serde_json::from_value(edited).unwrap();
     std::fs::write(&kept, trace.encode()).unwrap();
     adapt(&project, &kept, "code=fixed").exits(106).says("the strategy `rare_restart` has been edited");
+
+    // Release 0.4.0 stored no parts.
+    let script = &mut trace.artifact_mut().unwrap().exposure.as_mut().unwrap().script;
+    let mut old = serde_json::to_value(&*script).unwrap();
+    old["parts"] = serde_json::json!({});
+    *script = serde_json::from_value(old).unwrap();
+    trace.run.parameters.insert("code".into(), "fixed".into());
+    std::fs::write(&kept, trace.encode()).unwrap();
+    adapt(&project, &kept, "code=fixed")
+        .exits(106)
+        .says("does not record what the strategy `rare_restart` does");
+    project.sh(&format!("seedbed keep --confirm {kept} --build ./build")).exits(0);
+    project.sh("seedbed replay seedbed-regressions/*/*.seedbed --adapt --shrunk --build ./build").exits(0);
 }

@@ -107,9 +107,13 @@ impl<'a> Wanted<'a> {
         self.is_another_bug(&other) || self.has_other_site(&other) && self.lookalikes.contains(&other)
     }
 
-    /// Whether a signature has a site that is not the wanted one's under any name.
+    /// Whether a signature has a site that is not the wanted one's under any name. An id that was listed for a build of
+    /// 0.4.0 may be the wanted failure's former one.
     pub fn is_another_bug(&self, other: &Signature) -> bool {
-        self.has_other_site(other) && (self.has_same_sites || self.listed.contains(&other.group()))
+        let is_current = |it: &Signature| it.site().is_some_and(|site| site.contains(Failure::BEFORE_WORDS));
+        let may_be_former = is_current(&self.stored.failure.signature()) && !is_current(other);
+        self.has_other_site(other)
+            && (self.has_same_sites || self.listed.contains(&other.group()) && !may_be_former)
     }
 
     /// Whether a signature names a site, and the wanted one names another. A site of 0.4.0 cannot be compared with a later one.
@@ -250,4 +254,22 @@ fn sending(entry: &Entry) -> Option<Sending> {
         _ => return None,
     };
     Some(Sending { id, from: datagram.from, to: datagram.to?, label: datagram.label, at: datagram.sent })
+}
+
+#[test]
+fn a_listed_id_of_release_0_4_0_may_be_the_wanted_failures_own() {
+    let mut trace =
+        Trace::decode(include_bytes!("../../../seedbed-format/tests/samples/fail-5.seedbed")).unwrap();
+    let run = trace.run.clone();
+    let artifact = trace.artifact_mut().unwrap();
+    for (own, listed, is_another) in
+        [("a:0#1", "b:0", false), ("a:0#1", "b:0#1", true), ("a:0", "b:0", true), ("a:0", "b:0#1", true)]
+    {
+        let at = |site| vec![format!("{}{site}", Failure::AT_SITE)];
+        artifact.shrunk.failure.circumstances = at(own);
+        let other = Signature { circumstances: at(listed), ..artifact.shrunk.failure.signature() };
+        let wanted = Wanted { listed: [other.group()].into(), ..Wanted::new(&run, artifact) };
+        assert!(wanted.has_other_site(&other));
+        assert_eq!(wanted.is_another_bug(&other), is_another, "{own} {listed}");
+    }
 }

@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 
 use rustix::process::{Signal, kill_process_group};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
-use seedbed_format::{Artifact, Digest, Failure, Reproduction, StoredSchedule, Trace};
+use seedbed_format::{Artifact, Digest, Failure, KnownFailures, Reproduction, StoredSchedule, Trace};
+use seedbed_report::{GroupExample, Saved, Status, Tally};
+use seedbed_runner::{Build, Cancel, Polishing};
 use serde_json::Value;
 
 use super::{each, listing};
@@ -113,16 +116,20 @@ impl Monitor<u64> for Blames {
     fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
         if seen.node == self.0 && matches!(seen.what, Happening::Event(_)) && booted(review.view) >= self.1 {
             let company = if booted(review.view) > 1 { "in company" } else { "alone" };
-            review.fail_with(Failure {
-                check: "quiet".into(),
-                cause: "it spoke".into(),
-                circumstances: vec![company.into()],
-                subject: None,
-                message: "a number".into(),
-                nodes: vec![seen.node],
-                location: None,
-            });
+            review.fail_with(spoke(seen.node, company));
         }
+    }
+}
+
+fn spoke(node: NodeId, circumstance: &str) -> Failure {
+    Failure {
+        check: "quiet".into(),
+        cause: "it spoke".into(),
+        circumstances: vec![circumstance.into()],
+        subject: None,
+        message: "a number".into(),
+        nodes: vec![node],
+        location: None,
     }
 }
 
@@ -165,12 +172,113 @@ fn coincidence(sim: &mut Sim<Late>) -> Outcome {
     sim.run_for(secs(2))
 }
 
+/// Panics after half a second if it is told to, and otherwise speaks after a whole one.
+struct Frail(bool);
+
+impl Node for Frail {
+    type Config = bool;
+    type Command = ();
+    type Event = u64;
+
+    fn boot(&panics: &bool, cx: &mut Context<u64>) -> Self {
+        cx.set_timer(millis(if panics { 500 } else { 1000 }), 0);
+        Self(panics)
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u64>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<u64>, _: u64) {
+        assert!(!self.0, "it is frail");
+        cx.emit(&0);
+    }
+}
+
+/// A failure follows a panic that it does not need. The run is so long that only polishing finds that out, except in seed 0,
+/// where the panicking node cannot be left out.
+#[seedbed::test(faults = [])]
+#[ignore = "it fails on purpose"]
+fn freed_by_polishing(sim: &mut Sim<Frail>) -> Outcome {
+    struct Speaks(NodeId, usize);
+    impl Monitor<u64> for Speaks {
+        fn observe(&mut self, seen: &Seen<'_, u64>, review: &mut Review<'_>) {
+            if seen.node == self.0
+                && matches!(seen.what, Happening::Event(_))
+                && booted(review.view) >= self.1
+            {
+                review.fail_with(Failure { nodes: Vec::new(), ..spoke(seen.node, "at all") });
+            }
+        }
+    }
+    sim.allow_any_workload();
+    let ada = sim.start("ada", false);
+    sim.start_many(1, true);
+    sim.start_many(1, false);
+    sim.monitor(Speaks(ada, if sim.seed() == 0 { 3 } else { 2 }));
+    (0..7000).for_each(|_| sim.command(ada, ()));
+    sim.run_for(secs(2))
+}
+
 /// A project that lists the failure in company, and not the one without.
 fn with_company_known() -> Project {
     let project = Project::new();
     let red = project.run("coincidence --seed 1000").exits(100).says("in company");
     fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
     project
+}
+
+/// A project that lists the panic of `freed_by_polishing`, and whatever follows it. The run's own shrinking frees nothing.
+fn with_followers_known() -> (Project, Trace) {
+    let project = Project::new();
+    let red = project.run("freed_by_polishing --seed 1").exits(100);
+    let [panic, follower] = &failures(&red)[..] else { panic!("{red:?}") };
+    let entry =
+        |id: &Value| format!("[[known]]\ngroup = {id}\nreason = 'later'\nscenario = 'freed_by_polishing'\n");
+    fs::write(project.path("known.toml"), entry(&panic["group"]) + &entry(&follower["wide_group"])).unwrap();
+    let trace = Trace::read(&project.path(panic["artifact"].as_str().unwrap())).unwrap();
+    (project, trace)
+}
+
+#[test]
+fn a_listed_follower_that_polishing_frees_is_red_in_every_run_that_has_it() {
+    let (project, _) = with_followers_known();
+
+    let red = project.run("freed_by_polishing --seeds 3 --jobs 1 --known known.toml --out night").exits(100);
+
+    let stands_alone = |verdict: &Value| verdict["failures"][1]["wide_group"].is_null();
+    assert!(red.all("verdict").iter().map(stands_alone).eq([false, true, true]), "{red:?}");
+    assert!(fs::read_to_string(project.path("night/junit.xml")).unwrap().contains("<failure"));
+    project.run("freed_by_polishing --seed 0 --known known.toml").exits(0);
+}
+
+/// A worker of release 0.4.0 left that to the client.
+#[test]
+fn a_stored_verdict_whose_example_is_polished_into_an_unlisted_failure_turns_red() {
+    let (project, trace) = with_followers_known();
+    let known = KnownFailures::read(&project.path("known.toml")).unwrap();
+    let trace = Trace { known: known.ids_for("freed_by_polishing"), ..trace };
+    let mut tally = Tally::new(1).with_known(known);
+    tally.record(Saved { number: 0, run: &trace.run, verdict: &trace.verdict().0, artifact: None });
+    assert_eq!(tally.status(), Status::Passed);
+
+    let build = Build::open(&project.path("build")).unwrap();
+    let open = |example: &GroupExample| Ok((trace.of_failure(example.index).unwrap(), example.is_leading));
+    let polishing = Polishing { build, jobs: NonZeroUsize::MIN, cancel: Cancel::default() };
+    polishing.execute(&tally.examples(), open, |example, polished| {
+        polished.unwrap().inspect(|trace| tally.polished(example, trace, None));
+    });
+
+    assert_eq!(tally.status(), Status::Failed);
+}
+
+#[test]
+fn cargo_test_is_red_if_polishing_frees_a_listed_follower() {
+    let (project, _) = with_followers_known();
+    project.sh("install -D known.toml seedbed-regressions/commands/known.toml").exits(0);
+    let test =
+        |seeds| project.test_at(&format!("SEEDBED_SEEDS={seeds}"), "known::counted::freed_by_polishing");
+
+    test("0..1").exits(0);
+    test("0..2").exits(101).says("error[quiet]");
 }
 
 #[test]
@@ -228,23 +336,29 @@ fn cargo_test_is_red_if_a_listed_failure_shrinks_into_an_unlisted_one() {
 }
 
 #[test]
-fn no_way_of_following_a_sweep_passes_what_shrinking_makes_red() {
-    let (fleet, known) =
-        (Fleet::start(1), fs::read_to_string(with_company_known().path("known.toml")).unwrap());
+fn no_way_of_following_a_sweep_passes_what_shrinking_or_polishing_makes_red() {
+    let list = |project: Project| fs::read_to_string(project.path("known.toml")).unwrap();
+    let (fleet, company, followers) =
+        (Fleet::start(1), list(with_company_known()), list(with_followers_known().0));
     fleet
         .project
         .sh("mkdir keys && cp cluster/*.toml keys && seedbed cluster issue keys submitter --out other.toml")
         .exits(0);
-    for (seeds, status, unpolished) in [("1000..1001", 0, 106), ("1..2", 100, 100)] {
-        let id = fleet.submit(&format!("scenario = 'coincidence'\nseeds = '{seeds}'\n{known}"), "");
+    for (scenario, known, seeds, status, unpolished) in [
+        ("coincidence", &company, "1000..1001", 0, 106),
+        ("coincidence", &company, "1..2", 100, 100),
+        ("freed_by_polishing", &followers, "1..2", 100, 100),
+    ] {
+        let id = fleet.submit(&format!("scenario = '{scenario}'\nseeds = '{seeds}'\n{known}"), "");
         let as_another = |more| fleet.project.sh(&format!("seedbed wait {id} --cluster other.toml {more}"));
 
         fleet.seedbed(&format!("wait {id}")).exits(status);
         as_another("--trust-build").exits(status);
         let untrusted = as_another("--out untrusted").exits(unpolished);
+        let tag = if unpolished == 106 { "<error" } else { "<failure" };
         fleet
             .project
-            .sh("grep -E '<(error|failure)' untrusted/junit.xml && ! ls untrusted/*.polished.*")
+            .sh(&format!("grep '{tag}' untrusted/junit.xml && ! ls untrusted/*.polished.*"))
             .exits(0);
         let listed = fleet.seedbed(&format!("verdicts {id}")).exits(unpolished);
         if unpolished == 106 {
@@ -306,4 +420,16 @@ fn a_night_that_is_interrupted_while_polishing_has_no_green_report() {
         assert_eq!(report["status"], 106, "{night}: {report}");
         project.sh("grep '<error' out/junit.xml && rm -r out").exits(0);
     }
+}
+
+#[test]
+fn a_night_of_a_given_length_does_not_wait_long_for_the_example_of_a_new_group() {
+    let project = Project::new();
+    let runs = "[[runs]]\nscenario = 'spoilt_by_polishing'\nseeds = '1..2'\nset = { hangs = true }\n";
+    fs::write(project.path("night.toml"), runs).unwrap();
+    for night in ["run spoilt_by_polishing --seed 1 --set hangs=true", "sweep night.toml"] {
+        project.sh(&format!("seedbed {night} --build ./build --for 10s")).exits(100).says("the time was up");
+    }
+    let known = with_company_known();
+    known.run("spoilt_by_polishing --seed 1 --for 1ms --known known.toml").exits(107);
 }

@@ -105,6 +105,15 @@ fn an_id_of_release_0_3_0_excuses_nothing_and_its_successor_is_named() {
         .says(&group_of(&project, 3));
 }
 
+#[test]
+fn an_entry_that_matches_nothing_is_not_called_fixed_while_a_new_panic_may_be_its_bug() {
+    let project = Project::new();
+    run_knowing(&project, "0123456789", "3")
+        .exits(100)
+        .says(&format!("may now be called {}", group_of(&project, 3)));
+    project.run("lucky --seed 0 --known known.toml").exits(0).says("remove it if it is fixed");
+}
+
 /// An optimised build of this package has no line tables.
 #[cfg(not(debug_assertions))]
 #[test]

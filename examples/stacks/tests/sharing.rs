@@ -49,5 +49,5 @@ impl BlockingNode for Printer {
 #[seedbed::test(seeds = 1)]
 fn a_printed_point_is_the_same_without_sharing(sim: &mut Sim<Blocking<Printer>>) -> Outcome {
     sim.start("ada", ());
-    sim.wait(event!(text if text.contains("normalized"))).within(secs(1)).map(drop)
+    sim.wait(event!(text if String::as_str(text).contains("normalized"))).within(secs(1)).map(drop)
 }

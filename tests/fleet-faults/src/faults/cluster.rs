@@ -40,6 +40,9 @@ pub struct ClusterOptions {
     /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
     #[arg(long, value_name = "KIB", default_value_t = 512)]
     pub log_kib: i64,
+    /// Begin with the `seedbed` and the `canaries` build of an earlier release, which are in this directory, and upgrade
+    #[arg(long, value_name = "DIR")]
+    pub upgrade_from: Option<PathBuf>,
     /// What lies between two coordinators
     #[command(flatten)]
     pub link: Link,
@@ -65,6 +68,8 @@ pub struct Cluster<'a> {
     pub directory: &'a Path,
     /// The build and the suite that clients submit.
     pub workload: &'a Workload,
+    /// The `seedbed` of an earlier release, until the upgrade.
+    earlier: RefCell<Option<PathBuf>>,
     log_bytes: usize,
     running: RefCell<BTreeMap<Party, Process>>,
     disks: RefCell<BTreeMap<Party, Disk>>,
@@ -108,6 +113,7 @@ impl<'a> Cluster<'a> {
             recorder,
             directory,
             workload,
+            earlier: options.upgrade_from.as_ref().map(|it| it.join("seedbed")).into(),
             log_bytes,
             running,
             disks,
@@ -117,7 +123,7 @@ impl<'a> Cluster<'a> {
         cluster.network.separate_coordinators(options.link);
         let founded = directory.join("founded");
         let names: Vec<_> = (1..=options.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
-        let mut init = Command::new(&workload.seedbed);
+        let mut init = Command::new(cluster.seedbed());
         let output =
             init.args(["cluster", "init", "--coordinators", &names.join(",")]).arg(&founded).output().await?;
         ensure!(output.status.success(), "cluster init: {}", String::from_utf8_lossy(&output.stderr));
@@ -154,6 +160,25 @@ impl<'a> Cluster<'a> {
         Ok(cluster)
     }
 
+    /// The command that processes and operators run.
+    pub fn seedbed(&self) -> PathBuf {
+        self.earlier.borrow().as_ref().unwrap_or(&self.workload.seedbed).clone()
+    }
+
+    /// Whatever starts from now on is of this release.
+    pub fn upgrade(&self) {
+        self.earlier.take();
+    }
+
+    /// Edits the `[ledger]` table of every coordinator's file.
+    pub fn set_in_every_ledger(&self, name: &str, value: i64) -> Result<()> {
+        self.coordinators.iter().map(|&party| self.config(party)).try_for_each(|file| {
+            edit(&file, &file, |config| {
+                config["ledger"].as_table_mut().map(|ledger| ledger.insert(name.into(), value.into()));
+            })
+        })
+    }
+
     /// The coordinators, the workers and the clients.
     pub fn everyone(&self) -> Vec<Party> {
         [&self.coordinators[..], &self.workers, &[Party::Clients]].concat()
@@ -187,7 +212,7 @@ impl<'a> Cluster<'a> {
             let data = self.disks.borrow()[&party].data();
             let mut arguments: Vec<_> = role.iter().map(AsRef::as_ref).collect();
             arguments.extend([config.as_os_str(), "--data".as_ref(), data.as_os_str()]);
-            let process = Process::start(&self.workload.seedbed, &arguments, &config.with_extension("log"))?;
+            let process = Process::start(&self.seedbed(), &arguments, &config.with_extension("log"))?;
             self.running.borrow_mut().insert(party, process);
         }
         Ok(())
@@ -370,7 +395,7 @@ impl<'a> Cluster<'a> {
         edit(&self.config(Party::Clients), &file, |config| {
             config["cluster"]["coordinators"] = addresses.into()
         })?;
-        let mut command = Command::new(&self.workload.seedbed);
+        let mut command = Command::new(self.seedbed());
         command.args(["cluster", "status", "--json", "--cluster"]).arg(file).kill_on_drop(true);
         let output = command.output().await?;
         let lines: Vec<Status> =

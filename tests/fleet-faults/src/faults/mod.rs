@@ -6,10 +6,13 @@
 pub mod cluster;
 pub mod disk;
 pub mod episodes;
+pub mod expiry;
 pub mod link;
 pub mod network;
 pub mod operations;
+pub mod operator;
 pub mod process;
+pub mod upgrade;
 
 use std::cell::Cell;
 use std::path::Path;
@@ -44,6 +47,9 @@ pub struct Setup {
         requires = "spare_workers"
     )]
     pub operations: Vec<Operation>,
+    /// Once the load has been read back, have sweeps expire while coordinators die
+    #[arg(long)]
+    pub expiry: bool,
     /// How many times to play each
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub rounds: usize,
@@ -75,6 +81,9 @@ pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: 
     let suite = Suite::read(&workload.suite)?;
     let recorder = Recorder::create(history, &suite)?;
     let cluster = Cluster::create(&setup.cluster, workload, directory, &recorder).await?;
+    if let Some(earlier) = &setup.cluster.upgrade_from {
+        upgrade::play(&cluster, &earlier.join("canaries")).await?;
+    }
 
     let over = Cell::new(false);
     let mut worker_rng = rng.fork();
@@ -108,5 +117,6 @@ pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: 
     let clients = cluster.config(Party::Clients);
     let load = Load::new(workload, &suite, &clients, &recorder)?;
     let (played, loaded) = tokio::join!(faults, load.run(|_| over.get()));
-    played.and(loaded)
+    played.and(loaded)?;
+    if setup.expiry { expiry::play(&cluster).await } else { Ok(()) }
 }

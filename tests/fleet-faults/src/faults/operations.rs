@@ -3,17 +3,16 @@
 //! An operator's own sweep is no part of the history. It is judged here, and deleted before the load is read back.
 
 use std::collections::BTreeSet;
-use std::path::Path;
-use std::process::Output;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use serde_json::Value;
 use tokio::process::Command;
 
 use super::cluster::Cluster;
 use super::disk::Disk;
-use super::network::Party;
+use super::operator::{
+    ENDLESS, ask, call, id_in, lines_of, replace_leader, submission, submission_of, submit,
+};
 use super::process::LogReader;
 
 /// Below the room that a coordinator needs for files, and enough for many verdicts.
@@ -21,7 +20,6 @@ const LOW_DISK_BYTES: u64 = 64 << 20;
 
 /// Below the room for sweeps, and enough for the load's files.
 const NO_ROOM_FOR_SWEEPS_BYTES: u64 = 300 << 20;
-const ENDLESS: &str = "0..1000000";
 
 /// An operator's act or a dull fault, with its repair.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
@@ -48,6 +46,8 @@ pub enum Operation {
     SharedChunks,
     /// Every follower's disk has too little room for sweeps, and one is deleted. It needs --power-cuts
     LowFollowers,
+    /// Sweeps have lists of known failures, and the leader dies meanwhile. The suite's first seeds must have a failure
+    KnownFailures,
 }
 
 impl Operation {
@@ -92,6 +92,7 @@ impl Operation {
                 carried_on?;
             }
             Self::TimeLimit => limit_time(cluster).await?,
+            Self::KnownFailures => list_known_failures(cluster).await?,
             Self::SharedChunks => share_chunks(cluster, &mut rng).await?,
             Self::LowFollowers => {
                 let sweep = submit(cluster, "0..1", &cluster.workload.build, &[]).await?;
@@ -114,13 +115,6 @@ impl Operation {
     }
 }
 
-async fn replace_leader(cluster: &Cluster<'_>) -> Result<()> {
-    let leader = [cluster.whole().await?];
-    cluster.kill(&leader).await?;
-    cluster.start(&leader)?;
-    cluster.whole().await.map(drop)
-}
-
 async fn back_up(cluster: &Cluster<'_>) -> Result<()> {
     let directory = tempfile::tempdir_in(cluster.directory)?;
     let [file, restored] =
@@ -131,31 +125,6 @@ async fn back_up(cluster: &Cluster<'_>) -> Result<()> {
         restore.args(["cluster", "restore", &file, &restored, "--coordinators=127.0.0.1:1"]).output().await?;
     ensure!(output.status.success(), "restore: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())
-}
-
-/// The arguments that submit these `seeds` of the suite's first table, as one sweep however often they are given.
-fn submission(cluster: &Cluster<'_>, seeds: &str, build: &Path, options: &[&str]) -> Result<Vec<String>> {
-    let key = format!("{:032x}", fastrand::u128(..));
-    let suite = cluster.directory.join(format!("suite-{key}.toml"));
-    let mut tables: toml::Table = std::fs::read_to_string(&cluster.workload.suite)?.parse()?;
-    let runs = tables["runs"].as_array_mut().context("the suite has no runs")?;
-    runs.truncate(1);
-    runs[0]["seeds"] = seeds.into();
-    std::fs::write(&suite, tables.to_string())?;
-    let [suite, build] = [&suite, build].map(|path| path.display().to_string());
-    Ok(["sweep", &suite, "--build", &build, "--detach", "--key", &key]
-        .iter()
-        .chain(options)
-        .map(|it| it.to_string())
-        .collect())
-}
-
-async fn submit(cluster: &Cluster<'_>, seeds: &str, build: &Path, options: &[&str]) -> Result<String> {
-    id_in(&ask(cluster, &submission(cluster, seeds, build, options)?, 0).await?)
-}
-
-fn id_in(submitted: &[Value]) -> Result<String> {
-    Ok(submitted.first().and_then(|line| line["sweep"].as_str()).context("no id came back")?.into())
 }
 
 async fn limit_time(cluster: &Cluster<'_>) -> Result<()> {
@@ -196,6 +165,47 @@ async fn share_chunks(cluster: &Cluster<'_>, rng: &mut Rng) -> Result<()> {
         .context("no build came back")?;
     ensure!(std::fs::read(fetched.path())? == std::fs::read(&file)?, "a build has changed");
     ask(cluster, &["delete", &sweeps[1]], 0).await.map(drop)
+}
+
+async fn list_known_failures(cluster: &Cluster<'_>) -> Result<()> {
+    let out = tempfile::tempdir_in(cluster.directory)?;
+    let out = out.path().display().to_string();
+    let submit = async |groups: &[&str]| {
+        let listed = |&group: &&str| toml::toml! { group = group reason = "planted" ends_run = true };
+        let edit = |suite: &mut toml::Table| {
+            suite["runs"]
+                .as_array_mut()
+                .into_iter()
+                .flatten()
+                .for_each(|table| table["seeds"] = "0..2".into());
+            suite.insert("known".into(), Vec::from_iter(groups.iter().map(listed)).into());
+        };
+        id_in(&ask(cluster, &submission_of(cluster, edit, &cluster.workload.build, &[])?, 0).await?)
+    };
+    let wait = async |sweep: &str, status| ask(cluster, &["wait", sweep, "--out", &out], status).await;
+    let unlisted = submit(&[]).await?;
+    let found = wait(&unlisted, 100).await?;
+    let groups = Vec::from_iter(lines_of("group", &found).filter_map(|group| group["id"].as_str()));
+    let (listed, mislisted) = (submit(&groups).await?, submit(&["0123456789"]).await?);
+
+    let failures = &found.last().context("no summary came back")?["fail"];
+    for _ in 0..2 {
+        replace_leader(cluster).await?;
+        // No list reaches a sweep that it was not submitted with.
+        for (sweep, status, known) in
+            [(&listed, 0, failures), (&mislisted, 100, &0.into()), (&unlisted, 100, &0.into())]
+        {
+            let summary = wait(sweep, status).await?.pop().context("no summary came back")?;
+            ensure!(
+                (&summary["fail"], &summary["known"]) == (failures, known),
+                "not {known} of {failures} are known: {summary}"
+            );
+        }
+    }
+    for sweep in [unlisted, listed, mislisted] {
+        ask(cluster, &["delete", &sweep], 0).await?;
+    }
+    Ok(())
 }
 
 async fn refuse_and_delete(cluster: &Cluster<'_>, sweep: &str) -> Result<()> {
@@ -242,34 +252,4 @@ async fn cancel_and_delete(cluster: &Cluster<'_>) -> Result<()> {
     replace_leader(cluster).await?;
     ask(cluster, &["verdicts", sweep], 2).await?;
     ask(cluster, &submit, 2).await.map(drop)
-}
-
-/// Runs a command until it has an answer, which must be this exit status. Gives the lines that it printed.
-async fn ask(cluster: &Cluster<'_>, arguments: &[impl AsRef<str>], expected: i32) -> Result<Vec<Value>> {
-    let arguments = &Vec::from_iter(arguments.iter().map(AsRef::as_ref));
-    let answered = async {
-        loop {
-            let output = call(cluster, arguments).await?;
-            // Status 1 promises nothing, as when there is no leader.
-            if output.status.code() != Some(1) {
-                return Ok(output);
-            }
-        }
-    };
-    let Output { status, stdout, stderr } = cluster.patiently(arguments[0], answered).await?;
-    ensure!(
-        status.code() == Some(expected),
-        "{arguments:?} gave {status}: {}",
-        String::from_utf8_lossy(&stderr)
-    );
-    Ok(serde_json::Deserializer::from_slice(&stdout).into_iter().collect::<Result<_, _>>()?)
-}
-
-async fn call(cluster: &Cluster<'_>, arguments: &[impl AsRef<str>]) -> Result<Output> {
-    let mut command = Command::new(&cluster.workload.seedbed);
-    command
-        .args(arguments.iter().map(AsRef::as_ref))
-        .args(["--json", "--cluster"])
-        .arg(cluster.config(Party::Clients));
-    Ok(command.kill_on_drop(true).output().await?)
 }

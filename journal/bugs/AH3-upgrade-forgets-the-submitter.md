@@ -11,5 +11,5 @@ Status: fixed
 **Fix.** A restore removes the submitters. `wait` polishes a sweep that has none, with its build in a worker's sandbox, since it may be anyone's. Restored sweeps
 then share the fleet as one team.
 
-**Test.** `a_backup_taken_under_load_from_three_coordinators_restores_onto_five` checks the restore, and was not seen to fail. The polishing has no test in CI. The tester's case is right now, and a like one
+**Test.** `a_backup_taken_under_load_from_three_coordinators_restores_onto_five` checks the restore, and was not seen to fail. `a_sweep_without_a_submitter_is_polished_for_any_key` has `wait` polish restored sweeps, of which one must be green and one red. The tester's case is right now, and a like one
 with a restore gave 106 before the fix and 0 after.

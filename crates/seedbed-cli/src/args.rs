@@ -68,7 +68,7 @@ impl BuildArgs {
     /// The same, compiled by `recipe` as far as the user did not choose otherwise.
     pub fn resolve_as(&self, default: Target, recipe: &Recipe) -> Result<Build, Error> {
         if let Some(path) = &self.build {
-            return Build::open(path);
+            return Build::open_named(path);
         }
         let recipe = self.amend(recipe, default.package.as_deref());
         self.target_or(default).compile_as(&recipe)

@@ -43,6 +43,15 @@ fn check_end(executable: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether this is a script, or a program that lacks a build's table of scenarios.
+fn is_another_program(executable: &Path) -> io::Result<bool> {
+    let (file, mut start) = (File::open(executable)?, [0; 2]);
+    file.read_exact_at(&mut start, 0)?;
+    let lacks_scenarios =
+        |mut elf: ElfStream<AnyEndian, _>| matches!(elf.section_header_by_name("linkme_SCENARIOS"), Ok(None));
+    Ok(start == *b"#!" || ElfStream::open_stream(file).is_ok_and(lacks_scenarios))
+}
+
 /// An executable that holds scenarios.
 #[derive(Clone, Debug)]
 pub struct Build {
@@ -52,6 +61,8 @@ pub struct Build {
     libraries: Arc<Libraries>,
     is_trusted: bool,
     pub(crate) provenance: Provenance,
+    /// Whether it starts through `seedbed tethered`.
+    pub(crate) is_tethered: bool,
     /// How cargo has just compiled it.
     pub(crate) compilation: Box<Compilation>,
     /// The copy that was last found whole, with its time of modification. Hashing it takes longer than a short run.
@@ -97,11 +108,19 @@ impl Build {
                 libraries,
                 is_trusted: true,
                 provenance: Provenance::default(),
+                is_tethered: false,
                 compilation: Box::default(),
                 whole_copy: Arc::default(),
             })
         };
         open().map_err(|error| Error::Unusable(path.into(), error))
+    }
+
+    /// Opens a file that a user has named to the `seedbed` command. A build ends when its input does. Any other program may
+    /// not, so it is killed when the command ends.
+    pub fn open_named(path: &Path) -> Result<Self, Error> {
+        let build = Self::open(path)?;
+        Ok(Self { is_tethered: is_executable(path) && is_another_program(path).unwrap_or(false), ..build })
     }
 
     /// Opens an executable that cargo has just compiled, and takes in the shared libraries that it names, from

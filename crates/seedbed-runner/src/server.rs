@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::io::{self, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::time::Duration;
 
 use seedbed_format::Attempt;
@@ -65,6 +65,7 @@ pub(crate) struct Server {
     requests: Channel,
     replies: BufReader<Channel>,
     version: Version,
+    _parent: Parent,
 }
 
 impl Server {
@@ -75,9 +76,12 @@ impl Server {
         let (requests, stdin) = Channel::new(patience).map_err(unstartable)?;
         let (replies, stdout) = Channel::new(patience).map_err(unstartable)?;
         let sandbox = (!build.is_trusted()).then(|| sandbox_for(build)).transpose()?;
-        let mut words =
-            sandbox.as_ref().unwrap_or(wrapper).iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
-        let mut process = Command::new(words.next().expect("the build is always there"))
+        let tether =
+            (build.is_tethered && wrapper.is_empty()).then(tethered).transpose().map_err(unstartable)?;
+        let before = sandbox.as_ref().or(tether.as_ref()).unwrap_or(wrapper);
+        let mut words = before.iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
+        let mut command = Command::new(words.next().expect("the build is always there"));
+        command
             .args(words)
             // A build ignores this. Any other test executable lists its tests instead of running them.
             .arg("--list")
@@ -86,15 +90,15 @@ impl Server {
             .stdin(stdin)
             .stdout(stdout)
             // The sandbox lets a build print only to a pipe.
-            .stderr(if sandbox.is_some() { Stdio::piped() } else { Stdio::inherit() })
-            .spawn()
-            .map_err(unstartable)?;
+            .stderr(if sandbox.is_some() { Stdio::piped() } else { Stdio::inherit() });
+        let (mut process, _parent) = spawn(command, tether.is_some()).map_err(unstartable)?;
         let printed = process.stderr.take();
         let mut server = Self {
             requests,
             replies: BufReader::with_capacity(1 << 16, replies),
             process: Arc::new(Mutex::new(process)),
             version: Version::Current,
+            _parent,
         };
         if let Some(mut printed) = printed {
             std::thread::Builder::new()
@@ -177,6 +181,33 @@ fn sandbox_for(build: &Build) -> Result<Vec<OsString>, Error> {
 
 fn untrusted(build: &Build) -> Error {
     Error::Unusable(build.path().into(), io::Error::other(UNTRUSTED))
+}
+
+/// The words that start a program so that it is killed when its parent ends.
+fn tethered() -> io::Result<Vec<OsString>> {
+    Ok(vec![
+        std::env::current_exe()?.into(),
+        "tethered".into(),
+        std::process::id().to_string().into(),
+        "--".into(),
+    ])
+}
+
+/// Keeps alive the thread that has started a tethered process.
+type Parent = mpsc::Sender<()>;
+
+/// To the kernel a parent is a thread, and a server may outlive the one that asks for it.
+fn spawn(mut command: Command, is_tethered: bool) -> io::Result<(Child, Parent)> {
+    let ((parent, dropped), (started, child)) = (mpsc::channel(), mpsc::channel());
+    if !is_tethered {
+        return Ok((command.spawn()?, parent));
+    }
+    std::thread::Builder::new().spawn(move || {
+        let _ = started.send(command.spawn());
+        drop(command);
+        dropped.recv()
+    })?;
+    Ok((child.recv().map_err(io::Error::other)??, parent))
 }
 
 /// What to change, if this machine does not let a build reserve its heaps.

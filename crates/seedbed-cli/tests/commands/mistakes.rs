@@ -79,6 +79,18 @@ fn a_build_that_never_answers_is_given_up() {
 }
 
 #[test]
+fn a_program_that_is_no_build_ends_with_a_command_that_is_killed() {
+    let project = Project::new();
+    fs::write(
+        project.path("deaf"),
+        "#!/bin/sh\nkill -9 $PPID\nwhile [ $((i += 1)) -lt 9000000 ]; do :; done\necho it lived on >&2",
+    )
+    .unwrap();
+    let said = project.sh("chmod +x deaf; seedbed run any --build ./deaf; echo $?");
+    assert_eq!((said.stdout.trim(), said.stderr.contains("it lived on")), ("137", false));
+}
+
+#[test]
 fn a_build_whose_end_is_missing_is_refused_as_damaged() {
     let project = Project::new();
     project.sh("head -c -100 build > cut && chmod +x cut").exits(0);

@@ -37,6 +37,23 @@ impl Fleet {
         Self { launcher, project, workers, coordinators }
     }
 
+    /// A lone coordinator that begins with a `backup`, and no worker.
+    pub fn restored(backup: &std::path::Path) -> Self {
+        let project = Project::new();
+        // Nothing else takes a port of an address that is its own.
+        let ip = std::net::Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let address = std::net::TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
+        project.sh(&format!("seedbed cluster restore {backup:?} cluster --coordinators {address}")).exits(0);
+        let mut coordinator = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        coordinator.arg("coordinator").arg(project.path("cluster/coordinator-1.toml")).stderr(Stdio::null());
+        Self {
+            launcher: coordinator.spawn().unwrap(),
+            project,
+            workers: Vec::new(),
+            coordinators: Vec::new(),
+        }
+    }
+
     fn give_each_worker_its_own_core(&self) {
         let allowed = rustix::thread::sched_getaffinity(None).unwrap();
         let mut cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));

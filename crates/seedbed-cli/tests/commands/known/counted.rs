@@ -369,6 +369,26 @@ fn no_way_of_following_a_sweep_passes_what_shrinking_or_polishing_makes_red() {
 }
 
 #[test]
+fn a_sweep_without_a_submitter_is_polished_for_any_key() {
+    let (old, known) =
+        (Fleet::start(1), fs::read_to_string(with_company_known().path("known.toml")).unwrap());
+    let suite = |seeds| format!("scenario = 'coincidence'\nseeds = '{seeds}'\n{known}");
+    let sweeps =
+        [("1000..1001", 0), ("1..2", 100)].map(|(seeds, status)| (old.submit(&suite(seeds), ""), status));
+    for (id, status) in &sweeps {
+        old.seedbed(&format!("wait {id}")).exits(*status);
+    }
+    old.project.sh("seedbed cluster backup backup --cluster cluster/client.toml").exits(0);
+
+    let new = Fleet::restored(&old.project.path("backup"));
+
+    for (id, status) in sweeps {
+        new.seedbed(&format!("wait {id} --out out")).exits(status);
+        new.project.sh("ls out/*.polished.* out/builds/*.untrusted && rm -r out").exits(0);
+    }
+}
+
+#[test]
 fn listing_a_group_does_not_make_it_grow() {
     let (project, night) = (Project::new(), "coincidence --seeds 40 --set needs_company_in=0 --out");
     let red = project.run(&format!("{night} monday")).exits(100);

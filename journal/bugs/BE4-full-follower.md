@@ -1,6 +1,6 @@
 # BE4. A follower that the cluster has filled stays full and out after every sweep is deleted
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fleet's recent fixes, a model. It is what the fix of AI4 left.
 
@@ -22,18 +22,8 @@ keeps asking it for snapshots, which put compactions off, but this was not check
 `SpareRoom::drop` frees the room for deletions, and it rejoins and spends that on more builds. The deletions come after entries that it cannot store.
 `snapshot::receive` needs room beside the old state, however small the new one is.
 
-**Script.** `full-follower.py`.
+**Fix.** The leader withholds what a follower has no room for, and the follower keeps its vote. Once the ledger has shrunk, it rejoins, and copies the entries or the state, whichever
+fits whole. [The decision](../full-follower.md) has the design, its cost, and the first fix, which was undone. A state that fits only in place of the old one is [GF1](GF1-state-fits-only-in-place.md).
 
-Class: broken promise. One smaller disk, and plain use.
-
-**Not fixed.** One fix was built and undone. The leader told a follower with no room for verdicts to stand aside, if a majority had room without it. That one
-then rejoined, asked its source for the sizes of the entries and of the state, and copied only what fitted whole. The script passed, but:
-
-- Standing aside gave up the follower's vote, so with another one down the cluster stalled ([BM1](BM1-low-follower-gives-up-its-vote.md)).
-- The entries' size was overestimated, so a follower with plenty of room stayed out ([BM2](BM2-missed-entries-weigh-the-whole-log.md)).
-- `a_leader_takes_only_what_a_majority_has_room_for` failed about one time in six, probably for the same reason as BM1.
-- A follower still stayed out while the ledger would fit only in place of its own copy.
-
-Other designs were judged on paper. Refusing sweeps for a minority's sake breaks the promise to carry on while one is out of space. Dropping the old state to make
-room for a snapshot would empty a disk with no operator. If low followers refused entries by themselves, a low majority would never reach a deletion.
-What is left to try is a follower that takes no entries but keeps its vote, and an exact count of what it lacks. Meanwhile, start that coordinator on an empty directory.
+**Test.** `a_follower_that_the_ledger_has_outgrown_comes_back_once_sweeps_are_deleted`, also with a restart meanwhile, a purged log and sweeps that are kept. It was written with the fix, and seen to fail with that switched off.
+The tester's case is right now: the ledgers took 67, 67 and 50 MiB.

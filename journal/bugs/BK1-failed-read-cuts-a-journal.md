@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** fjall takes a failed read of an item's third byte for a torn end, and truncates the file.
 
-**Fix.** The store keeps each journal's sound batches in memory while fjall opens. If one is then shorter, it closes fjall, writes them back and retries. It costs
-the journals' size in memory during a start. A second fault in that moment is [FF4](FF4-crash-before-a-journal-is-put-back.md).
+**Fix.** At first the store kept each journal's sound batches in memory while fjall opened, and wrote them back after a cut. A second fault in that moment was
+[FF4](FF4-crash-before-a-journal-is-put-back.md), whose fix prevents the cut and has replaced this one.
 
-**Test.** `what_fjall_cuts_from_a_sound_journal_is_put_back`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now, without its control.
+**Test.** That of FF4. The tester's case was right after the first fix, without its control.

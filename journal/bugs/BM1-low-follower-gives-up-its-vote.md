@@ -9,7 +9,6 @@ For 60 s nobody led, and the follower said `waiting for coordinator 3 before it 
 
 **Cause.** The leader told the low follower to stand aside, which ended its incarnation. It had forgotten nothing, but had to pass the rejoin rule, which needs every peer.
 
-**Fix.** The fix of BE4 is undone, so that bug is open again.
+**Fix.** That fix of BE4 was undone. The next one leaves a low follower its vote.
 
-**Test.** None was added. `a_leader_takes_only_what_a_majority_has_room_for` has a low follower go on following. The tester's case was right on the commit before the fix of BE4,
-and is right again now, run without its control.
+**Test.** `a_low_follower_keeps_its_vote_and_takes_the_place_of_one_that_dies`. It came later, and was not run on the first fix. The tester's case is right with the second.

@@ -9,7 +9,6 @@ no room to catch up.
 
 **Cause.** Its source stopped counting the missed entries at 64 MiB, and answered with the size of its whole log. The follower wanted room for three times that.
 
-**Fix.** The fix of BE4 is undone, so nothing is weighed before a copy, and that bug is open again.
+**Fix.** That fix of BE4 was undone. The next one counts exactly the entries that a coordinator lacks.
 
-**Test.** None was added. The tester's case was right on the commit before the fix of BE4,
-and is right again now, run without its control.
+**Test.** `a_follower_needs_room_only_for_what_it_has_missed`. It came later, and was not run on the first fix. The tester's case is right with the second.

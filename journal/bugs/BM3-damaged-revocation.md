@@ -1,6 +1,6 @@
 # BM3. A revocation with a damaged signature is accepted in silence, and no worker or client learns it
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the fleet, a model. Class: small.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause.** `Directory::new` and `reload` never call `is_signed_by` on a file's own revocations, and `hear_revocations` drops a bad one without a log line. By reading, `reload` also replaces a good signature that was heard with the file's bad one.
 
-**Fix.** None has been tried.
+**Fix.** A file's own revocations are checked too. A process does not start with a damaged one, and a running one ignores the edit and says why, so no status lists the key.
 
-**Test.** Expected to fail: `tests/open-bugs/BM3/damaged-revocation.py`.
+**Test.** `a_revocation_that_was_damaged_on_its_way_into_a_file_is_refused`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BM4. `cluster status` with an old file mostly believes a revoked key's holder, although both other coordinators tell it of the revocation
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the fleet, a model. Class: small.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause.** `hear_another_than` (wire/endpoint.rs) leaves out `Service::Status`, and the command does not check the answers' keys again once all are in, which would need no wait. It depends on which handshake ends first.
 
-**Fix.** None has been tried.
+**Fix.** The keys are checked again once every answer is in.
 
-**Test.** Expected to fail: `tests/open-bugs/BM4/status-believes-a-revoked-key.py`.
+**Test.** `a_status_from_a_revoked_key_is_refused_whichever_coordinator_answers_first`. It was written with the fix, and seen to fail with that switched off. The tester's case is right now.

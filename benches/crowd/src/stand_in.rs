@@ -77,6 +77,7 @@ impl<'a> StandIn<'a> {
             memory: u64::from(slots) * MEMORY_PER_SLOT,
             glibc: None,
             held: self.unconfirmed.keys().copied().chain(leases.map(|lease| lease.job)).collect(),
+            ages: Vec::new(),
         }));
         let reports = Vec::from_iter(self.unconfirmed.values().map(|(_, report)| report.clone()));
         reports

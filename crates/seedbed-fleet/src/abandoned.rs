@@ -1,4 +1,4 @@
-//! Removing the temporary directories of commands that were killed. They may hold keys.
+//! Removing the temporary files and directories of commands that were killed. They may hold keys.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -7,12 +7,17 @@ use std::path::Path;
 pub fn remove_abandoned(parent: &Path, prefix: &str) {
     // The next command tries again to remove what this one cannot.
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        // A command locks its directory before it puts anything there.
+        let path = entry.path();
+        // A command locks one before it puts anything there.
+        let is_filled = || match fs::read_dir(&path) {
+            Ok(mut contents) => contents.next().is_some(),
+            Err(_) => entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0),
+        };
         if entry.file_name().to_string_lossy().starts_with(prefix)
-            && fs::read_dir(entry.path()).is_ok_and(|mut contents| contents.next().is_some())
-            && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
+            && is_filled()
+            && File::open(&path).is_ok_and(|it| it.try_lock().is_ok())
         {
-            let _ = fs::remove_dir_all(entry.path());
+            let _ = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
         }
     }
 }

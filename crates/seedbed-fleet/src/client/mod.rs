@@ -274,10 +274,16 @@ pub fn first_runs(stretches: impl IntoIterator<Item = Range<u64>>) -> Vec<u64> {
 /// What each coordinator says of itself, or why it says nothing.
 pub async fn status(endpoint: &Endpoint) -> Vec<(CoordinatorId, Result<CoordinatorStatus, WireError>)> {
     let ask = async |id| {
-        let exchange = async { endpoint.connect(id, Service::Status).await?.recv().await };
+        let exchange = async {
+            let mut connection = endpoint.connect(id, Service::Status).await?;
+            Ok((connection.receiver.peer_key, connection.recv().await?))
+        };
         (id, timeout(STATUS_LIMIT, exchange).await.unwrap_or(Err(WireError::Silent(STATUS_LIMIT))))
     };
-    join_all(endpoint.coordinators().map(ask)).await
+    let answers = join_all(endpoint.coordinators().map(ask)).await;
+    // A coordinator that answered later may have told of a revocation.
+    let unless_revoked = |(key, status)| endpoint.require_valid_coordinator(key).map(|()| status);
+    answers.into_iter().map(|(id, answer)| (id, answer.and_then(unless_revoked))).collect()
 }
 
 /// Fails if a majority of the coordinators answered [`status`] by refusing this client's file.

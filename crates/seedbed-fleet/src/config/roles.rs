@@ -64,7 +64,8 @@ impl CoordinatorConfig {
     pub fn load(path: &Path) -> Result<(CoordinatorConfig, Endpoint), ConfigError> {
         let mut config: CoordinatorConfig = read(path, "coordinator-N.toml")?;
         config.data = path.with_file_name(&config.data);
-        let endpoint = endpoint(path, &config.cluster, Role::Coordinator(config.id))?;
+        let endpoint =
+            endpoint(path, &config.cluster, Role::Coordinator(config.id), Some(config.ledger.clone()))?;
         Ok((config, endpoint))
     }
 }
@@ -82,7 +83,7 @@ impl WorkerConfig {
     pub fn load(path: &Path) -> Result<(WorkerConfig, Endpoint), ConfigError> {
         let mut config: WorkerConfig = read(path, "worker.toml")?;
         config.data = path.with_file_name(&config.data);
-        let endpoint = endpoint(path, &config.cluster, Role::Worker)?;
+        let endpoint = endpoint(path, &config.cluster, Role::Worker, None)?;
         Ok((config, endpoint))
     }
 }
@@ -90,7 +91,7 @@ impl WorkerConfig {
 impl ClientConfig {
     /// Reads the file, and checks that its certificate is a submitter's.
     pub fn load(path: &Path) -> Result<Endpoint, ConfigError> {
-        endpoint(path, &read::<ClientConfig>(path, "client.toml")?.cluster, Role::Submitter)
+        endpoint(path, &read::<ClientConfig>(path, "client.toml")?.cluster, Role::Submitter, None)
     }
 
     /// Like [`load`](Self::load), but also takes a coordinator's certificate, which may ask for statuses and backups.
@@ -98,7 +99,7 @@ impl ClientConfig {
         if let Ok(cluster) = read_membership(path)
             && let Ok(role @ Role::Coordinator(_)) = Endpoint::new(&cluster).map(|it| it.role())
         {
-            return endpoint(path, &cluster, role);
+            return endpoint(path, &cluster, role, None);
         }
         Self::load(path)
     }
@@ -123,7 +124,12 @@ pub(super) fn read<T: DeserializeOwned>(path: &Path, usual_name: &str) -> Result
     })
 }
 
-fn endpoint(path: &Path, cluster: &Membership, expected: Role) -> Result<Endpoint, ConfigError> {
+fn endpoint(
+    path: &Path,
+    cluster: &Membership,
+    expected: Role,
+    settings: Option<LedgerSettings>,
+) -> Result<Endpoint, ConfigError> {
     let listed = cluster.coordinators.len();
     let omits_itself = matches!(expected, Role::Coordinator(id) if id > listed as u64);
     if omits_itself || !SIZES.contains(&listed) {
@@ -137,7 +143,7 @@ fn endpoint(path: &Path, cluster: &Membership, expected: Role) -> Result<Endpoin
     let endpoint = Endpoint::new(cluster).map_err(|error| ConfigError::new(path, error))?;
     match endpoint.role() {
         role if role == expected => {
-            reload::follow_edits(path, &endpoint);
+            reload::follow_edits(path, &endpoint, settings);
             Ok(endpoint)
         }
         role => Err(ConfigError::new(path, format!("holds a {role}'s certificate, not a {expected}'s"))),

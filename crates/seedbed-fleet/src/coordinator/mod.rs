@@ -69,6 +69,9 @@ pub async fn run(
              `max_ended_sweeps` is set"
         );
     }
+    if config.ledger.keep_days == 0 {
+        tracing::warn!("`keep_days` is 0, so every sweep is deleted as soon as it has ended");
+    }
 
     let coordinators = config.cluster.coordinators.len();
     let replication = Replication::start()?;

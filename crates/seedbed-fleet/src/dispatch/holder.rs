@@ -48,6 +48,8 @@ pub(super) struct HeldLease {
     pub(super) cost: Cost,
     /// When it was granted, or, once it is running, when it started.
     pub(super) since: Instant,
+    /// How long it had run by then, in an earlier session.
+    pub(super) head_start: Duration,
 }
 
 impl HeldLease {
@@ -185,6 +187,14 @@ impl LeaseHolder {
         self.running.extend(next.map(|held| HeldLease { since: now, ..held }));
         let held = self.running.swap_remove(index);
         Some(Removed { held, was_running: true, successor: next.map(|next| next.job) })
+    }
+
+    /// Notes how long its attempts had run when it joined.
+    pub(super) fn note_ages(&mut self, ages: &[(Job, Duration)]) {
+        let ages = BTreeMap::from_iter(ages.iter().copied());
+        for held in self.running.iter_mut().chain(&mut self.queued) {
+            held.head_start = ages.get(&held.job).copied().unwrap_or_default();
+        }
     }
 
     /// Moves a queued lease to a spare slot.

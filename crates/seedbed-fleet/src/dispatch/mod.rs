@@ -297,6 +297,7 @@ impl Dispatcher {
                 self.orders.entry(worker).or_default().cancel.push(job);
             }
         }
+        self.holders.entry(worker).and_modify(|holder| holder.note_ages(&join.ages));
     }
 
     /// Removes a worker and requeues its jobs. Returns those that it had started.
@@ -771,7 +772,13 @@ impl Dispatcher {
     fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
         let backlog = self.backlogs.get_mut(&job.sweep).filter(|backlog| !backlog.parked.contains(&job))?;
         let JobProgress { class, holders, .. } = backlog.touch(job)?;
-        let held = HeldLease { job, class: *class, cost: self.costs.estimate(*class), since: now };
+        let held = HeldLease {
+            job,
+            class: *class,
+            cost: self.costs.estimate(*class),
+            since: now,
+            head_start: Duration::ZERO,
+        };
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();

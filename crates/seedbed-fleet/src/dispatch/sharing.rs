@@ -201,7 +201,7 @@ impl Dispatcher {
     }
 
     /// Stops runs for each new sweep that has had no slot, once, and up to its share. No job is stopped twice, so each
-    /// finishes in the end. The sweeps that a leader inherits are not new, and it cannot tell how far their runs have come.
+    /// finishes in the end. The sweeps that a leader inherits are not new.
     ///
     /// The slots of one newcomer may soon serve a whole burst. So way is made for one, and after each further wait for twice
     /// as many.
@@ -270,17 +270,15 @@ impl Dispatcher {
     ) -> Vec<(WorkerKey, Job)> {
         let mut leases = Vec::new();
         for (&worker, holder) in &self.holders {
-            for &HeldLease { job, class, since, .. } in
+            for &HeldLease { job, class, since, head_start, .. } in
                 holder.running.iter().filter(|held| is_in_the_way(held))
             {
                 let progress = self.backlogs[&job.sweep].progress(job).expect("a leased job has progress");
                 let time = self.costs.estimate(class).time.unwrap_or(Duration::MAX);
                 let has_found_nothing = progress.alarmed.is_empty() && progress.assignee.is_none();
-                if now - since < time / 2
-                    && has_found_nothing
-                    && !self.backlogs[&job.sweep].stopped.contains(&job)
-                {
-                    leases.push(((now - since).as_secs(), time, worker, job));
+                let age = (now - since).saturating_add(head_start);
+                if age < time / 2 && has_found_nothing && !self.backlogs[&job.sweep].stopped.contains(&job) {
+                    leases.push((age.as_secs(), time, worker, job));
                 }
             }
         }

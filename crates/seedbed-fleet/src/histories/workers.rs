@@ -104,6 +104,7 @@ impl World {
             slots: *slots,
             memory: 1 << 30,
             held: vec![],
+            ages: Vec::new(),
             glibc: None,
         };
         let (mut worker, has_alarms) = (Worker::new(identity, now), !alarms.is_empty());
@@ -188,9 +189,10 @@ impl World {
     fn look_for_leader(&mut self, index: usize) {
         let current = self.worker_at(index).session;
         let Some(session) = self.find_leader(index, current) else { return };
+        let now = self.now();
         let process = self.worker_at(index);
         process.session = Some(session);
-        process.worker.handle_connected();
+        process.worker.handle_connected(now);
         if !process.claims.is_empty() {
             self.reach("a worker joined with unconfirmed reports");
         }
@@ -228,8 +230,8 @@ impl World {
                 WorkerEffect::Recheck(_) => self.worker_at(index).build = Download::NotBegun,
             }
         }
-        let is_here = self.worker_at(index).build == Download::Done;
-        while let Some((slot, lease)) = self.worker_at(index).worker.poll_start(|_| is_here) {
+        let (now, is_here) = (self.now(), self.worker_at(index).build == Download::Done);
+        while let Some((slot, lease)) = self.worker_at(index).worker.poll_start(now, |_| is_here) {
             self.begin_attempt(index, slot, lease);
         }
         let process = self.worker_at(index);

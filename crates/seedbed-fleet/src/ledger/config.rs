@@ -2,6 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -50,11 +51,33 @@ pub struct LedgerSettings {
     pub accept_loss: bool,
     /// How long a coordinator must be silent before it is retired, so that the others can restart without it.
     pub retire_seconds: NonZeroU32,
+    /// What edits to the file have raised the retention to, since these settings were read. Clones share it.
+    #[serde(skip)]
+    pub raised: Arc<Mutex<Option<Retention>>>,
 }
 
 impl LedgerSettings {
     pub(super) fn retention(&self) -> Retention {
-        Retention { max_ended_sweeps: self.max_ended_sweeps, keep_for: DAY * self.keep_days }
+        let read = Retention { max_ended_sweeps: self.max_ended_sweeps, keep_for: DAY * self.keep_days };
+        self.raised.lock().unwrap().unwrap_or(read)
+    }
+
+    /// Keeps sweeps for longer if `edited` does, and names the settings in which it differs otherwise.
+    pub(crate) fn take_edits(&self, edited: &LedgerSettings) -> Vec<&'static str> {
+        let (now, wanted) = (self.retention(), edited.retention());
+        let raised = Retention {
+            max_ended_sweeps: now.max_ended_sweeps.zip(wanted.max_ended_sweeps).map(|(a, b)| a.max(b)),
+            keep_for: now.keep_for.max(wanted.keep_for),
+        };
+        *self.raised.lock().unwrap() = Some(raised);
+        let differences = [
+            ("keep_days", raised.keep_for != wanted.keep_for),
+            ("max_ended_sweeps", raised.max_ended_sweeps != wanted.max_ended_sweeps),
+            ("log_kib", self.log_kib != edited.log_kib),
+            ("accept_loss", self.accept_loss != edited.accept_loss),
+            ("retire_seconds", self.retire_seconds != edited.retire_seconds),
+        ];
+        differences.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
     }
 
     pub(super) fn retire_after(&self) -> Duration {
@@ -71,6 +94,25 @@ impl Default for LedgerSettings {
             log_kib: 128 << 10,
             accept_loss: false,
             retire_seconds: NonZeroU32::new(20).expect("it is not zero"),
+            raised: Arc::default(),
         }
+    }
+}
+
+#[test]
+fn an_edit_raises_the_retention_at_once_and_never_lowers_it() {
+    let settings = |keep_days, limit| LedgerSettings {
+        keep_days,
+        max_ended_sweeps: NonZeroUsize::new(limit),
+        ..LedgerSettings::default()
+    };
+    let running = settings(30, 2);
+    for (edit, kept, unapplied) in [
+        ((30, 100), (30, 100), &[][..]),
+        ((90, 50), (90, 100), &["max_ended_sweeps"]),
+        ((7, 0), (90, 0), &["keep_days"]),
+    ] {
+        assert_eq!(running.clone().take_edits(&settings(edit.0, edit.1)), unapplied);
+        assert_eq!(running.retention(), settings(kept.0, kept.1).retention());
     }
 }

@@ -1,8 +1,18 @@
 //! How much of the disk is free, and how much must stay so.
 
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+/// The directory of the log and the state, within a data directory.
+pub const LEDGER: &str = "ledger";
+
+/// The outermost directory of `data` that lies on its ledger's disk, which a link or a mount point may make another.
+pub fn on_the_ledgers_disk(data: &Path) -> PathBuf {
+    let (ledger, device) = (data.join(LEDGER), |path: &Path| path.metadata().map(|it| it.dev()).ok());
+    if device(&ledger).is_some_and(|it| Some(it) != device(data)) { ledger } else { data.into() }
+}
 
 /// The size of a file system, and how much of it is free.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,7 +52,7 @@ impl DiskSpace {
         RESERVE_BYTES.min(self.total_bytes / 20)
     }
 
-    /// `None` if the disk cannot even be asked. The next write will then find out why. This blocks while a
+    /// That of the ledger in the data directory at `path`. It is `None` if the disk cannot even be asked. The next write will then find out why. This blocks while a
     /// network file system hangs, so it is not for async threads.
     pub fn at(path: &Path) -> Option<DiskSpace> {
         #[cfg(test)]
@@ -53,7 +63,7 @@ impl DiskSpace {
         if let Some(&free_bytes) = super::tests::LOW_DISKS.lock().unwrap().get(path) {
             return Some(DiskSpace { total_bytes: u64::MAX, free_bytes });
         }
-        let disk = rustix::fs::statvfs(path).ok()?;
+        let disk = rustix::fs::statvfs(on_the_ledgers_disk(path)).ok()?;
         Some(DiskSpace {
             total_bytes: disk.f_blocks * disk.f_frsize,
             free_bytes: disk.f_bavail * disk.f_frsize,

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::backup_offer::BackupOffer;
 use super::command::{Command, CommandResult};
 use super::config::LedgerConfig;
-use super::disk_space::DiskSpace;
+use super::disk_space::{DiskSpace, LEDGER};
 use super::incarnation::Incarnation;
 use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
@@ -182,7 +182,7 @@ impl Ledger {
         self.0.peers.pace.is_slow() || !self.0.peers.slack().is_zero()
     }
 
-    /// The round trip to the furthest coordinator, as measured when this one rejoined.
+    /// The round trip to the furthest coordinator, for which its timeouts are set.
     pub fn round_trip(&self) -> std::time::Duration {
         self.0.peers.round_trip()
     }
@@ -273,6 +273,11 @@ async fn ask<T: Send + 'static>(
 /// Counts blocks, because a journal has its full length before anything is written to it. Files come and go
 /// meanwhile, and those that cannot be read count for nothing.
 fn space_taken_by(directory: &Path) -> u64 {
-    let files = walkdir::WalkDir::new(directory).into_iter().filter_map(|file| file.ok()?.metadata().ok());
+    let linked = Some(directory.join(LEDGER)).filter(|ledger| ledger.is_symlink());
+    let files = [directory.into()]
+        .into_iter()
+        .chain(linked)
+        .flat_map(walkdir::WalkDir::new)
+        .filter_map(|file| file.ok()?.metadata().ok());
     files.map(|file| file.blocks() * 512).sum()
 }

@@ -15,7 +15,7 @@ use super::store_error::StoreError;
 use super::survey::DiskSurvey;
 
 /// An open store, and the Raft instance that runs on it. Every holder must drop this once `ended` is cancelled, so
-/// that the store can close.
+/// that the store can close, or Raft start again.
 pub struct Incarnation {
     pub store: Arc<Store>,
     /// Set once the coordinator has rejoined.
@@ -53,6 +53,12 @@ impl Incarnation {
             id: fastrand::u64(1..),
             ended,
         }
+    }
+
+    /// The same incarnation, for another Raft instance. Its store has stayed open, so it has forgotten no vote and no entry.
+    pub fn continued(&self) -> Incarnation {
+        let (vouched, doubted) = (self.vouched.clone(), self.doubted.clone());
+        Incarnation { id: self.id, vouched, doubted, ..Incarnation::new(self.store.clone()) }
     }
 
     pub fn disk_hangs(&self) -> bool {

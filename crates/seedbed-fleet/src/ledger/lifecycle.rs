@@ -12,6 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ServerState};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::incarnation::Incarnation;
 use super::raft::{self, ElectionBackoff, Raft};
@@ -130,55 +131,91 @@ impl Replica {
     }
 
     async fn run_incarnation(&self, store: Arc<Store>) -> IncarnationEnd {
-        let incarnation = Arc::new(Incarnation::new(store));
-        *self.incarnation.lock().unwrap() = Some(incarnation.clone());
         let ending = tokio::select! {
             biased;
             () = self.shut_down.cancelled() => IncarnationEnd::Stopped(StopReason::ShutDown),
             &by = self.peers.fenced_by.wait() => IncarnationEnd::Stopped(StopReason::Fenced { by }),
-            error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
+            error = store.failure.wait() => IncarnationEnd::Store(error.clone()),
             () = self.peers.doubted() => IncarnationEnd::Doubt,
-            error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::scrub_files(&incarnation.store) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_log) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::merge_tables(&incarnation.store, Store::merge_state) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::keep_refusals(&incarnation.store, &self.peers) => IncarnationEnd::Store(error),
-            error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
+            error = upkeep::watch_files(&store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::scrub_files(&store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::merge_tables(&store, Store::merge_log) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::merge_tables(&store, Store::merge_state) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::compact_state(&store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_spare_room(&store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_refusals(&store, &self.peers) => IncarnationEnd::Store(error),
+            Err(error) = self.rejoin_and_serve(&store) => IncarnationEnd::Store(error),
         };
-        *self.incarnation.lock().unwrap() = None;
-        incarnation.ended.cancel();
-        if let Some(raft) = incarnation.raft.get() {
-            // An error here only repeats the one that ended this incarnation.
-            let _ = raft.shutdown().await;
-        }
+        self.stop_serving().await;
         self.peers.unsettle();
         ending
     }
 
-    async fn rejoin_and_serve(&self, incarnation: &Incarnation) -> StoreError {
-        let (backoff, accept_loss) = (Arc::default(), self.config.settings.accept_loss);
-        let start = async {
-            rejoin(incarnation, &self.peers, accept_loss, &|phase| self.set_phase(phase)).await;
-            self.start_raft(incarnation, &backoff).await
+    /// Answers nobody any more, and stops Raft. If this is cut short, calling it again finishes it.
+    async fn stop_serving(&self) {
+        let Some(incarnation) = self.incarnation.lock().unwrap().clone() else { return };
+        incarnation.ended.cancel();
+        if let Some(raft) = incarnation.raft.get() {
+            // An error here only repeats one that ends this incarnation.
+            let _ = raft.shutdown().await;
+        }
+        *self.incarnation.lock().unwrap() = None;
+    }
+
+    /// Raft's timeouts are fixed when it starts, so it starts again whenever they no longer suit.
+    async fn rejoin_and_serve(&self, store: &Arc<Store>) -> Result<Infallible, StoreError> {
+        let mut incarnation = Arc::new(Incarnation::new(store.clone()));
+        *self.incarnation.lock().unwrap() = Some(incarnation.clone());
+        let rejoin = async {
+            let accept_loss = self.config.settings.accept_loss;
+            rejoin(&incarnation, &self.peers, accept_loss, &|phase| self.set_phase(phase)).await;
+            self.peers.time_the_peers().await.map_or(Duration::ZERO, |trips| trips.furthest)
         };
-        let started = tokio::select! {
-            started = start => started,
-            never = self.show_hangs(&incarnation.store.hangs) => match never {},
-        };
-        let raft = match started {
-            Ok(raft) => raft,
-            Err(error) => return error,
-        };
+        let mut round_trip = self.showing_hangs(store, rejoin).await;
+        loop {
+            self.peers.set_round_trip(round_trip);
+            let (backoff, in_use) = (Arc::default(), TaskTracker::new());
+            let raft =
+                self.showing_hangs(store, self.start_raft(&incarnation, &backoff, in_use.token())).await?;
+            round_trip = self.serve(&incarnation, raft, &backoff).await?;
+            tracing::warn!(
+                "the round trip is now {} ms; changing the timeouts to suit it",
+                round_trip.as_millis()
+            );
+            self.set_phase(LedgerPhase::Electing);
+            self.showing_hangs(store, self.stop_serving()).await;
+            incarnation = Arc::new(incarnation.continued());
+            in_use.close();
+            // No survey is answered while a request that was cut short may still change the disk.
+            self.showing_hangs(store, in_use.wait()).await;
+            // Raft may have stopped between installing a snapshot and purging the log.
+            self.showing_hangs(store, store.run(|store| store.log.continue_from(store.applied()?))).await?;
+            *self.incarnation.lock().unwrap() = Some(incarnation.clone());
+        }
+    }
+
+    async fn showing_hangs<T>(&self, store: &Store, work: impl Future<Output = T>) -> T {
         tokio::select! {
-            error = self.follow_phase(incarnation, raft, &backoff) => error,
-            Err(error) = upkeep::compact_state(&incarnation.store) => error,
+            done = work => done,
+            never = self.show_hangs(&store.hangs) => match never {},
+        }
+    }
+
+    /// Serves until the round trip has changed, and returns the new one.
+    async fn serve(
+        &self,
+        incarnation: &Incarnation,
+        raft: &Raft,
+        backoff: &ElectionBackoff,
+    ) -> Result<Duration, StoreError> {
+        tokio::select! {
+            error = self.follow_phase(incarnation, raft, backoff) => Err(error),
+            round_trip = upkeep::watch_distance(&self.peers) => Ok(round_trip),
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},
             // Nobody could replace a lone coordinator, and no lease would stop the probes from swamping a slow disk.
             never = upkeep::probe_disk(incarnation, raft), if !self.is_alone() => match never {},
-            never = upkeep::watch_distance(&self.peers) => match never {},
             never = stalls::watch_processor() => match never {},
         }
     }
@@ -204,6 +241,7 @@ impl Replica {
         &self,
         incarnation: &'a Incarnation,
         backoff: &Arc<ElectionBackoff>,
+        in_use: TaskTrackerToken,
     ) -> Result<&'a Raft, StoreError> {
         let cluster = self.cluster();
         let adopt = move |store: &Store| store.adopt(cluster).and_then(|()| store.log.view());
@@ -212,7 +250,8 @@ impl Replica {
             incarnation.spent_ballot.get_or_init(|| vote.leader_id);
         }
         let _ = incarnation.raft.set(
-            raft::start(self.config.id, incarnation.id, &incarnation.store, &self.peers, backoff).await?,
+            raft::start(self.config.id, incarnation.id, &incarnation.store, &self.peers, backoff, in_use)
+                .await?,
         );
         let raft = incarnation.raft.wait().await;
         if self.is_alone() || (vote.is_none() && self.config.id == 1) {

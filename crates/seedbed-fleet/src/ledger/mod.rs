@@ -14,6 +14,7 @@
 //! | `raft_types`, `roster`, `history`, `survey` | Log entries and votes, who votes, and summaries of what a disk holds |
 //! | `store` | The log and the state on disk, with checksums |
 //! | `forks` | Whether a leader or a snapshot has the history that this disk has |
+//! | `disk_space`, `fit` | How much room a disk has, and what a follower is sent when that is too little |
 //! | `peers`, `snapshot` | Calls to other coordinators |
 //! | `stalls` | Warnings about a slow disk, processor or quorum |
 //! | `raft` | The storage and network that openraft needs |
@@ -30,6 +31,7 @@ mod backup_offer;
 mod command;
 pub(crate) mod config;
 mod disk_space;
+mod fit;
 mod forks;
 pub(crate) mod handle;
 mod history;

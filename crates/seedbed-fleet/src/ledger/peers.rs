@@ -24,6 +24,7 @@ use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
 
 use super::disk_space::DiskSpace;
+use super::fit::{CopyRoom, FollowerRoom};
 use super::history::Lineage;
 use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
@@ -34,7 +35,7 @@ use super::store_error::StoreError;
 use super::survey::{Attendance, Boots, DiskReport, DiskSurvey, Turns};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
-/// How long a peer may be silent in a call, besides the time to store its entries at [`SLOWEST_BYTES_PER_SECOND`].
+/// How long a near peer may be silent in a call, besides the time to store its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// A new connection and its first call take four round trips. A peer that has been seen to need more gets more.
@@ -46,6 +47,8 @@ const TIMED_CALLS: usize = 3;
 const NEAR: Duration = Duration::from_millis(10);
 /// Every process reads its file once a second.
 const ADDRESS_WAIT: Duration = Duration::from_secs(5);
+/// Raft tries again sooner than this.
+const WITHHELD_FOR: Duration = Duration::from_millis(400);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
 /// A request or reply, with its sender's boot.
@@ -66,6 +69,8 @@ pub enum PeerRequest {
     /// Asks for the history that follows an entry.
     Copy {
         after: Option<LogId>,
+        /// Left out once all the entries are known to fit.
+        room: Option<CopyRoom>,
     },
     /// A leader sends its lineage until the peer has answered, and again when it is asked to.
     Append(AppendRequest, Option<Lineage>),
@@ -90,12 +95,12 @@ pub enum PeerReply {
         source: DiskReport,
         entries: Vec<RaftEntry>,
     },
-    /// The entries asked for are purged, so the state follows, in pages.
+    /// The entries asked for are purged or would not fit, so the state follows, in pages.
     Snapshot {
         source: DiskReport,
     },
     /// With the room that is left on the follower's disk.
-    Appended(Option<LogId>, Option<DiskSpace>),
+    Appended(Option<LogId>, Option<FollowerRoom>),
     Conflict {
         at: LogId,
         hint: Option<Vec<LogId>>,
@@ -114,6 +119,8 @@ pub enum PeerReply {
     Transferred(TransferResponse),
     /// The peer takes no entries until it has the caller's lineage.
     LineageWanted,
+    /// The caller has room for neither the entries nor the state.
+    NoRoom,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,6 +135,16 @@ pub enum PeerError {
     Retired,
     #[error("the peer has another history")]
     Forked,
+    #[error("it has no room to catch up, until enough sweeps are deleted")]
+    NoRoom,
+}
+
+/// How far away the peers are that answer.
+#[derive(Clone, Copy)]
+pub struct RoundTrips {
+    /// The furthest of the nearest majority.
+    pub majority: Duration,
+    pub furthest: Duration,
 }
 
 /// The connections to every other coordinator.
@@ -172,7 +189,9 @@ struct Peer {
     /// What its latest reply said of its disk.
     slack: Mutex<Duration>,
     /// The room on its disk when it last accepted entries or a heartbeat, and when that was.
-    space: Mutex<Option<(DiskSpace, Instant)>>,
+    room: Mutex<Option<(FollowerRoom, Instant)>>,
+    /// When something was last withheld from it.
+    withheld_at: Mutex<Option<Instant>>,
     /// Whether it answered the latest request for its vote.
     is_voting: AtomicBool,
     serving: RwLock<()>,
@@ -183,6 +202,17 @@ struct Peer {
 impl Peer {
     fn connect_limit(&self) -> Duration {
         CONNECT_LIMIT.max(*self.connect_time.lock().unwrap() * 2)
+    }
+
+    /// A handshake takes three round trips, and a call gets two.
+    fn call_limit(&self) -> Duration {
+        CALL_LIMIT.max(*self.connect_time.lock().unwrap() * 2 / 3)
+    }
+
+    /// `None` unless it follows.
+    fn recent_room(&self) -> Option<FollowerRoom> {
+        let (room, at) = (*self.room.lock().unwrap())?;
+        (at.elapsed() < self.call_limit() + *self.slack.lock().unwrap()).then_some(room)
     }
 }
 
@@ -217,23 +247,22 @@ impl Peers {
     pub fn slack(&self) -> Duration {
         let of = |peer: &Peer| {
             let (slack, answered_at) = (*peer.slack.lock().unwrap(), (*peer.answered_at.lock().unwrap())?);
-            (answered_at.elapsed() < CALL_LIMIT + slack).then_some(slack)
+            (answered_at.elapsed() < peer.call_limit() + slack).then_some(slack)
         };
         self.peers.values().filter_map(of).fold(self.pace.slack(), Duration::max)
     }
 
-    /// Times calls that need no disk, and returns the round trip to the furthest peer that answers.
-    pub async fn measure_round_trip(&self) -> Duration {
+    /// Times calls that need no disk, unless no majority answers.
+    pub async fn time_the_peers(&self) -> Option<RoundTrips> {
         let silent = self.silent_for(TRANSFER_LIMIT);
         let heard = self.ids().filter(|id| !silent.contains(id) && !self.unsurveyed().contains(id));
-        let longest = join_all(heard.map(|id| self.time_calls(id)))
-            .await
-            .into_iter()
-            .flatten()
-            .max()
-            .unwrap_or_default();
-        *self.round_trip.lock().unwrap() = longest;
-        longest
+        let mut times =
+            Vec::from_iter(join_all(heard.map(|id| self.time_calls(id))).await.into_iter().flatten());
+        times.sort_unstable();
+        Some(RoundTrips {
+            majority: *times.get((self.peers.len() / 2).checked_sub(1)?)?,
+            furthest: *times.last()?,
+        })
     }
 
     async fn time_calls(&self, id: CoordinatorId) -> Option<Duration> {
@@ -250,32 +279,45 @@ impl Peers {
         Some(quickest)
     }
 
-    /// The round trip to the furthest peer of the nearest majority, if every peer answers.
-    pub async fn time_a_majority(&self) -> Option<Duration> {
-        let mut times: Vec<_> =
-            join_all(self.ids().map(|id| self.time_calls(id))).await.into_iter().collect::<Option<_>>()?;
-        times.sort_unstable();
-        times.into_iter().take(self.peers.len() / 2).next_back()
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        *self.round_trip.lock().unwrap() = round_trip;
     }
 
-    /// As last [measured](Self::measure_round_trip).
+    /// The one for which Raft's timeouts are set.
     pub fn round_trip(&self) -> Duration {
         *self.round_trip.lock().unwrap()
     }
 
-    pub fn note_space(&self, id: CoordinatorId, space: Option<DiskSpace>) {
-        *self.peers[&id].space.lock().unwrap() = space.map(|space| (space, Instant::now()));
+    pub fn note_room(&self, id: CoordinatorId, room: Option<FollowerRoom>) {
+        *self.peers[&id].room.lock().unwrap() = room.map(|room| (room, Instant::now()));
     }
 
     /// The fullest disk of those followers that the roomiest majority needs. One that no longer follows is no part of it.
     pub fn followers_space(&self) -> Option<DiskSpace> {
-        let recent = |peer: &Peer| {
-            let (space, at) = (*peer.space.lock().unwrap())?;
-            (at.elapsed() < CALL_LIMIT + *peer.slack.lock().unwrap()).then_some(space)
-        };
-        let mut spaces = Vec::from_iter(self.peers.values().filter_map(recent));
+        let mut spaces =
+            Vec::from_iter(self.peers.values().filter_map(Peer::recent_room).map(|room| room.space));
         spaces.sort_by_key(DiskSpace::roominess);
         spaces.into_iter().rev().take(self.peers.len() / 2).next_back()
+    }
+
+    /// Fails if something is to be withheld from a follower, since it `fits` a majority's disks and not that one's.
+    pub fn require_room(
+        &self,
+        id: CoordinatorId,
+        fits: impl Fn(&FollowerRoom) -> bool,
+    ) -> Result<(), PeerError> {
+        let roomy = || self.peers.values().filter_map(Peer::recent_room).filter(&fits).count();
+        if self.peers[&id].recent_room().is_some_and(|room| !fits(&room)) && roomy() >= self.peers.len() / 2 {
+            *self.peers[&id].withheld_at.lock().unwrap() = Some(Instant::now());
+            return Err(PeerError::NoRoom);
+        }
+        Ok(())
+    }
+
+    /// The followers from which something is being withheld.
+    pub fn withheld(&self) -> Vec<CoordinatorId> {
+        let withheld_at = |id: &_| *self.peers[id].withheld_at.lock().unwrap();
+        self.ids().filter(|id| withheld_at(id).is_some_and(|at| at.elapsed() < WITHHELD_FOR)).collect()
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {
@@ -514,15 +556,16 @@ impl PeerCall<'_> {
 
     /// How long the peer may be silent in a call. One whose bytes keep arriving may take any time.
     pub fn limit_for(&self, request: &PeerRequest) -> Duration {
+        let peer = &self.peers.peers[&self.to];
         let limit = match request {
             PeerRequest::Append(append, _) => {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
-                CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
+                peer.call_limit() + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
             }
             PeerRequest::Copy { .. } => TRANSFER_LIMIT,
-            _ => CALL_LIMIT,
+            _ => peer.call_limit(),
         };
-        limit + self.peers.pace.slack().max(*self.peers.peers[&self.to].slack.lock().unwrap())
+        limit + self.peers.pace.slack().max(*peer.slack.lock().unwrap())
     }
 
     /// Waits for the reply that follows pages, for as long as the peer sends heartbeats.

@@ -68,6 +68,8 @@ impl Replica {
             silent: self.peers.silent_for(self.config.settings.retire_after()),
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
+            withheld: self.peers.withheld(),
+            state_bytes: self.incarnation().map_or(0, |it| it.store.state().stored_bytes()),
             revoked: self.peers.endpoint.revoked(),
             revocations: self.peers.endpoint.revocations(),
             could_lead: is_following && has_room,
@@ -86,7 +88,7 @@ impl Replica {
 
     /// The current incarnation, if the store is open.
     pub fn incarnation(&self) -> Option<Arc<Incarnation>> {
-        self.incarnation.lock().unwrap().clone()
+        self.incarnation.lock().unwrap().clone().filter(|it| !it.ended.is_cancelled())
     }
 }
 

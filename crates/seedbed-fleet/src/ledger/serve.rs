@@ -12,6 +12,7 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
+use super::fit::{CopyRoom, FollowerRoom, room_for_a_backlog};
 use super::forks::{Finding, named_entries};
 use super::history::contradicts;
 use super::incarnation::Incarnation;
@@ -20,6 +21,7 @@ use super::raft::Raft;
 use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};
 use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
+use super::status::LedgerPhase;
 use super::store::Store;
 use super::survey::DiskSurvey;
 use crate::wire::{Connection, CoordinatorId, WireError};
@@ -88,7 +90,7 @@ impl Caller<'_> {
                 )
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
-            PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
+            PeerRequest::Copy { after, room } => return self.copy(&incarnation.store, after, room).await,
             PeerRequest::Append(request, lineage) => {
                 check_terms(raft().await?, &request)?;
                 match incarnation.leader_check.judge(&incarnation.store, boot, &request, lineage).await? {
@@ -101,7 +103,7 @@ impl Caller<'_> {
                     *incarnation.led_at.lock().unwrap() = Some(Instant::now());
                 }
                 match appended {
-                    Ok(last) => PeerReply::Appended(last, incarnation.store.last_space()),
+                    Ok(last) => PeerReply::Appended(last, room_of(&incarnation.store, raft().await?)),
                     Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
                     Err(AppendError::Conflict { log_id, hint }) => {
                         PeerReply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
@@ -128,21 +130,39 @@ impl Caller<'_> {
         self.reply(reply).await
     }
 
-    async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
+    async fn copy(
+        &mut self,
+        store: &Arc<Store>,
+        after: Option<LogId>,
+        room: Option<CopyRoom>,
+    ) -> Result<(), PeerError> {
         let from = self.from;
+        let is_led = matches!(
+            *self.replica.phase.borrow(),
+            LedgerPhase::Leading { .. } | LedgerPhase::Following { .. }
+        );
         let read = move |store: &Store| {
             let log = store.log.view()?;
             if !store.roster(&log)?.voters.includes(from) {
                 return Ok((PeerReply::Retired, None));
             }
-            store.note_copy();
-            if log.holds(after)? {
+            let has_entries = log.holds(after)?;
+            // Reading them all would delay every copy.
+            let is_roomy = |room: &CopyRoom| room.bytes / 2 >= room_for_a_backlog(store.log.0.stored_bytes());
+            let tight = room.filter(|room| !is_roomy(room));
+            if has_entries && tight.map_or(Ok(true), |room| room.fits_entries(&log, is_led))? {
+                store.note_copy();
                 let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
                 return Ok((PeerReply::Entries { source: store.report(&log)?, entries }, None));
             }
-            if after.next_index() >= log.head.purged.next_index() {
+            if !has_entries && after.next_index() >= log.head.purged.next_index() {
                 return Ok((PeerReply::Unavailable, None));
             }
+            let is_no_further = has_entries && store.applied()? <= after;
+            if is_no_further || room.is_some_and(|room| room.bytes < store.state().copy_bytes()) {
+                return Ok((PeerReply::NoRoom, None));
+            }
+            store.note_copy();
             // The report is read after the state, so that its vote is at least that of any entry applied.
             let snapshot = Snapshot::of(store.state());
             let source = store.report(&store.log.view()?)?;
@@ -173,6 +193,11 @@ impl Caller<'_> {
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
         Ok(self.connection.send_unless_stalled(&self.replica.peers.stamp(message), SEND_LIMIT).await?)
     }
+}
+
+fn room_of(store: &Store, raft: &Raft) -> Option<FollowerRoom> {
+    let log_end = raft.metrics().borrow_watched().last_log_index.map_or(0, |last| last + 1);
+    Some(FollowerRoom { space: store.last_space()?, unflushed_bytes: store.unflushed_bytes(), log_end })
 }
 
 /// Fails if the leader's log cannot have the last entry applied here, even if that is no write. Raft would skip the

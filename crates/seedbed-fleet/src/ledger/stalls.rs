@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::disk_space::DiskSpace;
+use super::disk_space::{DiskSpace, on_the_ledgers_disk};
 
 /// A third of the silence after which a leader may be replaced.
 pub const STALL: Duration = Duration::from_millis(300);
@@ -94,7 +94,7 @@ impl Hangs {
             let directory = directory.to_owned();
             let write = tokio::task::spawn_blocking(move || {
                 DiskSpace::at(&directory);
-                let mut file = tempfile::tempfile_in(directory)?;
+                let mut file = tempfile::tempfile_in(on_the_ledgers_disk(&directory))?;
                 file.write_all(&[0])?;
                 file.sync_data()
             });

@@ -57,6 +57,10 @@ pub struct Attendance {
     pub is_copying: bool,
     /// Whether it follows a leader, and its disk has room for new sweeps.
     pub could_lead: bool,
+    /// The followers that it sends nothing, for lack of room on their disks.
+    pub withheld: Vec<CoordinatorId>,
+    /// The size of its state.
+    pub state_bytes: u64,
     /// The keys that it refuses.
     pub revoked: Vec<KeyId>,
     pub revocations: Vec<Revocation>,

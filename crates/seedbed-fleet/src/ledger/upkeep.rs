@@ -125,7 +125,13 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     let (mut stored_keys, mut stored_boots) = (store.log.view()?.revoked()?, store.log.view()?.replaced()?);
     peers.endpoint.hear_revoked(&stored_keys);
     peers.recall_replaced(&stored_boots);
+    let mut stored_revocations = store.log.view()?.revocations()?;
+    peers.endpoint.hear_revocations(stored_revocations.clone());
     loop {
+        let revocations = peers.endpoint.revocations();
+        if std::mem::replace(&mut stored_revocations, revocations.clone()) != revocations {
+            store.run(move |store| store.log.save_revocations(&revocations)).await?;
+        }
         let (keys, boots) = (peers.endpoint.revoked(), peers.replaced());
         if std::mem::replace(&mut stored_keys, keys.clone()) != keys {
             store.run(move |store| store.log.save_revoked(&keys)).await?;
@@ -137,19 +143,18 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     }
 }
 
-/// Makes this coordinator rejoin once its peers have become too distant for the timeouts with which Raft started, since those
-/// cannot be changed. Rejoining needs every peer, so all must answer.
-pub async fn watch_distance(peers: &Peers) -> Infallible {
-    let (too_far, mut findings) = (stretched(ELECTION_MS_MAX, peers.round_trip()) * 5 / 6, 0);
+/// Returns the round trip to the furthest peer that answers, once the timeouts with which Raft started no longer suit. They are
+/// too short if a majority has become distant, and too long if every peer is much nearer.
+pub async fn watch_distance(peers: &Peers) -> Duration {
+    let (lease, mut findings) = (stretched(ELECTION_MS_MAX, peers.round_trip()), 0);
     loop {
         sleep(DISTANCE_INTERVAL).await;
-        findings = if peers.time_a_majority().await >= Some(too_far) { findings + 1 } else { 0 };
-        if findings == DISTANCE_FINDINGS {
-            tracing::warn!(
-                "the round trip to a majority has grown beyond {} ms; rejoining with longer timeouts",
-                too_far.as_millis()
-            );
-            peers.doubt();
+        let unsuited = peers.time_the_peers().await.filter(|trips| {
+            trips.majority >= lease * 5 / 6 || stretched(ELECTION_MS_MAX, trips.furthest) <= lease * 2 / 3
+        });
+        findings = if unsuited.is_some() { findings + 1 } else { 0 };
+        if let Some(trips) = unsuited.filter(|_| findings == DISTANCE_FINDINGS) {
+            return trips.furthest;
         }
     }
 }
@@ -184,8 +189,6 @@ pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError>
 
 /// While leading, writes a `CollectGarbage` every minute, after an election, submission or deletion, and until nothing is left.
 pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> Infallible {
-    let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
-    let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
     let (mut counted_to, mut hastened_at) = (Instant::now(), Instant::now());
     let (mut leadership, mut uncounted) = (replica.leadership.subscribe(), Duration::ZERO);
     loop {
@@ -208,6 +211,8 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
         let wanted = Some(replica.uploads.parts()).filter(|_| !is_urgent).unwrap_or_default();
         // Just past this collection, so that the next takes the parts of an upload that has been given up.
         let keep = Command::KeepFiles(wanted, elapsed + Duration::from_nanos(1));
+        let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
+        let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
         let mut commands = vec![keep, Command::CollectGarbage { elapsed, keep_for, keep_sweeps }];
         // A deletion asks for hundreds of collections in a row, and this reads a row for every file.
         if is_urgent && hastened_at.elapsed() >= URGENT_INTERVAL {

@@ -197,6 +197,9 @@ pub struct Join {
     pub glibc: Option<Glibc>,
     /// Jobs from earlier sessions: those awaiting confirmation, then those running, then those queued.
     pub held: Vec<Job>,
+    /// How long each of those that are running has run.
+    #[serde(default)]
+    pub ages: Vec<(Job, Duration)>,
 }
 
 impl Join {

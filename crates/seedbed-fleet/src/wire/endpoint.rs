@@ -63,6 +63,7 @@ impl Endpoint {
             let problem = "`cluster.id` is not the cluster that its certificates are for; restore the file";
             return Err(WireError::Untrusted(problem.into()));
         }
+        require_signed(membership, &authority)?;
         let roots = Arc::new(roots);
         let certificate =
             CertificateDer::from_pem_slice(tls.certificate.as_bytes()).map_err(unusable("certificate"))?;
@@ -216,7 +217,11 @@ impl Endpoint {
 
     /// A handle through which edits to this process's file are applied.
     pub fn reloader(&self) -> Reloader {
-        Reloader { identity: self.identity.clone(), directory: Arc::downgrade(&self.directory) }
+        Reloader {
+            identity: self.identity.clone(),
+            authority: self.authority.clone(),
+            directory: Arc::downgrade(&self.directory),
+        }
     }
 
     /// Connects to coordinator `id`. Whoever answers must hold that coordinator's certificate.
@@ -315,6 +320,7 @@ impl TimeProvider for FixedTime {
 /// Changes the addresses and the revoked keys of an [`Endpoint`] and its clones, without keeping them alive.
 pub struct Reloader {
     identity: ClusterIdentity,
+    authority: Arc<CertificateDer<'static>>,
     directory: Weak<watch::Sender<Directory>>,
 }
 
@@ -324,11 +330,12 @@ impl Reloader {
         self.directory.strong_count() > 0
     }
 
-    /// Applies what the process's file says now, unless it describes another cluster.
-    pub fn reload(&self, membership: &Membership) -> Result<(), Disagreement> {
+    /// Applies what the process's file says now, unless it describes another cluster or has a damaged revocation.
+    pub fn reload(&self, membership: &Membership) -> Result<(), WireError> {
         if membership.identity() != self.identity {
-            return Err(Disagreement { ours: self.identity.clone(), theirs: membership.identity() });
+            return Err(Disagreement { ours: self.identity.clone(), theirs: membership.identity() }.into());
         }
+        require_signed(membership, &self.authority)?;
         if let Some(directory) = self.directory.upgrade() {
             directory.send_modify(|directory| directory.reload(membership));
         }
@@ -439,6 +446,16 @@ fn tune(socket: TcpStream) -> std::io::Result<PacedSocket> {
 
 async fn within_handshake_limit<T>(work: impl Future<Output = Result<T, WireError>>) -> Result<T, WireError> {
     timeout(HANDSHAKE_LIMIT, work).await.map_err(|_| WireError::Silent(HANDSHAKE_LIMIT))?
+}
+
+/// No other process would take a revocation that fails this.
+fn require_signed(membership: &Membership, authority: &CertificateDer<'_>) -> Result<(), WireError> {
+    match membership.revoked_coordinators.iter().find(|it| !it.is_signed_by(authority)) {
+        Some(Revocation { key, .. }) => Err(WireError::Untrusted(format!(
+            "the signature of {key} in `cluster.revoked_coordinators` is not this cluster's; copy that line again, whole"
+        ))),
+        None => Ok(()),
+    }
 }
 
 fn holder_of(certificate: &CertificateDer<'_>) -> Result<(Role, KeyId), WireError> {

@@ -7,6 +7,7 @@
 //! with another attempt. A job that has been overtaken becomes one of these, since it has lost the slot meant for it.
 
 use std::collections::{HashSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use seedbed_format::Digest;
 
@@ -35,6 +36,7 @@ pub(super) struct Running {
     pub is_cancelled: bool,
     pub build: Digest,
     memory: u64,
+    since: Instant,
 }
 
 impl Jobs {
@@ -83,24 +85,29 @@ impl Jobs {
     }
 
     /// Starts the first job that `is_ready`, if there is a slot and memory for it.
-    pub fn start_next(&mut self, is_ready: impl Fn(&Lease) -> bool) -> Option<(SlotId, Lease)> {
+    pub fn start_next(&mut self, now: Instant, is_ready: impl Fn(&Lease) -> bool) -> Option<(SlotId, Lease)> {
         let slot = self.slots.iter().position(Option::is_none)?;
         if let Some(next) = self.queued.iter().position(|lease| lease.at_once && is_ready(lease)) {
-            return Some((slot, self.start(slot, next)?));
+            return Some((slot, self.start(slot, next, now)?));
         }
         let next = self.queued.iter().position(is_ready)?;
-        let lease = self.start(slot, next)?;
+        let lease = self.start(slot, next, now)?;
         self.queued.range_mut(..next).for_each(|overtaken| overtaken.at_once = true);
         Some((slot, lease))
     }
 
     /// Starts the job at the front of the queue in a free `slot`, if it `is_ready` and there is memory for it.
-    pub fn start_first_in(&mut self, slot: SlotId, is_ready: impl Fn(&Lease) -> bool) -> Option<Lease> {
+    pub fn start_first_in(
+        &mut self,
+        slot: SlotId,
+        now: Instant,
+        is_ready: impl Fn(&Lease) -> bool,
+    ) -> Option<Lease> {
         self.queued.front().filter(|lease| is_ready(lease))?;
-        self.start(slot, 0)
+        self.start(slot, 0, now)
     }
 
-    fn start(&mut self, slot: SlotId, next: usize) -> Option<Lease> {
+    fn start(&mut self, slot: SlotId, next: usize, now: Instant) -> Option<Lease> {
         let Lease { job, build, memory, at_once, .. } = self.queued[next];
         // A cancelled attempt at the same job may yet give the report, and a job has only one.
         if self.in_slots().any(|other| other == job) {
@@ -114,7 +121,7 @@ impl Jobs {
         if in_use > 0 && in_use.saturating_add(memory) > self.memory {
             return None;
         }
-        self.slots[slot] = Some(Running { job, is_cancelled: false, build, memory });
+        self.slots[slot] = Some(Running { job, is_cancelled: false, build, memory, since: now });
         self.queued.remove(next)
     }
 
@@ -134,6 +141,12 @@ impl Jobs {
 
     pub fn running(&self) -> impl Iterator<Item = Job> {
         self.slots.iter().flatten().filter(|running| !running.is_cancelled).map(|running| running.job)
+    }
+
+    /// How long each running job has run.
+    pub fn ages(&self, now: Instant) -> Vec<(Job, Duration)> {
+        let running = self.slots.iter().flatten().filter(|running| !running.is_cancelled);
+        running.map(|running| (running.job, now - running.since)).collect()
     }
 
     pub fn queued(&self) -> impl Iterator<Item = &Lease> {

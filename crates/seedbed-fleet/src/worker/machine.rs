@@ -59,11 +59,15 @@ impl Worker {
     }
 
     /// A session has begun, with a leader that knows nothing of earlier ones.
-    pub fn handle_connected(&mut self) {
+    pub fn handle_connected(&mut self, now: Instant) {
         self.effects.retain(|effect| !matches!(effect, WorkerEffect::Send(_)));
         self.is_connected = true;
         self.reports.begin_session();
-        self.send(FromWorker::Join(Join { held: self.held(), ..self.identity.clone() }));
+        self.send(FromWorker::Join(Join {
+            held: self.held(),
+            ages: self.jobs.ages(now),
+            ..self.identity.clone()
+        }));
         if self.is_draining {
             self.send(FromWorker::Drain(self.held()));
         }
@@ -135,7 +139,7 @@ impl Worker {
         self.reports.keep(JobReport { job, result });
         let follows =
             |next: &Lease| has_verdict && next.build == ended.build && may_start(next, &self.reports);
-        let next = self.jobs.start_first_in(slot, follows);
+        let next = self.jobs.start_first_in(slot, now, follows);
         if next.is_none() {
             // The slot may have nothing to do until the leader hears of this.
             self.gather_until = now;
@@ -194,8 +198,8 @@ impl Worker {
     }
 
     /// The next attempt to start, and its slot. `is_here` says whether a build is on this machine.
-    pub fn poll_start(&mut self, is_here: impl Fn(Digest) -> bool) -> Option<(SlotId, Lease)> {
-        self.jobs.start_next(|lease| is_here(lease.build) && may_start(lease, &self.reports))
+    pub fn poll_start(&mut self, now: Instant, is_here: impl Fn(Digest) -> bool) -> Option<(SlotId, Lease)> {
+        self.jobs.start_next(now, |lease| is_here(lease.build) && may_start(lease, &self.reports))
     }
 
     /// When there will be reports to send, if no event comes first.

@@ -79,6 +79,7 @@ pub async fn run(
         memory: capacity.memory,
         glibc: Glibc::of_this_machine(),
         held: Vec::new(),
+        ages: Vec::new(),
     };
     tracing::info!("{} has {} slots and {} MiB", identity.name(), capacity.slots, capacity.memory >> 20);
     let alarm_files = AlarmFiles::new(&config.data, &config.cluster.id.to_string());
@@ -249,7 +250,9 @@ impl Driver {
                 }
             }
         }
-        while let Some((slot, lease)) = worker.poll_start(|build| self.local_builds.get(build).is_some()) {
+        while let Some((slot, lease)) =
+            worker.poll_start(Instant::now(), |build| self.local_builds.get(build).is_some())
+        {
             let executable = self.local_builds.get(lease.build).expect("only jobs whose build is here start");
             self.slots[slot].start(lease, executable.clone());
         }
@@ -260,7 +263,7 @@ impl Driver {
         match event {
             LeaderEvent::Connected(leader) => {
                 tracing::info!("joining coordinator {leader}, holding {} jobs", worker.held().len());
-                worker.handle_connected();
+                worker.handle_connected(Instant::now());
                 drop(worker);
                 // A session must open with the worker's introduction.
                 self.carry_out_effects();

@@ -55,17 +55,27 @@ impl Fixture {
     /// A connected worker with 100 bytes of memory, which has been given these leases.
     fn new(slots: u32, leases: impl IntoIterator<Item = Lease>) -> Fixture {
         let now = Instant::now();
-        let identity =
-            Join { machine: "a".into(), process: 1, port: 0, slots, memory: 100, glibc: None, held: vec![] };
+        let identity = Join {
+            machine: "a".into(),
+            process: 1,
+            port: 0,
+            slots,
+            memory: 100,
+            glibc: None,
+            held: vec![],
+            ages: Vec::new(),
+        };
         let mut worker = Worker::new(identity, now);
-        worker.handle_connected();
+        worker.handle_connected(now);
         leases.into_iter().for_each(|lease| worker.handle_lease(lease));
         Fixture { worker, now }
     }
 
     /// Starts all that can start, and returns their runs.
     fn start(&mut self) -> Vec<u64> {
-        std::iter::from_fn(|| self.worker.poll_start(|build| build == HERE)).map(|it| it.1.job.run).collect()
+        std::iter::from_fn(|| self.worker.poll_start(self.now, |build| build == HERE))
+            .map(|it| it.1.job.run)
+            .collect()
     }
 
     /// Ends a slot's attempt, and returns the run that it goes straight on to.
@@ -170,7 +180,7 @@ fn an_alarm_is_kept_through_a_cancellation_and_a_drain_until_it_is_confirmed() {
         it.worker.drain();
         assert!(!it.worker.is_drained());
 
-        it.worker.handle_connected();
+        it.worker.handle_connected(it.now);
         let mut effects = std::iter::from_fn(|| it.worker.poll_effect(it.now));
         assert!(
             effects
@@ -208,7 +218,7 @@ fn reports_are_resent_only_as_fast_as_they_are_confirmed() {
     assert_eq!([(); 3].map(|()| it.confirm_after(2 * LATE_AFTER)), [32, 16, 8]);
     it.confirm_after(MOMENT);
 
-    it.worker.handle_connected();
+    it.worker.handle_connected(it.now);
     assert_eq!((it.reports().len(), it.reports().len()), (4, 0));
 }
 
@@ -258,7 +268,7 @@ fn a_job_for_at_once_passes_the_queue_and_takes_a_spare_slot() {
 fn a_job_that_was_overtaken_starts_as_soon_as_its_build_arrives() {
     let mut it = Fixture::new(1, [Lease { build: ON_ITS_WAY, ..lease(0, 1) }, lease(1, 1)]);
     assert_eq!(it.start(), [1]);
-    assert_eq!(it.worker.poll_start(|_| true).map(|(_, lease)| lease.job), Some(job(0)));
+    assert_eq!(it.worker.poll_start(it.now, |_| true).map(|(_, lease)| lease.job), Some(job(0)));
 }
 
 /// One pass for each job would take minutes.
@@ -279,4 +289,19 @@ fn an_alarm_fits_a_message_however_long_its_checks_name_is() {
     it.worker.handle_alarm(Alarm::new(job(0), FailureAlarm { check, log_hash: HERE }));
     let Some(WorkerEffect::Send(message)) = it.worker.poll_effect(it.now) else { panic!("nothing is sent") };
     assert!(crate::wire::encoded_size(&message) < FRAME_BYTES_MAX);
+}
+
+#[test]
+fn a_new_leader_is_told_how_long_each_attempt_has_run() {
+    let mut it = Fixture::new(2, (0..4).map(|run| lease(run, 1)));
+    it.start();
+    it.now += Duration::from_secs(5);
+    it.end(0, verdict(1));
+
+    it.worker.handle_connected(it.now + Duration::from_secs(2));
+
+    let Some(WorkerEffect::Send(FromWorker::Join(join))) = it.worker.poll_effect(it.now) else {
+        panic!("no join")
+    };
+    assert_eq!(join.ages, [(job(2), Duration::from_secs(2)), (job(1), Duration::from_secs(7))]);
 }

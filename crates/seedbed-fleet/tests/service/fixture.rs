@@ -134,6 +134,7 @@ impl Cluster {
             memory: 1 << 40,
             glibc,
             held: vec![],
+            ages: Vec::new(),
         };
         let link = LeaderLink::new(&self.worker_endpoint(), Service::Work);
         let mut worker = Worker {

@@ -4,6 +4,7 @@ use seedbed_fleet::client::{Client, ClientError};
 use seedbed_fleet::config::{
     self, ClientConfig, CoordinatorConfig, Holder, Layout, Membership, WorkerConfig,
 };
+use seedbed_fleet::ledger::LedgerPhase;
 use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_fleet::wire::{Endpoint, FRAME_BYTES_MAX, Service, WireError};
 
@@ -383,7 +384,7 @@ fn a_coordinator_whose_key_is_revoked_is_neither_served_nor_called_until_it_has_
                 ClientConfig::load(&unedited).unwrap().connect(1, Service::Status).await.unwrap();
             connection.recv::<CoordinatorStatus>().await.unwrap().ledger.phase
         };
-        while phase().await != seedbed_fleet::ledger::LedgerPhase::Electing {}
+        while phase().await != LedgerPhase::Electing {}
         cluster.client().sweeps().await.unwrap();
         let (_, renewed) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
         renewed.connect(2, Service::Peer).await.unwrap();
@@ -426,6 +427,98 @@ fn a_follower_tells_of_each_move_as_it_learns_of_it() {
             reloader.reload(&file).unwrap();
             let tells = |it| matches!(it, LeaderStatus::Following { addresses, .. } if addresses == file.coordinators);
             while !tells(connection.recv().await.unwrap()) {}
+        }
+    });
+}
+
+#[test]
+fn a_revocation_that_was_damaged_on_its_way_into_a_file_is_refused() {
+    let cluster = Cluster::configure(3);
+    let load = || CoordinatorConfig::load(&cluster.files.coordinator(2)).map(|(config, _)| config.cluster);
+    let running = Endpoint::new(&load().unwrap()).unwrap();
+    let key = config::revoke(&cluster.files, cluster.files.coordinator(1).to_str().unwrap()).unwrap();
+    let sound = load().unwrap();
+    let line = String::from(sound.revoked_coordinators.first().unwrap().clone());
+    let other_key = line.replace(&key.to_string(), &running.key().to_string());
+
+    for damaged in [line[..line.len() - 2].into(), format!("{line}00"), format!("{key}:"), other_key] {
+        let mut file = sound.clone();
+        file.revoked_coordinators.insert(damaged.try_into().unwrap());
+
+        for refusal in [Endpoint::new(&file).err().unwrap(), running.reloader().reload(&file).unwrap_err()] {
+            assert!(refusal.to_string().contains("signature"), "{refusal}");
+        }
+        assert_eq!(running.revoked_coordinators(), []);
+    }
+    running.reloader().reload(&sound).unwrap();
+    assert_eq!(running.revoked_coordinators(), [key]);
+}
+
+#[test]
+fn a_status_from_a_revoked_key_is_refused_whichever_coordinator_answers_first() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let load = |id| CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap().0;
+        let leaked = load(1);
+        config::revoke(&cluster.files, cluster.files.coordinator(1).to_str().unwrap()).unwrap();
+        let mut unaware = load(2).cluster;
+        unaware.revoked_coordinators.clear();
+        for config in [leaked, load(2), load(3)] {
+            let endpoint = Endpoint::new(&config.cluster).unwrap();
+            tokio::spawn(seedbed_fleet::coordinator::run(config, endpoint, std::future::pending()));
+        }
+
+        let mut rounds = 0;
+        while rounds < 30 {
+            let statuses = seedbed_fleet::client::status(&Endpoint::new(&unaware).unwrap()).await;
+            if statuses[1].1.is_ok() {
+                assert!(statuses[0].1.is_err(), "it was believed");
+                rounds += 1;
+            }
+        }
+    });
+}
+
+#[test]
+fn no_old_file_brings_a_coordinators_revoked_key_back() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let load = |id| CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap().0;
+        let old = [1, 2, 3].map(load);
+        let key = config::revoke(&cluster.files, cluster.files.coordinator(3).to_str().unwrap()).unwrap();
+
+        // First only the renewed file lists the key. Then none does, and its holder runs.
+        for (files, have_rejoined) in
+            [([old[0].clone(), old[1].clone(), load(3)], true), (old.clone(), false)]
+        {
+            let stop = tokio_util::sync::CancellationToken::new();
+            let running = files.map(|config| {
+                let endpoint = Endpoint::new(&config.cluster).unwrap();
+                tokio::spawn(seedbed_fleet::coordinator::run(
+                    config,
+                    endpoint,
+                    stop.clone().cancelled_owned(),
+                ))
+            });
+            let is_settled = |(_, status): &(_, Result<CoordinatorStatus, _>)| {
+                status.as_ref().is_ok_and(|it| match it.ledger.phase {
+                    LedgerPhase::Following { .. } | LedgerPhase::Leading { .. } => true,
+                    LedgerPhase::Surveying { .. } => !have_rejoined,
+                    _ => false,
+                })
+            };
+            let client = Endpoint::new(&old[0].cluster).unwrap();
+            while !seedbed_fleet::client::status(&client).await[..2].iter().all(is_settled) {}
+
+            for id in [1, 2] {
+                let newcomer = Endpoint::new(&old[0].cluster).unwrap();
+                newcomer.connect(id, Service::Status).await.unwrap();
+                assert_eq!(newcomer.revoked_coordinators(), [key]);
+            }
+            stop.cancel();
+            for task in running {
+                task.await.unwrap().unwrap();
+            }
         }
     });
 }

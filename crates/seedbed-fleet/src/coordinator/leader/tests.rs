@@ -52,6 +52,7 @@ impl Fixture {
             memory: u64::MAX,
             glibc: None,
             held: vec![],
+            ages: Vec::new(),
         };
         self.handle(LeaderEvent::Joined(session, join));
     }

@@ -300,3 +300,32 @@ fn a_newcomer_soon_gets_its_share_of_starved_workers() {
         assert!((0.35..0.65).contains(&share), "{share:.2} at a {slowness}th of the speed");
     }
 }
+
+#[test]
+fn a_new_session_makes_no_run_seem_younger() {
+    let storms = plan(&series("storm", 6));
+    for (age, makes_way) in [(1.0, true), (12.0, false)] {
+        for is_failover in [false, true] {
+            let mut fleet = Model::with_workers(0);
+            let worker = fleet.add("m", Kind { memory: GIB, ..PLAIN });
+            fleet.submit(storms.clone());
+            // Its cost is known once a run has ended.
+            while fleet.starts.len() < 2 {
+                fleet.run_for(secs(0.1));
+            }
+            fleet.run_for(secs(age));
+            if is_failover {
+                fleet.fail_over();
+                let job = fleet.starts[0].job;
+                fleet.dispatcher.learn_cost(&fleet.run_of(job), &fleet.verdict_of(job));
+            }
+            fleet.reconnect(worker);
+            fleet.run_for(secs(1.0));
+
+            let small = fleet.submit(plan(&series("tiny", 1)));
+            fleet.finish(small);
+
+            assert_eq!(!fleet.stopped.is_empty(), makes_way, "after {age} s, with a failover: {is_failover}");
+        }
+    }
+}

@@ -456,8 +456,16 @@ fn a_large_fleet_does_not_queue_a_whole_sweep_of_short_runs() {
     let now = fleet.now();
     for process in 0..1000 {
         let machine = format!("large-{process}");
-        let join =
-            Join { machine, process, port: 0, slots: 32, memory: 1000 * GIB, glibc: None, held: Vec::new() };
+        let join = Join {
+            machine,
+            process,
+            port: 0,
+            slots: 32,
+            memory: 1000 * GIB,
+            glibc: None,
+            held: Vec::new(),
+            ages: Vec::new(),
+        };
         fleet.dispatcher.join(&join, now);
     }
     for worker in Vec::from_iter(fleet.dispatcher.holders.keys().copied()) {

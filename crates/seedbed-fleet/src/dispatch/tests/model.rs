@@ -186,8 +186,16 @@ impl Model {
     pub fn add(&mut self, machine: &str, kind: Kind) -> WorkerKey {
         self.events_made += 1;
         let (process, Kind { slots, memory, .. }) = (self.events_made as u32, kind);
-        let join =
-            Join { machine: machine.into(), process, port: 0, slots, memory, glibc: None, held: Vec::new() };
+        let join = Join {
+            machine: machine.into(),
+            process,
+            port: 0,
+            slots,
+            memory,
+            glibc: None,
+            held: Vec::new(),
+            ages: Vec::new(),
+        };
         self.dispatcher.join(&join, self.now());
         let key = WorkerLocation::named(&join.name()).worker;
         let (running, queued, builds) = Default::default();
@@ -221,8 +229,10 @@ impl Model {
         let results: Vec<Job> = self.early.keys().copied().filter(is_its).collect();
         let queued = worker.queued.iter().map(|grant| &grant.job);
         let held = results.iter().chain(worker.running.keys()).chain(queued).copied().collect();
+        let age = |it: &Attempt| it.done + (self.time - worker.updated_at).div_f64(worker.sharing());
+        let ages = worker.running.iter().map(|(&job, attempt)| (job, age(attempt))).collect();
         self.dispatcher.leave(key, now);
-        self.dispatcher.join(&Join { held, ..worker.join.clone() }, now);
+        self.dispatcher.join(&Join { held, ages, ..worker.join.clone() }, now);
         results.into_iter().for_each(|job| self.dispatcher.finished_early_audit(key, job, now));
     }
 
@@ -280,6 +290,25 @@ impl Model {
 
     pub fn run_of(&self, job: Job) -> Run {
         self.plans[&job.sweep].run(job.run).unwrap()
+    }
+
+    pub fn verdict_of(&self, job: Job) -> Verdict {
+        let run = self.run_of(job);
+        Verdict {
+            outcome: RunOutcome::Pass,
+            log_hash: None,
+            checksum: Digest::default(),
+            nodes: 0,
+            datagrams: 0,
+            cpu: self.time_of(job),
+            shrink_cpu: Duration::ZERO,
+            continued: None,
+            memory: memory_of(&run),
+            attempts: 1,
+            failures: Vec::new(),
+            extent: Default::default(),
+            coverage: Coverage::default(),
+        }
     }
 
     fn time_of(&self, job: Job) -> Duration {
@@ -413,22 +442,7 @@ impl Model {
             *auditor = Some(worker.join.name());
             self.dispatcher.finished_early_audit(key, job, now);
         } else {
-            let run = self.run_of(job);
-            let verdict = Verdict {
-                outcome: RunOutcome::Pass,
-                log_hash: None,
-                checksum: Digest::default(),
-                nodes: 0,
-                datagrams: 0,
-                cpu: self.time_of(job),
-                shrink_cpu: Duration::ZERO,
-                continued: None,
-                memory: memory_of(&run),
-                attempts: 1,
-                failures: Vec::new(),
-                extent: Default::default(),
-                coverage: Coverage::default(),
-            };
+            let verdict = self.verdict_of(job);
             self.dispatcher.finished(key, job, (!job.is_audit()).then_some(&verdict), now);
             if self.needed.remove(&job) {
                 self.authors.insert(job, worker.join.name());

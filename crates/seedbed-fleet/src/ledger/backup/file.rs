@@ -10,10 +10,12 @@ use std::path::Path;
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 
+use crate::abandoned::remove_abandoned;
 use crate::durable::sync_directory;
 use crate::ledger::stored::FORMAT;
 
 const FIRST_LINE: &[u8] = b"seedbed backup\n";
+const TEMPORARY_PREFIX: &str = ".seedbed-backup-";
 /// Builds are compressed already, so a higher level would gain little.
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -22,12 +24,16 @@ pub fn parent_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Writes a backup under a temporary name, which is removed unless the backup is finished.
+/// Writes a backup under a temporary name, which is removed unless the backup is finished. If its command is killed, the
+/// next backup in that directory removes it.
 pub struct BackupWriter(zstd::Encoder<'static, NamedTempFile>);
 
 impl BackupWriter {
     pub fn beside(path: &Path) -> io::Result<BackupWriter> {
-        let mut file = NamedTempFile::new_in(parent_of(path))?;
+        remove_abandoned(parent_of(path), TEMPORARY_PREFIX);
+        let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, parent_of(path))?;
+        // Where files cannot be locked, none is taken for abandoned.
+        let _ = file.as_file().lock();
         file.write_all(FIRST_LINE)?;
         let mut frame = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
         frame.include_checksum(true)?;
@@ -95,4 +101,18 @@ impl BackupReader {
 
 fn damaged(error: io::Error) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("it is damaged or cut short: {error}"))
+}
+
+#[test]
+fn a_backup_removes_what_a_killed_one_has_left_and_nothing_else() {
+    let directory = tempfile::tempdir().unwrap();
+    let [own, first, second] = [".tmp-own", "first", "second"].map(|name| directory.path().join(name));
+    std::fs::write(own, "not a backup").unwrap();
+    let [under_way, killed] = [&first, &second].map(|path| BackupWriter::beside(path).unwrap());
+    let (_, left) = killed.0.finish().unwrap().keep().unwrap();
+
+    BackupWriter::beside(&second).unwrap().finish(&second).unwrap();
+
+    under_way.finish(&first).unwrap();
+    assert_eq!((left.exists(), std::fs::read_dir(directory.path()).unwrap().count()), (false, 3));
 }

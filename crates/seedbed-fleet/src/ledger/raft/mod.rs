@@ -9,6 +9,7 @@ pub(super) mod timing;
 use std::sync::Arc;
 
 use openraft::{Config, SnapshotPolicy};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 pub use self::timing::ElectionBackoff;
 use self::timing::{ELECTION_MS_MAX, ELECTION_MS_MIN, HEARTBEAT_MS, stretched};
@@ -20,15 +21,16 @@ use crate::wire::CoordinatorId;
 
 pub type Raft = openraft::Raft<Types, storage::Storage>;
 
-/// Starts Raft on the store of a coordinator that has rejoined.
+/// Starts Raft on the store of a coordinator that has rejoined. It holds `in_use` for as long as it may still write there.
 pub async fn start(
     id: CoordinatorId,
     incarnation: u64,
     store: &Arc<Store>,
     peers: &Arc<Peers>,
     backoff: &Arc<ElectionBackoff>,
+    in_use: TaskTrackerToken,
 ) -> Result<Raft, StoreError> {
-    let round_trip = peers.measure_round_trip().await;
+    let round_trip = peers.round_trip();
     let config = Config {
         heartbeat_interval: HEARTBEAT_MS,
         election_timeout_min: stretched(ELECTION_MS_MIN, round_trip).as_millis() as u64,
@@ -51,7 +53,7 @@ pub async fn start(
     let network =
         network::PeerNetwork { peers: peers.clone(), store: store.clone(), reachability, incarnation };
     let storage =
-        storage::Storage { store: store.clone(), backoff: backoff.clone(), pace: peers.pace.clone() };
+        storage::Storage { store: store.clone(), backoff: backoff.clone(), pace: peers.pace.clone(), in_use };
     let raft = Raft::new(id, config, network, storage.clone(), storage).await;
     raft.map_err(|error| StoreError::Failed(error.to_string()))
 }

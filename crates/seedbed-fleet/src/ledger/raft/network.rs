@@ -88,6 +88,7 @@ impl PeerClient {
     /// Fails unless the peer may be sent entries or a heartbeat now.
     async fn begin_append(&self, request: AppendRequest) -> Result<PeerRequest, RPCError<Types>> {
         let PeerNetwork { peers, reachability, .. } = &self.network;
+        peers.require_room(self.to, |room| room.fits_entries(&request.entries))?;
         if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
         {
             return Err(Unreachable::from_string("no majority answers this leader").into());
@@ -122,8 +123,8 @@ impl PeerClient {
         self.has_lineage
             .store(matches!(reply, PeerReply::Appended(..) | PeerReply::Conflict { .. }), Ordering::Relaxed);
         let appended = match reply {
-            PeerReply::Appended(last, space) => {
-                self.network.peers.note_space(self.to, space);
+            PeerReply::Appended(last, room) => {
+                self.network.peers.note_room(self.to, room);
                 Ok(last)
             }
             PeerReply::Conflict { at, hint } => {
@@ -151,6 +152,7 @@ impl PeerClient {
 
     async fn install(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, PeerError> {
         self.require_voters().await?;
+        self.network.peers.require_room(self.to, |room| room.fits(snapshot.state.copy_bytes()))?;
         // Streaming a whole state to a peer that is still rejoining would be in vain.
         let mut exchange = self.network.peers.open(self.to).await?;
         let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {

@@ -10,6 +10,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::timing::ElectionBackoff;
 use crate::ledger::raft_types::{
@@ -28,6 +29,7 @@ pub struct Storage {
     pub store: Arc<Store>,
     pub backoff: Arc<ElectionBackoff>,
     pub pace: Arc<DiskPace>,
+    pub in_use: TaskTrackerToken,
 }
 
 impl Storage {
@@ -35,6 +37,11 @@ impl Storage {
         &self,
         work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
     ) -> io::Result<T> {
+        let in_use = self.in_use.clone();
+        let work = move |store: &Store| {
+            let _until_it_is_done = in_use;
+            work(store)
+        };
         self.store.run(work).await.map_err(io::Error::other)
     }
 

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use self::gate::{RejoinGate, RejoinStep};
 
+use super::fit::CopyRoom;
 use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, position_of};
@@ -26,6 +27,8 @@ use crate::wire::{Connection, CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
+/// A disk that has no room to catch up asks this often whether the ledger has shrunk.
+const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 /// An attempt that has waited this long for a peer begins again, since the others may have retired that peer by now.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -42,7 +45,15 @@ pub async fn rejoin(
             let gate = RejoinGate::new((peers.own_id, incarnation.survey().await?), peers.ids(), accept_loss);
             let store = &incarnation.store;
             let (trusted_by, turns_before) = Default::default();
-            let mut attempt = RejoinAttempt { gate, trusted_by, turns_before, store, peers, set_phase };
+            let mut attempt = RejoinAttempt {
+                gate,
+                trusted_by,
+                turns_before,
+                do_entries_fit: false,
+                store,
+                peers,
+                set_phase,
+            };
             let has_rejoined = attempt.run().await?;
             if let Some(retirement) = attempt.gate.retirement().filter(|_| has_rejoined) {
                 incarnation.vouched.get_or_init(|| retirement);
@@ -60,6 +71,10 @@ pub async fn rejoin(
                 set_phase(LedgerPhase::Retired);
                 sleep(STALL_INTERVAL).await;
             }
+            Err(error @ PeerError::NoRoom) => {
+                set_phase(LedgerPhase::DiskFailed { reason: error.to_string() });
+                sleep(ROOM_INTERVAL).await;
+            }
             Err(error) => {
                 tracing::debug!("surveying again: {error}");
                 sleep(RETRY_INTERVAL).await;
@@ -74,6 +89,8 @@ struct RejoinAttempt<'a> {
     trusted_by: BTreeMap<CoordinatorId, Boots>,
     /// Our own turns before each of those answers was asked for.
     turns_before: BTreeMap<CoordinatorId, Turns>,
+    /// Whether the source has found room here for all the entries that are being copied.
+    do_entries_fit: bool,
     store: &'a Arc<Store>,
     peers: &'a Peers,
     set_phase: &'a (dyn Fn(LedgerPhase) + Sync),
@@ -188,16 +205,20 @@ impl RejoinAttempt<'_> {
 
     /// Copies the piece of history that follows `agreed`, and returns its end.
     async fn copy(
-        &self,
+        &mut self,
         from: CoordinatorId,
         agreed: Option<LogId>,
         own: DiskReport,
     ) -> Result<Option<LogId>, PeerError> {
+        let bytes = self.store.run(|store| Ok(store.room_for_a_copy())).await?;
+        let room = bytes.filter(|_| !self.do_entries_fit).map(|bytes| CopyRoom { bytes, last: own.last });
         let mut exchange = self.peers.open(from).await?;
-        let reply = exchange.ask(PeerRequest::Copy { after: agreed }).await?;
-        if let PeerReply::Retired = reply {
-            return Err(PeerError::Retired);
-        }
+        let reply = match exchange.ask(PeerRequest::Copy { after: agreed, room }).await? {
+            PeerReply::Retired => return Err(PeerError::Retired),
+            PeerReply::NoRoom => return Err(PeerError::NoRoom),
+            reply => reply,
+        };
+        self.do_entries_fit = matches!(reply, PeerReply::Entries { .. });
         (self.set_phase)(LedgerPhase::Copying { from });
         let end = match reply {
             PeerReply::Entries { source, entries } if !entries.is_empty() => {

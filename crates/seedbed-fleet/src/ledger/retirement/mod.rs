@@ -30,7 +30,8 @@ const INTERVAL_MAX: Duration = Duration::from_millis(500);
 const RECALLS_PER_SILENCE: u32 = 4;
 
 /// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
-/// too, so that they can tell the leader whom they hear. A leader whose disk is low makes way for one that has room.
+/// too, so that they can tell the leader whom they hear. A leader whose disk is low makes way for one that has room,
+/// and a follower whose disk is [outgrown](super::fit) hears when the ledger has shrunk.
 pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) -> Infallible {
     let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
     let interval = INTERVAL_MAX.min(silence / ROLL_CALLS_PER_SILENCE);
@@ -42,6 +43,15 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         if answers.values().any(|answer| answer.is_copying) {
             // The peer may be copying from another coordinator, but it will ask a leader for what follows.
             incarnation.store.note_copy();
+        }
+        let has_shrunk = |it: &Attendance| {
+            it.withheld.contains(&peers.own_id) && it.state_bytes < incarnation.store.state().disk_bytes()
+        };
+        if answers.len() == peers.ids().count() && answers.values().any(has_shrunk) {
+            tracing::info!(
+                "the ledger has shrunk; rejoining, to catch up within the room that this disk has"
+            );
+            peers.doubt();
         }
         let Some(LeaderState { ballot, roster, holders }) = leading else { continue };
         if std::mem::replace(&mut latest, roster) != roster {

@@ -10,18 +10,20 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
+use super::checkpoint;
 use super::durability::Durability;
-use super::journal::{self, KeptJournal, journals};
+use super::journal::{self, journals};
 use super::listing::{list, or_empty};
 use super::manifest::{Manifest, has_absurd_sections, trees};
 use super::settings::{self, SETTINGS_TREE};
 use crate::ledger::store_error::StoreError;
 
-/// Checks the database in `directory`, whose batches are written with `durability`, and makes its journals durable.
-/// Damaged files are left as they are. Returns the journals as they were.
-pub fn prepare(directory: &Path, durability: Durability) -> Result<Vec<KeptJournal>, StoreError> {
+/// Checks the database in `directory`, whose batches are written with `durability`, and leaves its journals durable,
+/// with only their sound batches. Damaged files are left as they are.
+pub fn prepare(directory: &Path, durability: Durability) -> Result<(), StoreError> {
     let damaged = |file: &Path| StoreError::Damaged(format!("{} is missing or corrupt", file.display()));
     let _lock = lock(directory)?;
+    checkpoint::go_back(directory)?;
     let (trees, journals) = (trees(directory)?, journals(directory)?);
     let version = directory.join("version");
     if trees.is_empty() {
@@ -33,7 +35,7 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<Vec<KeptJourn
         }
         let mut files = [version].into_iter().chain(journals.into_iter().map(|(_, path)| path));
         files.try_for_each(|path| or_empty(fs::remove_file(path)))?;
-        return Ok(Vec::new());
+        return Ok(());
     }
     // fjall would take the directory for a new one, and fail for ever on the files that are in its way.
     if !version.try_exists()? {
@@ -47,14 +49,13 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<Vec<KeptJourn
     {
         return Err(damaged(&file?));
     }
-    let mut kept = Vec::new();
-    for (_, path) in journals {
-        let contents = journal::read_used(&path)?;
+    for (index, (_, path)) in journals.iter().enumerate() {
+        let contents = journal::read_used(path)?;
         if durability == Durability::Synced && journal::has_hole(&contents) {
-            return Err(damaged(&path));
+            return Err(damaged(path));
         }
-        journal::write_again(&path, &contents)?;
-        kept.push(KeptJournal::new(path, contents)?);
+        let batches = journal::sound_batches(&contents, index + 1 == journals.len());
+        journal::write_again(path, batches.ok_or_else(|| damaged(path))?)?;
     }
     trees.iter().try_for_each(|tree| remove_unlisted(tree))?;
     // The old settings work too, and the room for the new ones may only come as the state is opened.
@@ -66,7 +67,7 @@ pub fn prepare(directory: &Path, durability: Durability) -> Result<Vec<KeptJourn
             directory.display()
         );
     }
-    Ok(kept)
+    Ok(())
 }
 
 /// Removes what a compaction that failed has left, which may be all the room that there was.
@@ -95,7 +96,7 @@ pub fn is_unused(directory: &Path) -> io::Result<bool> {
 }
 
 /// Takes fjall's own lock, so that files which another process is writing are neither judged nor touched.
-fn lock(directory: &Path) -> Result<Option<File>, StoreError> {
+pub fn lock(directory: &Path) -> Result<Option<File>, StoreError> {
     // fjall would take a missing one for damage.
     let opened = File::options().append(true).create(true).open(directory.join("lock"));
     let Some(file) = or_empty(opened.map(Some))? else { return Ok(None) };

@@ -1,7 +1,8 @@
 //! What must be done to fjall's journals before it can be trusted with them.
 //!
 //! fjall cuts a journal at the first thing that it cannot read, with no error, whatever follows. It refuses to open
-//! only if a batch's end reached the disk and a sector in its middle did not. Neither answer is always right:
+//! only if a batch's end reached the disk and a sector in its middle did not. Neither answer is always right, so
+//! the store decides where each journal ends:
 //!
 //! - A batch that was torn by a power cut was never synced, so nothing was acknowledged on it. Calling it damage
 //!   would be costly: a power cut that tore writes on two coordinators would leave two blank disks, and stall the
@@ -23,7 +24,7 @@ use super::listing::list;
 const SECTOR_BYTES: usize = 512;
 
 /// A tag, the number of items, and a sequence number.
-const START_BYTES: usize = 1 + 4 + 8;
+pub const START_BYTES: usize = 1 + 4 + 8;
 /// A tag, a type, a compression, a keyspace, and the lengths of the key, the value and the stored value.
 const ITEM_BYTES: usize = 1 + 1 + 1 + 8 + 2 + 4 + 4;
 const KEY_LENGTH_AT: usize = 11;
@@ -52,6 +53,15 @@ pub fn batch_end(journal: &File, length: u64) -> io::Result<Option<BatchEnd>> {
     }
 }
 
+/// Whether the bytes at `at` are like the start of an item, which is not compressed, and whose keyspace has a small number.
+pub fn may_have_item_at(journal: &File, at: u64) -> io::Result<bool> {
+    let mut start = [0; KEY_LENGTH_AT];
+    match journal.read_exact_at(&mut start, at) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| matches!(start, [ITEM_TAG, _, 0, _, _, 0, 0, 0, 0, 0, 0])),
+    }
+}
+
 fn is_end(end: &BatchEnd) -> bool {
     end[0] == END_TAG && end.ends_with(b"FJL\x03")
 }
@@ -74,38 +84,13 @@ pub fn read_used(path: &Path) -> io::Result<Vec<u8>> {
     Ok(journal)
 }
 
-/// Writes a journal's own bytes over it, and syncs them. Linux takes a page to be clean once writing it has failed, so
-/// after a failed sync the page cache holds bytes that the disk lacks, and that no later sync would write.
-pub fn write_again(path: &Path, journal: &[u8]) -> io::Result<()> {
+/// Writes a journal's sound `batches` over it, cuts off the rest, and syncs it. Linux takes a page to be clean once writing it
+/// has failed, so after a failed sync the page cache holds bytes that the disk lacks, and that no later sync would write.
+pub fn write_again(path: &Path, batches: &[u8]) -> io::Result<()> {
     let file = OpenOptions::new().write(true).open(path)?;
-    file.write_all_at(journal, 0)?;
+    file.write_all_at(batches, 0)?;
+    file.set_len(batches.len() as u64)?;
     file.sync_all()
-}
-
-/// A journal's sound batches, from before fjall has read it.
-pub struct KeptJournal {
-    path: PathBuf,
-    /// fjall may remove a journal that it has read.
-    file: File,
-    batches: Vec<u8>,
-}
-
-impl KeptJournal {
-    pub fn new(path: PathBuf, mut contents: Vec<u8>) -> io::Result<KeptJournal> {
-        contents.truncate(Batches::of(&contents).length as usize);
-        Ok(KeptJournal { file: File::open(&path)?, path, batches: contents })
-    }
-
-    /// Whether it is seen to have them all still.
-    pub fn is_whole(&self) -> bool {
-        self.file.metadata().is_ok_and(|file| file.len() >= self.batches.len() as u64)
-    }
-
-    /// Puts them back. The database must be closed.
-    pub fn restore(&self) -> io::Result<()> {
-        OpenOptions::new().append(true).create(true).open(&self.path)?;
-        write_again(&self.path, &self.batches)
-    }
 }
 
 /// The sequence number of a journal's first batch, if that is sound.
@@ -157,26 +142,21 @@ pub fn has_hole(journal: &[u8]) -> bool {
         .any(|at| matches!(batch_at(journal, at), Some((_, true))) && number_at(at) > latest)
 }
 
-/// Truncates the newest journal in `directory` before its first bad batch, if that has an unwritten sector.
-/// Returns whether it did.
-pub fn cut_torn_write(directory: &Path) -> io::Result<bool> {
-    let Some((_, path)) = journals(directory)?.pop() else { return Ok(false) };
-    let journal = fs::read(&path)?;
-    let mut start = 0;
-    while let Some((end, is_sound)) = batch_at(&journal, start) {
-        if !is_sound {
-            let sectors =
-                journal[start.next_multiple_of(SECTOR_BYTES).min(end)..end].chunks_exact(SECTOR_BYTES);
-            if sectors.into_iter().all(|sector| sector != [0; SECTOR_BYTES]) {
-                break;
-            }
-            let file = OpenOptions::new().write(true).open(path)?;
-            file.set_len(start as u64)?;
-            return file.sync_all().map(|()| true);
-        }
-        start = end;
-    }
-    Ok(false)
+/// The sound batches with which a journal begins, unless the next was written to its end and does not match its checksum. In the
+/// journal that `is_newest`, such a one may have an unwritten sector.
+pub fn sound_batches(journal: &[u8], is_newest: bool) -> Option<&[u8]> {
+    let start = Batches::of(journal).length as usize;
+    let has_end = |end: &usize| field(journal, end - END_BYTES).is_some_and(|it| is_end(&it));
+    let is_torn = |end: usize| {
+        let mut sectors =
+            journal[start.next_multiple_of(SECTOR_BYTES).min(end)..end].chunks_exact(SECTOR_BYTES);
+        is_newest && sectors.any(|sector| sector == [0; SECTOR_BYTES])
+    };
+    batch_at(journal, start)
+        .map(|(end, _)| end)
+        .filter(has_end)
+        .is_none_or(is_torn)
+        .then(|| &journal[..start])
 }
 
 /// Where the batch at `start` ends, and whether it matches its checksum.

@@ -10,6 +10,7 @@
 //! ```
 //!
 //! A `ledger` that is a link or a mount point stays where it is, and `damaged` and `unidentified-*` are made within it.
+//! So is `spare-room`, if it lies on another disk.
 //!
 //! Anything else in `ledger` or `damaged` may be another ledger, as when the directory above the right one is given.
 
@@ -20,9 +21,9 @@ use std::path::{Path, PathBuf};
 use super::listing::{list, or_empty};
 use super::owner::Owner;
 use crate::durable::{create_directory, sync_directory};
+pub use crate::ledger::disk_space::LEDGER;
 use crate::ledger::store_error::StoreError;
 
-pub const LEDGER: &str = "ledger";
 pub const LOG: &str = "log";
 pub const SPARE_ROOM: &str = "spare-room";
 const DAMAGED: &str = "damaged";
@@ -79,7 +80,7 @@ pub fn check(data: &Path) -> Result<(), StoreError> {
         return refuse(below, "if that holds this coordinator's data, give it, and otherwise move it away");
     }
     for root in [LEDGER, DAMAGED].map(|name| data.join(name)) {
-        let known = [databases(&root)?, vec![root.join("lost+found")]].concat();
+        let known = [databases(&root)?, vec![root.join("lost+found"), root.join(SPARE_ROOM)]].concat();
         let is_aside = |path: &Path| {
             path.file_stem()
                 .is_some_and(|name| name == DAMAGED || name.to_string_lossy().starts_with(UNIDENTIFIED))
@@ -159,6 +160,7 @@ fn remove_ledger(root: &Path, cluster: &str) -> io::Result<()> {
     }
     // The log goes first, because a state without one is never taken for sound.
     databases(root)?.iter().try_for_each(|path| or_empty(fs::remove_dir_all(path)))?;
+    or_empty(fs::remove_dir_all(root.join(SPARE_ROOM)))?;
     match fs::remove_dir(root) {
         Err(error)
             if matches!(

@@ -21,7 +21,7 @@ use crate::ledger::roster::Roster;
 use crate::ledger::store_error::StoreError;
 use crate::ledger::stored::FORMAT;
 use crate::ledger::stored::storable::Storable;
-use crate::wire::{ClusterIdentity, CoordinatorId, KeyId};
+use crate::wire::{ClusterIdentity, CoordinatorId, KeyId, Revocation};
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
 
@@ -45,6 +45,7 @@ pub struct DiskIdentity {
 impl Storable for LogHead {}
 impl Storable for Vec<KeyId> {}
 impl Storable for Vec<(CoordinatorId, u64)> {}
+impl Storable for Vec<Revocation> {}
 impl Storable for DiskIdentity {}
 
 fn identity_key() -> Key<DiskIdentity> {
@@ -82,6 +83,11 @@ fn revoked_key() -> Key<Vec<KeyId>> {
 /// Every process that this coordinator has seen replaced, so that an old address brings none back.
 fn replaced_key() -> Key<Vec<(CoordinatorId, u64)>> {
     Key::new(7)
+}
+
+/// The same as [`revoked_key`], for the keys of coordinators.
+fn revocations_key() -> Key<Vec<Revocation>> {
+    Key::new(8)
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
@@ -185,6 +191,10 @@ impl<S: Storage> LogStore<S> {
         self.change(|changes| changes.put(revoked_key(), keys))
     }
 
+    pub fn save_revocations(&self, revocations: &Vec<Revocation>) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(revocations_key(), revocations))
+    }
+
     pub fn save_replaced(&self, boots: &Vec<(CoordinatorId, u64)>) -> Result<(), StoreError> {
         self.change(|changes| changes.put(replaced_key(), boots))
     }
@@ -248,6 +258,10 @@ impl<V: Rows> LogView<V> {
 
     pub fn revoked(&self) -> Result<Vec<KeyId>, StoreError> {
         Ok(self.rows().row(&revoked_key())?.unwrap_or_default())
+    }
+
+    pub fn revocations(&self) -> Result<Vec<Revocation>, StoreError> {
+        Ok(self.rows().row(&revocations_key())?.unwrap_or_default())
     }
 
     pub fn replaced(&self) -> Result<Vec<(CoordinatorId, u64)>, StoreError> {

@@ -4,6 +4,7 @@
 //! is acknowledged from it.
 
 mod anchor;
+mod checkpoint;
 pub(super) mod database;
 pub(super) mod durability;
 mod founder;
@@ -21,6 +22,7 @@ mod scrub;
 mod settings;
 mod spare;
 pub(super) mod state;
+mod uncut;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -39,6 +41,7 @@ pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
 use self::owner::Owner;
 use self::room::Room;
+pub use self::settings::MEMTABLE_BYTES;
 use super::disk_space::DiskSpace;
 use super::history::HistorySummary;
 use super::machine::view::LedgerView;
@@ -310,6 +313,16 @@ impl Store {
         let space = self.room.space().map(|space| space.without(if is_congested { u64::MAX } else { 0 }));
         *self.last_space.lock().unwrap() = space;
         space
+    }
+
+    /// The free bytes that a copy from a peer may use, with the spare room.
+    pub fn room_for_a_copy(&self) -> Option<u64> {
+        Some(DiskSpace::at(&self.data)?.free_bytes + self.room.spare_bytes())
+    }
+
+    /// What has been let in, and has yet to be written to tables.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.log.0.unflushed_bytes() + self.state().unflushed_bytes()
     }
 
     /// The [`space`](Self::space) after the latest append, or later.

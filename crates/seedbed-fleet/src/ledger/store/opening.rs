@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::descriptors::DescriptorBudget;
 use crate::ledger::store_error::StoreError;
@@ -27,6 +27,18 @@ pub(super) fn on_threads<T: Send>(
     let threads = threads.build().map_err(io::Error::other)?;
     catch_unwind(AssertUnwindSafe(|| threads.install(open)))
         .unwrap_or_else(|_| Err(StoreError::Damaged("reading it caused a panic".into())))
+}
+
+/// Runs `work` on a thread that ends with it, and that counts as opening a store if this one does.
+pub(super) fn on_a_thread<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let is_opening = is_opening_store();
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, move || {
+            IS_OPENING.set(is_opening);
+            work()
+        })?;
+        Ok(thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
 }
 
 #[cfg(test)]

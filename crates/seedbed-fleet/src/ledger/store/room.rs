@@ -39,6 +39,10 @@ impl Room {
         )
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare.held_bytes()
+    }
+
     /// Sets `bytes` aside, if there is that much. It gives up the spare room if nothing else will do.
     pub fn claim(&self, bytes: u64) -> Option<Claim<'_>> {
         let free = DiskSpace::at(&self.data).map_or(u64::MAX, |space| space.free_bytes);

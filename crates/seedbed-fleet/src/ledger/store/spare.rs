@@ -12,7 +12,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use super::layout::SPARE_ROOM;
 use crate::durable::{create_directory, sync_directory};
-use crate::ledger::disk_space::DiskSpace;
+use crate::ledger::disk_space::{DiskSpace, on_the_ledgers_disk};
 
 /// Enough to open a small store again, and to write a few deletions.
 const BYTES_MIN: u64 = 2 << 20;
@@ -30,7 +30,7 @@ impl SpareRoom {
     /// Frees what a process that was killed held back in `data`, since opening the store may need it.
     pub fn new(data: &Path) -> SpareRoom {
         let (file, missing_bytes) = Default::default();
-        let spare = SpareRoom { directory: data.join(SPARE_ROOM), file, missing_bytes };
+        let spare = SpareRoom { directory: on_the_ledgers_disk(data).join(SPARE_ROOM), file, missing_bytes };
         // The store can do without, and `adjust` tries again.
         let _ = spare.file();
         spare
@@ -68,10 +68,14 @@ impl SpareRoom {
         Ok(())
     }
 
+    pub fn held_bytes(&self) -> u64 {
+        self.file.get().and_then(|file| file.metadata().ok()).map_or(0, |it| it.len())
+    }
+
     /// Frees all the room, if that is at least `bytes`, and returns whether it did.
     pub fn give_up(&self, bytes: u64) -> bool {
         let Some(file) = self.file.get() else { return false };
-        let held = file.metadata().map_or(0, |it| it.len());
+        let held = self.held_bytes();
         let is_freed = held >= bytes && file.set_len(0).is_ok();
         if is_freed {
             self.missing_bytes.store(held, Ordering::Relaxed);

@@ -162,6 +162,15 @@ impl StateStore {
         self.database.stored_bytes()
     }
 
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.database.unflushed_bytes()
+    }
+
+    /// The least that a copy of it is likely to take. Its files also hold rows that have been replaced.
+    pub fn copy_bytes(&self) -> u64 {
+        self.disk_bytes().saturating_sub(self.removed_bytes()) / 4 * 3
+    }
+
     pub fn removed_bytes(&self) -> u64 {
         self.removed_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
     }

@@ -148,8 +148,8 @@ async fn distant_way_to(target: String, delay: tokio::sync::watch::Receiver<Dura
     address
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
+/// Three coordinators that are near, and what sets the delay of each way between them.
+async fn with_delays() -> (Cluster, tokio::sync::watch::Sender<Duration>) {
     let (cluster, delay) = (Cluster::new(3).await, tokio::sync::watch::Sender::new(Duration::ZERO));
     for id in cluster.ids() {
         cluster.stop(id).await;
@@ -160,6 +160,30 @@ async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
         cluster.start_with(id, cluster.data(id), &file);
         cluster.until(id, LedgerPhase::has_rejoined).await;
     }
+    (cluster, delay)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spell_of_delay_takes_no_vote_away_and_leaves_no_long_timeouts() {
+    let (cluster, delay) = with_delays().await;
+    let [leader, dead, follower] = cluster.roles().await;
+    let is_set_for = |id, millis| cluster.ledger(id).round_trip() >= Duration::from_millis(millis);
+    cluster.stop(dead).await;
+
+    delay.send_replace(Duration::from_millis(350));
+
+    soon("longer timeouts", poll_until(|| is_set_for(leader, 700) && is_set_for(follower, 700))).await;
+    cluster.save(0..1).await;
+    delay.send_replace(Duration::ZERO);
+    soon("shorter timeouts", poll_until(|| !is_set_for(leader, 700) && !is_set_for(follower, 700))).await;
+    cluster.save(1..2).await;
+    cluster.start(dead);
+    cluster.assert_saved(dead, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
+    let (cluster, delay) = with_delays().await;
 
     delay.send_replace(Duration::from_millis(350));
 
@@ -167,4 +191,17 @@ async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
     cluster.save(0..1).await;
     cluster.save(1..2).await;
     cluster.assert_saved(1, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_is_heard_although_its_round_trip_is_longer_than_a_call_usually_has() {
+    let (cluster, delay) =
+        (Cluster::new(3).await, tokio::sync::watch::Sender::new(Duration::from_millis(1100)));
+    let mut file = cluster.membership(1);
+    file.coordinators[1] = distant_way_to(file.coordinators[1].clone(), delay.subscribe()).await;
+    cluster.stop(1).await;
+
+    cluster.start_with(1, cluster.data(1), &file);
+
+    cluster.until(1, LedgerPhase::has_rejoined).await;
 }

@@ -8,6 +8,7 @@ mod faults;
 mod files;
 mod forks;
 mod links;
+mod outgrown;
 mod owners;
 mod races;
 mod released;

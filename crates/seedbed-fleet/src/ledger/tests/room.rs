@@ -213,3 +213,35 @@ async fn changes_of_leader_do_not_put_the_clock_ahead() {
         cluster.ask(async |leader| leader.read(Position::default(), |view| Ok(view.clock()?)).await).await;
     assert!(clock.unwrap().0 <= began.elapsed());
 }
+
+#[test]
+fn room_is_measured_and_held_back_on_the_disk_that_a_link_or_a_mount_point_leads_to() {
+    run_on_a_small_disk("ledger::tests::room::keep_the_ledger_on_a_disk_of_its_own");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "`room_is_measured_and_held_back_on_the_disk_that_a_link_or_a_mount_point_leads_to` runs it, on small disks"]
+async fn keep_the_ledger_on_a_disk_of_its_own() {
+    for is_link in [true, false] {
+        let cluster = Cluster::new(3).await;
+        cluster.save(0..5).await;
+        cluster.stop(3).await;
+        let ledger = cluster.data(3).join("ledger");
+        let disk = if is_link { cluster.backup(3) } else { ledger.clone() };
+        std::fs::remove_dir_all(&ledger).unwrap();
+        super::space::mount_a_disk(&disk, "40m");
+        is_link.then(|| std::os::unix::fs::symlink(&disk, &ledger).unwrap());
+        cluster.start(3);
+        cluster.assert_saved(3, 5).await;
+
+        assert_eq!(cluster.ledger(3).store().space().unwrap().total_bytes, 40 << 20);
+        soon("the spare room", super::space::poll_until(|| bytes_in(&disk, "spare-room") > 0)).await;
+        assert!(cluster.ledger(3).status().disk_bytes >= 2 << 20);
+
+        // What it keeps there hinders neither a start nor a repair.
+        cluster.stop(3).await;
+        std::fs::remove_file(ledger.join("log/version")).unwrap();
+        cluster.start(3);
+        cluster.assert_saved(3, 5).await;
+    }
+}

@@ -110,6 +110,20 @@ fn a_sweep_that_has_filled_its_disk_can_be_deleted() {
     run_on_a_small_disk("ledger::tests::space::fill_the_disk_and_delete");
 }
 
+/// Makes a directory that is a disk of its own, in a test that [`run_on_a_small_disk`] runs.
+pub fn mount_a_disk(path: &Path, size: &str) {
+    fs::create_dir_all(path).unwrap();
+    let mut mount = std::process::Command::new("mount");
+    assert!(
+        mount
+            .args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"])
+            .arg(path)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
 /// Runs an ignored test in a mount namespace of its own.
 pub fn run_on_a_small_disk(story: &str) {
     let small = tempfile::tempdir().unwrap();

@@ -200,6 +200,7 @@ fn an_earlier_builds_memory_keeps_no_audit_from_the_only_other_machine() {
         memory: 512 << 20,
         glibc: None,
         held: vec![],
+        ages: Vec::new(),
     };
     let auditor = WorkerLocation::named(&small.name()).worker;
     it.handle(LeaderEvent::Joined(OTHER, small));

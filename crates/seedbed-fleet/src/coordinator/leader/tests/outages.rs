@@ -154,6 +154,7 @@ fn a_lease_that_a_worker_ignored_for_its_unconfirmed_report_comes_again() {
         memory: u64::MAX,
         glibc: None,
         held: vec![run.job],
+        ages: Vec::new(),
     };
     it.handle(LeaderEvent::Joined(AGAIN, join));
     let of_the_first_copy = std::mem::take(&mut it.writes);

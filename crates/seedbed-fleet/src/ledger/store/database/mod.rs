@@ -25,12 +25,12 @@ pub use self::relocation::Relocated;
 use self::relocation::Relocation;
 use super::anchor::Anchor;
 use super::durability::Durability;
-use super::inspect;
-use super::journal::{KeptJournal, batch_bytes, cut_torn_write};
+use super::journal::batch_bytes;
 use super::listing::list;
 use super::receipt::Receipt;
 use super::scrub::Scrubber;
 use super::settings::{self, Values};
+use super::{inspect, uncut};
 use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
 use crate::ledger::machine::rows::{Key, Rows, Scan, Writes};
@@ -116,10 +116,10 @@ impl Database {
         durability: Durability,
         open: TaskTrackerToken,
     ) -> Result<Database, StoreError> {
-        let journals = inspect::prepare(directory, durability)?;
+        inspect::prepare(directory, durability)?;
         let (relocations, turns): (Vec<Arc<Relocation>>, Vec<Mutex<()>>) =
             trees.iter().map(|_| (Arc::default(), Mutex::default())).unzip();
-        let try_open = || {
+        let database = uncut::open(directory, || {
             let names = trees.iter().map(|tree| tree.first_tag.to_string());
             let by_name = BTreeMap::from_iter(names.zip(relocations.clone()));
             fjall::Database::builder(directory)
@@ -130,12 +130,7 @@ impl Database {
                 .max_journaling_size(JOURNAL_BYTES)
                 .journal_compression(CompressionType::None)
                 .open()
-        };
-        let opened = match try_open() {
-            Err(fjall::Error::JournalRecovery(_)) if cut_torn_write(directory)? => try_open(),
-            opened => opened,
-        };
-        let database = unless_cut(opened, journals)?;
+        })?;
         // A batch's checksum does not cover its sequence number, and with an absurd one every write panics.
         if database.seqno() > u64::MAX / 4 {
             return Err(StoreError::Damaged("a journal has an impossible sequence number".into()));
@@ -293,27 +288,16 @@ impl Database {
 
     /// The size of all its trees, in files and in memory.
     pub fn stored_bytes(&self) -> u64 {
+        self.unflushed_bytes() + self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum::<u64>()
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
         self.shared.database.write_buffer_size()
-            + self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum::<u64>()
     }
 
     fn publish(&self) {
         self.latest.lock().unwrap().snapshot = self.shared.database.snapshot();
     }
-}
-
-/// Undoes an opening in which fjall took a failed read for the end of a journal.
-fn unless_cut(
-    opened: fjall::Result<fjall::Database>,
-    mut journals: Vec<KeptJournal>,
-) -> Result<fjall::Database, StoreError> {
-    journals.retain(|journal| !journal.is_whole());
-    if journals.is_empty() {
-        return Ok(opened?);
-    }
-    drop(opened);
-    journals.iter().try_for_each(KeptJournal::restore)?;
-    Err(StoreError::Failed("a journal could not be read to its end".into()))
 }
 
 impl OpenDatabase {
@@ -479,22 +463,4 @@ fn the_checksums_of_all_rows_are_added_once_however_the_tables_overlap() {
     database.shared.trees[1].1.insert([1, 7], with_checksum(&[1, 8], b"of another key")).unwrap();
     database.publish();
     assert!(matches!(database.view().sum_checksums(|_| false), Err(StoreError::Damaged(_))));
-}
-
-#[test]
-fn what_fjall_cuts_from_a_sound_journal_is_put_back() {
-    let directory = tempfile::tempdir().unwrap();
-    let (path, trees) = (directory.path(), [Tree { first_tag: 0, values: Values::Small }]);
-    let open = || {
-        Database::open(path, &trees, Durability::Synced, tokio_util::task::TaskTracker::new().token())
-            .unwrap()
-    };
-    open().write(Writes::from([(vec![1], Some("a row".into()))]), Durability::Synced).unwrap();
-
-    let journals = inspect::prepare(path, Durability::Synced).unwrap();
-    std::fs::File::create(path.join("0.jnl")).unwrap();
-    let opened = unless_cut(fjall::Database::builder(path).open(), journals);
-
-    assert!(matches!(opened, Err(StoreError::Failed(_))));
-    assert_eq!(open().view().get(&[1]), Ok(Some("a row".into())));
 }

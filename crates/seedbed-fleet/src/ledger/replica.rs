@@ -20,7 +20,7 @@ use super::status::{Leadership, LedgerPhase};
 use super::store::Store;
 use super::stored::commands_size;
 use super::stored::storable::Storable;
-use super::survey::Attendance;
+use super::survey::{Attendance, Withheld};
 use super::uploads::Uploads;
 use crate::wire::Endpoint;
 
@@ -62,18 +62,25 @@ impl Replica {
             Some(it) => it.store.ask_for_space().await.is_none_or(|space| space.has_room_for_sweeps()),
             None => false,
         };
+        let withheld = self.withheld().await;
         let is_following = matches!(*self.phase.borrow(), LedgerPhase::Following { .. });
         Attendance {
             unsurveyed: self.peers.unsurveyed(),
             silent: self.peers.silent_for(self.config.settings.retire_after()),
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
-            withheld: self.peers.withheld(),
-            state_bytes: self.incarnation().map_or(0, |it| it.store.state().stored_bytes()),
+            withheld,
             revoked: self.peers.endpoint.revoked(),
             revocations: self.peers.endpoint.revocations(),
             could_lead: is_following && has_room,
         }
+    }
+
+    async fn withheld(&self) -> Option<Withheld> {
+        let from = Some(self.peers.withheld()).filter(|from| !from.is_empty())?;
+        let state_bytes =
+            self.incarnation()?.store.run(|store| Ok(store.state().stored_bytes())).await.ok()?;
+        Some(Withheld { from, state_bytes })
     }
 
     /// The fullest disk that a write must fit: that of this coordinator's `store`, or one that a majority needs.

@@ -57,11 +57,16 @@ pub struct Attendance {
     pub is_copying: bool,
     /// Whether it follows a leader, and its disk has room for new sweeps.
     pub could_lead: bool,
-    /// The followers that it sends nothing, for lack of room on their disks.
-    pub withheld: Vec<CoordinatorId>,
-    /// The size of its state.
-    pub state_bytes: u64,
+    pub withheld: Option<Withheld>,
     /// The keys that it refuses.
     pub revoked: Vec<KeyId>,
     pub revocations: Vec<Revocation>,
+}
+
+/// What a leader says while it sends some followers nothing, for lack of room on their disks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withheld {
+    pub from: Vec<CoordinatorId>,
+    /// The size of its own state.
+    pub state_bytes: u64,
 }

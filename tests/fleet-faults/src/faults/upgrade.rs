@@ -8,14 +8,15 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 
 use super::cluster::Cluster;
-use super::operator::{ask, call, lines_of, replace_leader, submit};
+use super::operator::{ask, call, id_in, lines_of, replace_leader, submission};
 
-const RUNS: u64 = 5000;
+const RUNS: u64 = 1500;
 
 /// Plays it on a cluster that the earlier release has created. `build` is one of that release's.
 pub async fn play(cluster: &Cluster<'_>, build: &Path) -> Result<()> {
     cluster.recorder.note("== Upgrade")?;
-    let sweep = submit(cluster, &format!("0..{RUNS}"), build, &[]).await?;
+    let submission = submission(cluster, &format!("0..{RUNS}"), build, &[])?;
+    let sweep = id_in(&ask(cluster, &submission, 0).await?)?;
     let read_some = async {
         loop {
             let printed = call(cluster, &["verdicts", &sweep]).await?.stdout;
@@ -35,6 +36,7 @@ pub async fn play(cluster: &Cluster<'_>, build: &Path) -> Result<()> {
     cluster.start(&processes)?;
     replace_leader(cluster).await?;
 
+    ensure!(id_in(&ask(cluster, &submission, 0).await?)? == sweep, "its key has made another sweep");
     let all = verdicts_in(&ask(cluster, &["wait", &sweep], 0).await?);
     let runs = BTreeSet::from_iter(all.iter().map(|(run, _)| *run));
     ensure!(

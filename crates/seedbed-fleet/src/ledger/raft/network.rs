@@ -152,7 +152,8 @@ impl PeerClient {
 
     async fn install(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, PeerError> {
         self.require_voters().await?;
-        self.network.peers.require_room(self.to, |room| room.fits(snapshot.state.copy_bytes()))?;
+        let bytes = self.network.store.run(|store| Ok(store.state().copy_bytes())).await?;
+        self.network.peers.require_room(self.to, |room| room.fits(bytes))?;
         // Streaming a whole state to a peer that is still rejoining would be in vain.
         let mut exchange = self.network.peers.open(self.to).await?;
         let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {

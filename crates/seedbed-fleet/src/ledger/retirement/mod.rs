@@ -44,10 +44,12 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
             // The peer may be copying from another coordinator, but it will ask a leader for what follows.
             incarnation.store.note_copy();
         }
-        let has_shrunk = |it: &Attendance| {
-            it.withheld.contains(&peers.own_id) && it.state_bytes < incarnation.store.state().disk_bytes()
-        };
-        if answers.len() == peers.ids().count() && answers.values().any(has_shrunk) {
+        if answers.len() == peers.ids().count()
+            && let Some(withheld) = answers.values().find_map(|answer| answer.withheld.as_ref())
+            && withheld.from.contains(&peers.own_id)
+            && let Ok(own_bytes) = incarnation.store.run(|store| Ok(store.state().disk_bytes())).await
+            && withheld.state_bytes < own_bytes
+        {
             tracing::info!(
                 "the ledger has shrunk; rejoining, to catch up within the room that this disk has"
             );

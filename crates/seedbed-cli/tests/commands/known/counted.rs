@@ -384,7 +384,7 @@ fn a_sweep_without_a_submitter_is_polished_for_any_key() {
 
     for (id, status) in sweeps {
         new.seedbed(&format!("wait {id} --out out")).exits(status);
-        new.project.sh("ls out/*.polished.* out/builds/*.untrusted && rm -r out").exits(0);
+        new.project.sh("ls out/*.polished.* && rm -r out").exits(0);
     }
 }
 

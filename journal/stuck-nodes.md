@@ -21,14 +21,37 @@ A node that never idles by design needs `allow_busy_nodes`. That turns only `inc
 | Acquit a busy thread at a lock unless it goes back to work twice | Shipped for a while. It missed yielders and rare holders ([BH2](bugs/BH2-loop-that-polls-a-lock.md)), and a pool of two that gets its jobs in pairs was inconclusive |
 | Acquit it if the lock's holder runs the same code | Not built. That is a guess, and would give a pass |
 | Follow who wakes whom from the lock on | Not built. A pool's worker that finds a second job goes from the lock straight to work, just as a poller does |
-| Acquit it once it sleeps, once a thread from its queue rests with the lock, or after 12 s without work | Chosen. Each is an observation. The same worker may always be first back at the lock, so the other workers are held back for 500 ms, up to four times |
-| Let an exit acquit | Shipped for a while ([BH3](bugs/BH3-exit-hides-a-loop.md)). The other threads are now run on without the one that exited. They may be waiting for that one, so they can only make the run inconclusive |
+| Acquit it once it sleeps, once a thread from its queue rests with the lock, or after 12 s without work | Shipped for a while. It needed a list of locks (BL1), and let one thread vouch for another (BL5) |
+| Let an exit acquit | Shipped for a while ([BH3](bugs/BH3-exit-hides-a-loop.md)). Running the other threads on without the one that exited was no better, since that one keeps its locks (BL7) |
 | Run on in steps of 1 ms, as before | By reading, that stretches each pause fivefold, so a node that works for a third of each tick would never be idle. It gets its own timers instead |
 | Report a stuck boot at its kill | By reading, the failure would fall among the entries of a restart |
 | Look for deadlocks after every turn | Not tried. It takes a backtrace of each thread, and a deadlock lasts until the stop anyway |
 
 A thread can be stopped between freeing a lock and waking its waiter. While any thread is in mid-step, a lock with no holder therefore proves nothing, and the boot is searched again once it is idle.
 
+## Work that waits
+
+Three rounds of fixes each listed one more way in which a busy thread could be waiting, and each list had a hole ([BL1](bugs/BL1-other-locks-of-c.md), [BL5](bugs/BL5-poller-among-workers.md), [BL7](bugs/BL7-exit-under-a-lock.md)). The root was to ask *what* the thread waits on.
+A semaphore, a condition, a channel of one place and a socket can all be locks. The new rule asks what a loop is: **work that goes on for as long as nothing else stops it.**
+
+- A stopped node with a thread that was busy, and has not slept since, is run on. Whenever it is busy its timeouts and syncs are held back, while its clocks run. A job then ends, and a loop does not.
+- Work that needs a timer once may be a busy wait that is now over. Twice, it is inconclusive.
+- After an exit nothing can be run on truthfully. So the attempt is executed again, and the boot is judged as if it had been killed earlier.
+
+| Also weighed | Result |
+| --- | --- |
+| Treat channels and conditions as rest, and only locks as suspect | Not built. A loop that is woken by a sleeper and blocked by it again makes the same calls as a job that waits busily for that sleeper, so the kind of wait is only a guess at intent |
+| Trust one stretch of work that ends by itself | Not built. A sibling that was queued takes the lock at the same instant, with no timer |
+| Always watch for 12 s, and always hold for 12 s | Built. One node that works all the time took 15 s of a loaded core to pass, and two tests went from 23 s to 100 s each. Hence the early end after 50 unaided ends, and a first hold of 250 ms |
+| After an exit, ask who holds the lock | Not built. It needs the list of locks again |
+| Fork for each trial | Not built. An executable's process and a mapped file would be shared with the fork |
+
+The generated test found one hole in the first form: a timerfd is ready by the clock, so it was not held back.
+
+What still passes by design: a loop that sleeps or syncs now and then, and one that only a timer of its own runtime holds up. Both make the calls of a thread that works for a while at each tick.
+
 ## Cost
+
+A node with waiting work is run on for up to 12 s, and a deadlock that forms meanwhile is reported. Each exit that cuts such work short costs one or two more executions up to that point, so many of them in one run cost their square.
 
 A loop that does not end takes a few core-seconds to judge. An attempt is executed twice if a thread wants a lock when its node stops. A stripped build cannot tell a lock from a channel, so most of its runs with threads are inconclusive.

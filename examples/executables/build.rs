@@ -14,6 +14,7 @@ fn main() {
         compile("c", &["cc", "-O2", "-pthread"], "programs/cases.c"),
         compile("static-c", &["cc", "-O2", "-pthread", "-static", "-DSTATIC", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
+        compile("rust", &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=debuginfo"], "programs/locks.rs"),
     ];
     for (name, place) in [("with-directory", "/app/source/c/cases.c"), ("with-file", "/app/source")] {
         images.push(

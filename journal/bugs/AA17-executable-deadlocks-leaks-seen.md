@@ -1,4 +1,4 @@
-# AA17. No check sees an executable's leaks, or a deadlock among locks that do not record their holder
+# AA17. An executable's deadlock among Go's or `parking_lot`'s locks passes if another thread can wake
 
 Status: open
 
@@ -6,11 +6,10 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a mo
 
 **Cause.** `no-deadlock` looked only at the Rust threads that stand for the program's, and `no-runaway` only at the adapter's heap.
 
-**Fixed.** glibc's mutexes, written locks and joins hold a thread's id. A circle of those, or a wait for a thread that has ended, fails `no-deadlock`. If all threads wait for good, one of them
-for musl's plain mutex or a lock that readers hold, the run is inconclusive. The test is `deadlocks` in `examples/executables`, which failed before the fix. Failing every process whose threads all wait for good was
-rejected, since a correct program may idle on a condition until a signal comes.
+**Fixed.** A lock's holder is read from the lock, or else seen in a second execution that watches its word. So the mutexes and the locks for readers of glibc, musl and Rust are followed, whatever the other threads do. In a stripped
+program a circle of what may be locks is inconclusive. So are threads that all wait for good, unless each is seen to be in a condition, a channel or a join, as a program that is done may be.
+A process that holds more than the scenario's bound is inconclusive, however low that is. It cannot fail, since what is resident depends on the machine.
 
-**What is left.** Beside a thread that can wake, a wait for any other lock passes. Go's mutexes make no call at all. And a leak passes up to 1 GiB, even under a lower bound,
-since what is resident depends on the machine. Watching the stores into a lock's word in a second execution, as for Rust nodes, has not been tried.
+The tests are `deadlocks` and `limits::a_lower_bound_holds_for_a_process_too` in `examples/executables`, which failed before the fix. The case of a reader that waits to write was run again, and is right.
 
-**Case.** `tests/open-bugs/programs/reader-waits-to-write.sh`.
+**What is left.** Beside a thread that can wake, a deadlock of Go's mutexes passes, since those make no call at all. So does one of `parking_lot`'s locks, or of Rust's lock for readers in a stripped program.

@@ -17,6 +17,6 @@ just lives until the run ends.
 
 Class: wrong pass, though a narrow one. The trigger is plain use, with a message that lacks its newline.
 
-**Fix.** The simulator keeps the unfinished line, as a pipe would, and emits it when the process or the run ends. A window that closes earlier judges it as it stands. Emitting it whenever the program waits would have split a line that is written in parts, or shown it twice. An adapter of your own is left: [FX2](FX2-adapter-misses-the-last-line.md).
+**Fix.** The simulator keeps the unfinished line, as a pipe would, and emits it when the process or the run ends. A window that closes earlier judges it as it stands. Emitting it whenever the program waits would have split a line that is written in parts, or shown it twice. An adapter of your own was left: [FX2](FX2-adapter-misses-the-last-line.md).
 
 **Test.** `last_lines` in `examples/executables`. It failed before the fix. The tester's case was run again, and passes.

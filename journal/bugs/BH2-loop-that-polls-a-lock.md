@@ -19,4 +19,4 @@ A stopped node whose worker has wanted a lock for under 12 s gets its timers unt
 
 **Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.
 
-**What is left:** BL1 and BL5.
+**Since replaced by the fix of** BL1 and BL5.

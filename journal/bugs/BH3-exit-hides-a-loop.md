@@ -19,4 +19,4 @@ A thread that exits has itself left its loop. That it was a runtime with an endl
 
 **Test.** `stuck_nodes::neither_a_lock_nor_an_exit_hides_a_loop` in the canaries, which failed before the fix. The tester's case is right now.
 
-**What is left:** BL7 and FR1.
+**Since replaced by the fix of** BL7 and FR1.

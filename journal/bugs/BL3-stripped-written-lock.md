@@ -1,6 +1,6 @@
 # BL3. A deadlock of a written lock of glibc passes if the static executable is stripped
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause** (by reading). `is_in_rwlock` in deadlocks.rs needs a function named `pthread_rwlock_`. With no names the wait is `Other`.
 
-**Fix.** None has been tried.
+**Fix.** The lock is told by the form of its call, its first word and its writer's id together, which need no name. If only readers hold it, a stripped program is inconclusive.
 
-**Test.** Expected to fail: `tests/open-bugs/BL3/stripped-written-lock.sh`.
+**Test.** `deadlocks::a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass` in `examples/executables`, of whose 25 programs 16 were misjudged before the fix. The tester's case was run again, and is right.

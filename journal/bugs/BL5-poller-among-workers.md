@@ -1,6 +1,6 @@
 # BL5. A worker that polls a lock for ever passes if two siblings that run the same function sleep under that lock
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause** (by reading). `Rests::look` marks the queue (lock, backtrace) as restful once any thread has gone from it to rest with the lock. The second sibling does so. From then on the poller is ignored at that queue, although it goes back to work every time.
 
-**Fix.** None has been tried.
+**Fix.** Queues are no longer marked, and no thread vouches for another: see [judging work that waits](../stuck-nodes.md#work-that-waits). A node with such a thread is run on for up to 12 s.
 
-**Test.** Expected to fail: `tests/open-bugs/BL5/poller-among-workers.sh`.
+**Test.** `held_up_loops::a_loop_that_other_threads_hold_up_never_passes` in the canaries, of whose 44 generated loops 31 passed before the fix. The tester's case was run again, and is right.

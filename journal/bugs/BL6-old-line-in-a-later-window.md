@@ -1,6 +1,6 @@
 # BL6. An unfinished line fails a never whose window opened after it was printed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause** (by reading). `UnfinishedLines::end` records the event at the present time, and ignores `line.time`.
 
-**Fix.** None has been tried.
+**Fix.** The world remembers when the line behind such an event last grew, also at an exit and for an adapter, and every window goes by that time.
 
-**Test.** Expected to fail: `tests/open-bugs/BL6/old-line-in-a-later-window.sh`.
+**Test.** `last_lines::an_unfinished_line_fails_the_windows_in_which_it_was_written_and_no_others` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.

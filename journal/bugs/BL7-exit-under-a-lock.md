@@ -1,6 +1,6 @@
 # BL7. An endless loop passes if another thread exits while it holds the lock that the loop polls
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -12,6 +12,6 @@ Status: open
 
 **Cause** (by reading). The exiting thread is suspended for good with its lock, so the loop stops at that lock when it is run on. No timer is left, so `run_until_idle` returns `Idles` although `held_up_work` is `Some`. The rule of 12 s without work is met only because the examination froze the holder.
 
-**Fix.** None has been tried.
+**Fix.** The threads that are left are no longer run on. The boot is tried in another execution, from before the exit: see [judging work that waits](../stuck-nodes.md#work-that-waits). That costs one more partial execution for each such exit.
 
-**Test.** Expected to fail: `tests/open-bugs/BL7/exit-under-a-lock.sh`.
+**Test.** `held_up_loops::a_loop_that_other_threads_hold_up_never_passes` in the canaries, of whose 44 generated loops 31 passed before the fix. The tester's case was run again, and is right.

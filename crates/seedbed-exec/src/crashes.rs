@@ -8,10 +8,7 @@ use seedbed_format::Exit;
 use crate::registers::Registers;
 use crate::stub::Stop;
 
-const CRASH_SIGNALS: [i32; 7] =
-    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT, libc::SIGSYS];
-
-/// A program that one of these has asked to stop may exit with 128 and its number.
+/// A program that one of these has asked to stop may exit with 128 and its number. It may also stop itself with one.
 const STOP_SIGNALS: [i32; 3] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM];
 
 /// A fault, and the registers with which it was raised.
@@ -37,18 +34,18 @@ impl Crashes {
         self.handled.borrow_mut().remove(&thread);
     }
 
-    /// The fault that this end is the handling of.
-    pub fn fault_behind(&self, exit: Exit) -> Option<Fault> {
-        let is_from_outside = matches!(exit, Exit::Signal(number) if !CRASH_SIGNALS.contains(&number.into()));
-        self.handled.borrow().values().next().copied().filter(|_| !is_from_outside)
+    /// The fault whose handler some thread is in.
+    pub fn handled_fault(&self) -> Option<Fault> {
+        self.handled.borrow().values().next().copied()
     }
 
     /// Whether a crash ends a process in this way, and the scenario has not said that this program means it.
     pub fn may_be_one(&self, exit: Exit) -> bool {
-        match exit {
-            Exit::Signal(number) => CRASH_SIGNALS.contains(&number.into()),
-            Exit::Status(status) if self.meant.contains(&status) => false,
-            Exit::Status(status) => status != 0 && !STOP_SIGNALS.contains(&(i32::from(status) - 128)),
-        }
+        // A shell reports a death by a signal in this way.
+        let status = match exit {
+            Exit::Signal(number) => 128 + number,
+            Exit::Status(status) => status,
+        };
+        status != 0 && !self.meant.contains(&status) && !STOP_SIGNALS.contains(&(i32::from(status) - 128))
     }
 }

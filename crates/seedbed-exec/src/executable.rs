@@ -83,6 +83,7 @@ impl Executable {
     ///
     /// Runtimes end an uncaught error with all sorts of statuses. So without this call, each fails `no-escape`, apart from 0, and
     /// 128 plus the number of `SIGHUP`, `SIGINT` or `SIGTERM`. With it, a crash that ends so passes for an exit.
+    /// A death by a signal that the scenario has not sent counts as 128 plus its number.
     #[must_use]
     pub fn may_exit_with(mut self, status: u8) -> Self {
         self.meant_statuses.push(status);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytemuck::pod_read_unaligned;
 use seedbed_host::foreign::{Proxy, give_up};
 use seedbed_kernel::{Stream, Sysno};
+use seedbed_sim::LineStep;
 
 use crate::address_space::AddressSpace;
 use crate::crashes::Crashes;
@@ -25,7 +26,7 @@ type Hear = Box<dyn Fn(Stream, &str)>;
 /// What reads the program's output.
 pub(crate) struct Reader {
     pub hear: Hear,
-    /// Whether that emits each line as it is. The simulator can then do so for a line that the node never ends.
+    /// Whether that emits each line as it is. The simulator can then judge a line that has not ended yet.
     pub emits_lines: bool,
 }
 
@@ -113,7 +114,7 @@ impl Process {
                 self.end_line(proxy, stream, part);
             } else {
                 line.borrow_mut().extend(part);
-                self.report_unfinished(proxy, stream, Some(part));
+                report(proxy, stream, LineStep::Grows { by: part, is_event: self.reader.emits_lines });
             }
         }
     }
@@ -121,23 +122,26 @@ impl Process {
     fn end_line(&self, proxy: &Proxy, stream: Stream, rest: &[u8]) {
         let mut line = self.unfinished_lines[stream as usize].take();
         if !line.is_empty() {
-            self.report_unfinished(proxy, stream, None);
+            report(proxy, stream, LineStep::Ends);
         }
         line.extend(rest);
-        String::from_utf8_lossy(&line).lines().for_each(|line| (self.reader.hear)(stream, line));
+        self.hear(stream, &line);
     }
 
-    fn report_unfinished(&self, proxy: &Proxy, stream: Stream, more: Option<&[u8]>) {
-        if self.reader.emits_lines {
-            proxy.with_kernel(|_, host| {
-                host.port().map(|port| port.report_unfinished_line(stream as u8, more))
-            });
-        }
+    pub fn hear(&self, stream: Stream, line: &[u8]) {
+        String::from_utf8_lossy(line).lines().for_each(|line| (self.reader.hear)(stream, line));
     }
 
     /// Passes on what has been printed without a line's end, since the program is ending.
     pub fn end_lines(&self, proxy: &Proxy) {
-        [Stream::Output, Stream::Error].into_iter().for_each(|stream| self.end_line(proxy, stream, &[]));
+        for stream in [Stream::Output, Stream::Error] {
+            let line = self.unfinished_lines[stream as usize].take();
+            if !line.is_empty() {
+                report(proxy, stream, LineStep::IsHeardAsItStands);
+                self.hear(stream, &line);
+                report(proxy, stream, LineStep::Ends);
+            }
+        }
     }
 
     pub fn place(&self, address: u64) -> Option<Place> {
@@ -168,4 +172,9 @@ impl Process {
             bytes
         })
     }
+}
+
+/// Tells the simulator what becomes of a line that lacks its end.
+fn report(proxy: &Proxy, stream: Stream, step: LineStep<&[u8]>) {
+    proxy.with_kernel(|_, host| host.port().map(|port| port.report_unfinished_line(stream as u8, step)));
 }

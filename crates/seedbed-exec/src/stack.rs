@@ -50,7 +50,7 @@ pub(crate) fn places(process: &Process, registers: Registers) -> impl Iterator<I
     })
 }
 
-fn is_in_c_library(place: &Place) -> bool {
+pub(crate) fn is_in_c_library(place: &Place) -> bool {
     place.path.rsplit('/').next().is_some_and(|name| name.starts_with("libc.so"))
 }
 

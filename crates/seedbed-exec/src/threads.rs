@@ -8,7 +8,6 @@ use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_
 use seedbed_format::Exit;
 use seedbed_host::foreign::{Proxy, give_up, outside};
 use seedbed_kernel::{Delivery, Errno, Kernel, Refusal, Stream, Sysno};
-use seedbed_sim::Bounds;
 
 use crate::address_space::{AddressSpace, Failed};
 use crate::crashes::Fault;
@@ -207,19 +206,16 @@ impl Thread {
         }
     }
 
-    /// What is resident depends on the machine, so it cannot fail `no-runaway`. A lower bound is meant for a heap alone, without a runtime.
+    /// What is resident depends on the machine, so it cannot fail `no-runaway`.
     fn check_memory(&self) {
         let Some(bytes) = outside(|| self.process.count_memory()) else { return };
-        if bytes > Bounds::DEFAULT.memory {
-            let (node, bound) = self.proxy.with_kernel(|kernel, host| {
-                (kernel.host_name(), host.port().map_or(0, |port| port.conditions().memory_bound))
-            });
-            if bytes > bound {
-                give_up(&format!(
-                    "the process of {node} holds over {} MiB, and may be a runaway; `sim.set_bounds` allows more",
-                    bound.max(Bounds::DEFAULT.memory) >> 20
-                ));
-            }
+        let bound = self.proxy.with_kernel(|_, host| host.port().map(|port| port.conditions().memory_bound));
+        if let Some(bound) = bound.filter(|&bound| bytes > bound) {
+            let node = self.proxy.with_kernel(|kernel, _| kernel.host_name());
+            give_up(&format!(
+                "the process of {node} holds over {} MiB, and may be a runaway; `sim.set_bounds` allows more",
+                bound >> 20
+            ));
         }
     }
 
@@ -436,11 +432,13 @@ impl Thread {
 
     fn end_process(&self, exit: Exit) -> ! {
         let crashes = &self.process.crashes;
-        if let Some(fault) = crashes.fault_behind(exit) {
+        let was_sent = |signal| self.proxy.with_kernel(|kernel, _| kernel.has_been_sent(signal));
+        let is_from_outside = matches!(exit, Exit::Signal(signal) if was_sent(signal));
+        if let Some(fault) = crashes.handled_fault().filter(|_| !is_from_outside) {
             self.crash_of(fault);
         }
         self.process.end_lines(&self.proxy);
-        self.proxy.exit(exit, crashes.may_be_one(exit), || {
+        self.proxy.exit(exit, !is_from_outside && crashes.may_be_one(exit), || {
             // Every return from `main` has one stack, so an exit without a word has no site.
             let stack =
                 stack::site(self.process, self.context.registers).filter(|_| !self.last_words.is_empty());

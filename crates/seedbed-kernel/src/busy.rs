@@ -166,7 +166,11 @@ impl Kernel {
     fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
         let thread = self.running_thread();
         let own = self.busy.work.since(self.busy.start);
-        if own.lasted >= LOOP_MAX && self.busy.has_left_run && self.busy.offer == Offer::NotMade {
+        if own.lasted >= LOOP_MAX
+            && self.busy.has_left_run
+            && self.busy.offer == Offer::NotMade
+            && self.busy.extra_time.is_zero()
+        {
             self.busy.extra_time = OFFER_TIME;
             self.offer_input();
         }
@@ -191,7 +195,7 @@ impl Kernel {
             polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE) as u32,
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.work.calls - FREE_CALLS) / CALLS_PER_PAUSE) as u32),
         };
-        let pause = pause.max(pause_min).max(std::mem::take(&mut work.next_pause));
+        let pause = pause.max(pause_min);
         busy.spent += pause;
         let start = busy.until.max(self.now);
         busy.until = start.max(self.now + pause);
@@ -202,6 +206,7 @@ impl Kernel {
             return Ok(());
         }
         busy.paused.push(thread);
+        self.threads.note_pause(self.now);
         Err(self.threads.block(Wait::Sleep, Some(self.now + pause)))
     }
 }

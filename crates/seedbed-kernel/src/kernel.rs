@@ -92,18 +92,30 @@ impl Kernel {
     /// A node whose boot begins here has the role [`Role::Main`].
     pub fn begin(&mut self, now: VirtualTime, input: &Input<'_>) -> bool {
         self.now = self.now.max(now);
+        self.threads.turns += 1;
+        if self.threads.has_paused {
+            self.threads.note_input(input, self.busy.work.polls > 0);
+        }
         self.busy.begin_turn();
+        self.threads.is_holding = self.must_hold_timers();
         match input {
             Input::Boot => self.setup.role = Role::Main,
             Input::Datagram { from, to, payload } if !self.arrive(from, to, payload) => return false,
             Input::Datagram { .. } | Input::Streams => {}
             Input::Timer(_) => {
                 self.threads.timer_expired();
-                self.ring_alarms();
+                if !self.threads.is_holding {
+                    self.ring_alarms();
+                }
             }
             Input::Synced(token) if self.end_file_sync(*token, false) => {}
             Input::Synced(token) => self.finish_sync(*token),
-            Input::Signal(signal) => self.raise(signal.number().into(), None),
+            Input::Signal(signal) => {
+                self.signals
+                    .from_scenario
+                    .extend((!self.has_been_sent(signal.number())).then_some(signal.number()));
+                self.raise(signal.number().into(), None)
+            }
             Input::PortClosed(closed, payload) => self.port_was_closed(*closed, payload),
             Input::EndOfStall(thread) => self.threads.end_stall(ThreadId(*thread)),
             Input::SyncFailed(token) => _ = self.end_file_sync(*token, true),
@@ -116,7 +128,8 @@ impl Kernel {
     /// The inputs that will come whatever other nodes and the scenario do: the ends of its stalls and of its syncs.
     pub fn owed_inputs(&self) -> Vec<Input<'static>> {
         let stalled = self.threads().filter(|thread| thread.wait == Some(Wait::Stall));
-        let syncs = self.unfinished_file_syncs().chain(self.unfinished_sync());
+        let syncs =
+            self.unfinished_file_syncs().chain(self.unfinished_sync()).filter(|_| !self.must_hold_timers());
         stalled.map(|thread| Input::EndOfStall(thread.id.0)).chain(syncs.map(Input::Synced)).collect()
     }
 

@@ -42,7 +42,11 @@ impl Kernel {
                 Object::Netlink(socket) => EPOLLOUT | when(socket.is_readable(), EPOLLIN),
                 Object::Channel(_) => channels::readiness(self, id),
                 Object::Counter(counter) => counter.readiness(),
-                Object::Timer(timer) => when(timer.has_expired(self.now), EPOLLIN),
+                Object::Timer(timer) => {
+                    let is_held =
+                        self.threads.is_holding && self.alarms.0.iter().any(|&(_, timer)| timer == id);
+                    when(timer.has_expired(self.now) && !is_held, EPOLLIN)
+                }
                 Object::Epoll(_) => when(self.has_events(id), EPOLLIN),
                 Object::Link => EPOLLOUT | when(!self.link.commands.is_empty(), EPOLLIN),
                 Object::Output(_) => EPOLLOUT,

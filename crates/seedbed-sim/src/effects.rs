@@ -50,10 +50,9 @@ pub(crate) enum Effect {
     UnknownName(Span),
     /// The oldest thing that a call has staged in the machine's TCP.
     Staged,
-    /// More of an executable's line, or with `None` its end.
     UnfinishedLine {
         stream: u8,
-        more: Option<Span>,
+        step: LineStep<Span>,
     },
 }
 
@@ -171,4 +170,28 @@ pub enum Offer {
     Made,
     /// It has.
     Taken,
+}
+
+/// What becomes of a line that an executable has begun.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum LineStep<Bytes> {
+    /// With `is_event`, the node would emit it as a `String`. Otherwise only its adapter can tell what it means.
+    Grows {
+        by: Bytes,
+        is_event: bool,
+    },
+    /// The process is ending, and the node's next events are made of it.
+    IsHeardAsItStands,
+    Ends,
+}
+
+impl<Bytes> LineStep<Bytes> {
+    pub(crate) fn map<Other>(self, change: impl FnOnce(Bytes) -> Other) -> LineStep<Other> {
+        match self {
+            Self::Grows { by, is_event } => LineStep::Grows { by: change(by), is_event },
+            Self::IsHeardAsItStands => LineStep::IsHeardAsItStands,
+            Self::Ends => LineStep::Ends,
+        }
+    }
 }

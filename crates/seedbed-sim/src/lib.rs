@@ -78,10 +78,10 @@ pub use condition::times::{Momentary, Times};
 pub use dice::Dice;
 #[doc(hidden)]
 pub use dice::SplitMix64;
-pub use effects::{Loop, Offer, SendOptions};
+pub use effects::{LineStep, Loop, Offer, SendOptions};
 pub use faults::{Faults, LinkQuality, Links};
 pub use group::Group;
-pub use host::{Activation, Host, HostedBoot, Leftovers, Unsealed};
+pub use host::{Activation, Host, HostedBoot, PATIENCE, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};

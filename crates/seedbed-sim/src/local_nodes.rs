@@ -15,7 +15,7 @@ use crate::streams::SharedStack;
 use crate::turn::{Fate, Nodes, Turn};
 use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{NodeId, Signal, VirtualTime};
+use seedbed_format::{Failure, NodeId, Signal, VirtualTime};
 
 struct LocalNode {
     program: Option<Program>,
@@ -124,9 +124,12 @@ impl Nodes for LocalNodes {
         effects.failure = hosted.activate(activation, program, input, &mut port).err();
         *has_ended = effects.failure.is_some() || effects.has_exited();
         if effects.busy_loop.is_some() || matches!(input, Input::Boot) {
-            let conditions = Conditions::default();
+            let conditions = Conditions { memory_bound: usize::MAX, ..Conditions::default() };
             *model_turn =
                 Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
+        }
+        if !*has_ended && hosted.begin_trial() {
+            self.make_trial(node, host);
         }
     }
 
@@ -136,6 +139,16 @@ impl Nodes for LocalNodes {
 
     fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
         self.fate(node, is_busy, may_stay_busy, host)
+    }
+
+    fn hear_last_line(
+        &mut self,
+        node: NodeId,
+        stream: u8,
+        line: &[u8],
+        host: &mut dyn Host,
+    ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+        self.events_of_last_line(node, stream, line, host)
     }
 
     fn may_be_deadlocked(&self, node: NodeId) -> bool {

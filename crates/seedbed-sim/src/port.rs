@@ -100,10 +100,9 @@ pub trait Port: Driver {
     #[doc(hidden)]
     fn report_loop(&mut self, busy_loop: crate::effects::Loop);
 
-    /// Adds to the line that an executable has begun on one of its streams, or with `None` says that it has ended. If the
-    /// process or the run ends first, the line is emitted as a `String`.
+    /// Tells of the line that an executable has begun on one of its streams, and has not ended.
     #[doc(hidden)]
-    fn report_unfinished_line(&mut self, stream: u8, more: Option<&[u8]>);
+    fn report_unfinished_line(&mut self, stream: u8, step: crate::effects::LineStep<&[u8]>);
 
     /// Asks, in a boot's first turn, for a turn at the end of each pause. If no input has waited, it is given
     /// [`Input::Streams`](crate::Input::Streams).

@@ -88,6 +88,15 @@ pub(crate) trait Nodes {
     /// the run, and it must get no further turn. One that `may_stay_busy` is run on only until it shows that it listens.
     fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate;
 
+    /// The events that the adapter of an executable makes of a line that lacks its end. The boot may only be examined afterwards.
+    fn hear_last_line(
+        &mut self,
+        node: NodeId,
+        stream: u8,
+        line: &[u8],
+        host: &mut dyn Host,
+    ) -> Result<Vec<Vec<u8>>, Box<Failure>>;
+
     /// Whether a thread of the node waits for another, with no time limit.
     fn may_be_deadlocked(&self, node: NodeId) -> bool;
 
@@ -162,6 +171,16 @@ mod tests {
 
         fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
             self.0.examine(node, is_busy, may_stay_busy, host)
+        }
+
+        fn hear_last_line(
+            &mut self,
+            node: NodeId,
+            stream: u8,
+            line: &[u8],
+            host: &mut dyn Host,
+        ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+            self.0.hear_last_line(node, stream, line, host)
         }
 
         fn may_be_deadlocked(&self, node: NodeId) -> bool {

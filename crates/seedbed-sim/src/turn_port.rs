@@ -158,9 +158,9 @@ impl Port for TurnPort<'_> {
         self.effects.busy_loop = Some(busy_loop);
     }
 
-    fn report_unfinished_line(&mut self, stream: u8, more: Option<&[u8]>) {
-        let more = more.map(|bytes| self.effects.bytes.store(bytes));
-        self.effects.list.push(Effect::UnfinishedLine { stream, more });
+    fn report_unfinished_line(&mut self, stream: u8, step: crate::effects::LineStep<&[u8]>) {
+        let step = step.map(|bytes| self.effects.bytes.store(bytes));
+        self.effects.list.push(Effect::UnfinishedLine { stream, step });
     }
 
     fn hear_resumptions(&mut self) {

@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <immintrin.h>
+#include <linux/futex.h>
 #include <netdb.h>
 #include <poll.h>
 #include <pthread.h>
@@ -314,6 +315,7 @@ static void crash(void) { *(volatile int *)8 = 0; }
 static void load_peers(void) { fclose(fopen("/missing/peers", "r")), puts("loaded"); }
 static void save_state(void) { fclose(fopen("/missing/state", "w")), puts("saved"); }
 static void report(int number, siginfo_t *info, void *context) {
+  if (*argument == 'k') kill(getpid(), atoi(argument + 1)), pause();
   if (*argument != '-') _exit(atoi(argument));
   signal(number, SIG_DFL), raise(number);
 }
@@ -327,6 +329,7 @@ static void probe_and_quit(void) {
   if (!sigsetjmp(before_probe, 1)) crash();
   _exit(0);
 }
+static void pass_signal_on(void) { handle(SIGQUIT, report, 0); }
 static void raise_own(void) { raise(atoi(argument)); }
 static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
@@ -501,6 +504,9 @@ static void scan(void) {
   for (long at = 0; at < 200 << 20; at += 64) counter += zeros[at];
 }
 
+static void reserve(void) { flag = (long)malloc(200 << 20); }
+static void fill(void) { for (int count = atoi(argument); count--; usleep(1000)) counter = (long)memset(malloc(1 << 20), 1, 1 << 20); }
+
 static void look_up(void) {
 #ifndef STATIC
   struct addrinfo *found;
@@ -533,6 +539,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(watch_cycles), CASE(scan), CASE(look_up), CASE(status), CASE(lock_steps), CASE(join_first), CASE(output_as_pipe),
   CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
+  CASE(pass_signal_on), CASE(main_steps), CASE(reserve), CASE(fill),
 };
 
 int main(void) {

@@ -5,6 +5,9 @@ static pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
 static pthread_cond_t never_signalled = PTHREAD_COND_INITIALIZER;
 static pthread_t followers[8];
 
+// A lock of the program's own, which guards its process id where glibc's mutex has its owner.
+static struct { int word, unused, pid, users, kind; } own;
+
 static void *follow(void *steps) {
   for (char *step = steps; *step; step++, usleep(1000)) switch (*step) {
     case 'a': case 'b': pthread_mutex_lock(&locks[*step - 'a']); break;
@@ -14,6 +17,14 @@ static void *follow(void *steps) {
     case 'w': pthread_rwlock_wrlock(&table); break;
     case 'c': pthread_cond_wait(&never_signalled, &locks[1]); break;
     case 'p': pause(); break;
+    case 's': flockfile(stderr); break;
+    case 'o':
+      own.pid = getpid(), own.users = 1;
+      for (int held = 1; __sync_lock_test_and_set(&own.word, held); held = 2) syscall(SYS_futex, &own.word, FUTEX_WAIT_PRIVATE, own.word = 2, 0);
+      break;
+    case 'f': syscall(SYS_futex, &(int){7}, FUTEX_WAIT_PRIVATE, 7, 0); break;
+    case 'y': for (;; sched_yield()) pthread_mutex_lock(locks), pthread_mutex_unlock(locks);
+    case 'h': for (;; usleep(300000)) pthread_mutex_lock(locks), usleep(2000), pthread_mutex_unlock(locks);
     case '0' ... '7': pthread_join(followers[*step - '0'], 0);
   }
   return 0;
@@ -24,5 +35,7 @@ static void lock_steps(void) {
   int count = 0;
   for (char *steps = strtok(strdup(argument), "/"); steps; steps = strtok(0, "/")) followers[count++] = start(follow, steps);
 }
+
+static void main_steps(void) { follow(argument); }
 
 static void join_first(void) { pthread_join(*followers, 0); }

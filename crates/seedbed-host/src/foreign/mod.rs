@@ -9,7 +9,9 @@ use seedbed_format::{Exit, Failure};
 use seedbed_kernel::{Answer, Host, Kernel, Memory, Refusal, Sysno};
 use seedbed_sim::{Port, panics};
 
-pub use crate::hosted::foreign_waits::{Examiner, examine_with};
+pub use crate::hosted::foreign_waits::{Examiner, examine_with, holders_of};
+pub use crate::hosted::holders::Kind as LockKind;
+pub use crate::hosted::waits::{is_in_mid_step, stuck_among};
 pub use crate::seal::children::hold;
 pub use crate::seal::memory::malloc::REQUEST_MAX;
 pub use crate::seal::printing::logging::environment;

@@ -1,10 +1,13 @@
-//! The locks of an executable are in its own process, so `seedbed-exec` is asked about its deadlocks.
+//! The locks of an executable are in its own process, so `seedbed-exec` is asked about them when a boot is examined.
 
 use std::cell::Cell;
 
 use seedbed_format::Failure;
-use seedbed_kernel::Kernel;
+use seedbed_kernel::{Kernel, ThreadId};
 use seedbed_sim::panics::sites;
+
+use super::holders::{self, Kind, Lock, Parking};
+use crate::seal::outside::outside;
 
 /// Looks at the suspended threads of an executable.
 pub trait Examiner {
@@ -13,6 +16,12 @@ pub trait Examiner {
     /// # Errors
     /// Why it cannot be told whether there is a deadlock, in words that follow the node's name.
     fn deadlocked(&self, kernel: &Kernel) -> Result<Vec<String>, String>;
+
+    /// The word at this address of its process, or 0 if that cannot be read.
+    fn word_at(&self, address: u64) -> u32;
+
+    /// Gives its adapter a line that the program will never end.
+    fn hear_last_line(&self, stream: u8, line: &[u8]);
 }
 
 struct OfBoot(Cell<Option<&'static dyn Examiner>>);
@@ -23,6 +32,21 @@ static EXAMINER: OfBoot = OfBoot(Cell::new(None));
 /// Sets the examiner of the running boot.
 pub fn examine_with(examiner: &'static dyn Examiner) {
     EXAMINER.0.set(Some(examiner));
+}
+
+/// A word of the running boot's executable.
+pub(super) fn word_at(address: u64) -> u32 {
+    EXAMINER.0.get().map_or(0, |examiner| outside(|| examiner.word_at(address)))
+}
+
+/// See [`Examiner::hear_last_line`].
+pub(crate) fn hear_last_line(stream: u8, line: &[u8]) {
+    EXAMINER.0.get().inspect(|examiner| examiner.hear_last_line(stream, line));
+}
+
+/// The threads that have taken a lock of the running boot's executable. `None` means that the attempt will be executed again to see that.
+pub fn holders_of(kind: Kind, address: u64) -> Option<Vec<ThreadId>> {
+    Some(holders::of(Lock { kind, address, parking: Parking::default() })?.into_keys().collect())
 }
 
 /// The failure of the boot whose statics are in place, if it is an executable in a deadlock.

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use seedbed_kernel::ThreadId;
 
+use super::foreign_waits;
 use crate::coroutines::with_coroutines;
 use crate::seal::memory::heap::Heap;
 use crate::seal::memory::malloc;
@@ -21,12 +22,19 @@ const WRITER: u64 = 8;
 const READERS: [u64; 2] = [16, 20];
 /// The token with which it wakes a thread that has been given the lock.
 const HANDOFF: u64 = 1;
+/// The state of the standard library's lock for readers and writers while it is written, and of musl's.
+const WRITTEN: u64 = 0x3fff_ffff;
+const HELD_IN_MUSL: u64 = libc::EBUSY as u64;
+const WAITERS_IN_MUSL: u64 = 1 << 31;
+/// More than all of a node's threads can add to a lock's word by reading.
+const SHARES_MAX: u64 = 1 << 16;
 /// Stands for any thread that has ended, since its own number may be reused.
 pub(super) const ENDED: ThreadId = ThreadId(u32::MAX);
 
 /// How a lock's word shows that it is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
+#[allow(missing_docs, reason = "each is named after its lock")]
+pub enum Kind {
     /// That of the standard library or the C library.
     Mutex,
     Once,
@@ -38,6 +46,10 @@ pub(super) enum Kind {
     ParkingRwLock,
     /// It is one of the [scopes](super::scopes), which is watched only to learn when it was opened.
     Scope,
+    /// These three are in the process of an executable.
+    ForeignMutex,
+    ForeignRwLock,
+    ForeignPthreadRwLock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,20 +137,32 @@ impl Lock {
     /// Its word, without the bits that tell of waiters.
     fn state(self) -> u64 {
         let word = || u64::from(read::<u32>(self.address));
+        let foreign_word = || u64::from(foreign_waits::word_at(self.address));
         match self.kind {
             Kind::Mutex if word() == 2 => 1,
-            Kind::Mutex | Kind::RwLock => word() & 0x3fff_ffff,
+            Kind::Mutex | Kind::RwLock => word() & WRITTEN,
             Kind::Once => word() & 0b11,
             Kind::ParkingMutex => u64::from(read::<u8>(self.address) & 1),
             Kind::ParkingOnce => u64::from(read::<u8>(self.address) & 0b100),
             Kind::PthreadRwLock => word() & !0b101,
             Kind::ParkingRwLock => read::<u64>(self.address) & !0b11,
             Kind::Scope => 0,
+            // Nothing tells when their memory is reused, so what cannot be a state of the lock counts as free.
+            Kind::ForeignMutex => matches!(foreign_word() & !WAITERS_IN_MUSL, 1 | 2 | HELD_IN_MUSL).into(),
+            Kind::ForeignRwLock => {
+                Some(foreign_word() & WRITTEN).filter(|&it| it == WRITTEN || it < SHARES_MAX).unwrap_or(0)
+            }
+            Kind::ForeignPthreadRwLock => {
+                Some(foreign_word() & !0b111).filter(|&it| it < SHARES_MAX).unwrap_or(0)
+            }
         }
     }
 
     fn has_one_holder(self) -> bool {
-        matches!(self.kind, Kind::Mutex | Kind::Once | Kind::ParkingMutex | Kind::ParkingOnce)
+        matches!(
+            self.kind,
+            Kind::Mutex | Kind::Once | Kind::ParkingMutex | Kind::ParkingOnce | Kind::ForeignMutex
+        )
     }
 }
 
@@ -186,9 +210,20 @@ fn with_watched<R>(code: impl FnOnce(&mut Watched) -> R) -> Option<R> {
         let all = &mut *WATCHED.borrow_mut();
         if all.is_empty() {
             for [node, boot, kind, address, futex, note] in hindsight::watched() {
-                let kind =
-                    [Mutex, Once, ParkingMutex, ParkingOnce, RwLock, PthreadRwLock, ParkingRwLock, Scope]
-                        [kind as usize];
+                let kinds = [
+                    Mutex,
+                    Once,
+                    ParkingMutex,
+                    ParkingOnce,
+                    RwLock,
+                    PthreadRwLock,
+                    ParkingRwLock,
+                    Scope,
+                    ForeignMutex,
+                    ForeignRwLock,
+                    ForeignPthreadRwLock,
+                ];
+                let Some(&kind) = kinds.get(kind as usize) else { continue };
                 let lock = Lock { kind, address, parking: Parking { futex, note } };
                 all.entry([node, boot]).or_default().insert(lock, History::default());
             }

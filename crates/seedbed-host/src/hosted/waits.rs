@@ -34,8 +34,8 @@ const PARKING_RWLOCK_FILES: [(&str, &str); 2] =
     [("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
 const PARKING_MUTEX_FILE: (&str, &str) = ("parking_lot-", "/raw_mutex.rs");
 const PARKING_CONDITION_FILE: (&str, &str) = ("parking_lot-", "/condvar.rs");
-/// These take their mutex back in a function that has no name. Only that makes a plain wait for this value.
-const C_CONDITIONS: [&str; 3] = ["pthread_cond_wait", "pthread_cond_timedwait", "pthread_cond_clockwait"];
+/// Every mutex of the C library makes a plain wait for this value, also those of its streams and in its functions that have no name.
+/// Only a barrier can do the same.
 const C_MUTEX_CONTENDED: u32 = 2;
 const PARKING_ONCE: &str = "::call_once_slow";
 /// The function in which the owner of scoped threads waits for them.
@@ -78,20 +78,26 @@ impl Meaning {
 ///
 /// Each wanted lock comes with its holders.
 fn is_deadlock(threads: &BTreeMap<ThreadId, Meaning>, holders: &BTreeMap<Lock, Vec<ThreadId>>) -> bool {
-    // A thread is accounted for if it is idle, or if all those that it waits for are accounted for.
-    let mut accounted = BTreeSet::new();
-    for (thread, meaning) in threads.iter().flat_map(|_| threads) {
-        let awaited = match meaning {
-            Meaning::Lock(lock) => holders[lock].as_slice(),
-            Meaning::End(other) => other.as_slice(),
-            Meaning::Idle | Meaning::Finished => &[],
-        };
-        if *meaning == Meaning::Idle || !awaited.is_empty() && awaited.iter().all(|it| accounted.contains(it))
-        {
-            accounted.insert(*thread);
+    let awaited = threads.iter().filter_map(|(&thread, meaning)| match meaning {
+        Meaning::Lock(lock) => Some((thread, holders[lock].clone())),
+        Meaning::End(others) => Some((thread, others.clone())),
+        Meaning::Finished => Some((thread, Vec::new())),
+        Meaning::Idle => None,
+    });
+    stuck_among(awaited.collect()).keys().any(|thread| threads[thread].lock().is_some())
+}
+
+/// Those that can never go on, of threads that each wait for all of some others. One that waits for none is such a thread.
+pub fn stuck_among<T: Ord + Copy>(mut awaited: BTreeMap<T, Vec<T>>) -> BTreeMap<T, Vec<T>> {
+    loop {
+        let can_go_on =
+            |others: &Vec<T>| !others.is_empty() && others.iter().all(|it| !awaited.contains_key(it));
+        let free = Vec::from_iter(awaited.iter().filter(|(_, others)| can_go_on(others)).map(|(&it, _)| it));
+        if free.is_empty() {
+            return awaited;
         }
+        free.iter().for_each(|thread| drop(awaited.remove(thread)));
     }
-    threads.iter().any(|(thread, meaning)| meaning.lock().is_some() && !accounted.contains(thread))
 }
 
 /// Whether some threads wait for each other's ends in a circle.
@@ -139,11 +145,13 @@ fn waits_for_c_once(backtrace: &Backtrace) -> bool {
     }
     // The first is where the handler of the trapped call returns to.
     library_functions(backtrace).nth(1).is_some_and(|caller| C_ONCE.get() == Some(&Some(caller)))
-        && backtrace
-            .addresses()
-            .skip_while(|&at| executable::contains(at))
-            .nth(1)
-            .is_some_and(|at| !executable::contains(at))
+        && is_in_c_library(backtrace)
+}
+
+/// Whether a library made the call. The first frame outside the executable is where the handler of a trapped call returns to.
+fn is_in_c_library(backtrace: &Backtrace) -> bool {
+    let mut outer = backtrace.addresses().skip_while(|&at| executable::contains(at));
+    outer.nth(1).is_some_and(|at| !executable::contains(at))
 }
 
 /// A suspended thread.
@@ -190,7 +198,9 @@ impl<'a> Waiter<'a> {
         } else if is_in(&["pthread_rwlock_rdlock", "pthread_rwlock_wrlock"]) {
             lock(Kind::PthreadRwLock, (address & !7) - 8)
         } else if is_in(&["::lock_contended", "pthread_mutex_lock"])
-            || plain == Some(C_MUTEX_CONTENDED) && is_in(&C_CONDITIONS)
+            || plain == Some(C_MUTEX_CONTENDED)
+                && is_in_c_library(backtrace)
+                && !is_in(&["pthread_barrier_wait"])
         {
             lock(Kind::Mutex, address)
         } else if is_in(&["Once::call", "Once>::call"]) || plain.is_some() && waits_for_c_once(backtrace) {
@@ -298,20 +308,6 @@ pub(crate) unsafe fn describe(kernel: &Kernel, coroutines: &mut Coroutines) -> V
     unsealed(|| lines(&unsafe { Waiter::all(kernel, coroutines) }))
 }
 
-/// The threads that want a lock, each with that and its backtrace.
-///
-/// # Safety
-/// As for [`Coroutines::backtrace`].
-pub(super) unsafe fn lock_queues(
-    kernel: &Kernel,
-    coroutines: &mut Coroutines,
-) -> BTreeMap<ThreadId, (Lock, Vec<u8>)> {
-    // SAFETY: the caller's promise.
-    let threads = unsafe { Waiter::all(kernel, coroutines) };
-    let queuing = threads.iter().filter(|it| it.has_been_signalled() != Some(false));
-    queuing.filter_map(|it| Some((it.state.id, (it.meaning.lock()?, it.backtrace.to_bytes())))).collect()
-}
-
 /// It is `None` until the attempt has been executed again, and an error if that cannot be told.
 fn is_deadlock_beside_idlers(
     threads: &[Waiter<'_>],
@@ -360,7 +356,7 @@ fn is_deadlock_beside_idlers(
 }
 
 /// Whether a thread was stopped where it does not wait, perhaps between freeing a lock and waking whoever wants it.
-fn is_in_mid_step(kernel: &Kernel) -> bool {
+pub fn is_in_mid_step(kernel: &Kernel) -> bool {
     kernel.present_loop().is_some() || kernel.threads().any(|thread| thread.wait.is_none())
 }
 

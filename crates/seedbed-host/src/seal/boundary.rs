@@ -74,7 +74,7 @@ impl Port for Boundary<'_> {
         fn report_late_read(&mut self, arrived_at: VirtualTime);
         fn write_durably(&mut self, name: &str, value: &[u8]);
         fn report_loop(&mut self, busy_loop: seedbed_sim::Loop);
-        fn report_unfinished_line(&mut self, stream: u8, more: Option<&[u8]>);
+        fn report_unfinished_line(&mut self, stream: u8, step: seedbed_sim::LineStep<&[u8]>);
         fn hear_resumptions(&mut self);
     }
 

@@ -22,7 +22,7 @@ use crate::seal::{self, hindsight};
 use crate::sharing;
 use forks::{Result, redirect, take_descriptor};
 
-/// How often one attempt is executed with [`hindsight`]. Each deadlock that it goes on past can take one more.
+/// How often one attempt is executed to its end with [`hindsight`]. Each deadlock that it goes on past can take one more.
 const EXECUTIONS_MAX: u32 = 16;
 
 /// Answers the runner until it closes stdin.
@@ -52,7 +52,8 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
         let report = loop {
             let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
             let mut report = watch::watch(child, &terms, &mut replies)?;
-            (cpu, executions) = (cpu + report.usage.cpu, executions + 1);
+            (cpu, executions) =
+                (cpu + report.usage.cpu, executions + u32::from(!hindsight::has_ended_early()));
             report.usage.cpu = cpu;
             if hindsight::has_missed() {
                 report.unfinished =

@@ -156,6 +156,12 @@ impl Busy {
         self.starts.remove(&thread);
     }
 
+    /// Forgets the pause or the stall of a thread that will run no more.
+    pub fn end_loop_of(&mut self, thread: ThreadId) {
+        self.paused.retain(|&paused| paused != thread);
+        self.stalled.retain(|it| it.thread != thread);
+    }
+
     fn start_of(&self, thread: ThreadId) -> Work {
         self.starts.get(&thread).map(|start| start.work).unwrap_or_default()
     }

@@ -70,6 +70,7 @@ impl Threads {
             self.block(Wait::Sleep, end);
             self.yields_until = self.yields_until.max(end);
             self.own_work().done_at = Some(now);
+            self.note_pause(now);
         } else {
             self.is_yielding = true;
         }

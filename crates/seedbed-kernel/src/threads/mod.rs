@@ -20,3 +20,4 @@ mod work;
 pub(crate) use calls::CALLS;
 pub use states::ThreadState;
 pub use table::{ThreadId, Wait};
+pub use work::Trial;

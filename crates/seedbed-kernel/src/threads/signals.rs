@@ -79,13 +79,19 @@ pub(crate) struct Signals {
     actions: BTreeMap<i32, Action>,
     /// Each with how often it is pending. Only a real-time signal can be so more than once.
     pending: BTreeMap<Addressed, (Sender, u64)>,
+    /// Those that the scenario has sent.
+    pub(crate) from_scenario: Vec<u8>,
 }
 
 /// Rust's runtime ignores `SIGPIPE` before it calls `main`.
 impl Default for Signals {
     fn default() -> Self {
         let ignore = Action { handler: libc::SIG_IGN as u64, ..Action::default() };
-        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeMap::new() }
+        Self {
+            actions: [(libc::SIGPIPE, ignore)].into(),
+            pending: BTreeMap::new(),
+            from_scenario: Vec::new(),
+        }
     }
 }
 
@@ -160,6 +166,11 @@ impl Kernel {
                 .wait
                 .take_if(|wait| wait.is_interruptible() || matches!(wait, Wait::End(_)));
         }
+    }
+
+    /// Whether the scenario has ever sent this boot the signal.
+    pub fn has_been_sent(&self, signal: u8) -> bool {
+        self.signals.from_scenario.contains(&signal)
     }
 
     /// Whether this signal would end the process, with no handler run, if it came now.

@@ -20,10 +20,15 @@ impl Kernel {
             }
         }
         let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);
-        let other = threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding);
+        let is_held =
+            |id, thread: &Thread| threads.is_holding && thread.is_overdue(*now) && !busy.paused.contains(&id);
+        let other = threads
+            .draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding && !is_held(id, thread));
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
-        threads.slices_of_workers += u64::from(threads.own_work().done_at.is_some());
+        if threads.has_paused {
+            threads.disturb_spans();
+        }
         busy.begin_slice(threads.running);
         Some(threads.running)
     }

@@ -1,5 +1,6 @@
 //! The table of threads, and what each waits for.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
@@ -95,19 +96,32 @@ pub(super) struct Thread {
 pub(crate) struct OwnWork {
     /// When it was last busy, unless it has rested since.
     pub done_at: Option<VirtualTime>,
-    pub rests: u64,
     /// The latest of its node's busy stretches in which it has made calls that took time, and how many.
     pub calls: (u64, u64),
     /// The futex on which it last waited.
     pub futex: u64,
-    /// The least length of its next busy pause.
-    pub next_pause: Duration,
+    /// How often it has taken part in work that ended while timers were held.
+    pub(super) unaided_ends: u32,
+    /// Present if it has paused for being busy, and has not waited since.
+    pub(super) span: Option<Span>,
+    /// The longest of its recent ones during which another thread ran, unless it has rested since.
+    pub(super) longest_span: Option<Span>,
 }
 
 impl OwnWork {
     pub(super) fn rest(&mut self) {
-        self.rests += u64::from(self.done_at.take().is_some());
+        (self.done_at, self.span, self.longest_span) = (None, None, None);
     }
+}
+
+/// A time in which a thread was busy and did not wait.
+pub(super) struct Span {
+    /// The turns in which it first paused, and in which it came to wait. They are one until then.
+    pub turns: Range<u64>,
+    /// Those of its first pause and its last.
+    pub times: Range<VirtualTime>,
+    /// Whether another thread ran meanwhile.
+    pub is_disturbed: bool,
 }
 
 /// What a thread has asked of the scheduler. It can read that back, but the seed picks the thread that runs.
@@ -146,7 +160,16 @@ pub(crate) struct Threads {
     pub(super) is_yielding: bool,
     /// When the last sleep ends that a thread was given for yielding.
     pub(super) yields_until: Option<VirtualTime>,
-    pub(super) slices_of_workers: u64,
+    pub(crate) turns: u64,
+    /// Whether any thread has ever had a span.
+    pub(crate) has_paused: bool,
+    /// The last turn before an input from outside found a runtime busy, unless the node has been idle since.
+    pub(super) interrupted_after: Option<u64>,
+    /// Whether timers are [held](crate::Kernel::hold_timers) when the node is busy, and whether they are in this turn.
+    pub(super) holds_timers: bool,
+    pub(crate) is_holding: bool,
+    /// When the node last went idle while they were.
+    pub(super) released_at: VirtualTime,
     /// How many processors the node is told that it has.
     pub(super) processors: u32,
     pub(super) timer: Timer,
@@ -161,7 +184,12 @@ impl Default for Threads {
             started: 1,
             is_yielding: false,
             yields_until: None,
-            slices_of_workers: 0,
+            turns: 0,
+            has_paused: false,
+            interrupted_after: None,
+            holds_timers: false,
+            is_holding: false,
+            released_at: VirtualTime::ZERO,
             processors: 1,
             timer: Timer::default(),
         }
@@ -215,8 +243,12 @@ impl Threads {
         thread.wait = Some(wait);
         thread.wakes_at = deadline.filter(|&deadline| deadline != VirtualTime::NEVER);
         thread.yields = 0;
-        if wait == Wait::Sync {
-            thread.work.rest();
+        match wait {
+            Wait::Sync => thread.work.rest(),
+            Wait::Sleep if deadline.is_some() => {}
+            Wait::Stall | Wait::EndOfAnyStall => {}
+            _ if thread.work.span.is_some() => self.end_span(),
+            _ => {}
         }
         Stop::Blocked
     }

@@ -41,12 +41,15 @@ impl Threads {
     /// Takes the expiry of the timer.
     pub fn timer_expired(&mut self) {
         self.timer = None;
-        self.wake_all(Wait::Descriptors);
+        if !self.is_holding {
+            self.wake_all(Wait::Descriptors);
+        }
     }
 
     /// The earliest deadline of any thread or timerfd, unless the timer that is set is early enough for all.
-    pub(super) fn unmet_deadline(&self, alarm: Option<VirtualTime>) -> Option<VirtualTime> {
+    pub(super) fn unmet_deadline(&self, alarm: Option<VirtualTime>, now: VirtualTime) -> Option<VirtualTime> {
         let timeouts = self.all.iter().filter_map(|(_, thread)| thread.timeout()).chain(alarm.zip(alarm));
+        let timeouts = timeouts.filter(|&(earliest, _)| !self.is_holding || earliest > now);
         let (earliest, latest) = timeouts.reduce(|one, other| (one.0.min(other.0), one.1.min(other.1)))?;
         self.timer.is_none_or(|(_, due)| latest < due).then_some(earliest)
     }
@@ -62,9 +65,15 @@ impl Kernel {
         if let Some(busy_loop) = self.present_loop() {
             port.report_loop(busy_loop);
         }
+        let holds = self.must_hold_timers();
+        let is_released = std::mem::replace(&mut self.threads.is_holding, holds) && !holds;
+        if is_released {
+            self.threads.count_unaided_ends(self.now);
+        }
         // The rest of a backlog may be datagrams that no socket takes, which start no thread.
-        let alarm = if port.conditions().has_backlog { Some(self.now) } else { self.alarms.earliest() };
-        let Some(deadline) = self.threads.unmet_deadline(alarm) else { return };
+        let is_due = is_released || port.conditions().has_backlog;
+        let alarm = if is_due { Some(self.now) } else { self.alarms.earliest() };
+        let Some(deadline) = self.threads.unmet_deadline(alarm, self.now) else { return };
         if let Some((timer, _)) = self.threads.timer {
             port.cancel_timer(timer);
         }

@@ -1,14 +1,80 @@
-//! Which threads have work in hand. The kernel cannot tell a lock from a channel, so only a sleep or a sync ends that here.
+//! Which threads have work in hand, and what is needed to see whether that work would end.
+//!
+//! A thread that was busy and now waits for another may have finished, or may be a loop that is held up at a lock. What it waits
+//! on does not tell, since anything can serve as a lock. So only a sleep or a sync of its own takes the work off its hands.
 
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
+use seedbed_sim::{Input, PATIENCE};
 
-use super::table::{ThreadId, Wait};
+use super::table::{Span, Thread, ThreadId, Threads, Wait};
 use crate::Kernel;
 
-/// A thread that is [held back](Kernel::hold_back) pauses for this long.
-const HOLD_TIME: Duration = Duration::from_millis(500);
+/// Stopping a boot after one of its turns, to see whether it would have gone idle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Trial {
+    /// The [count of turns](Kernel::turns).
+    pub turn: u64,
+    /// The number of a thread that is to run no more.
+    pub absent: Option<u64>,
+}
+
+impl Threads {
+    /// Notes that the running thread is suspended only because it is busy.
+    pub(crate) fn note_pause(&mut self, now: VirtualTime) {
+        let turns = self.turns..self.turns;
+        self.has_paused = true;
+        self.own_work().span.get_or_insert(Span { turns, times: now..now, is_disturbed: false }).times.end =
+            now;
+    }
+
+    /// Notes that the running thread waits, which ends any span of its.
+    pub(super) fn end_span(&mut self) {
+        let (turn, work) = (self.turns, self.own_work());
+        let Some(mut span) = work.span.take().filter(|span| span.is_disturbed) else { return };
+        span.turns.end = turn;
+        let length = |span: &Span| span.times.end - span.times.start;
+        let is_better = |old: &Span| length(old) > length(&span) && span.times.end < old.times.end + PATIENCE;
+        work.longest_span = work.longest_span.take().filter(is_better).or(Some(span));
+    }
+
+    /// Notes that the running thread has been given the processor while others may be busy.
+    #[cold]
+    pub(super) fn disturb_spans(&mut self) {
+        let others = self.all.iter_mut().filter(|(index, _)| *index != self.running.index());
+        others.filter_map(|(_, thread)| thread.work.span.as_mut()).for_each(|span| span.is_disturbed = true);
+    }
+
+    /// Notes that the node has gone idle while its timers were held.
+    pub(super) fn count_unaided_ends(&mut self, now: VirtualTime) {
+        let since = std::mem::replace(&mut self.released_at, now);
+        self.all
+            .iter_mut()
+            .for_each(|(_, it)| it.work.unaided_ends += u32::from(it.work.done_at > Some(since)));
+    }
+
+    /// Notes that a turn begins. A thread that ends has left its loop, but one that `has_polled` may be a runtime with an endless task.
+    #[cold]
+    pub(crate) fn note_input(&mut self, input: &Input<'_>, has_polled: bool) {
+        if self.all.iter().all(|(_, thread)| thread.work.span.is_none()) {
+            self.interrupted_after = None;
+        } else if has_polled
+            && !matches!(
+                input,
+                Input::Timer(_) | Input::EndOfStall(_) | Input::Synced(_) | Input::SyncFailed(_)
+            )
+        {
+            self.interrupted_after.get_or_insert(self.turns - 1);
+        }
+    }
+}
+
+impl Thread {
+    pub(super) fn is_overdue(&self, now: VirtualTime) -> bool {
+        self.call_deadline.is_some_and(|deadline| deadline <= now)
+    }
+}
 
 impl Kernel {
     /// Notes that the running thread is about to wait on this futex. A thread that gets from one to another while its node is
@@ -21,37 +87,62 @@ impl Kernel {
         }
     }
 
-    /// When the thread was last busy, unless it has slept or synced since.
-    pub fn worked_at(&self, thread: ThreadId) -> Option<VirtualTime> {
-        self.threads.all[thread.index()].work.done_at
+    /// How many turns have [begun](Self::begin).
+    pub fn turns(&self) -> u64 {
+        self.threads.turns
     }
 
-    /// How often it has slept or synced after being busy.
-    pub fn rests(&self, thread: ThreadId) -> u64 {
-        self.threads.all[thread.index()].work.rests
+    /// When a thread that has not slept or synced since was last busy, if there is another that could be holding it up.
+    pub fn waiting_work(&self) -> Option<VirtualTime> {
+        // The thread that feeds an executable its input is not one of the program's.
+        let has_others = self.threads.all.len() > 1 + usize::from(self.files.runs_image);
+        self.threads.all.iter().filter_map(|(_, thread)| thread.work.done_at).max().filter(|_| has_others)
     }
 
-    /// A count that rises whenever a thread runs that has work in hand.
-    pub fn slices_of_workers(&self) -> u64 {
-        self.threads.slices_of_workers
+    /// How often the work of each such thread has ended while timers were held, at least. Work that is long past is left out.
+    pub fn unaided_ends(&self) -> u32 {
+        let works = self.threads.all.iter().map(|(_, thread)| &thread.work);
+        let recent = works.filter(|work| work.done_at.is_some_and(|time| self.now < time + PATIENCE));
+        recent.map(|work| work.unaided_ends).min().unwrap_or(0)
     }
 
-    /// Whether a thread has work in hand, and would be running on Linux.
-    pub fn has_thread_at_work(&self) -> bool {
-        let mut workers = self.threads.all.iter().filter(|(_, thread)| thread.work.done_at.is_some());
-        self.busy.present_loop().is_some() || workers.any(|(_, it)| it.wait.is_none() || it.is_held_up())
+    /// Whether, from the next turn on, no timeout expires and no sync ends while the node is busy. Its clocks run on.
+    /// The boot must have left the run. From the first call, a loop is no longer refused after 10 s.
+    pub fn hold_timers(&mut self, holds: bool) {
+        self.busy.extra_time = PATIENCE * 2 + Duration::from_secs(1);
+        self.threads.holds_timers = holds;
     }
 
-    /// Makes the thread's next busy pause a long one, as if it had lost its processor.
-    pub fn hold_back(&mut self, thread: ThreadId) {
-        self.threads.all[thread.index()].work.next_pause = HOLD_TIME;
+    /// Whether timers are held back at this moment.
+    pub(crate) fn must_hold_timers(&self) -> bool {
+        self.threads.holds_timers && self.present_loop().is_some()
     }
 
-    /// Suspends for good the running thread, whose slice has been cut short.
-    pub fn abandon_running_thread(&mut self) {
-        self.threads.block(Wait::Sleep, None);
-        let thread = self.threads.running();
-        thread.signal_mask = u64::MAX;
-        thread.work.rest();
+    /// The work that was under way or waiting when this thread ended the process. Each list has the trials that could acquit one piece.
+    pub fn cut_work(&self, ender: ThreadId) -> Vec<Vec<Trial>> {
+        let (trial, absent) = (|turn| Trial { turn, absent: None }, self.threads.all.contains(ender.index()));
+        let absent = absent.then(|| self.thread_number(ender));
+        let others = self.threads.all.iter().filter(|(index, _)| *index != ender.index());
+        let spans = others.flat_map(|(_, it)| [&it.work.span, &it.work.longest_span]).flatten();
+        let of_span = |Span { turns, .. }: &Span| {
+            // It ends by itself if it is left alone, or else it had ended before the process began to.
+            let after = (turns.start < turns.end && turns.end < self.turns()).then(|| trial(turns.end));
+            Vec::from_iter([Trial { turn: turns.start, absent }].into_iter().chain(after))
+        };
+        let is_recent =
+            |span: &&Span| span.turns.start < self.turns() && self.now < span.times.end + PATIENCE;
+        let interrupted = self.threads.interrupted_after.map(|turn| vec![trial(turn)]);
+        spans.filter(is_recent).map(of_span).chain(interrupted).collect()
+    }
+
+    /// Suspends for good the thread with this number, if there is one.
+    pub fn abandon_thread(&mut self, number: u64) {
+        let Some(id) = self.threads().map(|it| it.id).find(|&id| self.thread_number(id) == number) else {
+            return;
+        };
+        let serial = self.threads.all[id.index()].serial;
+        self.threads.all[id.index()] =
+            Thread { serial, wait: Some(Wait::Sleep), signal_mask: u64::MAX, ..Thread::default() };
+        self.busy.end_loop_of(id);
     }
 }

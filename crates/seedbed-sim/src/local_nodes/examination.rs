@@ -1,17 +1,24 @@
 //! Running a boot on apart from the run, to see whether it was stuck. Only going idle acquits it.
+//!
+//! An idle moment is not enough while a thread that was busy waits for another, since it may be a loop that is held up. Such
+//! a boot is watched for longer, and whenever it is busy its timers are held back. Work that then ends has ended by itself.
 
 use super::LocalNodes;
 use crate::dice::mix;
 use crate::effects::{Effect, Offer};
-use crate::host::{Host, HostedBoot, Leftovers};
+use crate::host::{Host, HostedBoot, PATIENCE};
 use crate::turn::{ENDLESS_LOOP, Fate, Nodes, Turn};
-use seedbed_format::{EventId, Failure, NodeId};
+use seedbed_format::{EventId, Failure, NodeId, VirtualTime};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-/// For how much of its own time a boot is run on. Its kernel refuses an endless loop after 11 s.
-const PATIENCE: Duration = Duration::from_secs(12);
 /// How long a sync takes meanwhile, at most.
 const SYNC_TIME: Duration = Duration::from_millis(5);
+/// For how long timers are held back until work has needed one. That only makes the next holds last as long as they can.
+const FIRST_HOLD: Duration = Duration::from_millis(250);
+/// Work that comes often is watched only for so long, once each thread's has ended by itself so often.
+const WATCH_MIN: Duration = Duration::from_secs(1);
+const UNAIDED_ENDS: u32 = 50;
 
 impl LocalNodes {
     /// See [`Nodes::examine`].
@@ -22,21 +29,26 @@ impl LocalNodes {
         may_stay_busy: bool,
         host: &mut dyn Host,
     ) -> Fate {
-        let has_ended = self.nodes[node.index()].has_ended;
+        let machine = &self.nodes[node.index()];
+        let Some(boot) = &machine.hosted else { return Fate::Idles };
+        if machine.has_ended {
+            return self.fate_of_ended(node, may_stay_busy);
+        }
+        let has_work =
+            !may_stay_busy && boot.waiting_work().is_some_and(|at| machine.latest_turn < at + PATIENCE);
         match self.look_for_deadlock(node) {
             failure @ Fate::Fails(_) => failure,
-            fate if self.nodes[node.index()].hosted.is_none() => fate,
-            Fate::Idles if has_ended && !may_stay_busy => match self.boot_of(node).outlive_end() {
-                Leftovers::None => Fate::Idles,
-                Leftovers::Runnable => self.run_apart(node, false, host),
-                Leftovers::Unknown => Fate::StaysBusy,
-            },
-            fate if has_ended => fate,
-            Fate::Idles if !is_busy && (may_stay_busy || self.boot_of(node).held_up_work() == Ok(None)) => {
-                Fate::Idles
-            }
+            Fate::Idles if !is_busy && !has_work => Fate::Idles,
             _ => self.run_apart(node, may_stay_busy, host),
         }
+    }
+
+    /// Examines a boot whose host has asked for that.
+    #[cold]
+    pub(super) fn make_trial(&mut self, node: NodeId, host: &mut dyn Host) {
+        self.boot_of(node).hold_timers(false);
+        let fate = self.run_apart(node, false, host);
+        self.boot_of(node).end_trial(matches!(fate, Fate::Idles));
     }
 
     fn boot_of(&mut self, node: NodeId) -> &mut dyn HostedBoot {
@@ -52,96 +64,205 @@ impl LocalNodes {
         }
     }
 
-    /// Runs the boot on, and leaves its machine as it was.
-    fn run_apart(&mut self, node: NodeId, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
-        self.boot_of(node).leave_run();
-        if may_stay_busy {
-            self.boot_of(node).offer_input();
+    /// That of one that has exited or failed.
+    fn fate_of_ended(&mut self, node: NodeId, may_stay_busy: bool) -> Fate {
+        match self.look_for_deadlock(node) {
+            Fate::Idles if !may_stay_busy && self.boot_of(node).may_have_ended_a_loop() => Fate::StaysBusy,
+            fate => fate,
         }
+    }
+
+    /// See [`Nodes::hear_last_line`].
+    pub(super) fn events_of_last_line(
+        &mut self,
+        node: NodeId,
+        stream: u8,
+        line: &[u8],
+        host: &mut dyn Host,
+    ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+        if self.nodes[node.index()].has_ended {
+            return Ok(Vec::new());
+        }
+        self.boot_of(node).give_last_line(stream, line);
+        self.apart_from_run(node, host, |nodes, turn, host| nodes.post(turn, host));
+        let events = self.effects.list.iter().filter_map(|effect| match *effect {
+            Effect::Emit(event) => Some(self.effects.bytes.get(event).to_vec()),
+            _ => None,
+        });
+        let events = events.collect();
+        self.effects.failure.take().map_or(Ok(events), Err)
+    }
+
+    /// Lets `code` give the boot turns like the one that it is given, and leaves the node's machine as it was.
+    fn apart_from_run<R>(
+        &mut self,
+        node: NodeId,
+        host: &mut dyn Host,
+        code: impl FnOnce(&mut Self, Turn<'static>, &mut dyn Host) -> R,
+    ) -> R {
+        self.boot_of(node).leave_run();
         let machine = &self.nodes[node.index()];
         let (turn, disk) = (**machine.model_turn.as_ref().expect("it has booted"), machine.disk.clone());
         let stack = machine.stack.as_ref().map(|stack| (stack.clone(), stack.borrow().clone()));
         let turn = Turn { now: machine.latest_turn, ..turn };
         self.stalls = None;
-        let fate = self.run_until_idle(turn, may_stay_busy, host);
+        let result = code(self, turn, host);
         self.nodes[node.index()].disk = disk;
         self.nodes[node.index()].stack = stack.map(|(shared, former)| {
             shared.replace(former);
             shared
         });
         drop(host.take_printed(node));
+        result
+    }
+
+    fn run_apart(&mut self, node: NodeId, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
+        let fate = self.apart_from_run(node, host, |nodes, turn, host| {
+            if may_stay_busy {
+                nodes.boot_of(node).offer_input();
+            }
+            let mut apart = Apart { nodes, host, turn, timer: None, may_stay_busy, has_been_idle: false };
+            apart.run().break_value().unwrap_or(Fate::Idles)
+        });
         match fate {
             // It may have been the offer that ended its loop.
             Fate::Idles if self.boot_of(node).offer() != Offer::NotMade => Fate::StaysBusy,
             fate => fate,
         }
     }
+}
 
-    /// Gives the boot its timers, and the other inputs that its own machine owes it.
-    fn run_until_idle(&mut self, mut turn: Turn<'static>, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
-        let (node, mut give_up_at, mut idle_turns) = (turn.node, None, 0u32);
-        // Threads that have outlived their process may be waiting for the one that ended it, so they are convicted of nothing.
-        let mut is_outlived = self.nodes[node.index()].has_ended;
-        'turns: loop {
-            let mut timer = None;
-            for input in self.boot_of(node).owed_inputs().into_iter().chain([turn.input]) {
-                // The id decides which of several threads is woken, and each must have its chance.
-                turn.id = EventId(mix(turn.id.0, 1));
-                self.post(Turn { input, ..turn }, host);
-                let listens = self.boot_of(node).offer() == Offer::Taken;
-                match self.effects.failure.take() {
-                    Some(failure) if failure.check == Failure::NO_DEADLOCK && !is_outlived => {
-                        return Fate::Fails(failure);
-                    }
-                    Some(failure) if failure.cause == ENDLESS_LOOP && is_outlived => return Fate::StaysBusy,
-                    Some(failure) if failure.cause == ENDLESS_LOOP && !listens => return endless_loop(node),
-                    _ if listens || self.nodes[node.index()].has_ended => {
-                        let fate = if is_outlived { Fate::Idles } else { self.look_for_deadlock(node) };
-                        if listens || may_stay_busy || !matches!(fate, Fate::Idles) {
-                            return fate;
-                        }
-                        is_outlived = true;
-                        match self.boot_of(node).outlive_end() {
-                            Leftovers::None => return Fate::Idles,
-                            Leftovers::Runnable => continue 'turns,
-                            Leftovers::Unknown => return Fate::StaysBusy,
-                        }
-                    }
-                    _ => {}
-                }
-                for effect in &self.effects.list {
-                    if let Effect::SetTimer { deadline, .. } = *effect {
-                        timer = Some(deadline.max(turn.now + Duration::from_nanos(1)));
-                    }
-                }
-            }
-            // A sync that has begun in this turn ends in the next.
-            if !self.boot_of(node).owed_inputs().is_empty() {
-                timer = timer.into_iter().chain([turn.now + SYNC_TIME]).min();
-            }
-            let give_up_at = *give_up_at.get_or_insert(timer.unwrap_or(turn.now) + PATIENCE);
-            let timer_before = |end| timer.filter(|&time| time < end);
-            if self.effects.busy_loop.is_some() {
-                // Work that a lock held up just before the end has yet to show that it stays so.
-                let end = if idle_turns == 0 { give_up_at } else { give_up_at + PATIENCE * 2 };
-                let Some(time) = timer_before(end) else { return Fate::StaysBusy };
-                turn.now = time;
-                continue;
-            }
-            idle_turns += 1;
-            let next = match if may_stay_busy { Ok(None) } else { self.boot_of(node).held_up_work() } {
-                Err(why) => return Fate::Unknown(why),
-                Ok(Some(done_at)) if done_at >= give_up_at => return Fate::StaysBusy,
-                Ok(done_at) => done_at.and_then(|time| timer_before(time + PATIENCE)),
-            };
-            // Each look takes a backtrace of every thread.
-            let looks = !is_outlived && (next.is_none() || idle_turns.is_power_of_two());
-            let fate = if looks { self.look_for_deadlock(node) } else { Fate::Idles };
-            turn.now = match (fate, next, timer_before(give_up_at)) {
-                (Fate::Idles, Some(time), _) | (Fate::Unknown(_), _, Some(time)) => time,
-                (fate, ..) => return fate,
-            };
+/// A boot that is being run on. Each step breaks off with its fate, once that is known.
+struct Apart<'a> {
+    nodes: &'a mut LocalNodes,
+    host: &'a mut dyn Host,
+    turn: Turn<'static>,
+    /// When its next turn is due.
+    timer: Option<VirtualTime>,
+    may_stay_busy: bool,
+    has_been_idle: bool,
+}
+
+impl Apart<'_> {
+    fn boot(&mut self) -> &mut dyn HostedBoot {
+        self.nodes.boot_of(self.turn.node)
+    }
+
+    fn run(&mut self) -> ControlFlow<Fate> {
+        self.go_idle()?;
+        self.rule_out_deadlock()?;
+        self.has_been_idle = true;
+        let idle_at = self.turn.now;
+        if !self.may_stay_busy {
+            self.watch_waiting_work()?;
         }
+        if self.turn.now > idle_at { self.rule_out_deadlock() } else { Continue(()) }
+    }
+
+    /// Runs the boot until its waiting work has stood still for long, or has been seen for as long to end by itself.
+    fn watch_waiting_work(&mut self) -> ControlFlow<Fate> {
+        let (start, mut has_needed_a_timer) = (self.turn.now, false);
+        let mut end = start + PATIENCE;
+        while let Some(done_at) = self.boot().waiting_work()
+            && (has_needed_a_timer
+                || self.turn.now < start + WATCH_MIN
+                || self.boot().unaided_ends() < UNAIDED_ENDS)
+            && self.advance(end.min(done_at + PATIENCE))
+        {
+            let hold = if has_needed_a_timer { PATIENCE } else { FIRST_HOLD };
+            self.boot().hold_timers(true);
+            let ends_by_itself = self.goes_idle(hold)?;
+            self.boot().hold_timers(false);
+            if !ends_by_itself {
+                let still_busy_at = self.turn.now;
+                self.go_idle()?;
+                // Once, it may have waited busily for a timer. If it goes back to that, it cannot be told from a loop.
+                if self.boot().waiting_work().is_some_and(|at| still_busy_at < at + hold / 2) {
+                    if std::mem::replace(&mut has_needed_a_timer, true) {
+                        return Break(Fate::StaysBusy);
+                    }
+                    end = self.turn.now + PATIENCE;
+                }
+            }
+        }
+        Continue(())
+    }
+
+    /// If it cannot be told whether there is one, the boot's own timers may yet end the wait.
+    fn rule_out_deadlock(&mut self) -> ControlFlow<Fate> {
+        let (end, mut turns) = (self.turn.now + PATIENCE, 1u32);
+        loop {
+            match self.nodes.look_for_deadlock(self.turn.node) {
+                Fate::Idles => return Continue(()),
+                Fate::Unknown(_) if self.timer.is_some_and(|time| time < end) => {}
+                fate => return Break(fate),
+            }
+            // Each look takes a backtrace of every thread.
+            for _ in 0..turns {
+                if self.advance(end) {
+                    self.go_idle()?;
+                }
+            }
+            turns *= 2;
+        }
+    }
+
+    /// Moves on to the next turn, if that is due before `end`.
+    fn advance(&mut self, end: VirtualTime) -> bool {
+        self.timer.filter(|&time| time < end).inspect(|&time| self.turn.now = time).is_some()
+    }
+
+    fn go_idle(&mut self) -> ControlFlow<Fate> {
+        if self.goes_idle(PATIENCE)? { Continue(()) } else { Break(Fate::StaysBusy) }
+    }
+
+    /// Gives the boot turns until it is idle, and says whether that was in time.
+    fn goes_idle(&mut self, patience: Duration) -> ControlFlow<Fate, bool> {
+        let mut end = None;
+        while self.is_busy_after_turn()? {
+            let end = *end.get_or_insert(self.timer.unwrap_or(self.turn.now) + patience);
+            if !self.advance(end) {
+                return Continue(false);
+            }
+        }
+        Continue(true)
+    }
+
+    /// Gives the boot its timer, and the other inputs that its own machine owes it.
+    fn is_busy_after_turn(&mut self) -> ControlFlow<Fate, bool> {
+        let node = self.turn.node;
+        self.timer = None;
+        for input in self.boot().owed_inputs().into_iter().chain([self.turn.input]) {
+            // The id decides which of several threads is woken, and each must have its chance.
+            self.turn.id = EventId(mix(self.turn.id.0, 1));
+            self.nodes.post(Turn { input, ..self.turn }, self.host);
+            let listens = self.boot().offer() == Offer::Taken;
+            match self.nodes.effects.failure.take() {
+                Some(failure) if failure.check == Failure::NO_DEADLOCK => return Break(Fate::Fails(failure)),
+                // Holding its timers back may be what kept it busy.
+                Some(failure) if failure.cause == ENDLESS_LOOP && self.has_been_idle => {
+                    return Break(Fate::StaysBusy);
+                }
+                Some(failure) if failure.cause == ENDLESS_LOOP && !listens => {
+                    return Break(endless_loop(node));
+                }
+                _ if listens => return Break(self.nodes.look_for_deadlock(node)),
+                _ if self.nodes.nodes[node.index()].has_ended => {
+                    return Break(self.nodes.fate_of_ended(node, self.may_stay_busy));
+                }
+                _ => {}
+            }
+            for effect in &self.nodes.effects.list {
+                if let Effect::SetTimer { deadline, .. } = *effect {
+                    self.timer = Some(deadline.max(self.turn.now + Duration::from_nanos(1)));
+                }
+            }
+        }
+        // A sync that has begun in this turn ends in the next.
+        if !self.boot().owed_inputs().is_empty() {
+            self.timer = self.timer.into_iter().chain([self.turn.now + SYNC_TIME]).min();
+        }
+        Continue(self.nodes.effects.busy_loop.is_some())
     }
 }
 

@@ -31,7 +31,7 @@ impl<L: Launch> Sim<L> {
         self.run_for(Duration::ZERO)?;
         self.await_alarms(&awaited)?;
         self.await_busy_loops()?;
-        self.world.nodes.unfinished_lines.end(|_| true, &mut self.world.timeline);
+        self.world.end_unfinished_lines(|_| true);
         self.dispatch();
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);

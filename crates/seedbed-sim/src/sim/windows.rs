@@ -15,7 +15,7 @@ use crate::record::RecordKind;
 use crate::view::View;
 use seedbed_format::{Coverage, Failure, Former, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
-use std::ops::{Bound, ControlFlow, RangeBounds};
+use std::ops::{Bound, ControlFlow, Range, RangeBounds};
 use std::time::Duration;
 
 const NEVER_OPENED: &str = "its window never opened";
@@ -175,6 +175,7 @@ impl<L: Launch> Window<'_, L> {
             is_unjudged: false,
             has_failed: false,
             standing: Vec::new(),
+            unheard: None,
             violation,
             witnesses,
             length,
@@ -205,6 +206,8 @@ struct Guard<E> {
     has_failed: bool,
     /// The alternatives that have been reported and still hold, as a wrong value does, with their nodes.
     standing: Vec<(u64, Vec<NodeId>)>,
+    /// Its times, if it has closed while an adapter had yet to hear a line that was written in it.
+    unheard: Option<Range<VirtualTime>>,
 }
 
 enum Phase<E> {
@@ -221,6 +224,9 @@ impl<E: Message> Guard<E> {
     /// Moves the window on to the present, then checks the event, or else the state.
     fn review(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
         let now = review.view.now();
+        // A line that lacked its end is judged by when it was written.
+        let written =
+            seen.and_then(|_| review.view.0.nodes.unfinished_lines.written_at(review.view.position()));
         match &mut self.phase {
             Phase::Scheduled(start) if now >= *start => self.open(review),
             Phase::Awaiting(opener) => {
@@ -228,12 +234,25 @@ impl<E: Message> Guard<E> {
                     self.open(review);
                 }
             }
-            Phase::Open(start) if now < *start + self.length => self.check(seen, review),
+            Phase::Open(start) if now < *start + self.length => {
+                if written.is_none_or(|time| time >= *start) {
+                    self.check(seen, review)
+                }
+            }
             &mut Phase::Open(start) => {
-                read_unfinished_lines(review.view, start..start + self.length, |seen| {
-                    self.check(Some(seen), review)
-                });
+                let times = start..start + self.length;
+                if written.is_some_and(|time| times.contains(&time)) {
+                    self.check(seen, review);
+                }
+                let is_unheard =
+                    read_unfinished_lines(review.view, times.clone(), |seen| self.check(Some(seen), review));
+                self.unheard = is_unheard.then_some(times);
                 self.close(review)
+            }
+            Phase::Closed
+                if self.unheard.as_ref().zip(written).is_some_and(|(times, at)| times.contains(&at)) =>
+            {
+                self.check(seen, review)
             }
             Phase::Scheduled(_) | Phase::Closed => {}
         }
@@ -250,7 +269,7 @@ impl<E: Message> Guard<E> {
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
-        if matches!(self.phase, Phase::Closed) {
+        if matches!(self.phase, Phase::Closed) && self.unheard.is_none() {
             return;
         }
         self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
@@ -329,7 +348,9 @@ impl<E: Message> Guard<E> {
             }
             None => review.log(&self.name, RecordKind::CheckHeld),
         }
-        review.retire();
+        if self.unheard.is_none() {
+            review.retire();
+        }
     }
 
     /// Why a window that saw no violation is still not a pass: the cause, and an explanation.
@@ -382,6 +403,7 @@ impl<E: Message> Monitor<E> for Guard<E> {
                 .chain([&self.violation])
                 .flat_map(|test| test.inner.interests())
                 .collect(),
+            Phase::Closed if self.unheard.is_some() => self.violation.inner.interests(),
             Phase::Scheduled(_) | Phase::Closed => Vec::new(),
         }
     }

@@ -30,6 +30,7 @@ impl World {
     /// Cuts the node's power, which takes its process and its unsynced writes, and cancels its next boot.
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
         self.network.closed_ports.set_powered(node, false);
+        self.end_unfinished_lines(|writer| writer == node);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.examine_stopped_node(node);
             self.cut_disk_power(node, id);
@@ -46,6 +47,7 @@ impl World {
 
     /// Ends only the node's process, and cancels its next boot.
     pub fn kill(&mut self, node: NodeId, id: EventId, decided: bool) {
+        self.end_unfinished_lines(|writer| writer == node);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.network.closed_ports.set_powered(node, true);
             self.examine_stopped_node(node);

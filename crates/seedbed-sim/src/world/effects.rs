@@ -95,14 +95,15 @@ impl World {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
             }
             Effect::Staged => self.commit_stream_call(node, event, cause),
-            Effect::UnfinishedLine { stream, more } => {
-                nodes.unfinished_lines.note((node, stream), more.map(|it| turns.bytes().get(it)), cause, now)
+            Effect::UnfinishedLine { stream, step } => {
+                nodes.unfinished_lines.note((node, stream), step.map(|it| turns.bytes().get(it)), cause, now)
             }
             Effect::Exit(exit) => self.exit(node, cause, exit),
             Effect::Stall(report) => self.begin_stall(node, cause, report),
             Effect::Emit(event) => {
                 let event = timeline.log.bytes.store(turns.bytes().get(event));
                 timeline.record(cause, Some(cause), node, false, RecordKind::Event(event));
+                nodes.unfinished_lines.note_event(node, timeline.log.end());
             }
             Effect::Publish { name, value, value_type } => {
                 let bytes = turns.bytes();

@@ -1,10 +1,31 @@
-//! Judging, when a boot or the run ends, whether a node was stuck.
+//! Judging, when a boot or the run ends, whether a node was stuck, and what it had left unsaid.
 
 use seedbed_format::{Conclusion, Failure, NodeId};
 
 use super::state::World;
+use crate::record::RecordKind;
 
 impl World {
+    /// Makes events of what the chosen nodes, which will not run again, have printed without a line's end.
+    pub fn end_unfinished_lines(&mut self, is_chosen: impl Fn(NodeId) -> bool) {
+        for ((node, stream), line) in self.nodes.unfinished_lines.take(is_chosen) {
+            let hear = || self.turns.processes.hear_last_line(node, stream, &line.bytes, &mut *self.host);
+            let events = line.event().map_or_else(hear, |event| Ok(vec![event])).unwrap_or_else(|failure| {
+                let why =
+                    format!("has an adapter that failed at a line that lacks its end: {}", failure.message);
+                if self.nodes.is_ours(node) {
+                    self.turns.stuck.undecided.get_or_insert((node, why));
+                }
+                Vec::new()
+            });
+            for event in events {
+                let event = RecordKind::Event(self.timeline.log.bytes.store(&event));
+                self.timeline.record(line.cause, Some(line.cause), node, false, event);
+                self.nodes.unfinished_lines.note_late_event(&line, self.timeline.log.end());
+            }
+        }
+    }
+
     /// Finds out whether a boot that will not run again was stuck, unless the node is not ours.
     pub(super) fn examine_stopped_node(&mut self, node: NodeId) {
         if self.nodes.is_ours(node) {

@@ -9,6 +9,7 @@ mod files;
 mod fixture;
 mod full_disks;
 mod heap;
+mod held_up_loops;
 mod isolation;
 mod logging;
 mod machine;

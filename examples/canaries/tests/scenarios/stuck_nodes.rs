@@ -311,10 +311,10 @@ fn a_sound_node_passes_though_it_ends_at_work_or_its_workers_queue_for_a_lock() 
 }
 
 #[test]
-fn a_pool_is_run_on_only_until_its_workers_are_seen_to_rest() {
+fn a_deadlock_that_forms_while_a_pool_is_watched_fails() {
     for seed in 0..5 {
         let parameters = [("jobs", "feeds a pool,deadlocks much later"), ("length", "290000")];
-        assert_eq!(findings(&mut runner(), seed, &parameters), Ok(Vec::new()));
+        assert_eq!(findings(&mut runner(), seed, &parameters).unwrap(), ["no-deadlock"]);
     }
 }
 

@@ -195,6 +195,13 @@ fn a_crash_is_no_allowed_exit() {
         ("reported_crash 0", "3", Some("touched invalid memory (address 0x8")),
         ("reported_crash 3", "3", Some("touched invalid memory (address 0x8")),
         ("raise_own 11", "3", Some("was ended by a signal of its own")),
+        ("reported_crash k9", "3", Some("touched invalid memory (address 0x8")),
+        ("reported_crash k15", "3", Some("touched invalid memory (address 0x8")),
+        ("raise_own 3", "3", Some("was ended by a signal of its own")),
+        ("raise_own 9", "3", Some("was ended by a signal of its own")),
+        ("raise_own 13", "3", Some("was ended by a signal of its own")),
+        ("raise_own 25", "3", Some("was ended by a signal of its own")),
+        ("raise_own 13", "141", None),
         ("quit 1", "3", Some("may_exit_with(1)")),
         ("quit 2", "3", Some("may_exit_with(2)")),
         ("quit 101", "3", Some("may_exit_with(101)")),
@@ -213,6 +220,14 @@ fn a_crash_is_no_allowed_exit() {
         assert_eq!(failures.len(), usize::from(message.is_some()), "{line}: {failures:?}");
         assert!(message.is_none_or(|message| failures[0].message.contains(message)), "{line}: {failures:?}");
     }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_program_may_die_of_a_signal_that_it_was_sent(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, "pass_signal_on -")?;
+    sim.signal(ada, seedbed::Signal::Quit);
+    sim.wait(exited(ada)).within(secs(1)).map(drop)
 }
 
 #[seedbed::test(seeds = 1)]

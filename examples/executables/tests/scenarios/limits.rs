@@ -4,9 +4,12 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::process::{Command, Stdio};
 use std::{env, fs, thread};
 
-use seedbed::{millis, secs};
+use seedbed::Bounds;
+use seedbed::prelude::*;
+use seedbed_exec::Lines;
 
-use crate::fixture::{attempt, lines, runner, runner_with};
+use crate::fixture::{attempt, lines, run, runner, runner_with};
+use crate::{program, tell};
 
 #[test]
 fn a_loop_that_counts_while_it_waits_is_inconclusive_and_says_where() {
@@ -49,6 +52,23 @@ fn a_process_that_allows_itself_no_more_threads_gets_none() {
 fn a_process_beyond_the_bound_on_memory_does_not_pass() {
     let error = attempt(&mut runner(), &lines("c", "hog,hog,hog")).map(drop).unwrap_err().to_string();
     assert!(error.contains("holds over 1024 MiB, and may be a runaway"), "{error}");
+}
+
+#[seedbed::scenario(params(line = ""))]
+fn has_a_low_bound(sim: &mut Sim<Lines>) -> Outcome {
+    let line: String = sim.param("line")?;
+    sim.set_bounds(Bounds { memory: 64 << 20, ..Bounds::DEFAULT });
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, &line)
+}
+
+#[test]
+fn a_lower_bound_holds_for_a_process_too() {
+    let mut runner = runner();
+    let mut outcome = |line| attempt(&mut runner, &run("has_a_low_bound", &[("line", line)])).map(drop);
+    ["fill 40", "reserve", "scan"].into_iter().for_each(|line| outcome(line).expect(line));
+    let error = outcome("fill 250").unwrap_err().to_string();
+    assert!(error.contains("holds over 64 MiB, and may be a runaway"), "{error}");
 }
 
 /// A node's process among the descendants of `pid`.

@@ -232,7 +232,6 @@ impl NodeTable {
         decided: bool,
         timeline: &mut Timeline,
     ) -> Option<VecDeque<Waiting>> {
-        self.unfinished_lines.end(|writer| writer == node, timeline);
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
         state.next_boot = None;

@@ -1,0 +1,36 @@
+//! Follows steps as `locks.c` does, with the locks of Rust. The first guards the process id where glibc's mutex has its owner.
+
+use std::sync::{Condvar, Mutex, RwLock};
+use std::{io, mem, process, thread, time::Duration};
+
+static LOCKS: [Mutex<u64>; 2] = [Mutex::new(0), Mutex::new(0)];
+static TABLE: RwLock<()> = RwLock::new(());
+static SIGNALLED: Condvar = Condvar::new();
+
+#[inline(never)]
+#[no_mangle]
+fn follow(steps: &str) {
+    for step in steps.bytes() {
+        match step {
+            b'a' | b'b' => mem::forget(LOCKS[usize::from(step - b'a')].lock()),
+            b'r' => mem::forget(TABLE.read()),
+            b'w' => mem::forget(TABLE.write()),
+            b'n' => SIGNALLED.notify_one(),
+            b'c' => drop(SIGNALLED.wait(LOCKS[1].lock().unwrap())),
+            b'p' => thread::park(),
+            _ => {}
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn main() {
+    *LOCKS[0].lock().unwrap() = process::id().into();
+    for line in io::stdin().lines().map(Result::unwrap) {
+        match line.split_once(' ').unwrap() {
+            ("main_steps", steps) => follow(steps),
+            (_, all) => all.split('/').map(String::from).for_each(|it| drop(thread::spawn(move || follow(&it)))),
+        }
+        println!("done");
+    }
+}

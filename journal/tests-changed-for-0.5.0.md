@@ -70,9 +70,9 @@ A model that wrote none of these changes read them, and ran none. What it found 
 | The other tests of counted failures, and `the_first_counted_failures_are_polished…` | Every failure must be shrunk, as without a list (AB10) | Yes, stricter |
 | `the_seed_chooses_a_few_known_failures_to_be_shrunk` | Deleted with the sampling | Yes. A new test demands all of 20 |
 | `a_group_is_folded_while…` | Folding needs runs without the first failure (AB20), and the words changed (AP4) | Yes. It adds a case that must not fold |
-| The stock scenario | Three seeds in 16 give batches to nodes with sockets (K50) | No, in those seeds. A pause there now excuses what a stall does. They can find bugs that need a batch |
-| `a_pause_gives_a_node_a_batch` | K50's case became a test | Yes for the default faults. Its second row, with `preempt`, is gone |
-| The profiles of the `discv5` crate and of ChainSafe's node | They declare `drops_session_on_challenging` (ER3) | Yes. Every node had that excuse |
+| The stock scenario | Three seeds in 16 give batches to nodes with sockets (K50) | It was not: a pause there excused what a stall does. Now only the instant of a batch is excused, with a test just outside it |
+| `a_pause_gives_a_node_a_batch` | K50's case became a test | Yes. Its second row, with `preempt`, was gone, and is now `so_does_a_stall_in_any_shape` |
+| The profiles of the `discv5` crate and of ChainSafe's node | They declare `drops_session_on_challenging` (ER3) | Yes. Every node had that excuse. A table now tests each of its bounds |
 | `a_part_may_arrive_before_a_stalled_peers_tap…` | It asks FINDNODE, since NODES cannot answer a ping | Yes. The assertions are the same |
 | The `discv5` crate's known list | Four ids are removed (AA19) | Yes, stricter |
 | The suite for pull requests | 2,000 seeds, where it had 500 | Yes. It keeps the old seeds |

@@ -1,6 +1,6 @@
 # BN4. A node that sends the first part of an answer N times, and no other part, passes the stock scenario
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to verdicts and the kit, a model. Class: wrong pass.
 
@@ -12,10 +12,19 @@ Status: open
 
 **Cause.** `LeavingReplies::sent` (`checks/delivery_handled/leaving.rs`) counts datagrams, and not different values of `label.part`, unless the node is tapped.
 
-**Beside it.** `handshake-wrong-key` in the patch answers under a key of no session, which the asker challenges. It passes 24 of 24 runs with `checks=delivery-handled`, since `old_keys.rs` knows only keys that were used before. The whole scenario catches it, by `undisturbed-request-succeeds`.
+**Fix.** A reply is whole once a part has left for each place, and each reported answer needs a reply of its own. These were the places that counted:
 
-The 152 runs were made by hand. `run` itself built and passed its control, but was cut off by a timeout before its last line ended.
+| Place | What passed | Now |
+| --- | --- | --- |
+| The parts that had left | Part 1 sent N times | They are a set of places. A part goes to the oldest reply that lacks its place, so two paced replies may interleave |
+| A node with `Reports::wire` and labels of its own | Only the last part | The last number is enough only if the tap has just reported that answer |
+| A slow node's debts to one peer | Two reported answers, and the parts of one | A reply pays for the requests of one id |
+| Whether an answer has arrived | A peer that numbers its parts backwards switched the rule off | See [FR3](FR3-late-stray-and-early-give-up.md) |
 
-**Fix.** None has been tried.
+The tap already knows parts by their records, and the answers on their way by place and bytes. Two counts remain. One only chooses a report's phrase. The other,
+of a tapped peer's first parts less its last, must count, since two answers under different keys can be unfinished at once. It now excuses only a request of which a part has arrived.
 
-**Test.** Expected to fail: `tests/open-bugs/BN4/run`.
+A handshake's answer under a key of no session still passes `delivery-handled` alone, which does not promise otherwise. The stock scenario fails it by `undisturbed-request-succeeds`.
+
+**Test.** `a_part_that_leaves_twice_does_not_stand_for_another` and `each_answer_that_a_slow_node_reports_needs_parts_of_its_own` failed without the fix.
+The tester's node is now `one_part_for_all` in `.ci/variants`. It passed 48 of 48 runs before the fix, and fails at seed 1, also if it paces its parts.

@@ -12,3 +12,4 @@ it has challenged no message since. A node that drops the session declares `drop
 Granting the excuse by that field alone was rejected. Any node may be unable to read a message, as after crossed handshakes, and need not challenge twice.
 
 **Test.** `an_open_challenge_excuses_only_what_the_node_may_be_unable_to_read` is the first case of it, and failed without the fix.
+`an_open_challenge_excuses_nothing_beyond_its_peer_its_life_and_its_doubt` puts a violation on each side of each of the excuse's bounds. It needed no change.

@@ -45,4 +45,11 @@ after a stall or a blocking call too. The third was [AA33](AA33-large-sweep-disc
 The case is now the test `a_pause_gives_a_node_a_batch`. `a_handshake_may_answer_either_of_two_challenges_that_were_read_together` fails without its fix.
 [AA18](AA18-stock-checks-miss-claimed.md) has what is left of the table above.
 
-**What is left:** FR3.
+## A batch is no stall
+
+That excuse was wider than its reason. Every pause of such a run counted as a stall, even with nothing to read, and excused an early timeout or a dropped part at any later time of a request.
+
+A batch is now a disturbance of its own, at the instant at which a datagram that waited is read. It excuses only what rests on knowing which datagram the node acts on, or what a tap can miss among them.
+`a_batch_excuses_only_what_may_be_mistaken_at_that_instant` failed without that. The `discv5` crate passed 400 runs of the shape. The case's second row, with `preempt`, is back as `so_does_a_stall_in_any_shape`.
+
+[FR3](FR3-late-stray-and-early-give-up.md) closed the rest.

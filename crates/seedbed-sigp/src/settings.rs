@@ -74,7 +74,8 @@ impl Settings {
             address_deadline: secs(learns_address.into()),
             request_deadline,
             reply_timeout: self.request_timeout,
-            lookup_deadline: self.query_timeout + request_deadline,
+            // A lookup with no timeout still runs out of peers to ask, and one that hangs must not hang its run.
+            lookup_deadline: self.query_timeout.min(100 * request_deadline.max(secs(10))) + request_deadline,
             challenge_lifetime: self.request_timeout,
             // tokio rounds its timers up to whole milliseconds.
             challenge_expires_within: self.request_timeout + millis(5),

@@ -5,14 +5,16 @@
 //! `encryptions` and `table`, joined by commas. A number from 0 to 31 stands for those five as bits. `tap` reports only what an
 //! adapter could, and reads the rest from the wire.
 //! `profile` is `own`, `honest` (its own, less each promise that those events cannot show) or `default` (its timeouts only).
+//! `manner` is `usual`, or from `unnumbered` (labels name no request), `late` (the datagrams of replies leave one by one, a
+//! moment apart) and `slow` (a datagram is handled a moment after it arrives, which needs `tap`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use larkspur::{Defects, Larkspur};
 use seedbed::discovery::{
     Command, DiscoveryConfig, Event, GivenUp, Identity, Network, NodeType, Origin, Profile, Record, Reports,
-    RequestId, Upkeep,
+    RequestId, Upkeep, kind,
 };
 use seedbed::prelude::*;
 use seedbed_discv5::{Keyring, Tap};
@@ -23,10 +25,15 @@ use serde::{Deserialize, Serialize};
 
 seedbed_secp256k1::share!();
 
-#[seedbed::scenario(params(defect = "none", reports = "all", profile = "own", ..Network::STOCK.parameters()))]
+const MOMENT: std::time::Duration = seedbed::micros(200);
+const SEND_TIMER: u64 = u64::MAX;
+const READ_TIMER: u64 = u64::MAX - 1;
+
+#[seedbed::scenario(params(defect = "none", reports = "all", profile = "own", manner = "usual", ..Network::STOCK.parameters()))]
 fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
     let (network, defects): (_, Defects) = (Network::read(sim)?, sim.param("defect")?);
     let (list, profile): (String, String) = (sim.param("reports")?, sim.param("profile")?);
+    let manner: String = sim.param("manner")?;
     let names = ["lookup_requests", "answers", "handshakes", "encryptions", "table"];
     let named =
         |(bit, name): (usize, &str)| u8::from(list == "all" || list.split(',').any(|n| n == name)) << bit;
@@ -44,6 +51,7 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
             node: node(identity, bootnodes),
             reports,
             profile: profile.clone(),
+            manner: manner.clone(),
             keyring: keyring.clone(),
         })
     } else {
@@ -51,6 +59,7 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
             node: node(identity, bootnodes),
             reports,
             profile: profile.clone(),
+            manner: manner.clone(),
             keyring: keyring.clone(),
         })
     };
@@ -59,10 +68,10 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
 
 /// A test for each line, which must pass, or fail the check that it names.
 macro_rules! variants {
-    ($($test:ident: $defect:literal, $reports:literal, $profile:literal $(, $name:ident = $value:literal)* $(=> $check:literal)?;)*) => {$(
+    ($($test:ident: $defect:literal, $reports:literal, $profile:literal, $manner:literal $(, $name:ident = $value:literal)* $(=> $check:literal)?;)*) => {$(
         #[seedbed::test(
             seeds = 16,
-            params(defect = $defect, reports = $reports, profile = $profile, nodes = 14, $($name = $value,)* ..Network::STOCK.parameters())
+            params(defect = $defect, reports = $reports, profile = $profile, manner = $manner, nodes = 14, $($name = $value,)* ..Network::STOCK.parameters())
             $(, fails = $check)?
         )]
         fn $test(sim: &mut Sim<Variant<1>>) -> Outcome {
@@ -72,33 +81,45 @@ macro_rules! variants {
 }
 
 variants! {
-    the_specifications_lookup: "lawful-spec-lookup", "all", "default";
-    a_lookup_that_asks_twice: "lawful-asks-twice", "all", "default";
-    a_lookup_that_asks_three_times: "lawful-three-asks", "all", "default";
-    polled_records: "lawful-polls-records", "all", "default";
-    numbers_from_the_clock: "lawful-clock-seq", "all", "own";
-    numbers_from_one: "lawful-seq-from-one", "all", "default";
-    short_lookups: "lawful-short-lookups", "all", "own";
-    no_handshake_events: "none", "lookup_requests,answers,encryptions,table", "honest";
-    no_table: "none", "lookup_requests,answers,handshakes,encryptions", "honest";
-    no_optional_event: "none", "none", "default";
+    the_specifications_lookup: "lawful-spec-lookup", "all", "default", "usual";
+    a_lookup_that_asks_twice: "lawful-asks-twice", "all", "default", "usual";
+    a_lookup_that_asks_three_times: "lawful-three-asks", "all", "default", "usual";
+    polled_records: "lawful-polls-records", "all", "default", "usual";
+    numbers_from_the_clock: "lawful-clock-seq", "all", "own", "usual";
+    numbers_from_one: "lawful-seq-from-one", "all", "default", "usual";
+    short_lookups: "lawful-short-lookups", "all", "own", "usual";
+    no_handshake_events: "none", "lookup_requests,answers,encryptions,table", "honest", "usual";
+    no_table: "none", "lookup_requests,answers,handshakes,encryptions", "honest", "usual";
+    no_optional_event: "none", "none", "default", "usual";
+    late_replies_and_no_numbers: "none", "all", "own", "late,unnumbered";
 
-    a_lookup_that_sleeps: "lookup-sleeps", "all", "own", checks = "lookup-sound" => "lookup-sound";
-    a_lookup_that_lingers: "lookup-lingers", "all", "own", checks = "lookup-sound" => "lookup-sound";
-    a_lookup_that_asks_too_many: "lookup-too-parallel", "all", "own", checks = "lookup-sound" => "lookup-sound";
-    an_old_node_that_is_impatient: "old-node-impatient", "all", "own", checks = "delivery-handled" => "delivery-handled";
-    a_young_node_that_is_impatient: "young-node-impatient", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    a_lookup_that_sleeps: "lookup-sleeps", "all", "own", "usual", checks = "lookup-sound" => "lookup-sound";
+    a_lookup_that_lingers: "lookup-lingers", "all", "own", "usual", checks = "lookup-sound" => "lookup-sound";
+    a_lookup_that_asks_too_many: "lookup-too-parallel", "all", "own", "usual", checks = "lookup-sound" => "lookup-sound";
+    an_old_node_that_is_impatient: "old-node-impatient", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    a_young_node_that_is_impatient: "young-node-impatient", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     forgotten_sessions_with_no_table:
-        "forgets-sessions", "handshakes", "honest", checks = "sessions-sound" => "sessions-sound";
-    relayed_records_ignored: "ignores-relayed,lawful-clock-seq", "all", "own", checks = "table-kept" => "table-kept";
-    a_request_that_waits_for_its_timer: "sends-late", "all", "own", checks = "request-ends-once" => "request-ends-once";
-    partial_replies_dropped: "drops-partial-replies", "all", "own", checks = "delivery-handled" => "delivery-handled";
-    partial_replies_emptied: "partial-empty", "all", "own", checks = "delivery-handled" => "delivery-handled";
+        "forgets-sessions", "handshakes", "honest", "usual", checks = "sessions-sound" => "sessions-sound";
+    relayed_records_ignored: "ignores-relayed,lawful-clock-seq", "all", "own", "usual", checks = "table-kept" => "table-kept";
+    a_request_that_waits_for_its_timer: "sends-late", "all", "own", "usual", checks = "request-ends-once" => "request-ends-once";
+    partial_replies_dropped: "drops-partial-replies", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    partial_replies_emptied: "partial-empty", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     a_datagram_ignored_now_and_then:
-        "deaf-now-and-then", "all", "own", checks = "delivery-handled", shape = "fixed", faults = "none" => "delivery-handled";
-    dead_peers_asked_for_ever: "retries-dead", "all", "own", checks = "lookup-finds-closest" => "lookup-finds-closest";
-    dead_peers_asked_for_ever_through_a_tap: "retries-dead", "tap", "own", checks = "lookup-finds-closest" => "lookup-finds-closest";
-    peers_never_saved: "never-saves-peers", "all", "own", checks = "upkeep-runs" => "upkeep-runs";
+        "deaf-now-and-then", "all", "own", "usual", checks = "delivery-handled", shape = "fixed", faults = "none" => "delivery-handled";
+    dead_peers_asked_for_ever: "retries-dead", "all", "own", "usual", checks = "lookup-finds-closest" => "lookup-finds-closest";
+    dead_peers_asked_for_ever_through_a_tap: "retries-dead", "tap", "own", "usual", checks = "lookup-finds-closest" => "lookup-finds-closest";
+    peers_never_saved: "never-saves-peers", "all", "own", "usual", checks = "upkeep-runs" => "upkeep-runs";
+    distance_zero_only_first: "zero-only-first", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    a_repeated_distance: "repeated-distance", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    only_three_distances: "three-distances", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    no_distance_no_answer: "empty-unanswered", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    its_own_port_in_a_pong: "pong-own-port", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    one_part_for_all: "handshake-same-part", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    a_wrong_id_with_no_numbers: "handshake-wrong-id", "all", "own", "unnumbered", checks = "delivery-handled" => "delivery-handled";
+    a_slow_node_that_waits_for_a_retry:
+        "handshake-unanswered", "tap", "default", "slow", checks = "delivery-handled" => "delivery-handled";
+    a_peer_given_up_too_soon_through_a_tap:
+        "withholds-at-first-failure", "tap", "own", "usual", checks = "answer-true" => "answer-true";
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +127,7 @@ struct Config<const FIRST_SEQ: u64> {
     node: larkspur::Config,
     reports: u8,
     profile: String,
+    manner: String,
     keyring: Option<Keyring>,
 }
 
@@ -176,6 +198,9 @@ struct Filter {
     /// The open requests that commands asked for.
     commanded: BTreeSet<u32>,
     tap: Option<Tap>,
+    manner: String,
+    unsent: VecDeque<(SocketAddr, Vec<u8>, Label)>,
+    unread: VecDeque<(SocketAddr, Vec<u8>)>,
 }
 
 impl Filter {
@@ -185,6 +210,12 @@ impl Filter {
 
     fn emit_from_tap(&mut self, cx: &mut Context<Event>) {
         self.tap.iter_mut().flat_map(Tap::events).for_each(|event| cx.emit(&event));
+    }
+
+    fn send(&mut self, cx: &mut Context<Event>, to: SocketAddr, payload: &[u8], label: Label) {
+        let label = self.tap.as_mut().map_or(label, |tap| tap.sent(to, payload));
+        self.emit_from_tap(cx);
+        cx.send(to, payload, if self.manner.contains("unnumbered") { label.request(0) } else { label });
     }
 
     fn passes_on(&mut self, event: &Event) -> bool {
@@ -210,18 +241,35 @@ impl<const FIRST_SEQ: u64> Node for Variant<FIRST_SEQ> {
 
     fn boot(config: &Self::Config, cx: &mut Context<Event>) -> Self {
         let tap = config.keyring.clone().map(|keyring| Tap::new(&config.node.identity, keyring));
-        let mut filter = Filter { reports: config.reports(), commanded: BTreeSet::new(), tap };
+        let (commanded, unsent, unread) = Default::default();
+        let mut filter =
+            Filter { reports: config.reports(), commanded, tap, manner: config.manner.clone(), unsent, unread };
         Variant(filter.around(cx, |cx| Larkspur::boot(&config.node, cx)), filter)
     }
 
     fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
         self.1.tap.iter_mut().for_each(|tap| tap.received_from(from, payload));
         self.1.emit_from_tap(cx);
-        self.1.around(cx, |cx| self.0.on_datagram(cx, from, payload));
+        if self.1.manner.contains("slow") {
+            self.1.unread.push_back((from, payload.into()));
+            cx.set_timer(MOMENT, READ_TIMER);
+        } else {
+            self.1.around(cx, |cx| self.0.on_datagram(cx, from, payload));
+        }
     }
 
     fn on_timer(&mut self, cx: &mut Context<Event>, token: u64) {
-        self.1.around(cx, |cx| self.0.on_timer(cx, token));
+        match token {
+            SEND_TIMER => {
+                let (to, payload, label) = self.1.unsent.pop_front().expect("each has a timer");
+                self.1.send(cx, to, &payload, label);
+            }
+            READ_TIMER => {
+                let (from, payload) = self.1.unread.pop_front().expect("each has a timer");
+                self.1.around(cx, |cx| self.0.on_datagram(cx, from, &payload));
+            }
+            _ => self.1.around(cx, |cx| self.0.on_timer(cx, token)),
+        }
     }
 
     fn on_synced(&mut self, cx: &mut Context<Event>, token: u64) {
@@ -245,9 +293,12 @@ impl Transport for Proxy<'_, '_> {
     }
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
-        let label = self.filter.tap.as_mut().map_or(label, |tap| tap.sent(to, payload));
-        self.filter.emit_from_tap(self.cx);
-        self.cx.send(to, payload, label);
+        if self.filter.manner.contains("late") && [kind::Pong, kind::Nodes, kind::TalkReply].contains(&label.kind) {
+            self.filter.unsent.push_back((to, payload.into(), label));
+            self.cx.set_timer(MOMENT * self.filter.unsent.len() as u32, SEND_TIMER);
+        } else {
+            self.filter.send(self.cx, to, payload, label);
+        }
     }
 }
 

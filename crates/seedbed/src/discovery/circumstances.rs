@@ -116,7 +116,12 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
     let outstayed = progress
         .first_accepted
         .filter(|accepted| is_watched && progress.seen_leaving_at.is_none_or(|left| left > accepted.at));
-    if outstayed.is_some_and(|accepted| accepted.renews_session) {
+    // After a stall it may go on under the old keys, and its tap then shows no acceptance.
+    let is_renewed_unseen = progress.seen_leaving_at.or(progress.handshake_accepted_at).is_none()
+        && progress
+            .renewal_arrived_at
+            .is_some_and(|at| history.is_excused(Excuses::UNSEEN_SESSION, node, None, at));
+    if is_renewed_unseen || outstayed.is_some_and(|accepted| accepted.renews_session) {
         UNSENT_ON_RENEWAL
     } else if outstayed.is_some() {
         "left unsent when the peer's handshake began their session"
@@ -593,5 +598,27 @@ mod tests {
         });
         fixture.stall_over(ADA, &[&parts[0][0], &parts[1][0], &parts[1][1]]);
         assert_eq!(fixture.end(requests[0], complete([1])).circumstance(), "when the first part arrived");
+    }
+
+    #[test]
+    fn a_renewal_that_a_stall_hides_from_the_tap_does_not_split_the_group_of_an_unsent_request() {
+        let overdue = |is_stalled, is_sent, arrives| {
+            let mut fixture = Fixture::with(Check::RequestEndsOnce, TAPPED);
+            shake_hands(&mut fixture, ADA, BOB);
+            let request = fixture.ask(ADA, BOB);
+            if is_sent {
+                fixture.send_on_wire(request, Query::Ping);
+            }
+            let handshake = fixture.wait(millis(1)).handshake(BOB, ADA);
+            if is_stalled {
+                fixture.stall(ADA, millis(1));
+            }
+            if arrives {
+                fixture.deliver(&handshake);
+            }
+            fixture.wait(2 * REQUEST_DEADLINE).circumstance() == super::UNSENT_ON_RENEWAL
+        };
+        assert!(overdue(true, false, true));
+        assert!(!overdue(false, false, true) && !overdue(true, true, true) && !overdue(true, false, false));
     }
 }

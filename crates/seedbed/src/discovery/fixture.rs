@@ -270,6 +270,11 @@ impl Fixture {
         self.wait(millis(1)).see(Observation::Resumed { node })
     }
 
+    /// The node reads what has waited for the end of its pause.
+    pub fn batch(&mut self, node: NodeId) -> &mut Fixture {
+        self.see(Observation::Batched { node })
+    }
+
     pub fn synced(&mut self, node: NodeId) -> &mut Fixture {
         self.see(Observation::Synced { node })
     }
@@ -409,6 +414,12 @@ impl Fixture {
     }
 
     pub fn start(&mut self, from: NodeId, to: NodeId, origin: Origin, query: Query) -> Asked {
+        let asked = self.start_unsent(from, to, origin, query);
+        self.chat(from, to);
+        asked
+    }
+
+    pub fn start_unsent(&mut self, from: NodeId, to: NodeId, origin: Origin, query: Query) -> Asked {
         let id = RequestId(self.serial());
         self.start_as(id, from, to, origin, query)
     }
@@ -417,7 +428,6 @@ impl Fixture {
         let asked = Asked { from, to, id, at: self.judge.history.now };
         let (peer, wire_id) = (tag(to), Some(asked.wire_id()));
         self.emit(from, Event::RequestStarted { request: id, origin, peer, to: addr(to), query, wire_id });
-        self.chat(from, to);
         asked
     }
 
@@ -431,7 +441,9 @@ impl Fixture {
 
     /// A new request with the id of an old one.
     pub fn ask_again(&mut self, old: Asked) -> Asked {
-        self.start_as(old.id, old.from, old.to, Origin::Upkeep, Query::Ping)
+        let asked = self.start_as(old.id, old.from, old.to, Origin::Upkeep, Query::Ping);
+        self.chat(old.from, old.to);
+        asked
     }
 
     pub fn ask_for(&mut self, lookup: LookupId, from: NodeId, to: NodeId) -> Asked {

@@ -43,6 +43,8 @@ pub(super) struct KitMonitor {
     booted: FxHashSet<Release>,
     /// Whether a node with sockets reads all that arrived during a pause at once, as it does after a stall.
     has_batches: bool,
+    /// When each such node carried on, if it has had no datagram since.
+    resumed_at: FxHashMap<NodeId, VirtualTime>,
 }
 
 impl KitMonitor {
@@ -50,6 +52,7 @@ impl KitMonitor {
         KitMonitor {
             shared,
             has_batches,
+            resumed_at: FxHashMap::default(),
             marks: FxHashMap::default(),
             hazards: Hazards::default(),
             halts: FxHashMap::default(),
@@ -72,6 +75,12 @@ impl Monitor<Event> for KitMonitor {
             && judge.history.member(node).is_some_and(|member| !member.has_just_read(since, now))
         {
             judge.see(Observation::ReadLate { node, since });
+        }
+        if matches!(seen.what, Happening::Delivered(..))
+            && self.has_batches
+            && self.resumed_at.remove(&node) == Some(now)
+        {
+            judge.see(Observation::Batched { node });
         }
         match seen.what {
             _ if seen.what.datagram().is_some_and(|datagram| datagram.tcp.is_some()) => {}
@@ -175,12 +184,13 @@ impl Monitor<Event> for KitMonitor {
             // A stalled thread may hold up any of its node's work, so the node counts as paused.
             Happening::Paused | Happening::Stalled => {
                 *self.halts.entry(node).or_default() += 1;
-                let is_stall = matches!(seen.what, Happening::Stalled)
-                    || (self.has_batches && judge.history[node].may_lag);
-                judge.see(Observation::Paused { node, is_stall });
+                judge.see(Observation::Paused { node, is_stall: matches!(seen.what, Happening::Stalled) });
             }
             Happening::Resumed | Happening::StallEnded => {
                 judge.history.handling = None;
+                if self.has_batches && judge.history[node].may_lag {
+                    self.resumed_at.insert(node, now);
+                }
                 let halts = self.halts.entry(node).or_default();
                 *halts = halts.saturating_sub(1);
                 if *halts == 0 {

@@ -173,7 +173,10 @@ impl Network {
         let profiles = state.judge.history.members().map(|member| &member.profile);
         let claimants = profiles.filter(|profile| Rule::RefreshesRecords.is_claimed(profile, self, traits));
         let waits = claimants.filter_map(|profile| {
-            Some(profile.upkeep.checks_peers_within?.min(LULL_MAX) + 2 * profile.request_deadline)
+            Some(
+                profile.upkeep.checks_peers_within?.min(LULL_MAX)
+                    + 2 * profile.request_deadline.min(LULL_MAX),
+            )
         });
         let is_needed = self.checks.contains(Rule::RefreshesRecords.check()) && self.nodes <= LULL_NODES_MAX;
         waits.max().filter(|_| is_needed && seed.is_multiple_of(8))

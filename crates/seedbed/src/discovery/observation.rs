@@ -58,6 +58,10 @@ pub(super) enum Observation<'a> {
     Resumed {
         node: NodeId,
     },
+    /// The node is about to read all that has arrived during its pause at once.
+    Batched {
+        node: NodeId,
+    },
     /// A node sent this many bytes, whether or not anyone is at the address.
     Transmitted {
         node: NodeId,
@@ -168,6 +172,7 @@ impl Observation<'_> {
             | Wiped { node }
             | Paused { node, .. }
             | Resumed { node }
+            | Batched { node }
             | Transmitted { node, .. }
             | Woke { node }
             | Synced { node }

@@ -63,7 +63,7 @@ pub struct Network {
 
 /// The faults beyond [`Faults::all`] that every discovery node must survive.
 pub(super) const HOSTILE_FAULTS: Faults =
-    Faults::DAMAGE.union(Faults::SPOOF).union(Faults::MISDELIVER).union(Faults::SKEW);
+    Faults::DAMAGE.union(Faults::SPOOF).union(Faults::MISDELIVER).union(Faults::SKEW).union(Faults::NAT);
 
 impl Network {
     /// Fifty nodes for a minute, with every kind of fault.

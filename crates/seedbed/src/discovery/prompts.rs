@@ -7,6 +7,7 @@ use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Tick
 use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, StandIns, View};
 use serde::{Deserialize, Serialize};
 
+use super::history::{History, Member};
 use super::shared::{DiscoveryNode, Shared, State};
 
 /// The ticket of every prompted command. A script's tickets count up from 1.
@@ -54,6 +55,19 @@ impl Work {
         })
     }
 
+    /// A request for records in a form that the workload leaves out: with no distance, with 0 among others, with one
+    /// distance twice, or with many.
+    fn odd_request(dice: &mut Dice) -> Work {
+        let far = 255 + dice.below(2) as u16;
+        Work::Ask(Query::FindNodes(match dice.below(5) {
+            0 => vec![],
+            1 => vec![0, far],
+            2 => vec![far, 0],
+            3 => vec![256, far, 256],
+            _ => vec![252, 253, 254, 255, 256],
+        }))
+    }
+
     pub fn any_update(dice: &mut Dice) -> Work {
         let longest = if dice.chance(1, 4) { PAYLOAD_LIMIT as u64 } else { 4 };
         Work::Update { length: 1 + dice.below(longest) as u8, fill: dice.bits() as u8 }
@@ -64,6 +78,19 @@ pub(super) struct KitPrompter(pub Shared);
 
 fn takes_commands(node: NodeId, state: &State) -> bool {
     state.judge.history.member(node).is_none_or(|member| !member.profile.tap_alone)
+}
+
+/// Whether the node's table has an older record of the peer than its present one.
+fn is_behind(history: &History, node: NodeId, peer: NodeId) -> bool {
+    let record = history.member(peer).and_then(|peer| peer.record.as_ref());
+    record.zip(history.member(node)).is_some_and(|(record, member)| {
+        member.table.get(record.id.tag()).is_some_and(|held| held.seq < record.seq)
+    })
+}
+
+fn is_fetching(history: &History, node: NodeId, peer: NodeId) -> bool {
+    let tag = history.member(peer).and_then(Member::tag);
+    tag.zip(history.member(node)).is_some_and(|(tag, member)| member.is_fetching(tag))
 }
 
 impl<L: DiscoveryNode> Prompter<L> for KitPrompter {
@@ -102,7 +129,13 @@ impl<L: DiscoveryNode> Prompter<L> for KitPrompter {
             return None;
         }
         let dice = &mut Dice::new(draw, "errand");
+        let (history, mut aside) = (&state.judge.history, dice.fork(0));
         let work = match peer {
+            // While a record is being fetched, a newer one may be made, and overtake it.
+            Some(peer) if is_fetching(history, peer, node) => Work::any_update(dice),
+            Some(peer) if is_fetching(history, node, peer) => Work::Ask(Query::FindNodes(vec![0])),
+            Some(peer) if is_behind(history, peer, node) && aside.chance(1, 2) => Work::Ask(Query::Ping),
+            Some(_) if aside.chance(1, 8) => Work::odd_request(dice),
             Some(_) => Work::any_request(dice),
             // A lookup costs as much as twenty requests.
             None if dice.chance(1, 8) => Work::LookUpKey(dice.bits() as u32),

@@ -19,7 +19,7 @@
 //! | `small_caches` | 2 | `Network::cache_limit` gives a number from 4 to 23. Pass it to your node, and to `Profile::session_limit` |
 //! | `bad_peers` | 4 | From one to eight nodes are bad peers, if you list such a type and `faults` is not `none` |
 //! | `batches` | 3 | A node that has sockets finds in them all that arrived during a pause |
-//! | `hostile` | 3 | With the default `faults`, only these runs have the hazards `damage`, `spoof`, `misdeliver` and `skew`. Any other list of faults applies to every shape |
+//! | `hostile` | 3 | With the default `faults`, only these runs have the hazards `damage`, `spoof`, `misdeliver`, `skew` and `nat`. Any other list of faults applies to every shape |
 
 use super::parameters::{HOSTILE_FAULTS, Network};
 use rustc_hash::FxHashSet;
@@ -51,14 +51,14 @@ bitflags::bitflags! {
         const FULL_TABLES = 1 << 6;
         /// [`Network::cache_limit`] gives a small number.
         const SMALL_CACHES = 1 << 7;
-        /// The strategy may use the faults `damage`, `spoof`, `misdeliver` and `skew`, which other runs leave out of the
+        /// The strategy may use the faults `damage`, `spoof`, `misdeliver`, `skew` and `nat`, which other runs leave out of the
         /// default `faults`.
         const HOSTILE = 1 << 8;
         /// From one to eight nodes are [bad peers](super::NodeType::bad_peers), and the strategy makes them
         /// misbehave. A seed draws this only if the network has such a type, and `faults` is not `none`.
         const BAD_PEERS = 1 << 9;
         /// A node that has sockets finds in them all that arrived during a pause, and not one datagram at a time. The checks
-        /// then cannot tell which it acts on, so such a pause excuses what a stall does.
+        /// then cannot tell which of them it acts on.
         const BATCHES = 1 << 10;
     }
 }
@@ -243,5 +243,11 @@ mod tests {
         assert_eq!(fixed(Faults::all() | Faults::DAMAGE), Faults::all() | Faults::DAMAGE);
         assert_eq!(fixed(Faults::all() | HOSTILE_FAULTS), Faults::all() | HOSTILE_FAULTS);
         assert_eq!(fixed(Network::STOCK.faults), Faults::all());
+    }
+
+    #[test]
+    fn some_stock_runs_have_a_nat_so_that_two_nodes_differ_in_their_ports() {
+        let hostile = Network::STOCK.shaped(Traits::HOSTILE, Dice::new(0, "test"));
+        assert!(hostile.faults.contains(Faults::NAT));
     }
 }

@@ -73,3 +73,9 @@ fn every_defect_has_a_test_that_expects_it_to_fail() {
     let mut names = Defect::ALL.iter().map(|defect| defect.name());
     assert_eq!(names.find(|name| !tests.contains(&format!("{name:?} =>"))), None);
 }
+
+/// The rarest of them, with the size and the number of runs that `seedbed run` has by default.
+#[seedbed::test(seeds = 100, params(defect = "fetched-record-overwrites", ..Network::STOCK.parameters()), fails = "record-monotonic")]
+fn the_default_runs_race_a_fetch_with_a_newer_record(sim: &mut Sim<Larkspur>) -> Outcome {
+    stock(sim)
+}

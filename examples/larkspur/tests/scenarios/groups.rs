@@ -139,7 +139,14 @@ fn a_list_of_known_failures_changes_no_shrunk_schedule() {
                 let mut one = listed.of_failure(index).unwrap();
                 runner.shrink_if_counted(&mut one).unwrap();
                 let essence = |of: &Artifact| (of.shrunk.log.hash, of.is_follower, of.group());
-                assert_eq!(essence(&one.artifacts()[0]), essence(expected), "seed {}", bare.run.seed);
+                let mut expected = essence(expected);
+                // A follower that only a wide id covers is polished at once, and is kept so if that frees it.
+                if expected.1 && !one.artifacts()[0].is_follower {
+                    assert!(!listed.known.contains(&expected.2), "seed {}", bare.run.seed);
+                    let polished = runner.polish_briefly(&bare.of_failure(index).unwrap()).unwrap();
+                    expected = essence(&polished.artifacts()[0]);
+                }
+                assert_eq!(essence(&one.artifacts()[0]), expected, "seed {}", bare.run.seed);
             }
         }
     }

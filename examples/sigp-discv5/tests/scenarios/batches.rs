@@ -48,3 +48,11 @@ impl TokioNode for Fragile {
 fn a_pause_gives_a_node_a_batch(sim: &mut Sim<Tokio<Fragile>>) -> Outcome {
     Network::read(sim)?.run(sim, &[NodeType::of::<Tokio<Fragile>>(|identity, _| Config(identity))])
 }
+
+#[seedbed::test(seeds = 16, fails = "no-panic", params(
+    nodes = 6, request_interval = "100ms", checks = "datagram-fits", shape = "fixed", faults = "all,preempt",
+    ..Network::STOCK.parameters()
+))]
+fn so_does_a_stall_in_any_shape(sim: &mut Sim<Tokio<Fragile>>) -> Outcome {
+    Network::read(sim)?.run(sim, &[NodeType::of::<Tokio<Fragile>>(|identity, _| Config(identity))])
+}

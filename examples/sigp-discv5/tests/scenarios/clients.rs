@@ -178,3 +178,29 @@ fn a_lookup_need_not_ask_a_peer_at_the_nodes_own_address(sim: &mut Sim<Sigp<Plai
     sim.wait(event!(Event::Bootstrapped).on(ada)).within(secs(5))?;
     Ok(())
 }
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Endless;
+
+impl Client for Endless {
+    type Release = Current;
+
+    fn config() -> Config {
+        let mut config = Plain::config();
+        let never = std::time::Duration::MAX;
+        (config.query_timeout, config.session_timeout, config.ban_duration) = (never, never, None);
+        config
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn lookups_may_have_no_timeout(sim: &mut Sim<Sigp<Endless>>) -> Outcome {
+    let node = Setup::for_run(sim, 2, Endless);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    let ping = sim.ping(ada, bob);
+    sim.wait(ping.ok()).within(secs(2))?;
+    let target = sim.record(bob).id;
+    let lookup = sim.look_up(ada, target);
+    sim.wait(lookup).within(secs(5)).map(drop)
+}

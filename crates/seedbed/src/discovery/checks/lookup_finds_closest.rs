@@ -9,9 +9,8 @@ use super::names::Check;
 use super::{Findings, History, Observation, Rule};
 use crate::discovery::circumstances::CHANGED_TOTAL;
 use crate::discovery::excuses::Excuses;
-use crate::discovery::history::{Lookup, OddPart};
+use crate::discovery::history::{Lookup, OddPart, PartOnWire};
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{PeerTag, Profile, RecordTags};
 use std::time::Duration;
 
@@ -32,10 +31,10 @@ impl Checker for LookupFindsClosest {
     }
 }
 
-/// The peers of whose replies only a part reached a tapped lookup, and whose requests must have timed out before it ended.
-fn partial_responders(node: NodeId, lookup: &Lookup, history: &History) -> impl Iterator<Item = PeerTag> {
+/// The replies of which only a part reached a tapped lookup, and whose requests must have timed out before it ended.
+fn partial_replies(node: NodeId, lookup: &Lookup, history: &History) -> impl Iterator<Item = PartOnWire> {
     let member = &history[node];
-    let has_timed_out = move |&&(peer, started, last): &&(PeerTag, VirtualTime, VirtualTime)| {
+    let has_timed_out = move |&PartOnWire { peer, started, last, .. }: &PartOnWire| {
         // A lookup that waited for nothing else was ended by that very timeout.
         let was_last =
             history.prompted_by(node).is_none() && lookup.unanswered.iter().all(|&asked| asked == peer);
@@ -45,7 +44,7 @@ fn partial_responders(node: NodeId, lookup: &Lookup, history: &History) -> impl 
             && !member.has_stumbled_with(peer, started)
             && !history.is_excused(Excuses::HELD_UP, node, None, started)
     };
-    lookup.parts_on_wire.iter().filter(has_timed_out).map(|&(peer, ..)| peer)
+    lookup.parts_on_wire.iter().copied().filter(has_timed_out)
 }
 
 fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, findings: &mut Findings) {
@@ -81,24 +80,32 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
         lookup.source_of(peer).is_none()
             && member.table.get(peer).is_none_or(|entry| entry.since > lookup.started)
     };
-    let is_missed = |&peer: &PeerTag| {
+    let is_untried = |&peer: &PeerTag| {
         distance(peer) < farthest
             && returned.binary_search(&distance(peer)).is_err()
             && Some(peer) != member.tag()
             && !lookup.unanswered.contains(&peer)
             && is_owed(peer)
-            && !has_left_table(peer)
             && !history.is_foreign(peer)
             && !history.may_pass_over(node, lookup, peer)
     };
+    let is_missed = |peer: &PeerTag| is_untried(peer) && !has_left_table(*peer);
     let is_left_out =
         |&peer: &PeerTag| distance(peer) < farthest && returned.binary_search(&distance(peer)).is_err();
-    if let Some(peer) = partial_responders(node, lookup, history).find(is_left_out) {
+    let dropped = |PartOnWire { peer, named, .. }| {
+        Some((peer, Some(peer).filter(is_left_out).or(named.filter(is_untried))?))
+    };
+    if let Some((peer, missed)) = partial_replies(node, lookup, history).find_map(dropped) {
         let message = format!(
-            "{}'s lookup {} left out {}, though a part of its reply had arrived in time",
+            "{}'s lookup {} left out {}, though a part of {} had arrived in time",
             member.name,
             lookup.id.0,
-            history.name_of(peer),
+            history.name_of(missed),
+            if missed == peer {
+                "its reply".into()
+            } else {
+                format!("{}'s reply that names it", history.name_of(peer))
+            },
         );
         findings.fail(
             CHECK,
@@ -268,5 +275,36 @@ mod tests {
         };
         answered_after(millis(100)).holds();
         answered_after(millis(99)).fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn a_lookup_follows_the_records_of_a_part_once_its_request_has_timed_out() {
+        let ended = |answers: &[&[NodeId]], arriving, after, tried: &[NodeId]| {
+            let profile = Profile { lookup_keeps_partial_replies: true, reports: Reports::TAPPED, ..PROFILE };
+            let mut fixture = Fixture::with(Check::LookupFindsClosest, profile);
+            let lookup = fixture.store(ADA, BOB, 1).look_up(ADA, CAL);
+            let distance = tag(BOB).log_distance(tag(CAL)).unwrap();
+            let asked = fixture.ask_on_wire(ADA, BOB, Query::FindNodes(vec![distance]));
+            answers.iter().for_each(|named| _ = fixture.answer_with(asked, records_of(named)));
+            let label =
+                seedbed_node::Label::new(kind::Nodes).request(RequestId::of_wire_id(asked.wire_id()).0);
+            let part = fixture.send(BOB, ADA, label.part(arriving, 3), vec![0; 300]);
+            fixture.deliver(&part).wait(after);
+            for &peer in tried {
+                fixture.emit(ADA, Event::Wire(WireEvent::OpenerSent { peer: tag(peer) }));
+            }
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(&[BOB]) });
+            fixture
+        };
+        const DROPPED: &str = "a lookup dropped a partial reply";
+        let (answer, late) = (&[CAL, ADA, DEE][..], REPLY_TIMEOUT + COMMAND_DEADLINE);
+        ended(&[answer], 1, late, &[]).fails(DROPPED);
+        ended(&[answer], 1, late, &[DEE]).fails(DROPPED);
+        ended(&[answer], 3, late, &[CAL]).fails(DROPPED);
+        ended(&[answer], 1, late, &[CAL]).holds();
+        ended(&[answer], 3, late, &[DEE]).holds();
+        ended(&[answer], 2, late, &[]).holds();
+        ended(&[answer], 1, REPLY_TIMEOUT / 2, &[]).holds();
+        ended(&[answer, &[ADA, CAL, DEE]], 1, late, &[]).holds();
     }
 }

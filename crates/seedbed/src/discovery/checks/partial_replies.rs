@@ -19,14 +19,19 @@ pub(super) const FILLED_BYTES_MIN: usize = 190;
 pub(super) fn must_keep_parts(
     ended: &EndedRequest<'_>,
     followed: &[Coming],
+    may_queue: bool,
     history: &History,
     findings: &mut Findings,
 ) {
     let &EndedRequest { node, request, reply, peer, .. } = ended;
     let member = &history[node];
     let arrivals = followed.iter().flat_map(|coming| &coming.parts).filter_map(|part| part.arrived_at);
-    // A timer may overtake a part that is read at the same instant, or during a stall.
-    let Some(arrived_at) = arrivals.filter(|&at| !member.has_just_read(at, history.now)).min() else {
+    // A timer may overtake a part that is read at the same instant, that waits in a queue, or during a stall.
+    let is_unread = |at| {
+        member.has_just_read(at, history.now)
+            || (may_queue && history.now <= at + member.profile.command_deadline)
+    };
+    let Some(arrived_at) = arrivals.filter(|&at| !is_unread(at)).min() else {
         return;
     };
     if !Rule::PartialReplyKept.judges(&member.profile)

@@ -81,7 +81,8 @@ impl Recovers {
         {
             let until_calm = history.now.max(history.calm()) - history.now;
             // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
-            let within = until_calm + wait + 3 * profile.request_deadline;
+            let within =
+                until_calm.saturating_add(wait).saturating_add(profile.request_deadline.saturating_mul(3));
             self.duties.open(node, Recovery::Rejoin, within, history, findings);
         }
     }
@@ -99,7 +100,7 @@ impl Recovers {
             && table.get(request.peer).is_some_and(|held| held.seq < seq)
         {
             let refresh = Recovery::Refresh(Refresh { peer, seq, pinged_at: request.started });
-            self.duties.open(node, refresh, 2 * profile.request_deadline, history, findings);
+            self.duties.open(node, refresh, profile.request_deadline.saturating_mul(2), history, findings);
         }
     }
 

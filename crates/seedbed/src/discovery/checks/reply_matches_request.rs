@@ -7,6 +7,7 @@ use super::checker::Checker;
 use super::names::Check;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
+use crate::discovery::history::Progress;
 use seedbed_node::discovery::{RecordTags, RequestId};
 
 const CHECK: Check = Check::ReplyMatchesRequest;
@@ -29,14 +30,21 @@ impl Checker for ReplyMatchesRequest {
 fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
     let is_excused = || history.is_excused(Rule::ReplyMatchesRequest, node, peer, request.started);
+    let (Progress { heard, has_own_part, unfinished_answers, .. }, replies) =
+        (request.progress, &history[peer].replies);
+    let is_tapped = history[peer].profile.reports.wire;
     // A tap reports an answer at its last part, so later than a peer that paces its parts has sent the others.
-    let is_reported_late = history[peer].profile.reports.wire && history[peer].paces_parts;
+    let is_reported_late = is_tapped && replies.are_paced;
+    let may_be_cut =
+        is_reported_late || history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started);
     let may_be_unreported = !records.is_empty()
-        && (request.answers.is_empty() || request.progress.unfinished_answers != 0)
-        && (is_reported_late || history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started));
+        && match has_own_part || replies.are_numbered {
+            true => has_own_part && (unfinished_answers != 0 || (may_be_cut && request.answers.is_empty())),
+            false => may_be_cut && (unfinished_answers != 0 || request.answers.is_empty()),
+        };
     if request.wire_id.is_none() || !history[peer].profile.reports.answers || may_be_unreported {
         // Whatever the nodes report, the simulator knows whether anything came.
-        if !request.progress.heard && !is_excused() {
+        if !heard && !is_excused() {
             let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
             let message =
                 format!("{name}'s request {id} ended with a reply, though none has arrived from {peer_name}");
@@ -52,8 +60,8 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
         "with no other open request of that id"
     };
     let cause = ("a request took another's reply", circumstance);
-    // A stall may come between the parts too. The tap's label then shows whose part it is.
-    let is_early_part = history.is_excused(Excuses::UNFINISHED_ANSWER, peer, None, request.started)
+    // A stall or a pause may come between the parts too. The tap's label then shows whose part it is.
+    let is_early_part = has_own_part
         && history.handled_by(node).is_some_and(|part| {
             request.started <= part.sent_at
                 && request.wire_id.map(RequestId::of_wire_id) == Some(RequestId(part.label.request))
@@ -63,10 +71,13 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
     } else {
         history.cause_sent_at(node, request.peer)
     };
-    // An answer is known by the instant at which it left, unless its parts can have left later.
-    let has_none_arrived = !request.answers.iter().any(|answer| answer.has_arrived)
-        && history[peer].answers_at_once == Some(true)
-        && !history.is_excused(Excuses::HELD_UP, peer, None, request.started)
+    let may_have_left_sooner = is_tapped
+        && !replies.are_numbered
+        && (is_reported_late || history.is_excused(Excuses::HELD_UP, peer, None, request.started));
+    let has_none_arrived = !has_own_part
+        && !request.answers.iter().any(|answer| answer.has_arrived)
+        && (heard || request.answers.iter().any(|answer| answer.left_by.is_some()))
+        && !may_have_left_sooner
         && !is_excused();
     if has_none_arrived || request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
@@ -238,5 +249,106 @@ mod tests {
         };
         ended_by_part_of(0).holds();
         ended_by_part_of(1).fails(STRAY);
+    }
+
+    #[test]
+    fn the_stray_of_a_peer_that_sends_late_is_seen() {
+        for (lag, is_paused) in [(millis(1), false), (millis(50), false), (millis(1), true)] {
+            let ended_by = |pong: usize| {
+                let mut fixture = Fixture::of(super::CHECK);
+                let requests = [(); 2].map(|()| fixture.ask(ADA, BOB));
+                let pongs = requests.map(|request| {
+                    fixture.wait(millis(1)).answer(request, []);
+                    if is_paused {
+                        fixture.pause(BOB, lag)
+                    } else {
+                        fixture.wait(lag)
+                    };
+                    fixture.send(BOB, ADA, kind::Pong, vec![])
+                });
+                fixture.deliver(&pongs[pong]).end(requests[0], complete([]));
+                fixture
+            };
+            ended_by(0).holds();
+            ended_by(1).fails(STRAY);
+        }
+    }
+
+    #[test]
+    fn answers_that_wait_together_may_leave_in_any_order_and_be_sent_again() {
+        for pong in 0..3 {
+            let mut fixture = Fixture::of(super::CHECK);
+            let requests = [(); 2].map(|()| fixture.ask(ADA, BOB));
+            requests.iter().for_each(|&request| _ = fixture.wait(millis(1)).answer(request, []));
+            let pongs = [(); 3].map(|()| fixture.wait(millis(1)).send(BOB, ADA, kind::Pong, vec![]));
+            fixture.deliver(&pongs[pong]).end(requests[0], complete([])).holds();
+        }
+    }
+
+    #[test]
+    fn any_part_of_an_answer_shows_that_it_has_arrived_and_no_part_of_a_later_one_does() {
+        for (order, gap) in [([1, 2], 1), ([2, 1], 1), ([2, 1], 0)] {
+            for arriving in 0..4 {
+                let mut fixture = Fixture::of(super::CHECK);
+                let requests = [(); 2].map(|()| fixture.find_nodes(ADA, BOB, &[256]));
+                let parts = requests.map(|request| {
+                    fixture.wait(millis(1)).answer(request, [1, 2]);
+                    let label = seedbed_node::Label::new(kind::Nodes);
+                    order.map(|part| fixture.wait(millis(gap)).send(BOB, ADA, label.part(part, 2), vec![]))
+                });
+                fixture
+                    .deliver(&parts.as_flattened()[arriving])
+                    .end(requests[0], Reply::Partial(records([1])));
+                if arriving < 2 { fixture.holds() } else { fixture.fails(STRAY) }
+            }
+        }
+    }
+
+    /// A tap sees Bob send a part of two for this request. It reports the answer at the last.
+    fn tapped_part(fixture: &mut Fixture, request: Asked, part: u8) -> Packet {
+        if part == 2 {
+            let (peer, wire_id) = (tag(ADA), request.wire_id());
+            fixture.emit(BOB, Event::Answered { peer, wire_id, records: records([1, 2]) });
+        }
+        let label = seedbed_node::Label::new(kind::Nodes).request(RequestId::of_wire_id(request.wire_id()).0);
+        fixture.send(BOB, ADA, label.part(part, 2), vec![])
+    }
+
+    #[test]
+    fn a_tapped_peers_stall_or_pace_excuses_only_the_requests_own_parts() {
+        let gaps: [fn(&mut Fixture) -> &mut Fixture; 4] =
+            [|it| it.stall(BOB, millis(1)), |it| it.pause(BOB, millis(1)), |it| it.wait(millis(1)), |it| it];
+        for (gap, is_finished) in gaps.into_iter().flat_map(|gap| [(gap, true), (gap, false)]).take(7) {
+            for (arriving, record) in [(0, 1), (1, 1), (2, 1), (2, 3)] {
+                let mut fixture =
+                    Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+                let [other, request] = [(); 2].map(|()| fixture.find_nodes(ADA, BOB, &[256]));
+                let parts = [
+                    tapped_part(&mut fixture, other, 1),
+                    tapped_part(gap(&mut fixture), other, 2),
+                    tapped_part(&mut fixture, request, 1),
+                ];
+                gap(&mut fixture);
+                if is_finished {
+                    tapped_part(&mut fixture, request, 2);
+                }
+                fixture.deliver(&parts[arriving]).end(request, Reply::Partial(records([record])));
+                match arriving < 2 || (is_finished && record == 3) {
+                    true => fixture.fails(STRAY),
+                    false => assert_eq!(fixture.failed_checks(), []),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_it_excuse_a_part_for_an_earlier_request_with_the_same_id() {
+        let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+        let old = fixture.find_nodes(ADA, BOB, &[256]);
+        let [stray, _] = [1, 2].map(|part| tapped_part(&mut fixture, old, part));
+        let new = fixture.wait(millis(1)).restart(ADA).ask_again(old);
+        tapped_part(&mut fixture, new, 1);
+        tapped_part(fixture.stall(BOB, millis(1)), new, 2);
+        fixture.deliver(&stray).end(new, Reply::Partial(records([1]))).fails(STRAY);
     }
 }

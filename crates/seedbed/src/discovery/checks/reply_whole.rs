@@ -121,7 +121,16 @@ fn must_be_whole(
     let answers = &request.answers[..];
     let changed_its_mind =
         |of_boot: &[Answer]| of_boot.array_windows().any(|[one, next]| one.records != next.records);
+    let peer = history.node_of(request.peer);
+    // A tap reports an answer at its last part, and a stall may come between the parts.
+    let is_tapped = peer.is_some_and(|peer| history[peer].profile.reports.wire);
+    let number = request.wire_id.filter(|_| is_tapped).map(|wire_id| RequestId::of_wire_id(wire_id).0);
+    let is_unreported = |part: &Part| {
+        (Some(part.from), Some(part.request)) == (peer, number)
+            && answers.iter().all(|answer| answer.at < part.sent_at)
+    };
     if answers.iter().all(|answer| answer.records.is_empty())
+        || (request.progress.unfinished_answers != 0 && parts.iter().any(is_unreported))
         || sources(answers, records).any(changed_its_mind)
     {
         return;
@@ -150,10 +159,6 @@ fn must_be_whole(
         answer.records.len(),
         history.list(&missing),
     );
-    let peer = history.node_of(request.peer);
-    // A tap reports an answer at its last part, and a stall may come between the parts.
-    let is_tapped = peer.is_some_and(|peer| history[peer].profile.reports.wire);
-    let number = request.wire_id.filter(|_| is_tapped).map(|wire_id| RequestId::of_wire_id(wire_id).0);
     let is_of_reply = |part: &&Part| {
         Some(part.from) == peer
             && part.sent_at >= request.started
@@ -294,5 +299,25 @@ mod tests {
         ended(complete([1, 3])).undecided();
         ended(complete([4])).fails("a complete reply lacks records after its sender restarted");
         ended(complete([1, 4, 5])).fails("a reply mixes the answers of two boots");
+    }
+
+    #[test]
+    fn a_part_of_an_answer_that_a_tap_has_yet_to_report_may_be_mixed_in() {
+        let ended = |has_arrived, reply| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let request = fixture.find_nodes(ADA, BOB, &[256]);
+            let number = RequestId::of_wire_id(request.wire_id()).0;
+            let part = |part| seedbed_node::Label::new(kind::Nodes).request(number).part(part, 2);
+            fixture.send(BOB, ADA, part(1), vec![]);
+            let last = fixture.answer(request, [1, 2]).send(BOB, ADA, part(2), vec![]);
+            let first = fixture.wait(millis(1)).send(BOB, ADA, part(1), vec![]);
+            if has_arrived {
+                fixture.deliver(&first);
+            }
+            fixture.deliver(&last).end(request, reply);
+            fixture
+        };
+        ended(true, complete([3, 2])).undecided();
+        ended(false, complete([3, 2])).fails("a complete reply lacks records");
     }
 }

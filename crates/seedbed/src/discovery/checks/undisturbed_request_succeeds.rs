@@ -9,6 +9,7 @@ use super::checker::Checker;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::excuses::Excuses;
+use crate::discovery::history::Question;
 
 #[derive(Default)]
 pub(super) struct UndisturbedRequestSucceeds;
@@ -26,6 +27,10 @@ impl Checker for UndisturbedRequestSucceeds {
 pub(super) fn must_succeed(rule: Rule, ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, reply, .. } = ended;
     let Some(peer) = ended.undisturbed_peer(rule, history) else { return };
+    // A node may refuse to ask for nothing. If it does ask, `delivery-handled` demands the answer.
+    if matches!(&request.query, Question::FindNodes(distances) if distances.is_empty()) {
+        return;
+    }
     findings.exercise(rule);
     let cut_short = request.over_parts_limit && reply.records().is_some();
     if !reply.is_complete() && !cut_short {

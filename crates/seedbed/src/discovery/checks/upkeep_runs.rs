@@ -189,14 +189,18 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
     let Some(base) = upkeep.checks_peers_within.filter(|_| Rule::ChecksPeers.judges(&member.profile)) else {
         return;
     };
-    let within = base + upkeep.time_per_check * member.table_peak as u32 + member.profile.request_deadline;
+    let within =
+        [upkeep.time_per_check.saturating_mul(member.table_peak as u32), member.profile.request_deadline]
+            .into_iter()
+            .fold(base, Duration::saturating_add);
     if !has_had_time(Rule::ChecksPeers, node, within, history) {
         return;
     }
     findings.exercise(Rule::ChecksPeers);
-    // A tap does not show every failure, and a node may stop checking on a peer that has failed or never connected.
+    // A tap does not show every failure, and a node may stop checking on a peer until it is back.
     let is_owed = |peer, entry: &TableEntry| {
         member.profile.reports.lookup_requests
+            || history.is_back(node, peer, entry)
             || (entry.came_by_handshake
                 && !entry.has_ever_failed
                 && history.node_of(peer).is_some_and(|peer| {
@@ -303,5 +307,35 @@ mod tests {
         let request = fixture.ask_for(lookup, ADA, ADAS_BOOTNODE);
         fixture.end(request, Reply::Missing);
         fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) }).undecided();
+    }
+
+    #[test]
+    fn a_tapped_node_checks_on_a_peer_again_once_that_has_come_back() {
+        type Step = fn(&mut Fixture) -> &mut Fixture;
+        fn greet(fixture: &mut Fixture) -> &mut Fixture {
+            let handshake = fixture.handshake(BOB, ADA);
+            fixture.deliver(&handshake).emit(ADA, Event::HandshakeAccepted { peer: tag(BOB) })
+        }
+        fn fail(fixture: &mut Fixture) -> &mut Fixture {
+            fixture.ask_on_wire(ADA, BOB, Query::Ping);
+            fixture.wait(secs(9))
+        }
+        fn pong(fixture: &mut Fixture) -> &mut Fixture {
+            let ping = fixture.ask_on_wire(ADA, BOB, Query::Ping);
+            fixture.reply_on_wire(ping, &[])
+        }
+        let neglected = |meanwhile: Step| {
+            let upkeep = Upkeep { checks_peers_within: Some(secs(30)), ..Upkeep::NONE };
+            let mut fixture =
+                Fixture::with(super::CHECK, Profile { upkeep, reports: Reports::TAPPED, ..PROFILE });
+            meanwhile(fail(greet(&mut fixture).store(ADA, BOB, 1))).calm().wait(secs(40)).sample(ADA, 0, 0);
+            fixture
+        };
+        let back: [Step; 3] =
+            [greet, pong, |it| greet(it.restart(BOB).publish(BOB, 2, "new")).store(ADA, BOB, 2)];
+        back.into_iter().for_each(|step| neglected(step).fails("a node does not check on a peer"));
+        let in_doubt: [Step; 4] =
+            [|it| it, |it| fail(greet(it)), |it| greet(it).delay(ADA, BOB), |it| greet(it.delay(ADA, BOB))];
+        in_doubt.into_iter().for_each(|step| neglected(step).holds());
     }
 }

@@ -40,6 +40,8 @@ struct Owed {
     sent_at: VirtualTime,
     arrived_at: VirtualTime,
     circumstance: &'static str,
+    /// When the node first challenged a message that had followed it.
+    challenged_at: Option<VirtualTime>,
 }
 
 /// What is known of how promptly a node acts.
@@ -174,7 +176,8 @@ impl ValidHandshakeAccepted {
         }
     }
 
-    /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake.
+    /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake,
+    /// unless the message is under other keys. It must then show its acceptance before the next handshake comes.
     fn challenged(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
         let is_unseen = |owed: &Owed| owed.peer == peer && owed.may_be_unseen(history);
         self.deferred.close_all(node, is_unseen, findings);
@@ -187,14 +190,19 @@ impl ValidHandshakeAccepted {
                 && owed.arrived_at + longest_lag <= history.now
                 && !history.is_excused(Excuses::OUT_OF_ORDER, node, None, owed.arrived_at)
         };
-        self.deferred
-            .take_all(node, is_refused, findings)
-            .iter()
-            .for_each(|owed| owed.report(history, findings));
+        for owed in self.deferred.of_mut(node).filter(|owed| is_refused(owed)) {
+            owed.challenged_at.get_or_insert(history.now);
+        }
     }
 
     fn arrived(&mut self, datagram: MemberDatagram<'_>, history: &History, findings: &mut Findings) {
         let MemberDatagram { from, to: challenger, payload, sent_at, .. } = datagram;
+        let is_refused =
+            |owed: &Owed| owed.peer == from && owed.challenged_at.is_some_and(|at| at <= sent_at);
+        self.deferred
+            .take_all(challenger, is_refused, findings)
+            .iter()
+            .for_each(|owed| owed.report(history, findings));
         let (handshake, arrivals) = (Digest::of(payload), self.arrivals.get_mut(challenger));
         arrivals.retain(|arrival| history.now < arrival.at + history[challenger].profile.challenge_lifetime);
         arrivals.push(Arrival { from, at: history.now, bytes: payload.len() });
@@ -227,6 +235,7 @@ impl ValidHandshakeAccepted {
                 sent_at,
                 arrived_at: history.now,
                 circumstance,
+                challenged_at: None,
             };
             if member.may_lag {
                 self.deferred.open(challenger, owed, member.profile.command_deadline, history, findings);
@@ -378,7 +387,8 @@ mod tests {
         let mut fixture = arrived(millis(1));
         let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
         fixture.deliver(&ping).send(BOB, ADA, kind::Challenge, vec![]);
-        fixture.fails(REFUSED);
+        let next = fixture.send(ADA, BOB, kind::Handshake, vec![]);
+        fixture.deliver(&next).fails(REFUSED);
 
         // Promptly accepting the next handshake does not make up for refusing this one.
         let mut fixture = arrived(millis(1));
@@ -494,5 +504,51 @@ mod tests {
         };
         refused(BOB).undecided();
         refused(CAL).fails("a valid handshake was refused");
+    }
+
+    #[test]
+    fn a_node_that_sends_its_answers_late_may_first_challenge_a_message_under_other_keys() {
+        let ended = |then: fn(&mut Fixture) -> &mut Fixture| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let (handshake, ping) = (fixture.handshake(BOB, ADA), fixture.send(BOB, ADA, kind::Ping, vec![]));
+            fixture.deliver(&handshake).deliver(&ping).send(ADA, BOB, kind::Challenge, vec![]);
+            then(fixture.wait(millis(1))).wait(secs(1));
+            fixture
+        };
+        fn accept_late(fixture: &mut Fixture) -> &mut Fixture {
+            fixture.wait(millis(1)).wake(ADA).emit(ADA, Event::HandshakeAccepted { peer: tag(BOB) })
+        }
+        ended(accept_late).holds();
+        ended(|it| it).fails("a valid handshake was refused");
+        ended(|it| {
+            let second = it.send(BOB, ADA, kind::Handshake, vec![1]);
+            accept_late(it.deliver(&second))
+        })
+        .fails("a valid handshake was refused");
+    }
+
+    #[test]
+    fn a_handshake_may_answer_a_damaged_challenge_that_was_read_with_the_true_one() {
+        let refused = |damaged_from, kind, is_batch| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let open = fixture.send(BOB, ADA, kind::Challenge, vec![2]);
+            if is_batch {
+                fixture.batch(ADA);
+            }
+            let handshake = fixture.forge_as(damaged_from, ADA, kind).deliver(&open).send(
+                ADA,
+                BOB,
+                kind::Handshake,
+                vec![3],
+            );
+            fixture.deliver(&handshake).wait(secs(1));
+            fixture
+        };
+        refused(BOB, kind::Challenge, true).undecided();
+        for (from, kind, is_batch) in
+            [(CAL, kind::Challenge, true), (BOB, kind::Ping, true), (BOB, kind::Challenge, false)]
+        {
+            refused(from, kind, is_batch).fails("a valid handshake was refused");
+        }
     }
 }

@@ -50,7 +50,8 @@ impl From<Rule> for Excuses {
             LookupFindsSomeone | LookupKeepsMoving | SavesPeers => Excuses(&[BLIND_TAP]),
             // After a stall, it is unknown what the node is handling and when it began to wait.
             WaitsForReply => Excuses(&[STALL, BLIND_TAP]),
-            PartialReplyKept | FalseHandshakeRefused => Excuses(&[STALL]),
+            PartialReplyKept => Excuses(&[STALL]),
+            FalseHandshakeRefused => Excuses(&[STALL, BATCH]),
             LookupFindsClosest => Excuses(&[HIDDEN_REQUESTS]),
             SessionPeerStored => Excuses(&[PEER_AWAY]),
             RefreshesTable | ChecksPeers => Excuses(&[KEPT_FROM_UPKEEP]),
@@ -98,7 +99,7 @@ impl Excuses {
     /// The node does not count as live.
     pub const AWAY: Excuses = Excuses(&[&[node(&[Down, Paused], After)]]);
     /// It may act on several datagrams at once, or in another order than they arrived in.
-    pub const OUT_OF_ORDER: Excuses = Excuses(&[STALL]);
+    pub const OUT_OF_ORDER: Excuses = Excuses(&[STALL, BATCH]);
     /// It may have been slow to act on a datagram, or to send what it had reported.
     pub const HELD_UP: Excuses = Excuses(&[&[node(&[Paused], Since)]]);
     /// A timer may overtake the datagram that it is getting. Only a stalled node gets one while it counts as paused.
@@ -106,9 +107,9 @@ impl Excuses {
     /// The lifetime of the challenge that it is sending may have begun earlier. One that it failed to send may be sent again.
     pub const LATE_CHALLENGE: Excuses = Excuses(&[PAUSED_NOW, &[node(&[Muted], ChallengeLifetime)]]);
     /// It may have made a session and dropped it again, unseen by its tap.
-    pub const UNSEEN_SESSION: Excuses = Excuses(&[&[node(&[Stalled], Since).only_if(is_tapped)]]);
-    /// What it has accepted may be a forged copy of the last handshake, or one that arrived during a stall.
-    pub const OTHER_HANDSHAKE: Excuses = Excuses(&[STALL, &[pair(&[Forged], Since)]]);
+    pub const UNSEEN_SESSION: Excuses = Excuses(&[&[node(&[Stalled, Batched], Since).only_if(is_tapped)]]);
+    /// What it has accepted may be a forged copy of the last handshake, or one that arrived during a stall or in a batch.
+    pub const OTHER_HANDSHAKE: Excuses = Excuses(&[STALL, BATCH, &[pair(&[Forged], Since)]]);
     /// It may have sent only some parts of an answer so far, and its tap reports an answer at the last.
     pub const UNFINISHED_ANSWER: Excuses = Excuses(&[&[node(&[Stalled, Muted], Since).only_if(is_tapped)]]);
     /// It may have stopped waiting for a reply, unseen by its tap.
@@ -129,6 +130,12 @@ impl Excuses {
     pub const MOVED: Excuses = Excuses(&[&[node(&[Moved], Since)]]);
     /// A check on the peer may have failed unseen, after which a node may stop checking on it.
     pub const UNSEEN_FAILED_CHECK: Excuses = Excuses(&[DISTURBED_PAIR, &[peer(&[Moved], Since)]]);
+    /// A request may have failed that its tap did not see leave, or took to have succeeded.
+    pub const UNCOUNTED_FAILURE: Excuses = Excuses(&[&[
+        node(&[Paused, Muted, Crowded], OwnSettling),
+        peer(&[Moved, NotOurs], Since),
+        pair(&[Forged, Limited, Rebound], PairSettling),
+    ]]);
     /// Something has happened on the link, even if it excuses nothing. This only chooses the words of a report.
     pub const FAULT_ON_LINK: Excuses =
         Excuses(&[&[pair(LINK_FAULTS, LongestSettling), pair(&[Lost], LongestSettling)]]);
@@ -150,8 +157,9 @@ const DISTURBED_PAIR: &[Excuse] = &[
 const FORGERY: &[Excuse] = &[pair(&[Forged], LongestSettling)];
 const FAILED_SENDS: &[Excuse] = &[node(&[Muted], OwnSettling)];
 const OVER_LIMIT: &[Excuse] = &[node(&[Limiting], Since)];
-const UNSEEN_WAITING: &[Excuse] = &[node(&[Stalled, Muted], OwnSettling)];
+const UNSEEN_WAITING: &[Excuse] = &[node(&[Stalled, Batched, Muted], OwnSettling)];
 const STALL: &[Excuse] = &[node(&[Stalled], Since)];
+const BATCH: &[Excuse] = &[node(&[Batched], Since)];
 const PAUSED_NOW: &[Excuse] = &[node(&[Paused], Lasting)];
 const PEER_AWAY: &[Excuse] = &[peer(&[Down, Paused, NotOurs], After)];
 const KEPT_FROM_UPKEEP: &[Excuse] = &[node(&[Down, Paused], Since)];
@@ -159,9 +167,9 @@ const KEPT_FROM_UPKEEP: &[Excuse] = &[node(&[Down, Paused], Since)];
 /// A tap sees only what is sent.
 const BLIND_TAP: &[Excuse] = &[node(&[Muted], OwnSettling).only_if(is_tapped)];
 
-/// A tap does not see timeouts. After a stall, one may end a request before it is sent, or after its reply was read.
+/// A tap does not see timeouts. After a stall or in a batch, one may end a request before it is sent, or after its reply was read.
 const HIDDEN_REQUESTS: &[Excuse] = &[
-    node(&[Stalled], Since).only_if(|profile| !profile.reports.lookup_requests),
+    node(&[Stalled, Batched], Since).only_if(|profile| !profile.reports.lookup_requests),
     node(&[Muted], OwnSettling).only_if(|profile| !profile.reports.lookup_requests && is_tapped(profile)),
 ];
 

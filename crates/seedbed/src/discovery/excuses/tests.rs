@@ -122,3 +122,101 @@ fn a_failed_request() {
         _ = fixture.ping_in_vain(ADA, BOB)
     });
 }
+
+/// A datagram has waited for the end of a pause, in the shape `batches`.
+const BATCH: Disturbance = |fixture, node| _ = fixture.pause(node, millis(5)).batch(node);
+
+#[test]
+fn a_batch_excuses_only_what_may_be_mistaken_at_that_instant() {
+    is_bounded(Check::SessionsSound, &[BATCH], Duration::ZERO, |fixture| {
+        accept(fixture.greet_falsely(BOB, ADA))
+    });
+    let tapped = |check| {
+        Fixture::with(check, Profile { reports: Reports::TAPPED, keeps_partial_replies: true, ..PROFILE })
+    };
+    for lag in [Duration::ZERO, micros(1)] {
+        let mut fixture = tapped(Check::DeliveryHandled);
+        let request = fixture.ask(ADA, BOB);
+        BATCH(&mut fixture, ADA);
+        fixture.wait(lag).wake(ADA).end(request, Reply::Missing);
+        if lag.is_zero() {
+            fixture.undecided()
+        } else {
+            fixture.fails("a request timed out too soon")
+        }
+
+        let mut fixture = tapped(Check::DeliveryHandled);
+        let ping = fixture.send(CAL, ADA, kind::Ping, vec![]);
+        fixture.deliver(&ping).send(ADA, CAL, kind::Pong, vec![]);
+        let request = fixture.find_nodes(ADA, BOB, &[256]);
+        let [first, ..] = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+        BATCH(fixture.wait(REPLY_TIMEOUT), ADA);
+        fixture.deliver(&first).wait(lag).end(request, Reply::Missing);
+        if lag.is_zero() { fixture.holds() } else { fixture.fails("a partial reply counted as none") }
+    }
+
+    let mut fixture = tapped(Check::DeliveryHandled);
+    let ping = fixture.send(BOB, ADA, kind::Ping, vec![]);
+    BATCH(&mut fixture, ADA);
+    fixture.deliver(&ping).wake(DEE).wait(secs(1)).fails("a request arrived and was ignored");
+
+    let mut fixture = tapped(Check::ReplyMatchesRequest);
+    let request = fixture.find_nodes(BOB, ADA, &[256]);
+    BATCH(&mut fixture, ADA);
+    let [first, ..] = fixture.split_reply(ADA, BOB);
+    fixture
+        .deliver(&first)
+        .end(request, Reply::Partial(records([1])))
+        .fails("a request took another's reply");
+}
+
+#[test]
+fn an_open_challenge_excuses_nothing_beyond_its_peer_its_life_and_its_doubt() {
+    const OPEN_FOR: Duration = secs(2);
+    const KEPT_FOR: Duration = PROFILE.session_lifetime;
+    type Step = fn(&mut Fixture) -> &mut Fixture;
+    fn challenge(fixture: &mut Fixture, peer: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
+        let cause = fixture.wait(millis(1)).send(peer, ADA, kind, vec![]);
+        fixture.deliver(&cause).send(ADA, peer, kind::Challenge, b"open".to_vec());
+        fixture
+    }
+    fn shake(fixture: &mut Fixture) -> &mut Fixture {
+        let handshake = fixture.wait(millis(1)).handshake(BOB, ADA);
+        accept(fixture.deliver(&handshake));
+        fixture.send(ADA, BOB, kind::Pong, vec![]);
+        fixture
+    }
+    // What follows a request that succeeded. Then whether it excuses a node that keeps its session, and one that drops it.
+    let rows: [(Step, bool, bool); 11] = [
+        (|it| challenge(it, BOB, kind::Opener), false, true),
+        (|it| challenge(it, BOB, kind::Ping), true, true),
+        (|it| challenge(it, CAL, kind::Ping), false, false),
+        (|it| challenge(it, BOB, kind::Ping).wait(OPEN_FOR), true, true),
+        (|it| challenge(it, BOB, kind::Ping).wait(OPEN_FOR + micros(1)), false, false),
+        (|it| challenge(it, BOB, kind::Ping).restart(ADA), false, false),
+        (|it| shake(it), false, false),
+        (|it| challenge(shake(it), BOB, kind::Opener), true, true),
+        (|it| challenge(it.wait(millis(1)).restart(BOB), BOB, kind::Opener), true, true),
+        (|it| challenge(it.wait(KEPT_FOR - millis(2)), BOB, kind::Opener), false, true),
+        (|it| challenge(it.wait(KEPT_FOR), BOB, kind::Opener), true, true),
+    ];
+    for (row, (step, excuses_keeper, excuses_dropper)) in rows.into_iter().enumerate() {
+        for (drops, is_reply) in [(false, false), (false, true), (true, false), (true, true)] {
+            let profile = Profile {
+                drops_session_on_challenging: drops,
+                challenge_expires_within: OPEN_FOR,
+                ..PROFILE
+            };
+            let mut fixture = Fixture::with(Check::DeliveryHandled, profile);
+            step(fixture.wait(millis(1)).ping(ADA, BOB));
+            if is_reply {
+                let request = fixture.ask(ADA, BOB);
+                fixture.answer(request, []);
+            }
+            let ignored = fixture.send(BOB, ADA, if is_reply { kind::Pong } else { kind::Ping }, vec![]);
+            let failed = fixture.deliver(&ignored).wake(DEE).wait(secs(1)).failed_checks();
+            let is_excused = if drops { excuses_dropper } else { excuses_keeper };
+            assert_eq!(failed.is_empty(), is_excused, "row {row}, drops: {drops}, a reply: {is_reply}");
+        }
+    }
+}

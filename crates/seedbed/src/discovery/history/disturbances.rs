@@ -33,6 +33,8 @@ kinds! {
         Paused,
         /// One of its threads is stalled, while the others go on taking inputs.
         Stalled,
+        /// It reads all that has arrived during a pause at once.
+        Batched,
         /// Its sends fail, or would.
         Muted,
         /// Its cache had to forget a session. The time is that of the session's last use.

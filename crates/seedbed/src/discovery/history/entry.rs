@@ -11,6 +11,20 @@ use super::requests::Request;
 use super::versions::Version;
 use crate::discovery::observation::EndedRequest;
 
+/// A request, as a test of its peer's record.
+#[derive(Clone, Copy)]
+pub(super) struct Test {
+    to: SocketAddr,
+    origin: Origin,
+    started: VirtualTime,
+}
+
+impl From<&Request> for Test {
+    fn from(&Request { to, origin, started, .. }: &Request) -> Test {
+        Test { to, origin, started }
+    }
+}
+
 /// A peer's record in a node's table.
 pub(crate) struct TableEntry {
     pub seq: u64,
@@ -41,6 +55,10 @@ pub(crate) struct TableEntry {
     pub failures_least: u32,
     pub failures_most: u32,
     pub has_ever_failed: bool,
+    /// With a tap: the start of the last request that surely succeeded, and how many requests that it saw may have failed since.
+    pub(super) unsure: Option<(VirtualTime, u32)>,
+    /// When the peer last gave a handshake or answered the node's ping, unless a request has failed since.
+    pub back_at: Option<VirtualTime>,
     /// Whether a reply has come so late, or after such a challenge, that the node may have counted a failure.
     pub(super) has_faltered: bool,
 }
@@ -70,6 +88,8 @@ impl TableEntry {
             failures_least: 0,
             failures_most: 0,
             has_ever_failed: false,
+            unsure: None,
+            back_at: None,
             has_faltered: false,
         }
     }
@@ -97,9 +117,18 @@ impl TableEntry {
     }
 
     /// A fetch may go to the address that a ping came from, and so need not count as a test of the record.
-    fn is_tested_by(&self, request: &Request) -> bool {
-        (self.addr == Some(request.to) || self.addresses().any(|addr| addr == request.to))
-            && request.origin != Origin::Upkeep
+    pub(super) fn is_tested_by(&self, test: impl Into<Test>) -> bool {
+        let Test { to, origin, .. } = test.into();
+        (self.addr == Some(to) || self.addresses().any(|addr| addr == to)) && origin != Origin::Upkeep
+    }
+
+    pub(super) fn note_success(&mut self, test: Test) {
+        if self.is_tested_by(test) {
+            (self.failures_most, self.confirmed_at) = (0, Some(test.started));
+            if test.origin == Origin::Liveness {
+                (self.ponged_at, self.back_at) = (self.confirmed_at, self.confirmed_at);
+            }
+        }
     }
 
     pub(super) fn note_end(
@@ -113,12 +142,9 @@ impl TableEntry {
         }
         if !reply.is_complete() {
             self.failures_most = self.failures_most.saturating_add(1);
-            self.has_ever_failed = true;
-        } else if self.is_tested_by(request) {
-            self.failures_most = 0;
-            self.confirmed_at = Some(request.started);
-            self.ponged_at =
-                self.confirmed_at.filter(|_| request.origin == Origin::Liveness).or(self.ponged_at);
+            (self.has_ever_failed, self.back_at) = (true, None);
+        } else {
+            self.note_success(request.into());
         }
         self.checked_at = now;
     }

@@ -7,7 +7,7 @@ use super::stages::{Accepted, Progress};
 use super::state::History;
 use crate::discovery::observation::{MemberDatagram, Observation};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Digest, Event, PeerTag, WireEvent, kind};
+use seedbed_node::discovery::{Digest, Event, PeerTag, RequestId, WireEvent, kind};
 use seedbed_node::{Kind, VirtualTime};
 
 /// Whether a datagram of this kind can carry a request.
@@ -45,7 +45,8 @@ impl History {
     pub(super) fn record_progress(&mut self, seen: Observation<'_>) {
         let now = self.now;
         match seen {
-            Observation::Sent(MemberDatagram { from, to, label, .. }) if can_ask(label.kind) => {
+            Observation::Sent(datagram @ MemberDatagram { from, to, label, .. }) if can_ask(label.kind) => {
+                self.note_carrier(datagram);
                 self.update(from, to, |progress| progress.sent = true);
                 if self[from].profile.reports.wire {
                     self[from].wire.odd_sends.sent(to, label.kind, now);
@@ -98,15 +99,25 @@ impl History {
             !self[from].is_ours || (label.kind == kind::Opener && self[from].profile.reports.wire);
         let is_after_crossing =
             is_challenge && self[from].profile.reports.wire && self.sessions.crossed_opener(from, to);
-        self.update_requests(to, from, |Request { progress, answers, query, .. }| {
-            progress.heard |= is_label_in_doubt || can_reply(label.kind, query);
+        let number = Some(RequestId(label.request)).filter(|_| self[from].profile.reports.wire);
+        let is_numbered = self[from].replies.are_numbered && label.request != 0;
+        self.update_requests(to, from, |Request { progress, answers, query, wire_id, started, .. }| {
+            let may_be_reply = is_label_in_doubt || can_reply(label.kind, query);
+            progress.heard |= may_be_reply;
+            progress.has_own_part |= may_be_reply
+                && *started <= sent_at
+                && number.is_some()
+                && wire_id.map(RequestId::of_wire_id) == number;
             progress.challenged |= is_challenge;
             progress.challenged_after_crossing |= is_after_crossing;
             progress.part_copied |= is_copied_part;
             if is_outside {
                 progress.outside_packet_at.get_or_insert(now);
             }
-            answers.iter_mut().for_each(|answer| answer.has_arrived |= answer.at == sent_at);
+            for answer in answers.iter_mut().filter(|_| !is_numbered) {
+                let was_leaving = answer.at < sent_at && answer.left_by.is_none_or(|by| sent_at <= by);
+                answer.has_arrived |= answer.at == sent_at || (may_be_reply && was_leaving);
+            }
         });
     }
 

@@ -117,10 +117,23 @@ pub(crate) struct Answer {
     /// Which boot of the peer gave it.
     pub boot: u32,
     pub records: RecordTags,
-    /// Whether a datagram that left at that instant has arrived.
+    /// The time by which all its parts had left, once that is known.
+    pub left_by: Option<VirtualTime>,
+    /// Whether a datagram has arrived that can be one of them, by when it left.
     pub has_arrived: bool,
     /// Whether the peer gave the asker another answer at that instant.
     pub has_sibling: bool,
+}
+
+/// A split reply of which a tap saw a part reach a lookup in time.
+#[derive(Clone, Copy)]
+pub(crate) struct PartOnWire {
+    pub peer: PeerTag,
+    /// The request's start, and the last part's arrival.
+    pub started: VirtualTime,
+    pub last: VirtualTime,
+    /// A peer that the first part to arrive surely names.
+    pub named: Option<PeerTag>,
 }
 
 /// A lookup that has started and not ended.
@@ -170,8 +183,7 @@ pub(crate) struct Lookup {
     /// The peers whose handshakes have renewed a session while it was open, and which it has not been seen to ask. This is
     /// kept only for a node with a tap.
     pub renewed_sessions: Vec<PeerTag>,
-    /// The split replies of which a tap saw a part reach it in time: the peer, the request's start, and the last part's arrival.
-    pub parts_on_wire: Vec<(PeerTag, VirtualTime, VirtualTime)>,
+    pub parts_on_wire: Vec<PartOnWire>,
     /// The peers whose replies a tap saw reach it.
     pub answered_on_wire: Vec<PeerTag>,
 }

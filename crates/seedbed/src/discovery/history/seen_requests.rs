@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Origin, PeerTag};
+use seedbed_node::discovery::{Digest, Origin, PeerTag, RecordTag};
 
 use super::odd_sends::OddSends;
 use super::requests::{Question, Request};
@@ -28,6 +28,8 @@ pub(crate) struct Wire {
     pub(super) challenges: FxHashMap<PeerTag, VirtualTime>,
     /// Who last sent an odd part, and when that arrived.
     pub(super) odd_part: Option<(PeerTag, OddPart, VirtualTime)>,
+    /// The most requests that it has surely had on their way to one peer at once.
+    pub(super) most_at_once: u32,
     pub odd_sends: OddSends,
     /// Whether a bootnode's handshake has renewed their session.
     pub bootnode_renewed_session: bool,
@@ -77,6 +79,10 @@ pub(super) struct SeenRequest {
     pub(super) total: Option<u8>,
     /// When its whole reply first arrived, unless the node showed that it could not read that.
     pub(super) answered_at: Option<VirtualTime>,
+    /// Whether that was so early that the node cannot have given up.
+    pub(super) has_succeeded: bool,
+    /// Once it has been answered: the first and the last record, if every answer has had those.
+    pub(super) ends: Option<[Option<RecordTag>; 2]>,
 }
 
 impl SeenRequest {

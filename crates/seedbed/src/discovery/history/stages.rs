@@ -1,6 +1,7 @@
 //! The stages that a request has passed.
 
 use seedbed_node::VirtualTime;
+use seedbed_node::discovery::Digest;
 
 /// What has passed between a node and a peer while one of its requests to that peer was open. Datagrams are
 /// encrypted, so unless a field says otherwise, what was done for other requests to the same peer counts too.
@@ -8,12 +9,16 @@ use seedbed_node::VirtualTime;
 pub(crate) struct Progress {
     /// The node has sent something that can carry a request.
     pub sent: bool,
+    /// The time and digest of a datagram that has carried this very request, if its label does not say so.
+    pub(super) carrier: Option<(VirtualTime, Digest)>,
     /// When a tap first saw this very request leave.
     pub seen_leaving_at: Option<VirtualTime>,
     /// It saw it leave in a handshake.
     pub was_in_handshake: bool,
     /// A datagram from the peer has arrived that can be its reply.
     pub heard: bool,
+    /// One has arrived that the peer's tap has labelled as of the reply to this very request.
+    pub has_own_part: bool,
     /// A challenge from the peer has arrived.
     pub challenged: bool,
     /// One has arrived from a tapped peer whose last handshake crossed an opener, and which may have dropped those keys.
@@ -22,7 +27,9 @@ pub(crate) struct Progress {
     pub handshake_sent_at: Option<VirtualTime>,
     /// The first handshake that it accepted from the peer.
     pub first_accepted: Option<Accepted>,
-    /// When it last accepted one.
+    /// When a timely handshake of the peer's last arrived, if this boot of the node had keys for it already.
+    pub renewal_arrived_at: Option<VirtualTime>,
+    /// When it last accepted a handshake.
     pub handshake_accepted_at: Option<VirtualTime>,
     /// When a packet from outside their session first arrived. This is kept only for a node with a tap.
     pub outside_packet_at: Option<VirtualTime>,

@@ -6,11 +6,11 @@
 use super::requests::Question;
 use super::seen_requests::{EndedLookup, Listed, OddPart, SeenRequest, Series, Wire};
 use super::stages::Progress;
-use super::{History, Lookup, Member, Request};
+use super::{History, Lookup, Member, PartOnWire, Request};
 use crate::discovery::excuses::Excuses;
 use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId, kind};
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RecordTag, RequestId, kind};
 use seedbed_node::{Kind, Label, VirtualTime};
 use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
@@ -118,9 +118,38 @@ impl Member {
         let due = self.unpaused(now) + self.profile.request_deadline;
         self.wire.in_order.push_back(Listed { peer, wire_id, origin: request.origin, started: now, due });
         self.wire.unanswered.push((peer, wire_id));
-        let seen = SeenRequest { request, sent_at: now, resent: false, total: None, answered_at: None };
+        self.table.update(peer, |entry| entry.unsure.iter_mut().for_each(|(_, failures)| *failures += 1));
+        let seen = SeenRequest {
+            request,
+            sent_at: now,
+            resent: false,
+            total: None,
+            answered_at: None,
+            has_succeeded: false,
+            ends: None,
+        };
         self.wire.requests.entry(peer).or_default().push((wire_id, Box::new(seen)));
         !reported
+    }
+
+    /// Takes a request off those that may have failed, if the node has ample time left to read its reply.
+    fn note_success(&mut self, peer: PeerTag, wire_id: Digest, now: VirtualTime) {
+        let ample = self.profile.reply_timeout / 2;
+        let is_new = |seen: &&mut SeenRequest| !seen.has_succeeded && now <= seen.request.started + ample;
+        let Some(seen) = self.wire.find_mut(peer, wire_id).filter(is_new) else { return };
+        seen.has_succeeded = true;
+        let from_it = self.wire.sent_to(peer).skip_while(|seen| seen.request.wire_id != Some(wire_id));
+        let at_once = from_it.filter(|seen| seen.answered_at.is_none()).count();
+        self.wire.most_at_once = self.wire.most_at_once.max(at_once as u32);
+        let others = self.wire.sent_to(peer).filter(|seen| !seen.has_succeeded).count() as u32;
+        let Some(SeenRequest { request, .. }) = self.wire.find(peer, wire_id) else { return };
+        let reported = self.requests.to(peer).find(|open| open.wire_id == Some(wire_id));
+        self.table.update(peer, |entry| {
+            entry.unsure = match entry.is_tested_by(reported.unwrap_or(request)) {
+                true => Some((request.started, others)),
+                false => entry.unsure.map(|(since, failures)| (since, failures.saturating_sub(1))),
+            }
+        });
     }
 
     /// Notes in each open lookup that has not asked this peer that its handshake has renewed their session.
@@ -308,18 +337,28 @@ impl History {
         young.filter(is_open).count()
     }
 
-    /// Notes that a part has arrived of the reply to the request with this number in labels.
-    pub(super) fn part_arrived(&mut self, node: NodeId, peer: PeerTag, number: u32) {
-        let Some(seen) = self[node].wire.sent_to(peer).find(|seen| seen.request.id.0 == number) else {
+    /// Notes that a part has arrived, which is this long.
+    pub(super) fn part_arrived(&mut self, node: NodeId, peer: PeerTag, label: Label, length: usize) {
+        let Some(seen) = self[node].wire.sent_to(peer).find(|seen| seen.request.id.0 == label.request) else {
             return;
         };
         let Request { origin, started, .. } = seen.request;
-        let (is_awaited, now) = (self.is_awaited(node, seen), self.now);
+        let (is_awaited, last) = (self.is_awaited(node, seen), self.now);
+        // Only a tap is known to number the parts in the order of their records.
+        let is_placed = length >= SHORTEST_PART_WITH_RECORD
+            && self.node_of(peer).is_some_and(|peer| self[peer].profile.reports.wire);
+        let [first, end] = seen.ends.filter(|_| is_placed).unwrap_or_default();
+        let record = first.filter(|_| label.part == 1).or(end.filter(|_| label.part == label.parts));
         if let Some(lookup) = self[node].lookups.iter_mut().find(|lookup| origin == Origin::Lookup(lookup.id))
         {
-            match lookup.parts_on_wire.iter_mut().rfind(|(sender, ..)| *sender == peer) {
-                Some((.., last)) => *last = now,
-                None => lookup.parts_on_wire.extend(is_awaited.then_some((peer, started, now))),
+            match lookup.parts_on_wire.iter_mut().rfind(|part| part.peer == peer) {
+                Some(part) => part.last = last,
+                None if is_awaited => {
+                    lookup.versions.extend(record);
+                    let named = record.map(RecordTag::peer);
+                    lookup.parts_on_wire.push(PartOnWire { peer, started, last, named });
+                }
+                None => {}
             }
         }
     }
@@ -331,6 +370,10 @@ impl History {
     pub fn reply_arrived(&mut self, node: NodeId, peer: PeerTag, wire_id: Digest) -> Option<Request> {
         let is_awaited = self.is_awaited(node, self[node].wire.find(peer, wire_id)?);
         self[node].wire.unanswered.retain(|&asked| asked != (peer, wire_id));
+        if is_awaited {
+            let now = self.now;
+            self[node].note_success(peer, wire_id, now);
+        }
         self[node]
             .lookups
             .iter_mut()

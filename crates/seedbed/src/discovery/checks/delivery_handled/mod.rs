@@ -3,7 +3,6 @@
 //! The checks on whole requests must excuse a disturbed pair. This one judges single steps, by what is known to have
 //! arrived, so it holds during any faults.
 
-mod leaving;
 mod old_keys;
 
 use super::checker::Checker;
@@ -13,14 +12,13 @@ use super::names::Check;
 use super::partial_replies::must_keep_parts;
 use super::{EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::excuses::Excuses;
-use crate::discovery::history::{NodeMap, Upcoming};
+use crate::discovery::history::{Carried, NodeMap, Upcoming};
 use crate::discovery::observation::{MemberDatagram, canonical};
-use leaving::LeavingReplies;
 use old_keys::OldKeys;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event, PeerTag, Reply, RequestId, kind};
+use seedbed_node::discovery::{Digest, Event, PeerTag, RecordTag, RecordTags, Reply, RequestId, kind};
 
 const CHECK: Check = Check::DeliveryHandled;
 
@@ -30,8 +28,9 @@ const CHECK: Check = Check::DeliveryHandled;
 struct Owed {
     peer: NodeId,
     act: Act,
-    /// The number of the request's id on the wire, if that is known and the node has yet to report an answer with it.
-    unanswered_id: Option<RequestId>,
+    /// The request, if it is known, and whether the node has reported an answer with its id.
+    request: Option<Carried>,
+    is_answered: bool,
     sent_at: VirtualTime,
     arrived_at: VirtualTime,
 }
@@ -54,6 +53,14 @@ enum Binds {
 }
 
 impl Owed {
+    fn id(&self) -> Option<RequestId> {
+        self.request.map(|request| request.id)
+    }
+
+    fn may_be_errand(&self) -> bool {
+        self.act == Act::AnswerHandshake && self.request.is_some_and(|request| request.is_inferred)
+    }
+
     fn rule(&self) -> Rule {
         if matches!(self.act, Act::Complete(_)) { Rule::ReplyAccepted } else { Rule::RequestAnswered }
     }
@@ -65,10 +72,11 @@ pub(super) struct DeliveryHandled {
     duties: Duties<Owed>,
     /// The last handshake from each peer, if the node has neither answered it nor shown that it accepted it.
     unaccepted: NodeMap<Vec<Owed>>,
+    /// When the last handshake arrived that a node may have accepted unseen before it challenged that peer.
+    challenged_after: FxHashMap<(NodeId, NodeId), VirtualTime>,
     /// The handshakes that carry no request.
     replying_handshakes: FxHashSet<Digest>,
     coming: ComingAnswers,
-    leaving: LeavingReplies,
     old_keys: OldKeys,
     /// When each node last got what can be a part of a reply from a peer that is not ours.
     foreign_part_at: NodeMap<Option<VirtualTime>>,
@@ -86,9 +94,9 @@ impl Default for DeliveryHandled {
             latest,
             duties: Duties::new(CHECK),
             unaccepted,
+            challenged_after: FxHashMap::default(),
             replying_handshakes,
             coming,
-            leaving: LeavingReplies::default(),
             old_keys: OldKeys::default(),
             foreign_part_at,
             was_prompt,
@@ -134,9 +142,9 @@ impl Checker for DeliveryHandled {
                 Event::HandshakeAccepted { peer } => {
                     self.accepted(node, peer, history.now, history, findings)
                 }
-                Event::Answered { peer, wire_id, .. } => {
+                Event::Answered { peer, wire_id, ref records } => {
                     self.coming.answered(node, peer, wire_id, history);
-                    self.answered(node, peer, RequestId::of_wire_id(wire_id), history);
+                    self.answered(node, peer, RequestId::of_wire_id(wire_id), records, history);
                     // To read what followed a handshake, a node must have accepted it.
                     if !history[node].profile.reports.handshakes
                         && let Some(request) = history.answering(node, peer)
@@ -152,10 +160,10 @@ impl Checker for DeliveryHandled {
                         .take(ended.node, ended.request.id)
                         .filter(|coming| !ended.reply.is_complete() && coming.parts[0].label.parts > 1),
                 );
-                must_keep_parts(ended, &followed, history, findings);
                 // A timer may end the request at the very instant that its reply is read, or while that waits in a queue.
                 let member = &history[ended.node];
                 let may_queue = member.may_lag && !*self.was_prompt.get_mut(ended.node);
+                must_keep_parts(ended, &followed, may_queue, history, findings);
                 let is_paid = |owed: &Owed| {
                     owed.act == Act::Complete(ended.request.id)
                         && (ended.reply.is_complete()
@@ -169,7 +177,6 @@ impl Checker for DeliveryHandled {
             }
             Observation::Booted { node, .. } => {
                 self.coming.forget_all(node);
-                self.leaving.forget(node);
                 self.unaccepted.get_mut(node).clear();
             }
             _ => {}
@@ -182,7 +189,7 @@ impl Checker for DeliveryHandled {
             let may_be_leaving = owed.rule() == Rule::RequestAnswered
                 && (history.now <= owed.arrived_at + history[owed.peer].profile.request_deadline
                     || history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at));
-            match self.leaving.time_left(node, owed.peer, history).filter(|_| may_be_leaving) {
+            match history.time_for_next_part(node, owed.peer).filter(|_| may_be_leaving) {
                 Some(time) => self.duties.open(node, owed, time, history, findings),
                 None => report(node, owed, history, findings),
             }
@@ -207,6 +214,11 @@ impl DeliveryHandled {
             kind::Challenge => {
                 self.coming.forget_from(from, to);
                 self.old_keys.challenged(from, to, history, findings);
+                let unseen =
+                    self.debts(from).find(|owed| (owed.peer, owed.act) == (to, Act::AnswerHandshake));
+                if let Some(arrived_at) = unseen.map(|owed| owed.arrived_at) {
+                    self.challenged_after.insert((from, to), arrived_at);
+                }
                 self.pay(from, |owed| owed.peer == to, history, findings);
             }
             kind::Handshake => {
@@ -217,12 +229,23 @@ impl DeliveryHandled {
             }
             kind::Pong | kind::Nodes | kind::TalkReply => {
                 self.coming.sent(datagram, history);
-                if !self.leaving.sent(datagram, history) {
+                if !history.completes_reply(datagram) {
                     return;
                 }
-                let is_paid = |owed: &Owed| {
-                    owed.peer == to && owed.rule() == Rule::RequestAnswered && owed.unanswered_id.is_none()
+                let may_be_own_ping = label.kind == kind::Pong && !history[to].reports_own_pings;
+                let is_payable = |owed: &Owed| {
+                    owed.peer == to
+                        && owed.rule() == Rule::RequestAnswered
+                        && (owed.is_answered
+                            || owed.request.is_none()
+                            || (may_be_own_ping && owed.may_be_errand()))
                 };
+                // Each answer needs a reply of its own.
+                let id = self
+                    .debts(from)
+                    .filter(|owed| owed.is_answered && is_payable(owed))
+                    .find_map(|owed| owed.id());
+                let is_paid = |owed: &Owed| is_payable(owed) && (!owed.is_answered || owed.id() == id);
                 if let Some((debtor, owed @ Owed { act: Act::AnswerHandshake, .. }, Binds::Yes)) = self.latest
                     && (debtor, owed.arrived_at) == (from, history.now)
                     && is_paid(&owed)
@@ -236,11 +259,39 @@ impl DeliveryHandled {
         }
     }
 
-    /// Notes that the node's next whole reply to this peer can be the answer to the request with this id.
-    fn answered(&mut self, node: NodeId, peer: PeerTag, id: RequestId, history: &History) {
-        let latest = self.latest.iter_mut().filter(|(debtor, ..)| *debtor == node).map(|(_, owed, _)| owed);
-        for owed in latest.chain(self.duties.of_mut(node)).chain(self.unaccepted.get_mut(node)) {
-            owed.unanswered_id.take_if(|&mut asked| asked == id && history[owed.peer].tag() == Some(peer));
+    /// What the node owes, or may owe. The latest datagram comes first.
+    fn debts(&mut self, node: NodeId) -> impl Iterator<Item = &mut Owed> {
+        let latest =
+            self.latest.iter_mut().filter(move |(debtor, ..)| *debtor == node).map(|(_, owed, _)| owed);
+        latest.chain(self.duties.of_mut(node)).chain(self.unaccepted.get_mut(node))
+    }
+
+    /// Notes that a whole reply to this peer can be the answer to the request with this id.
+    fn answered(
+        &mut self,
+        node: NodeId,
+        peer: PeerTag,
+        id: RequestId,
+        records: &RecordTags,
+        history: &History,
+    ) {
+        let is_own_record = records.iter().map(RecordTag::peer).eq(history[node].tag());
+        for owed in self.debts(node).filter(|owed| history[owed.peer].tag() == Some(peer)) {
+            if is_own_record && owed.may_be_errand() && !owed.is_answered {
+                owed.request = None;
+            }
+            owed.is_answered |= owed.id() == Some(id);
+        }
+        // The event says which request is being handled. A tap's comes only as the reply leaves.
+        if let Some((debtor, owed @ Owed { request: None, act: Act::Answer | Act::AnswerHandshake, .. }, _)) =
+            &mut self.latest
+            && *debtor == node
+            && !history[node].may_lag
+            && history
+                .answering(node, peer)
+                .is_some_and(|it| (it.from, it.sent_at) == (owed.peer, owed.sent_at))
+        {
+            (owed.request, owed.is_answered) = (Some(Carried { id, is_inferred: false }), true);
         }
     }
 
@@ -278,10 +329,13 @@ impl DeliveryHandled {
             }
             kind::Handshake => {
                 // The next handshake that a slow node accepts may be the one before this.
-                for earlier in self.unaccepted.get_mut(node).extract_if(.., |earlier| earlier.peer == peer) {
-                    may_be_mistaken |=
-                        member.may_lag && now <= earlier.arrived_at + member.profile.command_deadline;
-                }
+                let earlier = self.unaccepted.get_mut(node).extract_if(.., |earlier| earlier.peer == peer);
+                let earlier_at = earlier
+                    .map(|earlier| earlier.arrived_at)
+                    .max()
+                    .max(self.challenged_after.remove(&(node, peer)));
+                may_be_mistaken = member.may_lag
+                    && earlier_at.is_some_and(|at| now <= at + member.profile.command_deadline);
                 let is_owed = can_answer
                     && !astray
                     && !self.replying_handshakes.contains(&Digest::of(payload))
@@ -302,8 +356,8 @@ impl DeliveryHandled {
             _ => return,
         };
         let is_asked = !matches!(act, Act::Complete(_)) && label.kind != kind::Opener && !may_be_mistaken;
-        let unanswered_id = is_asked.then(|| history.id_carried_by(datagram)).flatten();
-        let owed = Owed { peer, act, unanswered_id, sent_at, arrived_at: now };
+        let request = is_asked.then(|| history.request_in(datagram)).flatten();
+        let owed = Owed { peer, act, request, is_answered: false, sent_at, arrived_at: now };
         if binds == Binds::Yes {
             findings.exercise(owed.rule());
         }
@@ -423,6 +477,7 @@ fn must_have_waited(
         || !Rule::WaitsForReply.judges(&member.profile)
         || member.may_have_waited_before(request)
         || history.is_excused(Rule::WaitsForReply, node, None, request.started)
+        || history.is_excused(Excuses::OUT_OF_ORDER, node, None, history.now)
     {
         return;
     }

@@ -551,3 +551,156 @@ fn a_partial_reply_whose_records_cannot_be_placed_is_a_blind_spot() {
         assert_eq!(packed_nine(is_told, overhead, 1, &[1], &[3, 4, 5]).is_blind(), is_blind);
     }
 }
+
+const UNANSWERED: &str = "a request arrived and was ignored";
+
+#[test]
+fn a_part_that_leaves_twice_does_not_stand_for_another() {
+    let wire_only = Reports { wire: true, ..Reports::ALL };
+    for (reports, gap) in [Reports::ALL, wire_only].into_iter().flat_map(|it| [(it, 0), (it, 5)]) {
+        let answered = |parts: &[u8]| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            fixture.answer(request, [1, 2, 3]);
+            for &part in parts {
+                filled(&mut fixture, part);
+                fixture.wait(millis(gap));
+            }
+            fixture.wake(CAL).wait(secs(1));
+            fixture
+        };
+        for whole in [&[3, 2, 1][..], &[1, 1, 2, 3], &[1, 2, 3, 3], &[0, 1, 2], &[0, 0, 0]] {
+            answered(whole).holds();
+        }
+        for some in [&[1, 1, 1][..], &[3, 3, 3], &[1, 2, 2], &[1, 3, 3, 1], &[3], &[0, 0]] {
+            answered(some).fails(UNANSWERED);
+        }
+    }
+}
+
+#[test]
+fn each_answer_that_a_slow_node_reports_needs_parts_of_its_own() {
+    let sent = |parts: &[u8]| {
+        let mut fixture = Fixture::of(super::CHECK);
+        for request in [(); 2].map(|()| fixture.ask(ADA, BOB)) {
+            fixture.wait(millis(1)).answer(request, [1, 2, 3]);
+        }
+        parts.iter().for_each(|&part| _ = filled(fixture.wait(millis(1)).wake(BOB), part));
+        fixture.wake(CAL).wait(secs(1));
+        fixture
+    };
+    for both in [[1, 2, 3, 1, 2, 3], [1, 1, 2, 2, 3, 3], [3, 1, 2, 1, 3, 2]] {
+        sent(&both).holds();
+    }
+    for one in [&[1, 2, 3][..], &[1, 1, 2, 3], &[1, 1, 1, 1, 2, 3], &[1, 2, 3, 1, 2, 2]] {
+        sent(one).fails(UNANSWERED);
+    }
+}
+
+/// Ada starts a request, and sends it in a handshake or in a datagram of this kind. Her labels give no number.
+fn unnumbered(fixture: &mut Fixture, query: Query, kind: seedbed_node::Kind) -> (Asked, Packet) {
+    let request = fixture.wait(millis(1)).start_unsent(ADA, BOB, Origin::Command(Ticket(1)), query);
+    if kind != kind::Handshake {
+        return (request, fixture.send(ADA, BOB, kind, vec![1]));
+    }
+    let opener = fixture.send(ADA, BOB, kind::Opener, vec![2]);
+    (request, fixture.wait(millis(1)).deliver(&opener).handshake(ADA, BOB))
+}
+
+fn reply_with(fixture: &mut Fixture, kind: seedbed_node::Kind, wire_id: Digest, named: &[NodeId]) {
+    fixture.emit(BOB, Event::Answered { peer: tag(ADA), wire_id, records: records_of(named) });
+    fixture.send(BOB, ADA, kind, vec![]);
+    fixture.wake(CAL).wait(secs(1));
+}
+
+#[test]
+fn a_request_that_no_label_numbers_needs_an_answer_with_its_id() {
+    for (query, asking, replying) in [
+        (Query::Ping, kind::Ping, kind::Pong),
+        (Query::Talk, kind::TalkRequest, kind::TalkReply),
+        (Query::FindNodes(vec![256]), kind::FindNodes, kind::Nodes),
+    ] {
+        for (kind, cause) in [(asking, UNANSWERED), (kind::Handshake, DEAF)] {
+            for (lag, is_right) in [(0, true), (5, true), (0, false), (5, false)] {
+                let mut fixture = Fixture::of(super::CHECK);
+                let (request, datagram) = unnumbered(fixture.ping(ADA, CAL), query.clone(), kind);
+                accept(fixture.wait(millis(1)).deliver(&datagram)).wait(millis(lag));
+                reply_with(
+                    &mut fixture,
+                    replying,
+                    if is_right { request.wire_id() } else { Digest([7; 8]) },
+                    &[],
+                );
+                if is_right { fixture.holds() } else { fixture.fails(cause) }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_node_may_send_a_request_that_it_does_not_report_ahead_of_one_that_it_does() {
+    let other = Digest([7; 8]);
+    // It first pings a new peer, or fetches its record.
+    for (query, kind, named) in [
+        (Query::Ping, kind::Pong, &[][..]),
+        (Query::Talk, kind::Pong, &[]),
+        (Query::FindNodes(vec![256]), kind::Nodes, &[BOB]),
+    ] {
+        let mut fixture = Fixture::of(super::CHECK);
+        let (_, handshake) = unnumbered(&mut fixture, query, kind::Handshake);
+        reply_with(accept(fixture.deliver(&handshake)), kind, other, named);
+        fixture.holds();
+    }
+
+    // It sends both at once.
+    let mut fixture = Fixture::of(super::CHECK);
+    let (_, first) = unnumbered(&mut fixture, Query::Ping, kind::Ping);
+    fixture.send(ADA, BOB, kind::Ping, vec![3]);
+    reply_with(fixture.deliver(&first), kind::Pong, other, &[]);
+    fixture.holds();
+
+    // The handshake is for an earlier opener.
+    let mut fixture = Fixture::of(super::CHECK);
+    let earlier = fixture.send(ADA, BOB, kind::Opener, vec![3]);
+    unnumbered(&mut fixture, Query::Talk, kind::TalkRequest);
+    let handshake = fixture.deliver(&earlier).handshake(ADA, BOB);
+    reply_with(accept(fixture.deliver(&handshake)), kind::TalkReply, other, &[]);
+    fixture.holds();
+}
+
+#[test]
+fn a_timer_may_overtake_a_part_in_a_node_that_acts_late() {
+    let overtaken = |lag, ahead| {
+        let profile = Profile { reports: Reports::TAPPED, keeps_partial_replies: true, ..PROFILE };
+        let mut fixture = Fixture::with(super::CHECK, profile);
+        let ping = fixture.send(CAL, ADA, kind::Ping, vec![]);
+        fixture.deliver(&ping).wait(lag).send(ADA, CAL, kind::Pong, vec![]);
+        let request = fixture.ask(ADA, BOB);
+        let [first, ..] = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+        fixture
+            .wait(REPLY_TIMEOUT - ahead)
+            .deliver(&first)
+            .wait(ahead)
+            .wake(ADA)
+            .end(request, Reply::Missing);
+        fixture
+    };
+    overtaken(millis(2), COMMAND_DEADLINE).holds();
+    overtaken(millis(2), COMMAND_DEADLINE + micros(1)).fails("a partial reply counted as none");
+    overtaken(millis(0), millis(1)).fails("a partial reply counted as none");
+}
+
+#[test]
+fn a_late_acceptance_may_be_of_the_handshake_before_a_challenge() {
+    let answered = |gap| {
+        let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+        let [(first, valid), (_, stale)] = [(); 2].map(|()| labelled(&mut fixture, true, kind::Handshake));
+        let opener = fixture.send(ADA, BOB, kind::Opener, vec![]);
+        fixture.deliver(&valid).deliver(&opener).send(BOB, ADA, kind::Challenge, vec![]);
+        pong_for(accept(fixture.wait(gap).deliver(&stale).wait(millis(1)).wake(BOB)), first.wire_id());
+        fixture.wait(secs(1));
+        fixture
+    };
+    answered(millis(1)).holds();
+    answered(COMMAND_DEADLINE + millis(1)).fails(DEAF);
+}

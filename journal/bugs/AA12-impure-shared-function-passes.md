@@ -1,4 +1,4 @@
-# AA12. An impure shared function passes unless a sample meets it
+# AA12. A shared function whose impurity no rehearsal sees passes unless a sample meets it
 
 Status: open
 
@@ -10,6 +10,11 @@ Status: open
 
 **Fixed in part.** A sweep now repeats all of each table's first run without sharing ([AB9](AB9-sharing-now-replaces-real.md)).
 
-**Left to try.** Only making a call proves its result, so no sample ends this. But a rehearsal could note which statics a call reads, as it does those that it writes, and their values could join the key.
+A rehearsal now also notes the bytes of statics and thread-locals that the call reads (`sharing/reads.rs`). If a node has other values there, the function is no longer shared, and a warning says so.
+The values do not join the key, since other values may lead the call to other statics. `sharing::no_call_is_spared_once_a_static_that_it_reads_has_changed` has four impure functions and three pure ones.
+It failed without the fix, and the first case now passes. Each read costs two traps, so at most 1,024 of a call's are followed, and 20,000 of a function's.
+
+**What is left.** What `prepare` or a constructor has set counts as constant, since its addresses and seeds differ between nodes. Nor is a shared library's static watched, or a read beyond those bounds.
+The case now keeps its counter in a prepared table.
 
 Class: wrong pass. Trigger: rare.

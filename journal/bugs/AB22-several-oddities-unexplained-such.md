@@ -11,7 +11,6 @@ Smaller oddities that were never explained.
 - With fat LTO, the hook on `k256` fails its trial, and tuning ends with an error. The cause is a guess (last-trims-of-the-night.md). A user's `release` profile can ask for that.
 - A tuned build's hashes are not compared with the plain one's (tuned-builds.md), and the shipped night is tuned.
 - A straggler's second copy is not compared by its digest. A new leader may not know of a machine that has left, and so may accept an audit on the run's own (what-an-audit-compares.md).
-- A rehearsal that allocates without end can reach the memory limit (rehearsing-shared-calls.md).
 - The estimate of the time left said 20 s when 270 were left (two-nights-on-real-machines.md).
 - From earlier rounds: one suite once cost a third more after 30 minutes (fleet-on-real-machines.md), and a few shrunk races of threads stay large (threads.md).
 
@@ -19,6 +18,7 @@ Smaller oddities that were never explained.
 - **Evidence:** Several
 - **What would settle it:** See the row's section
 
-No fix has been tried yet.
+**Fixed.** A rehearsal that allocated without end used up its run's memory. It is now abandoned at the limit, and gives back what it took. `a_rehearsal_that_allocates_without_end_takes_no_memory_from_its_run` failed without the fix,
+and the first case now passes. No fix was tried for the rest.
 
-`tests/open-bugs/scenarios/greedy-rehearsal.sh` shows the rehearsal.
+`tests/open-bugs/AB22/preempt-follows-the-packages.sh` shows the first.

@@ -67,7 +67,7 @@ fn timerfd_create(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     {
         return Err(Errno::EINVAL.into());
     }
-    let timer = Timer { clock, due: None, interval: Duration::ZERO };
+    let timer = Timer { clock, due: None, interval: Duration::ZERO, overdue: 0 };
     Ok(kernel.descriptors.open(Object::Timer(timer), libc::O_RDWR | flags)?)
 }
 
@@ -79,12 +79,17 @@ fn timerfd_settime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     call.memory.put_if_asked(old_at, &timer.setting(now))?;
     timer.interval = interval;
     let clock = timer.clock;
-    let due = if flags as i32 & libc::TFD_TIMER_ABSTIME == 0 {
-        now + value
-    } else {
-        kernel.time_of(clock, value)?
-    };
+    let is_absolute = flags as i32 & libc::TFD_TIMER_ABSTIME != 0 && !value.is_zero();
+    let before_run =
+        if is_absolute { kernel.clocks.origin(clock)?.saturating_sub(value) } else { Duration::ZERO };
+    let overdue = if interval.is_zero() { 0 } else { before_run.as_nanos().div_ceil(interval.as_nanos()) };
+    let value = value.saturating_add(Duration::from_nanos_u128(overdue * interval.as_nanos()));
+    let due = if is_absolute { kernel.time_of(clock, value)? } else { now + value };
+    kernel.timer(id)?.overdue = overdue as u64;
     kernel.arm(id, (!value.is_zero()).then_some(due))?;
+    if overdue > 0 {
+        kernel.notify(id, EPOLLIN);
+    }
     Ok(0)
 }
 
@@ -111,7 +116,7 @@ pub(crate) fn read(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, buffe
         let now = kernel.now;
         let (expiries, next) = kernel.timer(id)?.expiries(now);
         kernel.arm(id, next)?;
-        expiries
+        expiries + std::mem::take(&mut kernel.timer(id)?.overdue)
     };
     Ok(call.memory.scatter(buffers, &count.to_ne_bytes())? as u64)
 }

@@ -1,5 +1,6 @@
 // Its constructors do what those of real libraries do, and note each thing that works as on Linux.
 #include <arpa/inet.h>
+#include <cpuid.h>
 #include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <chrono>
 #include <clocale>
 #include <cstdio>
+#include <random>
 #include <string>
 #include <thread>
 
@@ -64,3 +66,11 @@ extern "C" const char *failed_habits() {
   return failed.c_str();
 }
 extern "C" bool send_from_library() { return send(sender, "x", 1, 0) == 1; }
+
+// A draw from the device of C++, and then the processor's features with `rdrand` and `rdseed`.
+extern "C" void ask_processor(unsigned answers[3]) {
+  unsigned unused;
+  answers[0] = std::random_device()();
+  __cpuid(1, unused, unused, answers[1], unused);
+  __cpuid_count(7, 0, unused, answers[2], unused, unused);
+}

@@ -1,5 +1,6 @@
 //! A Rust node that is linked with shared libraries of C and C++.
 
+use std::arch::x86_64::__cpuid_count;
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::hint::black_box;
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ unsafe extern "C" {
     safe fn count_in_a_file() -> i32;
     fn allocate(way: i32, text: *const c_char) -> *mut c_void;
     safe fn bytes_in_use() -> usize;
+    safe fn ask_processor(answers: &mut [u32; 3]);
 }
 
 struct Counter;
@@ -256,4 +258,27 @@ fn what_a_library_allocates_counts_as_its_nodes(sim: &mut Sim<User>) -> Outcome 
     let (ada, bob) = (sim.start("ada", "leak".into()), sim.start("bob", "none".into()));
     sim.run_for(secs(1))?;
     sim.check("the leak shows", sim.live_bytes(ada) >= sim.live_bytes(bob) + LEAKED)
+}
+
+/// Reports a library's random number, and whether the library finds the features that the executable does.
+struct Drawer;
+
+impl BlockingNode for Drawer {
+    type Config = ();
+    type Command = ();
+    type Event = (u32, bool);
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let mut answers = [0; 3];
+        ask_processor(&mut answers);
+        link.emit(&(answers[0], answers[1..] == [__cpuid_count(1, 0).ecx, __cpuid_count(7, 0).ebx]));
+        link.blocking_command();
+    }
+}
+
+/// The first pass is repeated, and is `diverged` if its number then differs.
+#[seedbed::test(seeds = 2)]
+fn a_library_finds_the_simulated_processor(sim: &mut Sim<Blocking<Drawer>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!((_, true))).within(secs(1)).map(drop)
 }

@@ -13,6 +13,7 @@ use seedbed_sim::Setup;
 
 use super::budget;
 use super::obstacle::Obstacle;
+use super::reads::{Reads, byte_at};
 use crate::coroutines::with_coroutines;
 use crate::entry::{self, LoneMachine, points};
 use crate::seal::current;
@@ -55,6 +56,7 @@ struct Process {
     tables: Range<usize>,
     /// The bytes of statics that calls write to and leave as they were, with those values.
     locks: Locks,
+    reads: RefCell<Reads>,
 }
 
 impl Stage {
@@ -68,6 +70,11 @@ impl Stage {
             .borrow()
             .iter()
             .all(|process| process.locks.borrow().iter().all(|(&at, &free)| byte_at(at) == free))
+    }
+
+    /// The same for every static that one has only read.
+    pub(super) fn are_statics_alike(&self) -> bool {
+        self.0.borrow().iter().all(|process| process.reads.borrow().are_alike())
     }
 
     /// Makes a call, which says whether its result is the known one, and which `took` a node this long. If it `may_write` to
@@ -86,10 +93,16 @@ impl Stage {
         let heap = HEAP.take().unwrap_or_else(|| Heap::SIMULATOR.split_off(HEAP_SIZE));
         let mut process = self.0.borrow_mut();
         let is_new = process.is_none();
-        let Process { image, machine, tables, locks } = &mut **process.get_or_insert_with(|| {
+        let Process { image, machine, tables, locks, reads } = &mut **process.get_or_insert_with(|| {
             let tables = Heap::SIMULATOR.reserve_pages(TABLES_SIZE, 0);
-            Process { image: Image::default(), machine: LoneMachine::new(0), tables, locks: Locks::default() }
-                .into()
+            Process {
+                image: Image::default(),
+                machine: LoneMachine::new(0),
+                tables,
+                locks: Locks::default(),
+                reads: RefCell::default(),
+            }
+            .into()
         });
         let run = || {
             if is_new {
@@ -107,12 +120,13 @@ impl Stage {
                     map_keys::initialise();
                     budget::start(PREPARE_TIME_MAX);
                     prepare();
+                    reads.borrow_mut().start();
                 });
             }
             // SAFETY: a fault there ends the rehearsal.
             unsafe { layout::protect(tables, libc::PROT_READ) };
             budget::start(took.map_or(PREPARE_TIME_MAX, |took| CALL_TIME_SLACK + took * CALL_TIME_FACTOR));
-            examine(heap, locks, &call)
+            examine(heap, locks, reads, &call)
         };
         let nodes = if may_write { pages_of_node() } else { Vec::new() };
         // The caller's stack may be among those pages, so this has another.
@@ -139,6 +153,8 @@ impl Stage {
         HEAP.set(result.map(|_| heap));
         result.unwrap_or_else(|| {
             super::hook::put_back();
+            // SAFETY: what the call has allocated is known only to this stage.
+            unsafe { heap.abandon(HEAP_SIZE) };
             Err(if tables.contains(&FAULT_ADDRESS.get()) {
                 Obstacle::WritesTable
             } else if nodes.iter().any(|pages| pages.contains(&FAULT_ADDRESS.get())) {
@@ -156,14 +172,14 @@ fn pages_of_node() -> Vec<Range<usize>> {
     private::pages_of_running().chain(stacks.into_iter().flatten()).collect()
 }
 
-fn byte_at(address: usize) -> u8 {
-    // SAFETY: it is in one of the executable's statics.
-    unsafe { (address as *const u8).read_volatile() }
-}
-
 /// Accepts a call that changes no static. It also accepts one that sets statics once and at no cost, as a cache of the
 /// processor's features does. The cost is whatever that call uses up beyond what the next one does.
-fn examine(heap: Heap, locks: &Locks, call: impl Fn() -> bool) -> Result<(), Obstacle> {
+fn examine(
+    heap: Heap,
+    locks: &Locks,
+    reads: &RefCell<Reads>,
+    call: impl Fn() -> bool,
+) -> Result<(), Obstacle> {
     let changed_words = || {
         libc_state::clear_errno();
         statics::changed_words()
@@ -171,29 +187,31 @@ fn examine(heap: Heap, locks: &Locks, call: impl Fn() -> bool) -> Result<(), Obs
     let measure = || {
         let (live, requests, blocks) = (heap.live(), malloc::REQUESTS.get(), points::BLOCKS_OUTSIDE.get());
         let calls = entry::CONTAINED_CALLS.get();
-        writes::watch();
+        writes::watch(reads.borrow().allowance(), heap);
         let (is_alike, keys, entropy) = outside_on(heap, || (call(), map_keys::get(), current::random()));
-        let written = writes::finish();
+        let accesses = writes::finish();
         match (is_alike && entry::CONTAINED_CALLS.get() == calls, heap.live() == live) {
             (_, false) => Err(Obstacle::KeepsMemory),
             (false, _) => Err(Obstacle::NeedsNode),
             _ => {
                 let blocks = points::BLOCKS_OUTSIDE.get() - blocks;
-                Ok(((malloc::REQUESTS.get() - requests, blocks, keys, entropy), written))
+                Ok(((malloc::REQUESTS.get() - requests, blocks, keys, entropy), accesses))
             }
         }
     };
-    let (before, (cost, mut written), after) = (changed_words(), measure()?, changed_words());
+    let (before, (cost, mut accesses), after) = (changed_words(), measure()?, changed_words());
     if *before != *after {
         let next_cost;
-        (next_cost, written) = measure()?;
+        (next_cost, accesses) = measure()?;
         if next_cost != cost {
             return Err(Obstacle::FillsTable);
         }
     }
-    if *changed_words() != *after || written.len() == WRITES_MAX {
+    let written = || accesses.iter().filter(|it| it.is_write && !it.is_thread_local).map(|it| it.address);
+    if *changed_words() != *after || written().count() == WRITES_MAX {
         return Err(Obstacle::ChangesStatic);
     }
-    Heap::SIMULATOR.during(|| locks.borrow_mut().extend(written.iter().map(|&at| (at, byte_at(at)))));
+    Heap::SIMULATOR.during(|| locks.borrow_mut().extend(written().map(|at| (at, byte_at(at)))));
+    reads.borrow_mut().add(&accesses);
     Ok(())
 }

@@ -85,7 +85,9 @@ impl<R: Copy + PartialEq> Shared<R> {
                 rehearse(unrehearsed, &|| !differ(real(), result))?;
                 self.results.insert(&inputs(), (result, None));
             }
-            self.stage.are_locks_free().then_some(result)
+            self.stage.are_locks_free().then_some(())?;
+            hook.obstacle.set((!self.stage.are_statics_alike()).then_some(Obstacle::NeedsNode));
+            hook.obstacle.get().is_none().then_some(result)
         };
         let compute = || {
             // The scenario's calls run on the simulator's heap, where the hooks keep memory too.

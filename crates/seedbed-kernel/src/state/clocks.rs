@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
+use seedbed_sim::disk::DATE;
 use syscalls::Errno;
 
 use crate::setup::Setup;
 
 /// The least that a monotonic clock reads at the start of a run. Code may subtract from an `Instant`.
 const UPTIME_SECONDS_MIN: u64 = 1_000_000;
-
-/// The calendar at the start of a run: 2026-01-01T00:00:00Z.
-const DATE: Duration = Duration::from_secs(1_767_225_600);
 
 /// How far a node's calendar may be ahead of virtual time, as between well synchronised machines.
 const LEAD_NANOS_MAX: u64 = 900_000;

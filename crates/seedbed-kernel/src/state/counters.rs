@@ -31,11 +31,13 @@ pub(crate) struct Timer {
     pub(crate) due: Option<VirtualTime>,
     /// The time between expiries, or zero if there is to be only one.
     pub(crate) interval: Duration,
+    /// How many expiries that have not been read lie before the start of the run, where no time can be named.
+    pub(crate) overdue: u64,
 }
 
 impl Timer {
     pub fn has_expired(&self, now: VirtualTime) -> bool {
-        self.due.is_some_and(|due| due <= now)
+        self.overdue > 0 || self.due.is_some_and(|due| due <= now)
     }
 
     /// How often it has expired by `now`, and when it will next.
@@ -72,6 +74,11 @@ impl Alarms {
 
 #[test]
 fn an_interval_beyond_the_clocks_end_never_comes_round() {
-    let timer = Timer { clock: 0, due: Some(VirtualTime(1)), interval: Duration::from_secs(18_446_744_074) };
+    let timer = Timer {
+        clock: 0,
+        due: Some(VirtualTime(1)),
+        interval: Duration::from_secs(18_446_744_074),
+        overdue: 0,
+    };
     assert_eq!(timer.expiries(VirtualTime(5_000_000_000)), (1, Some(VirtualTime::NEVER)));
 }

@@ -8,8 +8,10 @@ use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The time of the files that a node is given: 2025-12-31T00:00:00Z, the day before a run begins.
-const INSTALLED: Duration = Duration::from_secs(1_767_139_200);
+/// The calendar at the start of a run: 2026-01-01T00:00:00Z.
+pub const DATE: Duration = Duration::from_secs(1_767_225_600);
+/// The time of the files that a node starts with, which is a day earlier.
+const INSTALLED: Duration = DATE.saturating_sub(Duration::from_secs(24 * 3600));
 
 /// The directories of a new disk.
 const DIRECTORIES: [&str; 10] =
@@ -59,6 +61,7 @@ impl Default for Disk {
             released: Vec::new(),
             next_freeing: 0,
             full_until: VirtualTime::ZERO,
+            installed_at: INSTALLED,
             unwritten: Default::default(),
             image: None,
             image_files: Vec::new(),
@@ -91,7 +94,10 @@ impl Disk {
             .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
         self.unwritten.forget(file);
         // A node may tell by its time that a file has been replaced.
-        let modified = INSTALLED + Duration::from_secs(self.visible[file].installs.into());
+        let modified = match existing.filter(|&inode| inode == file) {
+            Some(_) => self.installed_at.max(self.visible[file].modified + Duration::from_nanos(1)),
+            None => self.installed_at,
+        };
         for tree in [&mut self.visible, &mut self.durable] {
             tree.inodes.entry(file).and_modify(|inode| inode.installs += 1);
         }
@@ -99,7 +105,18 @@ impl Disk {
         for (offset, part) in pages::split(0, bytes) {
             self.apply_durably(&Change::Data(file, offset, part.into()));
         }
-        self.apply_durably(&Change::Attribute(file, Attribute::Times { accessed: INSTALLED, modified }));
+        self.apply_durably(&Change::Attribute(
+            file,
+            Attribute::Times { accessed: self.installed_at, modified },
+        ));
+    }
+
+    /// Has `install` stamp its changes with this reading of the node's calendar.
+    pub(super) fn as_of(&mut self, calendar: Duration, install: impl FnOnce(&mut Self)) {
+        self.format();
+        self.installed_at = calendar;
+        install(self);
+        self.installed_at = INSTALLED;
     }
 
     /// The inodes whose unsynced operations could undo a file at this path: each directory in which the next name has changed,
@@ -216,7 +233,7 @@ impl Disk {
     }
 
     fn install(&mut self, entry: Entry, content: Content, mode: u32) -> InodeId {
-        self.install_as_of(entry, content, mode, INSTALLED)
+        self.install_as_of(entry, content, mode, self.installed_at)
     }
 
     fn install_as_of(&mut self, entry: Entry, content: Content, mode: u32, time: Duration) -> InodeId {
@@ -227,7 +244,7 @@ impl Disk {
 
     fn apply_durably(&mut self, change: &Change) {
         for tree in [&mut self.visible, &mut self.durable] {
-            tree.apply(change, INSTALLED, u64::MAX);
+            tree.apply(change, self.installed_at, u64::MAX);
         }
     }
 

@@ -24,6 +24,8 @@ pub(crate) struct Disk {
     /// The number of operations at which those are next looked through.
     pub(super) next_freeing: u64,
     pub(super) full_until: VirtualTime,
+    /// The time that is stamped on what the scenario is putting there.
+    pub(super) installed_at: Duration,
     pub(super) unwritten: Unwritten,
     /// The name of the latest image whose files it was given, and their paths, bytes and times.
     pub(super) image: Option<&'static str>,
@@ -88,8 +90,12 @@ impl Disk {
             DiskUpdate::FullUntil(time) => self.full_until = self.full_until.max(time),
             DiskUpdate::Killed(operations) => self.end_process(operations),
             DiskUpdate::PowerLost(kept) => self.lose_power(kept),
-            DiskUpdate::Installed(path, bytes) => self.install_before_rest_of_turn(&path, &bytes),
-            DiskUpdate::Provided(path, bytes) => self.install_file(&path, &bytes),
+            DiskUpdate::Installed(path, bytes, time) => {
+                self.as_of(time, |disk| disk.install_before_rest_of_turn(&path, &bytes))
+            }
+            DiskUpdate::Provided(path, bytes, time) => {
+                self.as_of(time, |disk| disk.install_file(&path, &bytes))
+            }
             DiskUpdate::Wiped => *self = Self { full_until: self.full_until, ..Self::default() },
         }
         self.free_released_inodes();

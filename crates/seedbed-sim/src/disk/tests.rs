@@ -463,7 +463,7 @@ fn the_rest_of_a_paused_turn_comes_after_a_file_of_the_scenario() {
     files.link(entry(db, "own"), own);
     for path in ["state", "db/given"] {
         machine.disk.update(machine.log.flush());
-        machine.disk.update(DiskUpdate::Installed(path.into(), b"scenario's".into()));
+        machine.disk.update(DiskUpdate::Installed(path.into(), b"scenario's".into(), super::DATE));
     }
     let read = |disk: &Disk| ["state", "db/given", "db/own"].map(|name| disk.read_file(name));
 

@@ -20,8 +20,8 @@ pub(crate) enum DiskUpdate {
     PowerLost(Vec<(u64, u64)>),
     /// The disk is replaced by a new one.
     Wiped,
-    /// The scenario puts a file at this path.
-    Installed(String, Vec<u8>),
+    /// The scenario puts a file at this path, when the node's calendar reads this.
+    Installed(String, Vec<u8>, std::time::Duration),
     /// A new setup does, while the node is down. Operations elsewhere may be unsynced.
-    Provided(String, Vec<u8>),
+    Provided(String, Vec<u8>, std::time::Duration),
 }

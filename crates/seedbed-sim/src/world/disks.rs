@@ -49,6 +49,12 @@ impl World {
         self.record_expiry(node, &format!("{fault:?}"), id, end);
     }
 
+    /// What the node's calendar reads, to within a millisecond.
+    fn calendar(&self, node: NodeId) -> std::time::Duration {
+        let start = (crate::disk::DATE.as_nanos() as u64).saturating_add_signed(self.impairments.skew(node));
+        std::time::Duration::from_nanos(start) + self.now().elapsed()
+    }
+
     /// Puts the files of a new setup on the disk as soon as the node is down.
     pub fn provide_files<'a>(&mut self, node: NodeId, files: impl Iterator<Item = (&'a str, &'a [u8])>) {
         self.nodes.disk(node).awaited_files.extend(files.map(|(path, bytes)| (path.into(), bytes.into())));
@@ -63,7 +69,7 @@ impl World {
             for inode in self.turns.processes.disk(node).unsettled_along(&path) {
                 self.turns.processes.update_disk(node, self.nodes.disk(node).flush_inode(inode));
             }
-            self.turns.processes.update_disk(node, DiskUpdate::Provided(path, bytes));
+            self.turns.processes.update_disk(node, DiskUpdate::Provided(path, bytes, self.calendar(node)));
         }
     }
 
@@ -71,6 +77,8 @@ impl World {
     pub fn write_file(&mut self, node: NodeId, path: &str, contents: &[u8]) {
         self.nodes.disk(node).awaited_files.retain(|(other, _)| other != path);
         self.turns.processes.update_disk(node, self.nodes.disk(node).flush());
-        self.turns.processes.update_disk(node, DiskUpdate::Installed(path.into(), contents.into()));
+        self.turns
+            .processes
+            .update_disk(node, DiskUpdate::Installed(path.into(), contents.into(), self.calendar(node)));
     }
 }

@@ -139,7 +139,8 @@ impl World {
     /// Gives the node that has just resumed the oldest thing that waited, and says whether there was one.
     #[inline]
     pub fn take_waiting_input(&mut self) -> bool {
-        let Some((node, waiting)) = self.nodes.pop_waiting() else { return false };
+        let is_fatal = |node, signal| self.turns.processes.would_die_of(node, signal);
+        let Some((node, waiting)) = self.nodes.pop_waiting(is_fatal) else { return false };
         match waiting {
             Waiting::RestOfTurn(turn) => self.turns.restore(*turn),
             Waiting::Datagram(slot) => self.deliver(slot, node),

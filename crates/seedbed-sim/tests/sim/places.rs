@@ -559,3 +559,32 @@ fn under_faults_each_node_keeps_an_address_of_its_own_and_the_schedule_replays()
     }
     assert!(boots > 40 * 16, "{boots}");
 }
+
+#[test]
+fn a_link_keeps_its_order_when_some_of_its_datagrams_are_handed_over() {
+    // A set bit sends that datagram to the port that bob is about to take, and any other goes to his own address.
+    fn send<const BY_NAT: u8>(sim: &mut Sim<Puppet>) -> Outcome {
+        let outside = start_at(sim, Place::Internet);
+        let [ada, bob, cy] = [(); 3].map(|()| start_at(sim, Place::Home(0)));
+        for (node, latency) in [(ada, millis(50)), (bob, millis(10))] {
+            sim.set_link(&[cy], &[node], LinkQuality { latency: latency..latency, loss: 0.0 });
+        }
+        sim.impair(bob, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: secs(60) }));
+        sim.command(cy, Command::Send(sim.view().address(outside), 9));
+        let nat = sim.wait(packet!(Answer).to(outside).delivered()).within(secs(1))?.source;
+        for number in 0..4 {
+            let to =
+                if BY_NAT >> number & 1 == 1 { (nat.ip(), 20_001).into() } else { sim.view().address(bob) };
+            sim.command(cy, Command::Send(to, 1 + number));
+        }
+        sim.command(bob, Command::Send(sim.view().address(outside), 9));
+        for number in 0..4 {
+            let length = sim.wait(packet!(Answer).to(bob).delivered()).within(secs(1))?.length;
+            sim.check_eq("it is the next", length, 1 + number)?;
+        }
+        Ok(())
+    }
+    [send::<0b0001>, send::<0b0101>, send::<0b0110>, send::<0b1010>, send::<0b1111>]
+        .into_iter()
+        .for_each(passes);
+}

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use memmap2::MmapMut;
 use seedbed::prelude::*;
@@ -301,6 +301,47 @@ fn a_new_setup_waits_for_the_next_boot_and_saves_only_its_own_files(
         let is_lost = sim.read_file(node, "/var/lib/key").is_none();
         sim.sometimes("the key is lost at once", is_lost && !is_killed_first);
         sim.sometimes("the key is lost after a kill", is_lost && is_killed_first);
+    }
+    Ok(())
+}
+
+/// At a command, reports how many milliseconds ago that path was modified and changed. It first writes a file itself.
+struct Dater;
+
+impl BlockingNode for Dater {
+    type Config = ();
+    type Command = String;
+    type Event = [i64; 2];
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        fs::write("/var/lib/own", "old").unwrap();
+        loop {
+            let status = fs::metadata(link.blocking_command()).unwrap();
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+            let times = [(status.mtime(), status.mtime_nsec()), (status.ctime(), status.ctime_nsec())];
+            link.emit(&times.map(|(seconds, nanos)| now - seconds * 1000 - nanos / 1_000_000));
+        }
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_file_that_the_scenario_writes_has_the_time_of_that(sim: &mut Sim<Blocking<Dater>>) -> Outcome {
+    let ada = sim.start_with("ada", (), Setup::new().file("/etc/given", "old"));
+    let check_age = |sim: &mut Sim<Blocking<Dater>>, path: &str, age| {
+        sim.command(ada, path.into());
+        let ages = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq(path, ages, [age; 2])
+    };
+    check_age(sim, "/etc/given", 86_400_000)?;
+    for (written, seen) in ["/var/lib/own", "/etc/given", "/new/file"]
+        .map(|it| (it, it))
+        .into_iter()
+        .chain([("/tmp/file", "/tmp")])
+    {
+        sim.run_for(secs(5))?;
+        sim.write_file(ada, written, "new");
+        sim.run_for(secs(2))?;
+        check_age(sim, seen, 2000)?;
     }
     Ok(())
 }

@@ -107,3 +107,29 @@ fn only_the_main_thread_is_called_main(sim: &mut Sim<Named>) -> Outcome {
     }
     Ok(())
 }
+
+/// Reports the hour at the start of 1970 in its time zone, by `ctime_r` and then by `localtime`.
+struct Zoned;
+
+impl TokioNode for Zoned {
+    type Config = ();
+    type Command = ();
+    type Event = (String, i32);
+
+    async fn run((): (), link: Link<Self>) {
+        let mut text = [0u8; 26];
+        // SAFETY: the text has that length.
+        let hour = unsafe { (libc::ctime_r(&0, text.as_mut_ptr().cast()), (*libc::localtime(&0)).tm_hour).1 };
+        link.emit(&(String::from_utf8_lossy(&text[11..13]).into(), hour));
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn no_node_gets_the_time_zone_of_another(sim: &mut Sim<Tokio<Zoned>>) -> Outcome {
+    for (zone, hour) in [("EST5", 19), ("UTC0", 0), ("CET-1", 1)] {
+        sim.start_with(zone, (), Setup::new().env("TZ", zone));
+        let hours = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq("its own", hours, (format!("{hour:02}"), hour))?;
+    }
+    Ok(())
+}

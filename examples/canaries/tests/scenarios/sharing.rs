@@ -27,8 +27,8 @@ fn weigh(text: &str, factor: u64) -> u64 {
     text.chars().count() as u64 * factor
 }
 
-/// How many calls a boot has made.
-static CALLS: AtomicU64 = AtomicU64::new(0);
+/// How many calls a boot has made. A rehearsal takes it for a constant, since it lies in a prepared table.
+static CALLS: LazyLock<Box<AtomicU64>> = LazyLock::new(Box::default);
 
 /// It is not pure.
 #[inline(never)]
@@ -55,8 +55,8 @@ fn ratio(part: u32, whole: u32) -> f64 {
 seedbed::share!(label => fn(number: u32) -> &'static str);
 seedbed::share!(ratio => fn(part: u32, whole: u32) -> f64);
 seedbed::share!(weigh => fn(text: &str, factor: u64) -> u64);
-seedbed::share!(count => fn() -> u64);
-seedbed::share!(count_slowly => fn() -> u64);
+seedbed::share!(count => fn() -> u64, prepare = || _ = LazyLock::force(&CALLS));
+seedbed::share!(count_slowly => fn() -> u64, prepare = || _ = LazyLock::force(&CALLS));
 
 /// Calls the function that its configuration names three times, and reports the results and its own addresses.
 struct Caller;
@@ -241,6 +241,7 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("keepers", &[]));
     events(&mut runner, &run("keepers", &[("prepared", "true")]));
     events(&mut runner, &run("early_readers", &[]));
+    events(&mut runner, &run("changers", &[("way", "4")]));
     for case in ["0", "locked", "cells", "addresses", "argument"] {
         events(&mut runner, &run("table_users", &[("case", case)]));
     }
@@ -599,6 +600,7 @@ fn reduce(way: usize) -> usize {
             0 => {}
             1 => std::thread::yield_now(),
             2 => std::hint::spin_loop(),
+            4 => _ = black_box(vec![0u8; 1 << 20].leak()),
             _ => _ = black_box(scratch(black_box(1))),
         }
     }
@@ -791,4 +793,82 @@ fn a_function_that_only_reads_such_an_argument_is_shared() {
     let mut runner = runner();
     let trace = runner.run(&run("table_users", &[("case", "no-cache")])).unwrap().trace;
     assert_eq!(runner.replay(&trace, Which::Original).unwrap().output.matches("verifying").count(), 4);
+}
+
+static LIMIT: AtomicU64 = AtomicU64::new(0);
+static GUARDED: Mutex<[u8; 40]> = Mutex::new([0; _]);
+static LATE: LazyLock<AtomicU64> = LazyLock::new(|| black_box(0).into());
+static NEIGHBOURS: [AtomicBool; 8] = [const { AtomicBool::new(false) }; _];
+static NAMES: LazyLock<HashSet<u8>> = LazyLock::new(|| [1].into());
+
+thread_local! {
+    static OWN_LIMIT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// Reads what its argument names. The node changes some of those.
+#[inline(never)]
+fn is_unchanged(way: u8) -> bool {
+    eprintln!("reading");
+    log::debug!("reading");
+    tracing::debug!("reading");
+    match way {
+        0 => LIMIT.load(Ordering::Relaxed) == 0,
+        1 => OWN_LIMIT.get() == 0,
+        2 => black_box(*GUARDED.lock().unwrap()) == [0; _],
+        3 => LATE.load(Ordering::Relaxed) == 0,
+        4 => !NEIGHBOURS[0].load(Ordering::Relaxed),
+        5 => NAMES.contains(&1),
+        _ => std::hint::select_unpredictable(is_x86_feature_detected!("sse4.2"), true, true),
+    }
+}
+
+seedbed::share!(is_unchanged => fn(way: u8) -> bool, prepare = || _ = LazyLock::force(&NAMES));
+
+/// On a thread of its own, makes 30 calls. It changes its statics before the 21st, which no sample compares.
+struct Changer;
+
+impl BlockingNode for Changer {
+    type Config = u8;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn main(way: u8, link: Link<Blocking<Self>>) {
+        log::set_max_level(log::LevelFilter::Info);
+        let calls = move |count| (0..count).filter(|_| is_unchanged(black_box(way))).count();
+        let work = move || {
+            let before = calls(20);
+            LIMIT.store(1 << 40, Ordering::Relaxed);
+            OWN_LIMIT.set(256);
+            GUARDED.lock().unwrap()[29] = 1;
+            LATE.store(1, Ordering::Relaxed);
+            NEIGHBOURS[1].store(true, Ordering::Relaxed);
+            (before, calls(10))
+        };
+        link.emit(&vec![format!("{:?}", std::thread::spawn(work).join().unwrap())]);
+    }
+}
+
+#[seedbed::scenario(params(way = 0))]
+fn changers(sim: &mut Sim<Blocking<Changer>>) -> Outcome {
+    let way = sim.param("way")?;
+    sim.start("ada", way);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn no_call_is_spared_once_a_static_that_it_reads_has_changed() {
+    for way in 0..7 {
+        let (is_read, uncalled) = (way < 4, seedbed_runner::Uncalled::default());
+        let mut runner = runner_with(|options| options.uncalled = uncalled.clone());
+        let (_, said) = events(&mut runner, &run("changers", &[("way", &way.to_string())]));
+        assert!(said[0].contains(if is_read { "(20, 0)" } else { "(20, 10)" }), "{way}: {said:?}");
+        let warnings = uncalled.warnings().concat();
+        assert_eq!(warnings.contains("`is_unchanged` was not shared"), is_read, "{way}: {warnings}");
+    }
+}
+
+#[test]
+fn a_rehearsal_that_allocates_without_end_takes_no_memory_from_its_run() {
+    let mut runner = runner_with(|options| options.memory_limit = 64 << 20);
+    assert_eq!(events(&mut runner, &run("table_users", &[("case", "4")])).0.conclusion, Conclusion::Passed);
 }

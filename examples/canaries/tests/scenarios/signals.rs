@@ -213,3 +213,60 @@ fn a_fatal_signal_does_not_wait_for_a_sync(sim: &mut Sim<Blocking<Syncer>>) -> O
     sim.signal(ada, Signal::Terminate);
     sim.check("it has ended", !sim.view().is_up(ada))
 }
+
+/// Reports twice every 100 ms, until the handler that it may have has run.
+struct Diligent;
+
+impl BlockingNode for Diligent {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    fn main(has_handler: bool, link: Link<Blocking<Self>>) {
+        static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+        extern "C" fn stop(_: c_int) {
+            IS_STOPPING.store(true, Relaxed);
+        }
+        if has_handler {
+            // SAFETY: the handlers only set a flag, or do nothing.
+            unsafe {
+                libc::signal(libc::SIGTERM, (stop as *const ()).addr());
+                libc::signal(libc::SIGHUP, libc::SIG_IGN);
+            }
+        }
+        let socket = UdpSocket::bind(link.address()).unwrap();
+        socket.set_read_timeout(Some(millis(100))).unwrap();
+        loop {
+            _ = socket.recv(&mut [0]);
+            if IS_STOPPING.load(Relaxed) {
+                return;
+            }
+            (0..2).for_each(|_| link.emit(&()));
+        }
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_signal_comes_before_all_that_waited_through_a_pause(sim: &mut Sim<Blocking<Diligent>>) -> Outcome {
+    for (name, has_handler, is_at_an_event) in
+        [("ada", false, false), ("bob", false, true), ("cy", true, false)]
+    {
+        let node = sim.start(name, has_handler);
+        sim.wait(event!(()).on(node)).within(secs(1))?;
+        if !is_at_an_event {
+            sim.run_for(millis(10))?;
+        }
+        sim.pause(node);
+        sim.command(node, ());
+        sim.run_for(secs(1))?;
+        if has_handler {
+            sim.signal(node, Signal::Hangup);
+        }
+        sim.signal(node, Signal::Terminate);
+        sim.never("work after the signal", event!(()).on(node)).over(..secs(1));
+        sim.resume(node);
+        sim.wait(exited(node)).within(millis(1))?;
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}

@@ -1,16 +1,17 @@
-//! A shared function reads a static. Only a long run changes that.
+//! A shared function reads a counter in a table that it has prepared. Only a long run changes that.
 use seedbed::prelude::*;
 use std::hint::black_box;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-static REQUESTS: AtomicU64 = AtomicU64::new(0);
+static REQUESTS: LazyLock<Box<AtomicU64>> = LazyLock::new(Box::default);
 
 #[inline(never)]
 fn has_room() -> bool {
     REQUESTS.load(Relaxed) < 50_000
 }
-seedbed::share!(has_room => fn() -> bool);
+seedbed::share!(has_room => fn() -> bool, prepare = || _ = LazyLock::force(&REQUESTS));
 
 struct Server;
 

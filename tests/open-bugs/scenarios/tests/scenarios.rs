@@ -44,6 +44,12 @@ impl BlockingNode for Actor {
                 socket.set_broadcast(control).unwrap();
                 report(socket.send(&[1]).is_err());
             }
+            "overhears" => {
+                if !control {
+                    link.overhear(|_| true, |_| {});
+                }
+                report(tracing::level_filters::LevelFilter::current() != tracing::level_filters::LevelFilter::OFF);
+            }
             "reads" => {
                 let start = SystemTime::now();
                 std::thread::sleep(secs(1));
@@ -139,38 +145,3 @@ fn narrow_window(sim: &mut Sim<Keeper>) -> Outcome {
     sim.run_for(secs(1))
 }
 
-static STEP: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-
-/// It ends only once a node has set its step.
-#[inline(never)]
-fn count_blocks(end: u32) -> usize {
-    let step = STEP.load(std::sync::atomic::Ordering::Relaxed);
-    let steps = std::iter::successors(Some(0), |at| Some(at + step)).take_while(|&at| at < end);
-    std::hint::black_box(Vec::from_iter(steps.map(|_| vec![1u8; 1 << 20]))).len()
-}
-
-seedbed::share!(count_blocks => fn(end: u32) -> usize);
-
-struct Counter;
-
-impl Node for Counter {
-    type Config = ();
-    type Command = ();
-    type Event = ();
-
-    fn boot((): &(), _: &mut Context<()>) -> Self {
-        STEP.store(1, std::sync::atomic::Ordering::Relaxed);
-        assert_eq!(count_blocks(std::hint::black_box(8)), 8);
-        Self
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario(params(control = false))]
-fn rehearsal(sim: &mut Sim<Counter>) -> Outcome {
-    for number in 0..if sim.param("control")? { 1 } else { 3 } {
-        sim.start(&format!("node-{number}"), ());
-    }
-    Ok(())
-}

@@ -162,6 +162,10 @@ interpose! {
         result
     }
 
+    fn ctime_r(time: *const libc::time_t, text: *mut c_char) -> *mut c_char {
+        libc::localtime(time).as_ref().map_or(ptr::null_mut(), |local| libc::asctime_r(local, text))
+    }
+
     fn srandom(seed: c_uint) -> () {
         srandom_r(seed, random_state());
     }

@@ -16,7 +16,7 @@ use super::allocator_counters;
 use super::layout::{self, Stripes};
 use crate::seal::state::seal_state;
 use crate::seal::stop;
-use crate::seal::traps::probe;
+use crate::seal::traps::{containment, probe};
 
 const HEADER: usize = size_of::<usize>();
 const ALIGNMENT: usize = 16;
@@ -253,6 +253,16 @@ impl Heap {
         unsafe { Self::create(self.reserve_pages(size, 0), None, 0..0) }
     }
 
+    /// Gives back all that a heap has taken which was [split off](Self::split_off) with this size.
+    ///
+    /// # Safety
+    /// Neither it nor its blocks may be used again.
+    pub(crate) unsafe fn abandon(self, size: usize) {
+        refund(self.charged());
+        // SAFETY: the caller's promise.
+        unsafe { layout::discard(self.0.addr().get()..self.0.addr().get() + size) };
+    }
+
     /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
     pub(super) fn allocate_aligned(self, size: usize, alignment: usize) -> *mut u8 {
         if alignment <= ALIGNMENT {
@@ -296,6 +306,7 @@ impl Room {
         }
         let room = if size <= self.unused.len() { &mut self.unused } else { &mut self.reserve };
         if size > room.len() {
+            give_up();
             stop::die(FULL);
         }
         let start = room.start;
@@ -410,8 +421,19 @@ pub(crate) fn allow(bytes: usize) {
 
 /// Counts `bytes` against the limit and returns them, or ends the attempt.
 pub(crate) fn charge(bytes: usize) -> usize {
-    ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
+    ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| {
+        give_up();
+        stop::out_of_memory()
+    }));
     bytes
+}
+
+/// Abandons a rehearsal that wants more memory than there is, unless the request is seedbed's own.
+#[cold]
+fn give_up() {
+    if Heap::current() != Some(Heap::SIMULATOR) {
+        containment::give_up();
+    }
 }
 
 /// Undoes [`charge`].

@@ -256,6 +256,14 @@ pub(crate) fn statics() -> impl Iterator<Item = Range<usize>> {
     private().flat_map(|it| it.library.statics()).chain(of_cpp)
 }
 
+/// The libraries that have those. Only nodes and the scenario run their code.
+pub(crate) fn own_objects() -> impl Iterator<Item = Executable> {
+    let is_own = |it: &Library| {
+        it.is_named(CPP_RUNTIME) || private().any(|own| own.library.object.bias() == it.object.bias())
+    };
+    Library::all().filter(is_own).map(|it| it.object)
+}
+
 /// Whether the address lies in a library that each boot constructs for itself.
 pub(crate) fn is_private(address: usize) -> bool {
     private().any(|it| it.library.contains(address))

@@ -160,6 +160,15 @@ pub(crate) fn changed_words() -> Lent<Vec<(usize, u64)>> {
     })
 }
 
+/// What a byte of statics is in a fresh process. No word may have changed since [`changed_words`] was last called.
+pub(crate) fn pristine_byte(address: usize) -> u8 {
+    let (offset, statics) = (address % size_of::<u64>(), STATICS.borrow());
+    let tracked =
+        statics.tracked.iter().flat_map(|line| line.words()).find(|&(word, _)| word == address - offset);
+    // SAFETY: the caller names a static.
+    tracked.map_or_else(|| unsafe { *(address as *const u8) }, |(_, first)| first.to_ne_bytes()[offset])
+}
+
 /// Runs `code` with the statics of `image`, and then brings back those of whoever is running.
 ///
 /// # Safety

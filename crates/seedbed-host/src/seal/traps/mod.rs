@@ -202,9 +202,8 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     if signal == libc::SIGTRAP && info.si_code == libc::TRAP_TRACE && stack_margin::take_step(registers) {
         return stack_margin::close_for_node();
     }
-    let flags = &mut registers[libc::REG_EFL as usize];
-    if signal == libc::SIGSEGV && writes::take_fault(address, flags)
-        || signal == libc::SIGTRAP && writes::take_step(flags)
+    if signal == libc::SIGSEGV && writes::take_fault(address, registers)
+        || signal == libc::SIGTRAP && writes::take_step(registers)
     {
         return;
     }

@@ -1,13 +1,16 @@
 //! The instructions whose results depend on the processor.
 //!
-//! Only some kernels can trap `cpuid`, and none the rest. So the server replaces each one in the executable with a
+//! Only some kernels can trap `cpuid`, and none the rest. So the server replaces each one in the executable and its libraries with a
 //! privileged instruction, and the handler of the resulting fault answers it from the [`profile`], or [computes](approximations) it.
 //!
 //! Libraries such as aws-lc take entropy from `rdrand` if `cpuid` lists it, which it never does. Code that executes `rdrand`
 //! without asking still gets the real one. Its first use is noticed in the same way, so that the run can be repeated.
 
 use std::cell::{Cell, OnceCell};
+use std::ffi::OsStr;
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
@@ -18,6 +21,7 @@ use memchr::arch::x86_64::sse2::memchr::Two;
 use seedbed_sim::SplitMix64;
 
 use super::{approximations, cpuid, patch, profile, spins};
+use crate::seal::memory::libraries;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::executable::{self, Executable};
 
@@ -33,24 +37,35 @@ seal_state! {
     pub(crate) static HAS_LEAKED: Cell<bool> = Cell::new(false);
 }
 
-/// Makes all those instructions in the executable's functions fault, and every `pause`.
+/// Makes all those instructions in the executable's functions fault, and every `pause`. In a library it leaves the
+/// approximations and the pauses.
 pub(crate) fn trap_instructions() {
     let own = [(profile::real_cpuid as *const ()).addr(), (profile::real_saved_states as *const ()).addr()];
     let (mut trapped, mut pauses, mut diverted) = (Vec::new(), Vec::new(), Vec::new());
-    for function in functions_with_opcodes().into_iter().flatten().filter(|code| !own.contains(&code.start)) {
+    let of_executable =
+        executable::map_file().and_then(|file| functions_with_opcodes(&Executable::locate(), &file));
+    let of_libraries = libraries::own_objects().filter_map(|object| {
+        let file = File::open(OsStr::from_bytes(object.path().to_bytes())).ok()?;
+        // SAFETY: the loader has the file mapped too, so it must not change anyway.
+        functions_with_opcodes(&object, &unsafe { memmap2::Mmap::map(&file) }.ok()?)
+    });
+    for function in
+        of_executable.into_iter().chain(of_libraries).flatten().filter(|code| !own.contains(&code.start))
+    {
+        let is_own = executable::contains(function.start);
         // SAFETY: the function's code is mapped, and the slice is not used once the code changes.
         let code = unsafe { std::slice::from_raw_parts(function.start as *const u8, function.len()) };
         // The bytes also occur inside other instructions, so the function is decoded from its start.
         let instructions =
             Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE).into_iter();
         for each in instructions.take_while(|each| !each.is_invalid()) {
-            if each.mnemonic() == Mnemonic::Pause && each.len() == spins::PAUSE.len() {
+            if is_own && each.mnemonic() == Mnemonic::Pause && each.len() == spins::PAUSE.len() {
                 pauses.push(each.ip() as usize);
-            } else if cpuid::has_room_for_jump(&code[each.ip() as usize - function.start..]) {
+            } else if is_own && cpuid::has_room_for_jump(&code[each.ip() as usize - function.start..]) {
                 diverted.push(each.ip() as usize);
             } else if matches!(each.mnemonic(), Mnemonic::Cpuid | Mnemonic::Xgetbv)
                 || LEAKS.contains(&each.mnemonic())
-                || approximations::operation(&each).is_some()
+                || is_own && approximations::operation(&each).is_some()
             {
                 // SAFETY: the instruction is there.
                 trapped.push((each, unsafe { *(each.ip() as *const [u8; 2]) }));
@@ -122,9 +137,8 @@ fn may_be_trapped(bytes: &[u8]) -> bool {
     )
 }
 
-fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
-    let bytes = executable::map_file()?;
-    let file = ElfBytes::<NativeEndian>::minimal_parse(&bytes).ok()?;
+fn functions_with_opcodes(object: &Executable, bytes: &[u8]) -> Option<Vec<Range<usize>>> {
+    let file = ElfBytes::<NativeEndian>::minimal_parse(bytes).ok()?;
     let text = file.section_header_by_name(".text").ok()??;
     let code = file.section_data(&text).ok()?.0;
     // The usual search would ask the processor for its features, and `std` would keep the real answer for every node.
@@ -133,7 +147,7 @@ fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
         .iter()
         .flat_map(|search| search.iter(code))
         .filter(|&offset| may_be_trapped(&code[offset..]));
-    let start = Executable::locate().bias() + text.sh_addr as usize;
+    let start = object.bias() + text.sh_addr as usize;
     let mut places = Vec::from_iter(offsets.map(|offset| start + offset));
     places.sort();
     let has_place = |code: &Range<usize>| {
@@ -141,17 +155,17 @@ fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
             .get(places.partition_point(|&place| place < code.start))
             .is_some_and(|place| code.contains(place))
     };
-    match patch::functions(&file) {
+    match executable::contains(start).then(|| patch::functions(&file)).flatten() {
         Some(functions) => Some(functions.map(|(_, code)| code).filter(has_place).collect()),
-        None => Some(unwindable_functions(&file)?.into_iter().filter(has_place).collect()),
+        None => Some(unwindable_functions(object, &file)?.into_iter().filter(has_place).collect()),
     }
 }
 
 /// The addresses of the functions that the unwinder knows, which stripping leaves alone. Some assembly is not among them.
-fn unwindable_functions(file: &ElfBytes<'_, NativeEndian>) -> Option<Vec<Range<usize>>> {
+fn unwindable_functions(object: &Executable, file: &ElfBytes<'_, NativeEndian>) -> Option<Vec<Range<usize>>> {
     let header = file.section_header_by_name(".eh_frame").ok()??;
     let frames = EhFrame::new(file.section_data(&header).ok()?.0, LittleEndian);
-    let bases = BaseAddresses::default().set_eh_frame(Executable::locate().bias() as u64 + header.sh_addr);
+    let bases = BaseAddresses::default().set_eh_frame(object.bias() as u64 + header.sh_addr);
     let (mut entries, mut functions) = (frames.entries(&bases), Vec::new());
     while let Some(entry) = entries.next().ok()? {
         if let CieOrFde::Fde(function) = entry {

@@ -12,10 +12,10 @@ use crate::place::is_of_a_homes_nat;
 use crate::world::impairments::Impairments;
 use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
-use seedbed_format::NodeId;
 use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::Fate;
-use std::collections::BTreeMap;
+use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The datagrams of one link that have moved to another.
 pub(in crate::world) struct Handover {
@@ -87,6 +87,47 @@ impl Network {
             handovers.push(Handover { sender, former_receiver, slots, is_alone });
         }
         handovers
+    }
+
+    /// The datagrams that are on the links which these handovers have joined, for each link in the order of sending. Only those
+    /// count whose time is settled by that order.
+    pub(in crate::world) fn merged(&self, handovers: &[Handover], member: NodeId) -> Vec<Vec<EventId>> {
+        let senders = BTreeSet::from_iter(handovers.iter().map(|it| it.sender));
+        let of_sender = |sender| {
+            let is_moved = |slot| handovers.iter().any(|it| it.sender == sender && it.slots.contains(&slot));
+            let is_on_link = |&slot: &u32| is_moved(slot) || self.link(slot) == (sender, member);
+            let mut slots = Vec::from_iter(
+                self.flights.under_way().filter(is_on_link).filter(|&slot| self.is_queued(slot)),
+            );
+            slots.sort_by_key(|&slot| (self.flights[slot].datagram.sent, self.flights[slot].serial));
+            slots.into_iter().map(|slot| self.flights[slot].id).collect()
+        };
+        senders.into_iter().map(of_sender).collect()
+    }
+
+    fn is_queued(&self, slot: u32) -> bool {
+        let flight = &self.flights[slot];
+        let is_plain = !flight.is_recalled && !flight.is_copy && flight.ready <= flight.datagram.sent;
+        is_plain
+            && flight.due.get().is_some()
+            && self.keeps_order(slot)
+            && self.may_overtake_until(slot).is_none()
+    }
+
+    /// Has each of those arrive after the one before it.
+    pub(in crate::world) fn line_up(&mut self, ids: Vec<EventId>, timeline: &mut Timeline) {
+        let mut earliest = VirtualTime::ZERO;
+        for id in ids {
+            let is_it = |&slot: &u32| self.flights[slot].id == id && self.is_queued(slot);
+            let Some(slot) = self.flights.under_way().find(is_it) else { continue };
+            let due = self.flights[slot].due.get().expect("it is queued");
+            if due < earliest {
+                self.order.keep_behind(self.link(slot), earliest);
+                let slot = self.recall(slot);
+                self.arrive_at(earliest, slot, timeline);
+            }
+            earliest = VirtualTime(due.max(earliest).0.saturating_add(1));
+        }
     }
 
     /// Gives a datagram its receiver, and shows it to the gates that match it only now. Says whether a

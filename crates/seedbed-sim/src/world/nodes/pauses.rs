@@ -9,7 +9,7 @@ use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use crate::world::timeline::Timeline;
 use crate::world::turns::InterruptedTurn;
-use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
 
 impl NodeTable {
     /// How a node resumes from the fault with this id. An id is a hash, so half of all faults have each order. In a split
@@ -102,7 +102,18 @@ impl NodeTable {
     ) -> bool {
         let state = &mut self.states[node.index()];
         if state.pause.is_some() {
-            state.waiting.push_back((now, input()));
+            match input() {
+                // Linux delivers signals before the process runs any code.
+                signal @ Waiting::Signal(..) => {
+                    let is_ahead =
+                        |(_, it): &&(_, _)| matches!(it, Waiting::RestOfTurn(_) | Waiting::Signal(..));
+                    state.waiting.insert(
+                        state.waiting.iter().take_while(is_ahead).count(),
+                        (VirtualTime::ZERO, signal),
+                    );
+                }
+                other => state.waiting.push_back((now, other)),
+            }
         }
         state.pause.is_some()
     }
@@ -123,11 +134,12 @@ impl NodeTable {
         is_overdue
     }
 
-    /// Whether the node must wait for more datagrams that arrived during its pause.
+    /// Whether the node must wait for more datagrams or signals that came during its pause.
     #[inline]
     pub fn has_backlog(&self, node: NodeId) -> bool {
         self.states[node.index()].waiting.iter().any(|(_, waiting)| {
-            !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_) | Waiting::StreamNews(..))
+            matches!(waiting, Waiting::Signal(..))
+                || !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_) | Waiting::StreamNews(..))
         })
     }
 
@@ -153,11 +165,19 @@ impl NodeTable {
         self.resumed.filter(|&node| self.is_running(node) && !self[node.index()].waiting.is_empty())
     }
 
-    /// Takes the oldest thing that waited for the node that has just resumed.
+    /// Takes the first thing that waited for the node that has just resumed. A signal that `is_fatal` comes even before the
+    /// rest of its turn.
     #[inline]
-    pub fn pop_waiting(&mut self) -> Option<(NodeId, Waiting)> {
+    pub fn pop_waiting(&mut self, is_fatal: impl Fn(NodeId, Signal) -> bool) -> Option<(NodeId, Waiting)> {
         let node = self.resumed.take()?;
         let state = &mut self.states[node.index()];
+        if let (None, Some((_, Waiting::RestOfTurn(_)))) = (state.pause, state.waiting.front()) {
+            let is_end =
+                |(_, it): &(_, _)| matches!(*it, Waiting::Signal(_, signal) if is_fatal(node, signal));
+            if let Some(place) = state.waiting.iter().position(is_end) {
+                state.waiting.make_contiguous()[..=place].rotate_right(1);
+            }
+        }
         let (_, waiting) = state.waiting.pop_front_if(|_| state.pause.is_none())?;
         self.resumed = Some(node);
         Some((node, waiting))

@@ -76,10 +76,11 @@ impl World {
     fn hand_over(&mut self, port: TakenPort) {
         let (slots, member) = (self.network.bound_for(port), port.member);
         let handovers = self.network.hand_over(&slots, member);
-        let mut is_any_caught = false;
+        let (merged, mut is_any_caught) = (self.network.merged(&handovers, member), false);
         for slot in slots {
             is_any_caught |= self.network.readdress(slot, port, &self.routes, &mut self.timeline);
         }
+        merged.into_iter().for_each(|ids| self.network.line_up(ids, &mut self.timeline));
         self.record_handovers(&handovers, member, is_any_caught);
     }
 

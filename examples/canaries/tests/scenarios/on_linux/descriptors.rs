@@ -20,7 +20,25 @@ pub const PROGRAMS: &[Program] = &[
     ("descriptor-limit", descriptor_limit, "Some(24) true"),
     ("route-to-an-address", route_to_an_address, "24 true"),
     ("only-ipv6", only_ipv6, "true"),
+    ("overdue-timer", overdue_timer, "[(4, true), (1, false)]"),
 ];
+
+/// How often a timer has expired that was first due three and a half hours ago, with an interval of an hour or none, and
+/// whether it is next due in about half an hour.
+fn overdue_timer() -> String {
+    // SAFETY: each place is valid.
+    let answers = [3600, 0].map(|interval| unsafe {
+        let (timer, mut count) = (libc::timerfd_create(libc::CLOCK_REALTIME, 0), 0u64);
+        let mut setting: libc::itimerspec = mem::zeroed();
+        libc::clock_gettime(libc::CLOCK_REALTIME, &mut setting.it_value);
+        (setting.it_value.tv_sec, setting.it_interval.tv_sec) = (setting.it_value.tv_sec - 12_600, interval);
+        libc::timerfd_settime(timer, libc::TFD_TIMER_ABSTIME, &setting, std::ptr::null_mut());
+        libc::read(timer, (&raw mut count).cast(), 8);
+        libc::timerfd_gettime(timer, &mut setting);
+        (count, (1500..=1800).contains(&setting.it_value.tv_sec))
+    });
+    format!("{answers:?}")
+}
 
 /// A call that waits keeps its pipe. If the descriptor is closed before the call has begun, it tries again.
 fn closed_meanwhile() -> String {

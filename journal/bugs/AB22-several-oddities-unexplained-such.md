@@ -21,4 +21,4 @@ Smaller oddities that were never explained.
 **Fixed.** A rehearsal that allocated without end used up its run's memory. It is now abandoned at the limit, and gives back what it took. `a_rehearsal_that_allocates_without_end_takes_no_memory_from_its_run` failed without the fix,
 and the first case now passes. No fix was tried for the rest.
 
-`tests/open-bugs/AB22/preempt-follows-the-packages.sh` shows the first.
+`tests/open-bugs/records/hooks-under-lto.sh` shows the hook under fat LTO.

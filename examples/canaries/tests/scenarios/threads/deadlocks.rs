@@ -374,7 +374,8 @@ fn twice_beside_a_sharer<L: Send + Sync + 'static>(lock: L, take_twice: fn(&L)) 
 fn scoped_under_lock(_: ProgramLink) -> String {
     let lock = Mutex::new(());
     let _held = lock.lock();
-    thread::scope(|scope| _ = scope.spawn(|| drop(lock.lock())));
+    // The number keeps the compiler from merging this closure with its like in another file.
+    thread::scope(|scope| _ = scope.spawn(|| drop((lock.lock(), black_box(line!())))));
     unreachable!("it is in a deadlock")
 }
 

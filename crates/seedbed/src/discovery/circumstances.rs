@@ -621,4 +621,23 @@ mod tests {
         assert!(overdue(true, false, true));
         assert!(!overdue(false, false, true) && !overdue(true, true, true) && !overdue(true, false, false));
     }
+
+    #[test]
+    fn a_message_under_the_keys_of_the_nodes_earlier_boot_is_from_outside_the_session() {
+        let failed_on_key = |key, has_restarted| {
+            let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, TAPPED);
+            let encrypted = |key| Event::Encrypted { key: Digest([key; 8]), nonce: [0; 12], tag: [0; 4] };
+            shake_hands(&mut fixture, BOB, ADA);
+            receive(fixture.emit(BOB, encrypted(1)), kind::Ping).wait(secs(9));
+            if has_restarted {
+                fixture.restart(ADA);
+            }
+            shake_hands(&mut fixture, BOB, ADA);
+            let request = fixture.wait(secs(9)).ask(ADA, BOB);
+            receive(fixture.emit(BOB, encrypted(key)), kind::Ping).end(request, Reply::Missing).circumstance()
+        };
+        let outside = failed_on(kind::Opener, |_| {});
+        assert_eq!(failed_on_key(1, true), outside);
+        assert!(failed_on_key(2, true) != outside && failed_on_key(1, false) != outside);
+    }
 }

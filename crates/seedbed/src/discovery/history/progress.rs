@@ -36,7 +36,9 @@ impl History {
         match kind {
             kind::Opener => true,
             kind::Challenge | kind::Handshake => false,
-            _ => !self.sessions.is_agreed(to, from, sent_at),
+            _ => {
+                !self.sessions.is_agreed(to, from, sent_at) || self.stale_sends.contains(&(from, to, sent_at))
+            }
         }
     }
 
@@ -44,6 +46,14 @@ impl History {
     #[inline(always)]
     pub(super) fn record_progress(&mut self, seen: Observation<'_>) {
         let now = self.now;
+        if let Observation::Sent(MemberDatagram { from, to, label, .. }) = seen
+            && let Some(key) = self[from].wire.odd_sends.key
+            && ![kind::Opener, kind::Challenge].contains(&label.kind)
+            && let booted_at = self[to].booted_at
+            && *self.keys_used_since.entry(key).or_insert(now) < booted_at
+        {
+            self.stale_sends.insert((from, to, now));
+        }
         match seen {
             Observation::Sent(datagram @ MemberDatagram { from, to, label, .. }) if can_ask(label.kind) => {
                 self.note_carrier(datagram);

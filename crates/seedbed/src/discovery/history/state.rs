@@ -72,6 +72,10 @@ pub(crate) struct History {
     /// The nodes that have booted at each address.
     pub(super) owners: FxHashMap<SocketAddr, FxHashSet<NodeId>>,
     pub(super) sessions: Sessions,
+    /// When a tapped node first sent with each key.
+    pub(super) keys_used_since: FxHashMap<Digest, VirtualTime>,
+    /// The sender, receiver and time of each message whose key is older than its receiver's boot.
+    pub(super) stale_sends: FxHashSet<(NodeId, NodeId, VirtualTime)>,
     /// The last handshake from one node to another, if either says that overtaking it can lose a request.
     pub(super) handshakes: FxHashMap<(NodeId, NodeId), Handshake>,
 }

@@ -9,11 +9,20 @@ instant, and its labels do not say whose a part is, so the other reply's parts c
 of two replies in one batch were confused too. `the_parts_of_another_answer_of_the_same_instant_do_not_split_that_group` and
 `nor_do_those_of_another_labelled_reply_that_came_in_the_same_batch` fail without the fix. `80f53c9b58` did not show in about 5,000 runs.
 
+Two more were traced in fresh sweeps.
+
+| Group | Story | Fix | Test |
+| --- | --- | --- | --- |
+| `24ebdecd1e`, once in 745 runs with two workers and `preempt` | `request_stranded`. After a stall the node answered under its old keys, so its tap never showed that it had accepted the handshake | A timely handshake counts as the renewal, if a stall can have hidden that and the request never left | `a_renewal_that_a_stall_hides_from_the_tap_does_not_split_the_group_of_an_unsent_request` |
+| `d2a5bb8106`, at seed 2291 | `opener_fails_requests`. A late datagram of a node's earlier boot made its peer go back to those keys | A message under a key that is older than its receiver's boot is from outside the session | `a_message_under_the_keys_of_the_nodes_earlier_boot_is_from_outside_the_session` |
+
+Both tests failed without their fixes. The first run was not made again, since its seed now gives another. The second then passed.
+
 **What is left.**
 
-- With two workers and `preempt`, one run of 320 had `24ebdecd1e`. Its story looks like `request_stranded`, with the crate's own ping taken for the commanded one.
+- An adapter cannot tell equal pings apart. So a stranded one may be taken to have left, if the node then sends one of its own. No sweep has shown that. Giving it the known phrase would be a guess, and would hide a request that was sent and never ended.
 - `waiting_peer_never_pinged`, and requests that fail with one that `opener_fails_requests` cost, have no phrase and no entry since [AA19](AA19-shipped-discv5-list-has.md). Neither showed in those runs.
 
-**Test.** Expected to fail: `tests/open-bugs/kit/AA33`.
+**Test.** Expected to fail: `tests/open-bugs/kit/AA33`, for the first.
 
 Class: wrong failure.

@@ -11,6 +11,9 @@ is now also counted when it is read. `a_limit_counts_a_batch_when_it_is_read` is
 silence. So has that of a node which refuses a valid handshake and is woken to drop the challenge. No rule on the log can pass the first and fail the second.
 Such a node takes its sleep off `challenge_lifetime`, which is then the time for which it really accepts an answer.
 
+Excusing each refusal whose challenge expires within `command_deadline` would pass both. With the default profile, where the two times are equal, it would excuse every refusal. The kit does allow for the longest lag that
+a node has shown, so only a sleep that is longer than all before it is blamed.
+
 **Test.** Expected to fail: `tests/open-bugs/kit/AA34`.
 
 Class: wrong failure.

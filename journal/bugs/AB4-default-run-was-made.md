@@ -16,6 +16,21 @@ For each core-second 0.4.0 is no worse on that defect. But the default count of 
 - **Evidence:** a0a7c370, mutants.md, mix-of-sizes.md. Run
 - **What would settle it:** Score both defaults on the same defects and budget
 
-**Fixed in part.** `suites/pull-request.toml` has 2,000 seeds, and catches all 49 defects. `fetched-record-overwrites` takes 906 runs, and each other at most 71.
+**Fixed in part.** `suites/pull-request.toml` has 2,000 seeds. And the default 100 runs now catch each of the 49 defects, the slowest at run 71.
 
-**What is left.** The default 100 runs still miss that defect, and the four mutants were not run again. Expected to fail: `tests/open-bugs/kit/AB4`.
+`fetched-record-overwrites` needs a newer record to overtake a fetch. While one is open, a strategy's prompt between the two nodes now makes that record, or asks for it.
+
+| Tried | Failures in 600 runs |
+| --- | --: |
+| Nothing | 1 |
+| Every node updates five times, or twenty times, as often | 3, 14 |
+| Four nodes update twice in a row | 3 |
+| The same, with a ping after the first and a request for the record after the second | 19 |
+| Prompts that ask whoever is behind for the record | 1 |
+| **Prompts that update, or ask, while a fetch is open** | **23** |
+
+The fourth changed the declared workload, which made every kept regression of the stock scenario stale. The last changes only what a strategy invents.
+`the_default_runs_race_a_fetch_with_a_newer_record` tests it, and the old code passed 400 seeds. The runs to catch all 49 went from 846 to 514. Two defects that need a bad peer went from 13 runs to 70.
+
+**What is left.** A node that never adopts a repeated challenge fails at run 242. A lookup that asks past its deadline passes 3,000 default runs, since it needs some forty dead peers in one lookup.
+Both need more of the large, long runs than the mix has. Expected to fail: `tests/open-bugs/kit/AB4`, for the second.

@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** The shape `hostile` has the fault `nat`. Giving nodes different ports was rejected, since the manual says that they are expected on 9000. A regression that was kept from a hostile seed, three in sixteen, is stale once.
 
 **Test.** `some_stock_runs_have_a_nat_so_that_two_nodes_differ_in_their_ports` failed without the fix. The tester's node is `its_own_port_in_a_pong` in `.ci/variants`. The correct node passed 500 hostile runs.
+The tester's script was run again, and is right.

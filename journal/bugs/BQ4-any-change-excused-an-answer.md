@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** A change excuses only its own entry. A record that the table lacks is excused by an eviction. A request that succeeds at the instant at which its peer is stored counts for the new entry.
 
 **Test.** `a_change_to_the_table_excuses_only_the_entry_that_changed` and `a_peer_that_is_stored_for_its_pong_is_owed_in_answers` failed without the fix.
+The tester's script was run again, and is right.

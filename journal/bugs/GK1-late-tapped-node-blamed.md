@@ -14,3 +14,4 @@ Status: fixed
 | `delivery-handled/request` | A late acceptance was put down to the next handshake, since a challenge had made the kit forget the first | It is remembered | `a_late_acceptance_may_be_of_the_handshake_before_a_challenge` |
 
 Each test failed without its fix, and has a violation just outside it.
+

@@ -28,4 +28,6 @@ A request that any of several lookups can have made now counts for each, against
 One lookup can still spend another's share. An opener names no lookup, so twelve of one are the same datagrams as six of each of two, which is lawful. No rule on the wire can
 tell them apart. With short lookups that always overlap, the bound is never reached. A node that reports its lookups' requests is judged exactly.
 
+Counting only the rivals that know of the dead peer was considered. It is unsound, since a node may give any lookup a record that another has found. A node that does this always is caught in the runs whose lookups do not overlap.
+
 Expected to fail: `tests/open-bugs/kit/TH1`.

@@ -213,10 +213,17 @@ impl Model<'_> {
             self.node_mut(node).unheard_resumption = self.node(node).puppet.tokio.then_some(id);
         }
         self.queue.cancel(|due| matches!(due, Due::Resume(of) if *of == node));
-        self.turn = self.node_mut(node).interrupted.take();
+        if !self.is_signal_waiting(node) {
+            self.turn = self.node_mut(node).interrupted.take();
+        }
         self.node_mut(node).resuming = true;
         self.excuse_tokio_timers_until_now(node);
         Ok(())
+    }
+
+    /// A signal ends the process before the rest of its turn, and before any other input.
+    fn is_signal_waiting(&self, node: Node) -> bool {
+        self.queue.pending.iter().any(|it| matches!(it.due, Due::Input(of, Input::Signal) if of == node))
     }
 
     /// Gives a node an input straight away, or has it wait if the node is paused.
@@ -234,7 +241,9 @@ impl Model<'_> {
             return Ok(false);
         };
         let now = self.peek().filter(|real| crate::script::clock(real.time) == self.now);
-        if let Some(real) = now.filter(|real| self.tokio_node_woken_by(real) == Some(node)) {
+        if self.is_signal_waiting(node) {
+            self.handle(node, Input::Signal)?;
+        } else if let Some(real) = now.filter(|real| self.tokio_node_woken_by(real) == Some(node)) {
             self.wake_tokio_node(real)?;
         } else if let Some(input) = self.take_waiting(node, |_| true)? {
             self.handle(node, input)?;

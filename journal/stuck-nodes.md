@@ -47,11 +47,13 @@ A semaphore, a condition, a channel of one place and a socket can all be locks. 
 | Fork for each trial | Not built. An executable's process and a mapped file would be shared with the fork |
 
 The generated test found one hole in the first form: a timerfd is ready by the clock, so it was not held back.
+A correct Go program with eight workers and a collector found another: 1 run in 300 was inconclusive, because a thread had yielded for 63 µs to the one that then exited. Such a wait cannot be tried without that thread.
+So at an exit, work counts only once it has kept its node busy for 400 µs outside a stall. That is a threshold, as the 10,000 free calls are.
 
 What still passes by design: a loop that sleeps or syncs now and then, and one that only a timer of its own runtime holds up. Both make the calls of a thread that works for a while at each tick.
 
 ## Cost
 
-A node with waiting work is run on for up to 12 s, and a deadlock that forms meanwhile is reported. Each exit that cuts such work short costs one or two more executions up to that point, so many of them in one run cost their square.
+A node with waiting work is run on for up to 12 s, and a deadlock that forms meanwhile is reported. Each exit that cuts such work short costs one to three more executions up to that point, so many of them in one run cost their square.
 
 A loop that does not end takes a few core-seconds to judge. An attempt is executed twice if a thread wants a lock when its node stops. A stripped build cannot tell a lock from a channel, so most of its runs with threads are inconclusive.

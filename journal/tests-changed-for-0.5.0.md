@@ -81,7 +81,7 @@ A model that wrote none of these changes read them, and ran none. What it found 
 | `of_a_very_long_pass…` | It demanded that a late impure call pass | Yes, stricter. That call must be caught |
 | Three tests of shared decoding | Deleted with its hooks (AK2) | Yes. A new test demands that each node owns its record |
 | `nodes_get_the_results_of_a_process_without_hooks` | It prints one more point, and replaces AK6's case | No, as that case's replacement. In the release profile it passes without the fix. `a_printed_point_is_the_same_without_sharing` in `examples/stacks` has since been added, with debug assertions, and fails without it |
-| The cases of AH3 and AL13 | Deleted with their fixes | No. AL13's replacement takes no snapshot. AH3's polished no sweep without a submitter, which `a_sweep_without_a_submitter_is_polished_for_any_key` now does |
+| The cases of AH3 and AL13 | Deleted with their fixes | No. AL13's replacement took no snapshot, which `a_snapshot_does_not_make_untouched_memory_count` now does. AH3's polished no sweep without a submitter, which `a_sweep_without_a_submitter_is_polished_for_any_key` now does |
 | The cases of other fixed bugs | Deleted with their fixes | Each entry names a test in their place. Most were not compared line by line |
 | Tests of names, and `each_node_has_a_machine_of_its_own` | IPv4 first was the bug (BI10) | Yes. The order is still exact |
 | The model of scenarios | It has a turn at a resumption (TV1), and waits for a monitor's late alarms (ER2) | Yes. Only its predictions changed |

@@ -13,3 +13,5 @@ A process that holds more than the scenario's bound is inconclusive, however low
 The tests are `deadlocks` and `limits::a_lower_bound_holds_for_a_process_too` in `examples/executables`, which failed before the fix. The case of a reader that waits to write was run again, and is right.
 
 **What is left.** Beside a thread that can wake, a deadlock of Go's mutexes passes, since those make no call at all. So does one of `parking_lot`'s locks, or of Rust's lock for readers in a stripped program.
+
+**Case.** `tests/open-bugs/programs/crossed-locks-of-go.sh`.

@@ -6,6 +6,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a mo
 
 **Fixed.** An exit after a complaint has the site of its stack, its status and [its last words](BJ5-assertions-share-a-group.md). The test is `an_abort_or_an_exit_has_the_id_of_its_stack_and_its_last_words`, which was not run without the fix.
 
-**What is left.** Every silent return from `main` has one stack, so a site would let one listed exit hide another. Go's stacks, and those of stripped interpreters, are not followed. Their last words alone have not been tried.
+**What is left.** Every silent return from `main` has one stack, so a site would let one listed exit hide another. Go's stacks, and those of stripped interpreters, are not followed. Their last words alone have not been tried, and BQ5 and BQ6 show how such an id lets one exit hide another.
 
 **Case.** `tests/open-bugs/programs/exits-are-one-group.sh`.

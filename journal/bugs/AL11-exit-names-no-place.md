@@ -17,4 +17,4 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
 **Test.** `each_escape_is_named`. It failed before the fix. The tester's case was run again, and passes.
 
-**What is left:** FR7.
+**The rest** was FR7.

@@ -1,8 +1,8 @@
 //! The instructions that fault because their results would depend on the machine, and their answers.
 
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use seedbed_host::foreign::Proxy;
-use seedbed_image::traps::{ESCAPE, TRAP};
+use seedbed_image::traps::TRAPS;
 use seedbed_kernel::Memory;
 
 use crate::address_space::AddressSpace;
@@ -28,13 +28,14 @@ pub(crate) fn at(space: &AddressSpace, address: u64) -> Instruction {
 }
 
 /// Carries out the instruction at which a thread has faulted if it is one of these, and says whether it is.
-pub(crate) fn emulate(proxy: &Proxy, space: &AddressSpace, registers: &mut Registers) -> bool {
+/// `pointer` is the base of `fs`.
+pub(crate) fn emulate(proxy: &Proxy, space: &AddressSpace, registers: &mut Registers, pointer: u64) -> bool {
     let instruction = seedbed_host::foreign::outside(|| {
         let mut code = code_at(space, registers.rip);
         let faulted = decode(&code, registers.rip);
-        if faulted.mnemonic() == Mnemonic::Hlt {
-            debug_assert_eq!(code[faulted.len() - 1], TRAP);
-            code[faulted.len() - 1] = ESCAPE;
+        if matches!(faulted.mnemonic(), Mnemonic::Hlt | Mnemonic::Cli | Mnemonic::Sti) {
+            let byte = &mut code[faulted.len() - 1];
+            *byte = TRAPS.iter().find(|(_, trap)| trap == byte).map_or(*byte, |(replaced, _)| *replaced);
         }
         decode(&code, registers.rip)
     });
@@ -54,10 +55,33 @@ pub(crate) fn emulate(proxy: &Proxy, space: &AddressSpace, registers: &mut Regis
             set_result(registers, &instruction, proxy.with_kernel(|_, host| host.random()));
             registers.flags = registers.flags & !ARITHMETIC_FLAGS | CARRY_FLAG;
         }
+        _ if approximate(space, &instruction, *registers, pointer) => {}
         _ => return false,
     }
     registers.rip = instruction.next_ip();
     true
+}
+
+/// Does so for `rcpps` and its relatives.
+fn approximate(
+    space: &AddressSpace,
+    instruction: &Instruction,
+    mut registers: Registers,
+    pointer: u64,
+) -> bool {
+    let mut operand = [0; 32];
+    let operand = &mut operand[..instruction.memory_size().size().min(32)];
+    let last = instruction.op_count().saturating_sub(1);
+    let address = instruction.virtual_address(last, 0, |register, _, _| match register {
+        Register::FS => Some(pointer),
+        _ => Some(registers.named(register).map_or(0, |value| *value)),
+    });
+    let is_readable = address.is_some_and(|address| space.read(address, operand).is_ok());
+    let load = |to: &mut [u8]| is_readable.then(|| to.copy_from_slice(operand)).is_some();
+    // SAFETY: that is the state in the frame of the signal that has stopped the thread.
+    space.stub.with_saved_state(|state| unsafe {
+        seedbed_host::foreign::approximate(instruction, state.as_mut_ptr().cast(), load)
+    })
 }
 
 fn set_result(registers: &mut Registers, instruction: &Instruction, value: u64) {

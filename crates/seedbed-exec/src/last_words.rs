@@ -1,50 +1,104 @@
-//! What a thread has written to the standard error since it last looked for input or slept.
+//! What a thread has printed since it last looked for input or slept.
 //!
 //! A compiler merges the calls of `abort` or `exit` in a function, and a runtime has one for all errors. So their site is more than their stack.
+//! Values are left out of it, since they differ between runs. What looks like one is kept if it is part of the program's own text.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
+use memchr::memmem;
 use seedbed_format::Digest;
-use seedbed_kernel::Sysno;
+use seedbed_kernel::{Stream, Sysno};
+
+/// Of more than this, the older half is forgotten.
+const LENGTH_MAX: usize = 64 << 10;
+/// Shorter text is found in any program.
+const CONSTANT_MIN: usize = 4;
+/// Only so many of the last values are looked for, since each search reads all of the program's text.
+const SEARCHES_MAX: usize = 100;
+const OPERATORS: &[u8] = b"<>=!&|*%^~+";
+/// What comes before the number of a line of source.
+const BEFORE_LINES: [&str; 11] =
+    [".c:", ".cc:", ".cpp:", ".cxx:", ".h:", ".hpp:", ".rs:", ".go:", "js:", ".ts:", "\", line "];
 
 #[derive(Default)]
-pub(crate) struct LastWords(Cell<Option<Digest>>);
+pub(crate) struct LastWords {
+    text: RefCell<Vec<u8>>,
+    has_complaint: Cell<bool>,
+}
+
+fn is_in_word(byte: &u8) -> bool {
+    !byte.is_ascii() || byte.is_ascii_alphanumeric()
+}
+
+fn looks_like_a_value(word: &[u8]) -> bool {
+    word.iter().any(u8::is_ascii_digit) || word.iter().all(u8::is_ascii_hexdigit)
+}
 
 impl LastWords {
-    /// Numbers and ids are left out, since they differ between runs.
-    pub fn add(&self, text: &[u8]) {
-        let is_value =
-            |word: &[u8]| word.iter().any(u8::is_ascii_digit) || word.iter().all(u8::is_ascii_hexdigit);
-        let words = text.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric());
-        let words = Vec::from_iter(words.filter(|word| !is_value(word))).join(&b' ');
-        if !words.is_empty() {
-            self.0.set(Some(Digest::of(&[self.digest().as_bytes(), &words].concat())));
+    pub fn add(&self, stream: Stream, more: &[u8]) {
+        let text = &mut *self.text.borrow_mut();
+        text.extend(more);
+        if text.len() > LENGTH_MAX {
+            text.drain(..text.len() - LENGTH_MAX / 2);
         }
+        let has_words = || !more.split(|byte| !is_in_word(byte)).all(looks_like_a_value);
+        self.has_complaint.update(|has| has || stream == Stream::Error && has_words());
     }
 
-    pub fn note_call(&self, number: Sysno) {
+    /// Reading a file is no look for input. An interpreter does that in the middle of a traceback, to quote its lines.
+    pub fn note_call(&self, number: Sysno, is_on_a_file: impl FnOnce() -> bool) {
         use Sysno::*;
-        if matches!(
-            number,
-            read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4 | nanosleep | clock_nanosleep
-        ) || matches!(
-            number,
-            poll | ppoll | select | pselect6 | epoll_wait | epoll_pwait | epoll_pwait2 | pause
-        ) {
-            self.0.set(None);
+        if matches!(number, read | readv) && !is_on_a_file()
+            || matches!(
+                number,
+                recvfrom | recvmsg | recvmmsg | accept | accept4 | nanosleep | clock_nanosleep
+            )
+            || matches!(
+                number,
+                poll | ppoll | select | pselect6 | epoll_wait | epoll_pwait | epoll_pwait2 | pause
+            )
+        {
+            self.text.borrow_mut().clear();
+            self.has_complaint.set(false);
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.get().is_none()
+    /// Whether any have gone to the standard error.
+    pub fn has_complaint(&self) -> bool {
+        self.has_complaint.get()
     }
 
-    fn digest(&self) -> String {
-        self.0.get().map_or(String::new(), |digest| digest.to_string())
-    }
-
-    /// The site that these words make of a stack's.
-    pub fn narrow(&self, site: &str) -> String {
-        format!("{:.8}", Digest::of(format!("{site} {}", self.digest()).as_bytes()))
+    /// The site that these words make of a stack's. `constants` are the read-only data of the files on that stack.
+    pub fn narrow(&self, site: &str, constants: &[&[u8]]) -> String {
+        let (text, mut searches) = (self.text.borrow(), 0..SEARCHES_MAX);
+        let mut is_constant = |part: &[u8]| {
+            part.len() >= CONSTANT_MIN
+                && part.iter().any(u8::is_ascii_alphabetic)
+                && searches.next().is_some()
+                && constants.iter().any(|all| memmem::find(all, part).is_some())
+        };
+        let (mut kept, mut end) = (vec![site.as_bytes().to_vec()], text.len());
+        let mut pieces = text.chunk_by(|one, other| is_in_word(one) == is_in_word(other)).rev().peekable();
+        while let Some(piece) = pieces.next() {
+            let start = end - piece.len();
+            let gap = pieces.peek().map_or(0, |gap| gap.len());
+            let previous = text[..start - gap].iter().rev().take_while(|byte| is_in_word(byte)).count();
+            let with_previous = &text[start - gap - previous..end];
+            kept.push(match piece {
+                [first, ..] if !is_in_word(first) => {
+                    piece.iter().copied().filter(|it| OPERATORS.contains(it)).collect()
+                }
+                _ if !looks_like_a_value(piece) => piece.into(),
+                _ if BEFORE_LINES.iter().any(|before| text[..start].ends_with(before.as_bytes())) => {
+                    piece.into()
+                }
+                _ if is_constant(with_previous) => with_previous.into(),
+                _ if !piece.iter().all(u8::is_ascii_hexdigit) && is_constant(piece) => piece.into(),
+                _ => Vec::new(),
+            });
+            end = start;
+        }
+        kept.retain(|piece| !piece.is_empty());
+        format!("{:.8}", Digest::of(&kept.join(&b' ')))
     }
 }

@@ -1,5 +1,7 @@
 //! Following a thread's stack outwards.
 
+use std::collections::BTreeMap;
+
 use gimli::{
     BaseAddresses, CfaRule, EhFrame, LittleEndian, RegisterRule, UnwindContext, UnwindSection, X86_64,
 };
@@ -80,6 +82,16 @@ pub(crate) fn site(process: &Process, registers: Registers) -> Option<String> {
         }
     }
     (!calls.is_empty()).then(|| format!("{:.8}", Digest::of(calls.as_bytes())))
+}
+
+/// The read-only data of each file that has a frame on the stack, apart from the C library.
+pub(crate) fn constants(process: &Process, registers: Registers) -> Vec<&'static [u8]> {
+    let own = places(process, registers).flatten().filter(|place| !is_in_c_library(place));
+    let files = BTreeMap::from_iter(own.map(|place| (place.path, place.file)));
+    let data = files
+        .values()
+        .map(|file| Some(file.section_data(&file.section_header_by_name(".rodata").ok()??).ok()?.0));
+    data.flatten().collect()
 }
 
 /// The next frame outwards. Beyond the last one, the instruction pointer is 0.

@@ -7,7 +7,7 @@ use bytemuck::{bytes_of, pod_read_unaligned};
 use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS};
 use seedbed_format::Exit;
 use seedbed_host::foreign::{Proxy, give_up, outside};
-use seedbed_kernel::{Delivery, Errno, Kernel, Refusal, Stream, Sysno};
+use seedbed_kernel::{Delivery, Errno, Kernel, Refusal, Sysno};
 
 use crate::address_space::{AddressSpace, Failed};
 use crate::crashes::Fault;
@@ -221,7 +221,8 @@ impl Thread {
 
     fn answer(&mut self, number: Sysno) {
         let arguments = self.context.registers.arguments();
-        self.last_words.note_call(number);
+        self.last_words
+            .note_call(number, || self.proxy.with_kernel(|kernel, _| kernel.is_file(arguments[0])));
         if number == Sysno::futex {
             self.process.futex_calls.borrow_mut().insert(self.id, self.context.registers);
         }
@@ -254,9 +255,7 @@ impl Thread {
         let stream = || self.proxy.with_kernel(|kernel, _| kernel.stream_of(arguments[0]));
         let print = |bytes: &[u8]| {
             let stream = stream().expect("the call has printed");
-            if let Stream::Error = stream {
-                self.last_words.add(bytes);
-            }
+            self.last_words.add(stream, bytes);
             self.process.print(&self.proxy, stream, bytes)
         };
         let answer = self.proxy.call(number, arguments, &mut &self.process.space, &print);
@@ -269,8 +268,7 @@ impl Thread {
         match answer {
             Ok(result) => result.map(i64::cast_unsigned),
             Err(refusal) if refusal.action == Refusal::ABORT => {
-                let site =
-                    stack::site(self.process, self.context.registers).map(|it| self.last_words.narrow(&it));
+                let site = self.site_with_last_words("");
                 self.proxy.crash(refusal.action, &self.detail_at("", self.caller()), None, site.as_deref())
             }
             Err(refusal) => self.refuse(refusal.action, &refusal.detail),
@@ -392,7 +390,12 @@ impl Thread {
         }
         let is_privileged = (stop.signal, stop.code) == (libc::SIGSEGV, libc::SI_KERNEL);
         if is_privileged
-            && instructions::emulate(&self.proxy, &self.process.space, &mut self.context.registers)
+            && instructions::emulate(
+                &self.proxy,
+                &self.process.space,
+                &mut self.context.registers,
+                self.context.pointer,
+            )
         {
             return;
         }
@@ -440,10 +443,16 @@ impl Thread {
         self.process.end_lines(&self.proxy);
         self.proxy.exit(exit, !is_from_outside && crashes.may_be_one(exit), || {
             // Every return from `main` has one stack, so an exit without a word has no site.
-            let stack =
-                stack::site(self.process, self.context.registers).filter(|_| !self.last_words.is_empty());
-            (self.caller(), stack.map(|stack| self.last_words.narrow(&format!("{stack} {exit:?}"))))
+            let site =
+                self.last_words.has_complaint().then(|| self.site_with_last_words(&format!("{exit:?}")));
+            (self.caller(), site.flatten())
         })
+    }
+
+    fn site_with_last_words(&self, end: &str) -> Option<String> {
+        let (process, registers) = (self.process, self.context.registers);
+        let stack = stack::site(process, registers)?;
+        Some(self.last_words.narrow(&format!("{stack} {end}"), &stack::constants(process, registers)))
     }
 
     fn caller(&self) -> String {

@@ -1,7 +1,7 @@
 //! Making the instructions fault whose results depend on the machine, so that the simulator can answer them.
 //!
-//! Only some processors can trap `cpuid`, and none the others. Each begins with the byte [`ESCAPE`] after its prefixes,
-//! which is replaced with [`TRAP`]. The same bytes also occur within other instructions, and in tables that lie among the code. So
+//! Only some processors can trap `cpuid`, and none the others. The first byte of each after its prefixes is replaced, as [`TRAPS`]
+//! says. The same bytes also occur within other instructions, and in tables that lie among the code. So
 //! only known functions are changed, and each is decoded from its start.
 
 use std::io;
@@ -15,13 +15,18 @@ use memchr::memmem;
 
 use crate::go;
 
-/// The byte that is replaced.
-pub const ESCAPE: u8 = 0x0f;
-/// `hlt`, which only a kernel may execute.
-pub const TRAP: u8 = 0xf4;
+const ESCAPE: u8 = 0x0f;
+/// The first bytes of AVX's short and long forms.
+const VEX: [u8; 2] = [0xc5, 0xc4];
+/// Each byte that is replaced, and its trap. Those are `hlt`, `cli` and `sti`, which only a kernel may execute.
+pub const TRAPS: [(u8, u8); 3] = [(ESCAPE, 0xf4), (VEX[0], 0xfa), (VEX[1], 0xfb)];
 
-const TRAPPED: [Mnemonic; 5] =
-    [Mnemonic::Cpuid, Mnemonic::Xgetbv, Mnemonic::Rdrand, Mnemonic::Rdseed, Mnemonic::Rdpid];
+const TRAPPED: [Mnemonic; 13] = {
+    use Mnemonic::*;
+    [Cpuid, Xgetbv, Rdrand, Rdseed, Rdpid, Rcpps, Rcpss, Rsqrtps, Rsqrtss, Vrcpps, Vrcpss, Vrsqrtps, Vrsqrtss]
+};
+/// The opcodes of the approximations, which follow any of those bytes.
+const APPROXIMATIONS: [u8; 2] = [0x52, 0x53];
 const OPCODES: [&[u8]; 3] = [&[ESCAPE, 0xa2], &[ESCAPE, 0x01, 0xd0], &[ESCAPE, 0xc7]];
 
 type File<'a> = ElfBytes<'a, LittleEndian>;
@@ -46,8 +51,15 @@ pub(crate) fn set(bytes: &mut [u8]) -> io::Result<()> {
             "nothing says where its functions are, so it would see the real processor; give it before it is stripped or compressed",
         ));
     }
-    find(&file, &functions).into_iter().flatten().for_each(|offset| bytes[offset] = TRAP);
+    find(&file, &functions)
+        .into_iter()
+        .flatten()
+        .for_each(|offset| bytes[offset] = trap_for(bytes[offset]).unwrap_or(bytes[offset]));
     Ok(())
+}
+
+fn trap_for(byte: u8) -> Option<u8> {
+    TRAPS.iter().find(|(replaced, _)| *replaced == byte).map(|(_, trap)| *trap)
 }
 
 fn find(file: &File<'_>, functions: &[Range<u64>]) -> Option<Vec<usize>> {
@@ -57,6 +69,12 @@ fn find(file: &File<'_>, functions: &[Range<u64>]) -> Option<Vec<usize>> {
     {
         let code = file.segment_data(&segment).ok()?;
         let mut marks = Vec::from_iter(OPCODES.iter().flat_map(|opcode| memmem::find_iter(code, opcode)));
+        let approximations = memchr::memchr2_iter(APPROXIMATIONS[0], APPROXIMATIONS[1], code);
+        marks.extend(approximations.filter(|&at| match code[..at] {
+            [.., ESCAPE] => true,
+            [.., long, short, _] => short == VEX[0] || long == VEX[1],
+            _ => false,
+        }));
         marks.sort();
         for function in functions.iter().filter(|function| function.start >= segment.p_vaddr) {
             let [start, end] =
@@ -74,7 +92,9 @@ fn in_function(code: &[u8]) -> impl Iterator<Item = usize> {
     let instructions = Decoder::new(64, code, DecoderOptions::NONE).into_iter();
     let trapped =
         instructions.take_while(|each| !each.is_invalid()).filter(|each| TRAPPED.contains(&each.mnemonic()));
-    trapped.filter_map(|each| (each.ip() as usize..each.next_ip() as usize).find(|&at| code[at] == ESCAPE))
+    trapped.filter_map(|each| {
+        (each.ip() as usize..each.next_ip() as usize).find(|&at| trap_for(code[at]).is_some())
+    })
 }
 
 /// The address of `.eh_frame`, and the bytes from there on. A file may lack its section, or the segment that points to it.

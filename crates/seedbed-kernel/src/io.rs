@@ -120,6 +120,12 @@ fn fill_random(call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
 }
 
 impl Kernel {
+    /// Whether this descriptor is a file or a device, through which no input comes.
+    pub fn is_file(&self, descriptor: u64) -> bool {
+        let object = self.descriptors.id(descriptor).map(|id| &self.descriptors[id].object);
+        matches!(object, Ok(Object::File(_) | Object::Random | Object::Null))
+    }
+
     /// Where a write to this descriptor is printed, if it is.
     pub fn stream_of(&self, descriptor: u64) -> Option<Stream> {
         match self.descriptors[self.descriptors.id(descriptor).ok()?].object {

@@ -13,6 +13,8 @@ use std::collections::HashMap;
 const FEW: usize = 12;
 /// How many events are kept of the activation that failed a check. Any other keeps one.
 const KEPT_AT_FAILURE: usize = 3;
+/// How many lines are kept of those that a program printed just before it ended.
+const LAST_LINES: usize = 16;
 /// If there are at least this many kinds of event, a kind that makes up more than one in this many is routine.
 const KINDS: usize = 4;
 
@@ -32,15 +34,16 @@ pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[Node
         });
     }
     mark_routine_events(entries, links, &mut routine);
-    // A program's last line often says why it ends.
-    if let [
-        ..,
-        Entry { what: What::Event(_), routine: false, .. },
-        Entry { what: What::CheckFailed(check), .. },
-    ] = entries
+    // A program's last lines often say why it ends, and a runtime prints a stack after the one that does.
+    if let [earlier @ .., Entry { what: What::CheckFailed(check), .. }] = entries
         && check == Failure::NO_ESCAPE
     {
-        routine[entries.len() - 2] = false;
+        let is_text = |at: usize| matches!(&earlier[at].what, What::Event(text) if text.starts_with('"'));
+        let is_last = |at: usize| at + 1 == earlier.len() && matches!(earlier[at].what, What::Event(_));
+        let last_words = (0..earlier.len()).rev().take(LAST_LINES);
+        for at in last_words.take_while(|&at| !earlier[at].routine && (is_last(at) || is_text(at))) {
+            routine[at] = false;
+        }
     }
     routine
 }
@@ -102,5 +105,5 @@ fn a_nodes_last_words_are_not_routine() {
         what,
     }));
     let routine = mark(&entries, &vec![Some(0); entries.len()], &[NodeId(0)]);
-    assert_eq!(routine[entries.len() - 3..], [true, false, false]);
+    assert_eq!(routine[entries.len() - 18..], [&[true][..], &[false; 17]].concat());
 }

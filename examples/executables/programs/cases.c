@@ -478,6 +478,23 @@ static void private_write(void) {
 static void unfinished(void) { fputs(argument, stderr); }
 static void give_up(void) { fprintf(stderr, "no %s in process %d\n", argument, getpid()), exit(1); }
 static void insist(void) { fprintf(stderr, "no %s in process %d\n", argument, getpid()), abort(); }
+// One call of `abort`, as if the compiler had merged them, with a reason that the argument chooses.
+static void explain(void) {
+  static const char *reasons[] = {"length > 0", "length < 0", "length < 1280", "a == b", "a == c", "ipv4", "ipv6", "node.c:%d", "peer %d of 10.0.0.%1$d"};
+  int which = *argument - '0', value = atoi(argument + 1);
+  if (*argument == 'o') puts(argument + 1);
+  else if (*argument == 'f') fputs(argument + 1, stderr), (void)!read(open("/bin/program", O_RDONLY), &value, 1);
+  else fprintf(stderr, reasons[which], value);
+  fputs("\nshutting down\n", stderr), abort();
+}
+static void approximations(void) {
+  static volatile float inputs[8] = {3, 5, 7, 9, 11, 13, 15, 17};
+  float three = *inputs, low = 0, wide[8], far[8];
+  __asm__("rcpss %1, %0" : "+x"(low) : "x"(three));
+  __asm__("vrsqrtps %1, %%ymm1; vmovups %%ymm1, %0; vzeroupper" : "=m"(wide) : "m"(inputs) : "xmm1");
+  __asm__("vmovups %1, %%ymm9; vrcpps %%ymm9, %%ymm10; vmovups %%ymm10, %0; vzeroupper" : "=m"(far) : "m"(inputs) : "xmm9", "xmm10");
+  printf("%a %a %a\n", low, wide[3], far[7]);
+}
 static void finish_line(void) { fputs("\n", stderr); }
 
 static void *leave(void *result) { pthread_exit(result); }
@@ -539,7 +556,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(watch_cycles), CASE(scan), CASE(look_up), CASE(status), CASE(lock_steps), CASE(join_first), CASE(output_as_pipe),
   CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
-  CASE(pass_signal_on), CASE(main_steps), CASE(reserve), CASE(fill),
+  CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(main_steps), CASE(reserve), CASE(fill),
 };
 
 int main(void) {

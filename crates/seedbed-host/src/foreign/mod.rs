@@ -16,6 +16,7 @@ pub use crate::seal::children::hold;
 pub use crate::seal::memory::malloc::REQUEST_MAX;
 pub use crate::seal::printing::logging::environment;
 pub use crate::seal::shelf;
+pub use crate::seal::traps::approximations::approximate;
 pub use child::{Child, real_call};
 
 use crate::entry::{self, points};

@@ -118,7 +118,7 @@ impl OwnWork {
 pub(super) struct Span {
     /// The turns in which it first paused, and in which it came to wait. They are one until then.
     pub turns: Range<u64>,
-    /// Those of its first pause and its last.
+    /// From when its node became busy until its own last pause.
     pub times: Range<VirtualTime>,
     /// Whether another thread ran meanwhile.
     pub is_disturbed: bool,
@@ -163,6 +163,8 @@ pub(crate) struct Threads {
     pub(crate) turns: u64,
     /// Whether any thread has ever had a span.
     pub(crate) has_paused: bool,
+    /// When the first of the spans began that have kept the node busy up to now.
+    pub(super) busy_since: Option<VirtualTime>,
     /// The last turn before an input from outside found a runtime busy, unless the node has been idle since.
     pub(super) interrupted_after: Option<u64>,
     /// Whether timers are [held](crate::Kernel::hold_timers) when the node is busy, and whether they are in this turn.
@@ -186,6 +188,7 @@ impl Default for Threads {
             yields_until: None,
             turns: 0,
             has_paused: false,
+            busy_since: None,
             interrupted_after: None,
             holds_timers: false,
             is_holding: false,

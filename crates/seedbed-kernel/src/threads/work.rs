@@ -11,6 +11,9 @@ use seedbed_sim::{Input, PATIENCE};
 use super::table::{Span, Thread, ThreadId, Threads, Wait};
 use crate::Kernel;
 
+/// A runtime's threads yield to each other for less than this in the normal course of things, also while one of them exits.
+const BUSY_MIN: Duration = Duration::from_micros(400);
+
 /// Stopping a boot after one of its turns, to see whether it would have gone idle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Trial {
@@ -21,12 +24,14 @@ pub struct Trial {
 }
 
 impl Threads {
-    /// Notes that the running thread is suspended only because it is busy.
+    /// Notes that the running thread is suspended only because it is busy. While another is stalled it may just be waiting for that.
     pub(crate) fn note_pause(&mut self, now: VirtualTime) {
-        let turns = self.turns..self.turns;
+        if self.all.iter().any(|(_, thread)| thread.wait == Some(Wait::Stall)) {
+            return;
+        }
+        let (turns, times) = (self.turns..self.turns, *self.busy_since.get_or_insert(now)..now);
         self.has_paused = true;
-        self.own_work().span.get_or_insert(Span { turns, times: now..now, is_disturbed: false }).times.end =
-            now;
+        self.own_work().span.get_or_insert(Span { turns, times, is_disturbed: false }).times.end = now;
     }
 
     /// Notes that the running thread waits, which ends any span of its.
@@ -58,7 +63,7 @@ impl Threads {
     #[cold]
     pub(crate) fn note_input(&mut self, input: &Input<'_>, has_polled: bool) {
         if self.all.iter().all(|(_, thread)| thread.work.span.is_none()) {
-            self.interrupted_after = None;
+            (self.busy_since, self.interrupted_after) = (None, None);
         } else if has_polled
             && !matches!(
                 input,
@@ -125,14 +130,15 @@ impl Kernel {
         let others = self.threads.all.iter().filter(|(index, _)| *index != ender.index());
         let spans = others.flat_map(|(_, it)| [&it.work.span, &it.work.longest_span]).flatten();
         let of_span = |Span { turns, .. }: &Span| {
-            // It ends by itself if it is left alone, or else it had ended before the process began to.
+            // It ends if the process is not told to, or if the ender leaves it alone, or else it had ended before.
             let after = (turns.start < turns.end && turns.end < self.turns()).then(|| trial(turns.end));
-            Vec::from_iter([Trial { turn: turns.start, absent }].into_iter().chain(after))
+            Vec::from_iter([trial(turns.start), Trial { turn: turns.start, absent }].into_iter().chain(after))
         };
         let is_recent =
             |span: &&Span| span.turns.start < self.turns() && self.now < span.times.end + PATIENCE;
         let interrupted = self.threads.interrupted_after.map(|turn| vec![trial(turn)]);
-        spans.filter(is_recent).map(of_span).chain(interrupted).collect()
+        let is_long = |span: &&Span| span.times.end - span.times.start >= BUSY_MIN;
+        spans.filter(is_recent).filter(is_long).map(of_span).chain(interrupted).collect()
     }
 
     /// Suspends for good the thread with this number, if there is one.

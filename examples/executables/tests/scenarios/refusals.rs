@@ -73,6 +73,27 @@ fn an_abort_or_an_exit_has_the_id_of_its_stack_and_its_last_words() {
 }
 
 #[test]
+fn last_words_differ_by_all_that_is_the_programs_own_text_and_by_no_value() {
+    let mut runner = runner();
+    let mut id = |case| {
+        let verdict = runner.run(&lines("c", &format!("explain {case}"))).unwrap().verdict;
+        verdict.failures[0].covering_groups()[0]
+    };
+    let distinct =
+        ["0", "1", "2", "3", "4", "5", "6", "712", "713", "81", "owrong", "ocorrupt", "fping", "fpong"];
+    let ids = distinct.map(&mut id);
+    let shared = distinct.iter().zip(ids).filter(|(_, own)| ids.iter().filter(|it| *it == own).count() > 1);
+    assert_eq!(Vec::from_iter(shared.map(|(case, _)| *case)), [""; 0]);
+    assert_eq!([id("82"), id("8250")], [id("81"); 2]);
+}
+
+#[test]
+fn an_approximation_is_the_exact_result_and_not_the_machines() {
+    let (_, printed) = attempt(&mut runner(), &lines("static-c", "approximations")).unwrap();
+    assert_eq!(printed[1], "0x1.555556p-2 0x1.555556p-2 0x1.e1e1e2p-5");
+}
+
+#[test]
 fn a_call_from_the_stubs_own_instruction_reaches_no_real_file_or_socket() {
     let (directory, socket) =
         (tempfile::tempdir_in("/tmp").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());

@@ -44,14 +44,36 @@ fn flushed(value: f32) -> f32 {
 /// # Safety
 /// `machine` must be the context in which it faulted, on a processor that has AVX.
 pub(super) unsafe fn emulate(instruction: &Instruction, machine: &mut libc::mcontext_t) {
-    let (operation, is_scalar) = operation(instruction).expect("the caller has checked");
-    let (state, is_vex) =
-        (machine.fpregs, matches!(instruction.mnemonic(), Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss));
+    let load = |to: &mut [u8]| {
+        let source = instruction.op_count() - 1;
+        let address =
+            instruction.virtual_address(source, 0, |register, _, _| value_of(register, &machine.gregs));
+        let address = address.expect("only general registers make an address") as *const u8;
+        // SAFETY: an invalid address faults here, as it would have in the instruction.
+        unsafe { to.as_mut_ptr().copy_from_nonoverlapping(address, to.len()) };
+        true
+    };
+    // SAFETY: the caller's promise.
+    unsafe { approximate(instruction, machine.fpregs, load) };
+}
+
+/// Carries out an instruction on the saved registers if it is one of these, and says whether it has. `load` reads its operand in
+/// memory, and says whether it could.
+///
+/// # Safety
+/// `state` must be all that a signal's frame holds of the vector registers, on a processor that has AVX.
+pub unsafe fn approximate(
+    instruction: &Instruction,
+    state: *mut libc::_libc_fpstate,
+    load: impl FnOnce(&mut [u8]) -> bool,
+) -> bool {
+    let Some((operation, is_scalar)) = operation(instruction) else { return false };
+    let is_vex = matches!(instruction.mnemonic(), Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss);
     let is_wide = instruction.op0_register() >= Register::YMM0;
     let first = if is_wide { Register::YMM0 } else { Register::XMM0 };
     let number = |operand| instruction.op_register(operand) as usize - first as usize;
     let (source, count) = (instruction.op_count() - 1, if is_scalar { 1 } else { 4 << u32::from(is_wide) });
-    // SAFETY: the caller's promise. An invalid address faults here, as it would have in the instruction.
+    // SAFETY: the caller's promise.
     unsafe {
         let halves = |number: usize| {
             [
@@ -66,10 +88,9 @@ pub(super) unsafe fn emulate(instruction: &Instruction, machine: &mut libc::mcon
         }
         let mut inputs = [[0f32; 4]; 2];
         if instruction.op_kind(source) == OpKind::Memory {
-            let address =
-                instruction.virtual_address(source, 0, |register, _, _| value_of(register, &machine.gregs));
-            let address = address.expect("only general registers make an address") as *const u8;
-            inputs.as_mut_ptr().cast::<u8>().copy_from_nonoverlapping(address, count * size_of::<f32>());
+            if !load(std::slice::from_raw_parts_mut(inputs.as_mut_ptr().cast(), count * size_of::<f32>())) {
+                return false;
+            }
         } else {
             inputs = halves(number(source)).map(|half| half.read());
         }
@@ -90,6 +111,7 @@ pub(super) unsafe fn emulate(instruction: &Instruction, machine: &mut libc::mcon
             state.byte_add(offset).cast::<[u8; 32]>().add(number(0)).write([0; 32]);
         }
     }
+    true
 }
 
 fn value_of(register: Register, registers: &[libc::greg_t]) -> Option<u64> {

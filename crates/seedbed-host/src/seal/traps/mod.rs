@@ -4,7 +4,7 @@
 //! whatever a hook may. They block no signal, so leaving one by a stack switch is harmless.
 
 pub(super) mod advice;
-mod approximations;
+pub(crate) mod approximations;
 pub(crate) mod containment;
 pub(crate) mod cpuid;
 mod cycles;

@@ -72,4 +72,14 @@ mod tests {
         fixture.crash(ADA, false).boot(ADA).pause(ADA, secs(60)).wait(BOOT_DEADLINE).holds();
         fixture.crash(ADA, false).wait(secs(60)).holds();
     }
+
+    #[test]
+    fn a_first_boot_must_publish_too() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture
+            .redeclare(CAL, addr(CAL))
+            .boot(CAL)
+            .wait(BOOT_DEADLINE + micros(1))
+            .fails("a node never started");
+    }
 }

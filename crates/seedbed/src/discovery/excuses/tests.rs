@@ -48,7 +48,7 @@ fn a_wrong_signature_accepted() {
 
 #[test]
 fn a_handshakes_request_ignored() {
-    is_bounded(Check::DeliveryHandled, &[STALL, FORGERY], Duration::ZERO, |fixture| {
+    is_bounded(Check::DeliveryHandled, &[STALL, BATCH, FORGERY], Duration::ZERO, |fixture| {
         fixture.ask_on_wire(BOB, ADA, Query::Ping);
         let handshake = fixture.handshake(BOB, ADA);
         accept(fixture.deliver(&handshake).wait(millis(10)).wake(ADA));
@@ -117,7 +117,7 @@ fn a_valid_handshake_refused() {
 
 #[test]
 fn a_failed_request() {
-    let disturbances = [STALL, MUTE, PAUSE, DELAY, LOSSES, CRASH];
+    let disturbances = [STALL, BATCH, MUTE, PAUSE, DELAY, LOSSES, CRASH];
     is_bounded(Check::UndisturbedRequestSucceeds, &disturbances, SETTLING, |fixture| {
         _ = fixture.ping_in_vain(ADA, BOB)
     });
@@ -219,4 +219,49 @@ fn an_open_challenge_excuses_nothing_beyond_its_peer_its_life_and_its_doubt() {
             assert_eq!(failed.is_empty(), is_excused, "row {row}, drops: {drops}, a reply: {is_reply}");
         }
     }
+}
+
+#[test]
+fn a_closer_node_left_out() {
+    for (disturbances, reach) in [(&[STALL, BATCH][..], Duration::ZERO), (&[MUTE], SETTLING)] {
+        is_bounded(Check::LookupFindsClosest, disturbances, reach, |fixture| {
+            let lookup = fixture.look_up(ADA, BOB);
+            let distances = Vec::from_iter(tag(DEE).log_distance(tag(BOB)));
+            let request = fixture.ask_on_wire(ADA, DEE, Query::FindNodes(distances));
+            fixture
+                .reply_on_wire(request, &[BOB])
+                .emit(ADA, Event::LookupEnded { lookup, found: records_of(&[DEE]) });
+        });
+    }
+}
+
+#[test]
+fn a_request_not_sent() {
+    is_bounded(Check::RequestEndsOnce, &[MUTE], SETTLING, |fixture| {
+        fixture.set_profile(ADA, Profile { sends_within: Some(millis(10)), ..PROFILE });
+        fixture.start_unsent(ADA, BOB, Origin::Upkeep, Query::Ping);
+    });
+}
+
+#[test]
+fn a_live_peer_evicted() {
+    is_bounded(Check::TableKept, &[STALL, BATCH, MUTE, PAUSE, DELAY, LOSSES, CRASH], SETTLING, |fixture| {
+        fixture.store(ADA, BOB, 1).ping(ADA, BOB).evict(ADA, BOB);
+    });
+}
+
+#[test]
+fn a_live_peer_left_out_of_an_answer() {
+    is_bounded(Check::AnswerTrue, &[STALL, BATCH, MUTE, PAUSE, DELAY, LOSSES, CRASH], SETTLING, |fixture| {
+        let request = fixture.store(ADA, BOB, 1).ping(ADA, BOB).wait(millis(1)).find_nodes(DEE, ADA, &[249]);
+        fixture.answer(request, []);
+    });
+}
+
+#[test]
+fn a_lookup_that_stalls() {
+    is_bounded(Check::LookupSound, &[MUTE], SETTLING, |fixture| {
+        let lookup = fixture.store(ADA, BOB, 1).look_up(ADA, CAL);
+        fixture.wait(secs(10)).emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+    });
 }

@@ -13,3 +13,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 No fix has been tried yet.
 
 On a2cb95d7, the first four fiftieths of each table of the night passed on a local cluster, untuned: 4,800 runs of 60,000. The rest has not run.
+
+With the fixes of BN4, FR2, FR3 and BQ2 to BQ4, these fresh runs passed: 8,000 of the default mix, 400 of 50 to 90 nodes, and 200 hostile ones of 50 to 149. Those fixes change what each seed gives,
+so a night of an earlier commit says nothing of them.

@@ -13,5 +13,4 @@ Status: fixed
 | `delivery-handled/partial` | A timer overtook a part in the node's queue | The same allowance as for a whole reply | `a_timer_may_overtake_a_part_in_a_node_that_acts_late` |
 | `delivery-handled/request` | A late acceptance was put down to the next handshake, since a challenge had made the kit forget the first | It is remembered | `a_late_acceptance_may_be_of_the_handshake_before_a_challenge` |
 
-Each test failed without its fix, and has a violation just outside it.
-
+Each test failed without its fix, and has a violation just outside it. The first copy then passed 500 runs.

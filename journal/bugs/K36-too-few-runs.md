@@ -57,3 +57,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
 
 820 runs of the `discv5` crate with two workers and `preempt` had neither group. They had one other false alarm, [FK1](FK1-stall-between-two-parts.md).
 700 runs of the reference node passed with `failed_send`, `nat`, `rebind`, `swap_addresses`, `map_address`, `kill`, `mtu` and the hostile faults all added.
+
+A further look found six false alarms, which are now fixed: [GK1](GK1-late-tapped-node-blamed.md), [GK2](GK2-unread-reply-stores-a-peer.md) and [GK3](GK3-damaged-challenge-in-a-batch.md). All needed a tap. After them the `discv5` crate passed 1,010 default runs and
+300 with Lighthouse's settings. JD3's two groups did not show in 745 more runs with two workers and `preempt`.

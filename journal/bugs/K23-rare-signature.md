@@ -1,6 +1,6 @@
 # K23. One bug has several ids, and a rare one turns a listed bug red
 
-Status: open
+Status: limit
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -14,14 +14,4 @@ earlier night had may be the listed bug or a new one, and by [K22](K22-alike-bug
 new bug green. A wide id for failures that stand alone was rejected for that reason. [Tried on 14 defects](../finer-and-coarser-ids.md), an id of the check alone
 took the listed defect's red nights from 2 of 11 to none, and the green nights of other defects from 4 of 145 to 32.
 
-**Test.** None can pass. One bug that a second check sees only in rare seeds was tried, and turns its listed night red.
-
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Wrong failure
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** Coarser ids hid bugs
-- **Left to try:** None in general
-- **Evidence:** Read
+**Test.** None can pass, since the run of a second bug can be the same. Expected to fail: `tests/open-bugs/verdicts/rare-signature.sh`.

@@ -16,3 +16,5 @@ at all, no code of seedbed's runs, so nothing can complain. That is the limit: `
 A check in the build script that `init` writes was weighed, and not built. Cargo does not tell a build script whether tests are being compiled, so it would break the product's own build, and watching the tests would compile the library again at each edit of one.
 
 **Test.** `kept::a_kept_failure_whose_target_has_lost_its_last_scenario_is_red` and `kept::the_kept_failures_of_an_ignored_test_are_tried`.
+
+Expected to fail: `tests/open-bugs/verdicts/last-scenario-is-gone.sh`.

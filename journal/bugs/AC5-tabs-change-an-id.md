@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A site has a token's number in place of a column. See [the design](../sites-from-tokens.md).
 
+What is left is [GV3](GV3-tabs-in-generic-code.md).
+
 **Test.** `a_formatter_changes_no_site`.

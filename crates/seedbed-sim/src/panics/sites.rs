@@ -32,6 +32,8 @@ struct Token {
     number: u32,
     /// As a panic counts it.
     column: u32,
+    /// As line tables do.
+    byte: u32,
 }
 
 impl Sources {
@@ -52,7 +54,8 @@ impl Sources {
             for (number, &[a, b, c, d]) in (first..).zip(tokens.as_chunks().0) {
                 let columns = [[a, b], [c, d]].map(u16::from_le_bytes);
                 if line == at.line && columns[counting] <= wanted {
-                    found = Some(Token { digest, number, column: columns[AS_SHOWN].into() });
+                    let [column, byte] = columns.map(u32::from);
+                    found = Some(Token { digest, number, column, byte });
                 }
             }
         }
@@ -75,13 +78,27 @@ pub fn from_line_tables(at: Location) -> Location {
 /// One version of a downloaded file never changes, so its line's number serves. In any other file that the tables lack, a
 /// new line could take that number, so the site is [unknown](Failure::AT_UNKNOWN_SITE).
 pub fn name_of(at: &Location) -> Option<String> {
-    match token_at(at, AS_SHOWN) {
+    name_by(at, token_at)
+}
+
+fn name_by(at: &Location, token_at: impl Fn(&Location, usize) -> Option<Token>) -> Option<String> {
+    let shown = token_at(at, AS_SHOWN);
+    // In code that another crate instantiates, the compiler counts a tab as one column. Nothing says that it has, so such a
+    // name is kept apart from those of the usual count.
+    if shown.as_ref().is_none_or(|it| it.column != at.column)
+        && let Some(Token { digest, number, column, byte }) = token_at(at, IN_BYTES)
+        && byte == at.column
+        && byte < column
+    {
+        return (digest != 0).then(|| format!("{digest:08x}:{number}t"));
+    }
+    match shown {
         Some(Token { digest: 0, .. }) => None,
-        Some(Token { digest, number, column }) if column == at.column => {
+        Some(Token { digest, number, column, .. }) if column == at.column => {
             Some(format!("{digest:08x}:{number}"))
         }
         // Two columns never get one name, even if the compiler counts otherwise, as it does for wide characters.
-        Some(Token { digest, number, column }) => {
+        Some(Token { digest, number, column, .. }) => {
             Some(format!("{digest:08x}:{number}+{}", at.column - column))
         }
         None => Some(format!("{}:{}:{}", at.downloaded_file()?, at.line, at.column)),
@@ -110,4 +127,28 @@ pub fn add_saying(failure: &mut Failure, origin: Option<&Location>, words: &str)
 pub fn add_named(failure: &mut Failure, site: &str, words: &str) {
     let words = Digest::of(words.as_bytes());
     failure.circumstances.insert(0, format!("{}{site}{}{words:.8}", Failure::AT_SITE, Failure::BEFORE_WORDS));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One statement of three tokens, at 0, 2 and 9 characters: behind three tabs on line 1, and behind four on line 2.
+    #[rustfmt::skip]
+    static TABS: Sources = Sources { root: "/", is_test: true, flags: &[], files: &[("/tabs.rs", &[
+        1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 3, 13, 0, 4, 0, 15, 0, 6, 0, 22, 0, 13, 0,
+        2, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 3, 17, 0, 5, 0, 19, 0, 7, 0, 26, 0, 14, 0,
+    ])] };
+
+    #[test]
+    fn a_place_whose_tabs_were_counted_as_one_column_has_a_name_and_shares_it_with_no_other() {
+        let name = |line, column| {
+            name_by(&Location { file: "tabs.rs".into(), line, column }, |at, how| TABS.token(at, how))
+        };
+        for (shallow, deep) in [(4, 5), (6, 7), (15, 19), (22, 26)] {
+            assert!(name(1, shallow).is_some() && name(1, shallow) == name(2, deep), "{shallow}");
+        }
+        let names = Vec::from_iter((1..40).filter_map(|column| name(1, column)));
+        assert_eq!(std::collections::BTreeSet::from_iter(&names).len(), names.len(), "{names:?}");
+    }
 }

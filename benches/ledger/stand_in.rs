@@ -79,7 +79,7 @@ pub async fn work(
                 LeaderEvent::Connected(_) => {
                     let held = unconfirmed.keys().copied().chain(leases.iter().map(|lease| lease.job)).collect();
                     let machine = format!("stand-in-{number}");
-                    link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, glibc: None, held, ages: Vec::new() }));
+                    link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, glibc: None, held, ages: Vec::new(), not_started: 0 }));
                     let again: Vec<_> = unconfirmed.values().map(|(_, lease)| report(lease, &corpus)).collect();
                     again.chunks(RESENT_AT_ONCE).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
                 }

@@ -1,16 +1,15 @@
-# AA31. Corners: a non-build outlives its command, one hung file holds a snapshot, and `accept_loss` on a retired coordinator alone does nothing
+# AA31. Corners: no status from a hung file system, a non-build outlived its command, and one hung file held a snapshot
 
-Status: open
+Status: fixed
 
 **Found by** a reader of the project's journal of bugs and its manual, a model, in 0.4.0.
 
-**Fixed.** A coordinator that starts on a hung file system gives its status, since it no longer measures a disk that it knows to hang. The test is
-`a_coordinator_that_starts_on_a_hung_file_system_gives_its_status`. It was written with the fix, and its first form hung with that switched off.
+| Corner | Fix | Test |
+| --- | --- | --- |
+| A coordinator that started on a hung file system gave no status | It no longer measures a disk that it knows to hang | `a_coordinator_that_starts_on_a_hung_file_system_gives_its_status`, whose first form hung with the fix switched off |
+| A file given as `--build` that is no build, and never reads its input, outlived a command that was killed | A script, or a program with no table of scenarios, starts through `seedbed tethered`. A real build starts as before | `a_program_that_is_no_build_ends_with_a_command_that_is_killed`, seen to fail with the fix switched off. The case is right now |
+| One file that hung, on a disk that otherwise answered, held up a snapshot and its sender's compactions for good | A receiver that has stored nothing for 400 s counts as hung, which ends its heartbeats. A sound one may need 300 s | None in CI, since it takes 7 minutes. With one file's sync made to hang in a real coordinator, its sender kept 101 MiB until then. It then had 15, and the status said `a write hangs` |
 
-**What remains.** No fix was built for these.
+The tests were written with the fixes.
 
-- A file that is no build, and never reads its input, outlives a command that is killed. Asking for a signal at the parent's death needs unsafe code in the runner, or a wrapper that `cargo test` lacks.
-- One file that hangs on a disk that otherwise answers holds up a snapshot, and its sender's compactions. It was only read.
-- `accept_loss` must be set on each empty coordinator, as the status says. [UG1](UG1-accept-loss-on-the-retired.md) shows that either other way loosens the rejoin rule.
-
-**Test.** The expected failure `ledger/non-build-outlives-its-command.py` shows the first.
+The fourth corner is no fault. `accept_loss` must be set on each empty coordinator, as the status and the manual say, and that ends the stall. [UG1](UG1-accept-loss-on-the-retired.md) shows that either other way loosens the rejoin rule.

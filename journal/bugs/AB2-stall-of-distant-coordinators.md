@@ -6,10 +6,11 @@ Status: open
 
 **How it showed.** One measurement mentions it, with no log. It does not repeat: with five coordinators 150 ms apart on a busy
 machine, 32 deaths of the leader left gaps of 2.3 to 3.9 s. Each of the two recordings also had one gap of about 20 s. In the one
-that was read, every run had its verdict by then, and only audits remained.
+that was read, every run had its verdict by then, and only audits remained. A later attempt also narrowed each connection to 2 MiB/s, at a load of about 100 on 32 cores. Its 20 deaths left gaps of 2.1 to 2.8 s, and
+the longest gap in 30,030 verdicts was 4.9 s.
 
-**Cause.** Unknown. [AI2](AI2-narrow-link-stops-all-writes.md) could stall such a cluster, but nothing shows that it did.
+**Cause.** Unknown. [AI2](AI2-narrow-link-stops-all-writes.md) could stall such a cluster, and so could [BR8](BR8-leader-loses-large-packets.md) behind relays, but nothing shows that either did.
 
 **Fix.** None of its own.
 
-**Test.** `fleet-faults local --coordinators 5 --round-trip 150 --only kill-leader --rounds 20 --spare-workers` tries it.
+**Test.** `fleet-faults local --coordinators 5 --round-trip 150 --only kill-leader --rounds 20 --spare-workers` tries it. There is no expected failure, since nothing is known that makes it fail.

@@ -10,3 +10,5 @@ Status: limit
 certificate that expires could tell them apart, and no clock is trusted. Copy the line to its file.
 
 **Test.** The expected failure `ledger/revocation-out-of-reach.py`.
+
+Coordinators store what they have heard (BR4). A worker could too, but that would not help one that has never heard it, nor a client, which keeps no data.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A worker says how long each of its attempts has run when it joins, by its own monotonic clock. That counts only in choosing what to stop.
 
-**Test.** `a_new_session_makes_no_run_seem_younger`, and `a_new_leader_is_told_how_long_each_attempt_has_run`. Both were written with the fix. There was no case with real processes.
+**Test.** `a_new_session_makes_no_run_seem_younger`, and `a_new_leader_is_told_how_long_each_attempt_has_run`. Both were written with the fix, and the first was seen to fail with that switched off. There was no case with real processes.

@@ -22,7 +22,7 @@ workers. Halfway the leader was killed and its disk emptied. The first attempt h
 | A leader of 2 GiB | 524 to 527 MiB |
 | Followers that applied nothing for 25 to 38 s after a copy | 0.5 s at most, which is how often they were asked. The copy took 1.8 to 2.1 s |
 
-This was over loopback, with verdicts that had no coverage. The earlier figures came from many machines, which could not be had.
+This was over loopback, with verdicts that had no coverage. The earlier figures came from many machines, which could not be had. Nor did 1,000 stand-ins cause an election when they [overloaded a starved leader](AB13-leader-behind-falls-further.md).
 
 The attempt first failed because the benchmark could no longer read its own verdicts. It stored them by position, and a verdict now leaves fields out. It uses the verdict's own encoding now.
 

@@ -12,5 +12,3 @@ Status: fixed
 It costs one more start of the build for each sweep with a key.
 
 **Test.** `a_plan_can_be_made_as_version_1_stored_it`. It needs the new function, so it was not seen to fail. O8's case was wrong before the fix, and is right now.
-
-**Since 0.3.0.** The fix and its tests are deleted, since they served only builds of 0.1.0. Such a sweep is refused with its old key, and runs with a new one.

@@ -14,5 +14,3 @@ It costs one more request and one more packing of the build, only after a refusa
 **Test.** `a_sweep_of_a_version_1_build_is_found_in_either_spelling`.
 The tester's script is right now.
 The new test fails without the fix.
-
-**Since 0.3.0.** The fix and its tests are deleted, since they served only builds of 0.1.0. Such a sweep is refused with its old key, and runs with a new one.

@@ -78,6 +78,7 @@ impl<'a> StandIn<'a> {
             glibc: None,
             held: self.unconfirmed.keys().copied().chain(leases.map(|lease| lease.job)).collect(),
             ages: Vec::new(),
+            not_started: 0,
         }));
         let reports = Vec::from_iter(self.unconfirmed.values().map(|(_, report)| report.clone()));
         reports

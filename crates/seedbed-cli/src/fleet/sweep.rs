@@ -16,6 +16,7 @@ use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::protocol::sweeps::TooLittleMemory;
 use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::worker::Capacity;
+use seedbed_format::protocol::Version;
 use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
@@ -243,10 +244,17 @@ impl Args {
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
         // Another cargo command may have compiled other code since the build was checked.
         ensure!(Digest::of(&executable) == build.digest(), Error::Replaced(build.path().into()));
+        // The build's own release may have submitted this suite under the same key.
+        let may_be_respelled = self.key.is_some() && self.limits.start(build)?.version() == Version::First;
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }
-        let submitted = client.submit(id, self.spec(suite, build), plan.clone(), &executable).await;
+        let spec = self.spec(suite, build);
+        let submitted = if may_be_respelled {
+            client.submit_in_either_spelling(id, &spec, plan, &executable).await
+        } else {
+            client.submit(id, spec, plan.clone(), &executable).await
+        };
         submitted.with_context(|| format!("cannot submit sweep {id}"))?;
         drop(executable);
         say(&format!("submitted sweep {id}: {} runs of build {:.12}", plan.len(), build.digest()));

@@ -57,6 +57,8 @@ pub(super) struct JobProgress {
     pub(super) lost_on: Vec<WorkerLocation>,
     /// When the first of those was lost, and the last.
     lost_between: Option<(Instant, Instant)>,
+    /// For how long it had been running on each worker, when that one's last session ended.
+    pub(super) ages: Vec<(WorkerKey, Duration)>,
     /// How many of the failed attempts died while another copy went on. It is 0 again once no copy is left.
     pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.

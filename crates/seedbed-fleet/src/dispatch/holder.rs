@@ -48,7 +48,7 @@ pub(super) struct HeldLease {
     pub(super) cost: Cost,
     /// When it was granted, or, once it is running, when it started.
     pub(super) since: Instant,
-    /// How long it had run by then, in an earlier session.
+    /// How long it had run by then, as its worker said when it joined.
     pub(super) head_start: Duration,
 }
 
@@ -190,10 +190,11 @@ impl LeaseHolder {
     }
 
     /// Notes how long its attempts had run when it joined.
-    pub(super) fn note_ages(&mut self, ages: &[(Job, Duration)]) {
+    pub(super) fn note_ages(&mut self, ages: &[(Job, Duration)], now: Instant) {
         let ages = BTreeMap::from_iter(ages.iter().copied());
         for held in self.running.iter_mut().chain(&mut self.queued) {
-            held.head_start = ages.get(&held.job).copied().unwrap_or_default();
+            held.head_start =
+                ages.get(&held.job).map_or(Duration::ZERO, |age| age.saturating_sub(now - held.since));
         }
     }
 

@@ -297,7 +297,7 @@ impl Dispatcher {
                 self.orders.entry(worker).or_default().cancel.push(job);
             }
         }
-        self.holders.entry(worker).and_modify(|holder| holder.note_ages(&join.ages));
+        self.holders.entry(worker).and_modify(|holder| holder.note_ages(&join.ages, now));
     }
 
     /// Removes a worker and requeues its jobs. Returns those that it had started.
@@ -310,6 +310,12 @@ impl Dispatcher {
                 backlog.may_have_started_until = Some(now + BLAME_DELAY);
             }
             backlog.touch(*job).into_iter().for_each(|progress| progress.note_loss(holder.location, now));
+        }
+        for held in &holder.running {
+            if let Some(progress) = self.backlogs.get_mut(&held.job.sweep).and_then(|it| it.touch(held.job)) {
+                progress.ages.retain(|&(earlier, _)| earlier != worker);
+                progress.ages.push((worker, now - held.since));
+            }
         }
         for job in holder.jobs().collect::<Vec<_>>() {
             self.release(worker, job, now);
@@ -431,6 +437,9 @@ impl Dispatcher {
             self.costs.learn_time_of_unfinished(held.class, now - held.since);
         }
         self.release(worker, job, now);
+        if let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) {
+            progress.ages.retain(|&(earlier, _)| earlier != worker);
+        }
         let is_alone = self.holders.len() == 1;
         let Some(holder) = self.holders.get_mut(&worker) else { return };
         holder.note_unfinished(job.sweep, !uses_try, is_alone, now);
@@ -771,14 +780,12 @@ impl Dispatcher {
     /// Records that a worker holds a job, if the job is needed and not parked.
     fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
         let backlog = self.backlogs.get_mut(&job.sweep).filter(|backlog| !backlog.parked.contains(&job))?;
-        let JobProgress { class, holders, .. } = backlog.touch(job)?;
-        let held = HeldLease {
-            job,
-            class: *class,
-            cost: self.costs.estimate(*class),
-            since: now,
-            head_start: Duration::ZERO,
-        };
+        let JobProgress { class, holders, ages, .. } = backlog.touch(job)?;
+        // A worker whose sessions keep ending would otherwise never be late with it.
+        let age =
+            ages.iter().find(|&&(earlier, _)| earlier == worker).map_or(Duration::ZERO, |&(_, age)| age);
+        let (cost, since) = (self.costs.estimate(*class), now.checked_sub(age).unwrap_or(now));
+        let held = HeldLease { job, class: *class, cost, since, head_start: Duration::ZERO };
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();

@@ -105,6 +105,7 @@ impl World {
             memory: 1 << 30,
             held: vec![],
             ages: Vec::new(),
+            not_started: 0,
             glibc: None,
         };
         let (mut worker, has_alarms) = (Worker::new(identity, now), !alarms.is_empty());

@@ -162,7 +162,8 @@ impl Replica {
         *self.incarnation.lock().unwrap() = None;
     }
 
-    /// Raft's timeouts are fixed when it starts, so it starts again whenever they no longer suit.
+    /// Raft's timeouts are fixed when it starts, so it starts again whenever they no longer suit. So does a leader that
+    /// steps down.
     async fn rejoin_and_serve(&self, store: &Arc<Store>) -> Result<Infallible, StoreError> {
         let mut incarnation = Arc::new(Incarnation::new(store.clone()));
         *self.incarnation.lock().unwrap() = Some(incarnation.clone());
@@ -171,17 +172,24 @@ impl Replica {
             rejoin(&incarnation, &self.peers, accept_loss, &|phase| self.set_phase(phase)).await;
             self.peers.time_the_peers().await.map_or(Duration::ZERO, |trips| trips.furthest)
         };
-        let mut round_trip = self.showing_hangs(store, rejoin).await;
+        self.peers.set_round_trip(self.showing_hangs(store, rejoin).await);
+        let mut backoff = Arc::default();
         loop {
-            self.peers.set_round_trip(round_trip);
-            let (backoff, in_use) = (Arc::default(), TaskTracker::new());
+            let in_use = TaskTracker::new();
             let raft =
                 self.showing_hangs(store, self.start_raft(&incarnation, &backoff, in_use.token())).await?;
-            round_trip = self.serve(&incarnation, raft, &backoff).await?;
-            tracing::warn!(
-                "the round trip is now {} ms; changing the timeouts to suit it",
-                round_trip.as_millis()
-            );
+            backoff = tokio::select! {
+                error = self.serve(&incarnation, raft, &backoff) => return Err(error),
+                round_trip = upkeep::watch_distance(&self.peers) => {
+                    tracing::warn!("the round trip is now {} ms; changing the timeouts to suit it", round_trip.as_millis());
+                    self.peers.set_round_trip(round_trip);
+                    Arc::default()
+                }
+                () = upkeep::watch_appends(self, &incarnation) => {
+                    tracing::warn!("no majority takes this leader's entries, so it steps down; check its links' MTU");
+                    ElectionBackoff::making_way(self.peers.round_trip()).into()
+                }
+            };
             self.set_phase(LedgerPhase::Electing);
             self.showing_hangs(store, self.stop_serving()).await;
             incarnation = Arc::new(incarnation.continued());
@@ -201,16 +209,9 @@ impl Replica {
         }
     }
 
-    /// Serves until the round trip has changed, and returns the new one.
-    async fn serve(
-        &self,
-        incarnation: &Incarnation,
-        raft: &Raft,
-        backoff: &ElectionBackoff,
-    ) -> Result<Duration, StoreError> {
+    async fn serve(&self, incarnation: &Incarnation, raft: &Raft, backoff: &ElectionBackoff) -> StoreError {
         tokio::select! {
-            error = self.follow_phase(incarnation, raft, backoff) => Err(error),
-            round_trip = upkeep::watch_distance(&self.peers) => Ok(round_trip),
+            error = self.follow_phase(incarnation, raft, backoff) => error,
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},

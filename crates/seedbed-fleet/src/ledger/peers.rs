@@ -192,6 +192,8 @@ struct Peer {
     room: Mutex<Option<(FollowerRoom, Instant)>>,
     /// When something was last withheld from it.
     withheld_at: Mutex<Option<Instant>>,
+    /// How often an append to it has got nowhere, since that was last [forgotten](Peers::forget_stalls).
+    stalls: AtomicU64,
     /// Whether it answered the latest request for its vote.
     is_voting: AtomicBool,
     serving: RwLock<()>,
@@ -318,6 +320,22 @@ impl Peers {
     pub fn withheld(&self) -> Vec<CoordinatorId> {
         let withheld_at = |id: &_| *self.peers[id].withheld_at.lock().unwrap();
         self.ids().filter(|id| withheld_at(id).is_some_and(|at| at.elapsed() < WITHHELD_FOR)).collect()
+    }
+
+    /// Counts an append that has ended in `error`, if that is because nothing of it moved.
+    pub fn note_failed_append(&self, id: CoordinatorId, error: &PeerError) {
+        let has_stalled = matches!(error, PeerError::Wire(WireError::Silent(_)));
+        self.peers[&id].stalls.fetch_add(has_stalled.into(), Ordering::Relaxed);
+    }
+
+    pub fn forget_stalls(&self) {
+        self.peers.values().for_each(|peer| peer.stalls.store(0, Ordering::Relaxed));
+    }
+
+    /// Whether appends have stalled again and again to so many peers that the rest are no majority.
+    pub fn do_appends_keep_stalling(&self) -> bool {
+        self.peers.values().filter(|peer| peer.stalls.load(Ordering::Relaxed) > 1).count()
+            > self.peers.len() / 2
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {

@@ -24,6 +24,9 @@ const PAGE_BYTES: usize = 1 << 20;
 const PAGES_QUEUED: usize = 2;
 /// How long either end may show no sign of life. A page may take any time on a slow link.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// A receiver that has stored nothing for this long hangs, even if only on one file. Making a generation takes about 60 syncs,
+/// and each may take 5 s.
+const STEP_LIMIT: Duration = Duration::from_secs(400);
 
 /// One instant of a generation, which stays on disk while this exists.
 pub struct Snapshot {
@@ -92,7 +95,9 @@ pub async fn receive_rows(receiver: &mut Receiver) -> Result<Option<Vec<(Bytes, 
 /// than the current one.
 pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
+    let (filling, filled) = tokio::sync::oneshot::channel::<()>();
     let fill = store.run(move |store| {
+        let _filling = filling;
         let rows = std::iter::from_fn(|| queue.blocking_recv()).flatten();
         let filled = store.new_generation().and_then(|state| Ok(state.fill(rows)?.then_some(state)));
         // Whatever went wrong with the new generation, the current one is not damaged.
@@ -100,8 +105,11 @@ pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<
     });
     let read = async move {
         while let Some(rows) = receive_rows(receiver).await? {
-            pages.send(rows).await.map_err(|_| PeerError::Unexpected)?;
+            let taken = store.hangs.watch_for(STEP_LIMIT, "storing a snapshot", pages.send(rows)).await;
+            taken.map_err(|_| PeerError::Unexpected)?;
         }
+        drop(pages);
+        let _ = store.hangs.watch_for(STEP_LIMIT, "storing a snapshot", filled).await;
         Ok::<_, PeerError>(())
     };
     let (state, read) = tokio::join!(fill, read);

@@ -73,11 +73,16 @@ impl Hangs {
 
     /// Does a single synced `write`, and counts it while it is overdue.
     async fn watch<T>(&self, what: &str, write: impl Future<Output = T>) -> T {
+        self.watch_for(HANG, what, write).await
+    }
+
+    /// The same for work that may take up to `limit`.
+    pub async fn watch_for<T>(&self, limit: Duration, what: &str, write: impl Future<Output = T>) -> T {
         let mut write = pin!(write);
-        if let Ok(written) = timeout(HANG, &mut write).await {
+        if let Ok(written) = timeout(limit, &mut write).await {
             return written;
         }
-        tracing::warn!("slow disk: {what} has not finished after {} ms", HANG.as_millis());
+        tracing::warn!("slow disk: {what} has not finished after {} ms", limit.as_millis());
         self.0.fetch_add(1, Ordering::Relaxed);
         let _hang = Hang(self);
         write.await

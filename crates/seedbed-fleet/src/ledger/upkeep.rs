@@ -38,6 +38,8 @@ const URGENT_GRACE: Duration = Duration::from_secs(15);
 const DISTANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// This many in a row are more than passing congestion.
 const DISTANCE_FINDINGS: u32 = 3;
+/// Longer than a sync that is only slow.
+const STALLED_APPENDS_MAX: Duration = Duration::from_secs(6);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
@@ -155,6 +157,24 @@ pub async fn watch_distance(peers: &Peers) -> Duration {
         findings = if unsuited.is_some() { findings + 1 } else { 0 };
         if let Some(trips) = unsuited.filter(|_| findings == DISTANCE_FINDINGS) {
             return trips.furthest;
+        }
+    }
+}
+
+/// Returns once this coordinator has long led and saved nothing, because a majority takes its heartbeats and none of its entries.
+/// Its links may lose every large packet. Entries that move, however slowly, are waited for.
+pub async fn watch_appends(replica: &Replica, incarnation: &Incarnation) {
+    let mut since = Instant::now();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let is_stuck = incarnation.stuck_since.lock().unwrap().is_some_and(|stuck| stuck <= since);
+        if !is_stuck || !matches!(*replica.leadership.borrow(), Leadership::Leading { .. }) {
+            since = Instant::now();
+            replica.peers.forget_stalls();
+        } else if since.elapsed() > STALLED_APPENDS_MAX + replica.peers.slack()
+            && replica.peers.do_appends_keep_stalling()
+        {
+            return;
         }
     }
 }

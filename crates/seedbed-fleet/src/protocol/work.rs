@@ -200,9 +200,17 @@ pub struct Join {
     /// How long each of those that are running has run.
     #[serde(default)]
     pub ages: Vec<(Job, Duration)>,
+    /// How many of them are queued.
+    #[serde(default)]
+    pub not_started: usize,
 }
 
 impl Join {
+    /// The jobs of which it may have an attempt from an earlier session.
+    pub fn started(&self) -> &[Job] {
+        &self.held[..self.held.len().saturating_sub(self.not_started)]
+    }
+
     /// What verdicts and logs call the worker.
     pub fn name(&self) -> String {
         format!("{}/{:08x}", self.machine, self.process)

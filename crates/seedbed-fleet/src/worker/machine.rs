@@ -66,6 +66,7 @@ impl Worker {
         self.send(FromWorker::Join(Join {
             held: self.held(),
             ages: self.jobs.ages(now),
+            not_started: self.queued().count(),
             ..self.identity.clone()
         }));
         if self.is_draining {

@@ -80,6 +80,7 @@ pub async fn run(
         glibc: Glibc::of_this_machine(),
         held: Vec::new(),
         ages: Vec::new(),
+        not_started: 0,
     };
     tracing::info!("{} has {} slots and {} MiB", identity.name(), capacity.slots, capacity.memory >> 20);
     let alarm_files = AlarmFiles::new(&config.data, &config.cluster.id.to_string());

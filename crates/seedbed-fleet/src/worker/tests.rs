@@ -64,6 +64,7 @@ impl Fixture {
             glibc: None,
             held: vec![],
             ages: Vec::new(),
+            not_started: 0,
         };
         let mut worker = Worker::new(identity, now);
         worker.handle_connected(now);
@@ -304,4 +305,5 @@ fn a_new_leader_is_told_how_long_each_attempt_has_run() {
         panic!("no join")
     };
     assert_eq!(join.ages, [(job(2), Duration::from_secs(2)), (job(1), Duration::from_secs(7))]);
+    assert_eq!(join.started(), [job(0), job(2), job(1)]);
 }

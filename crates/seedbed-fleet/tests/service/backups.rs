@@ -5,10 +5,10 @@ use std::fs;
 use seedbed_fleet::client::ReadUntil;
 use seedbed_fleet::config::{self, ConfigError, CoordinatorConfig, Holder};
 use seedbed_fleet::ledger::{self, SweepState};
-use seedbed_fleet::wire::Service;
+use seedbed_fleet::wire::{Endpoint, Service};
 use seedbed_format::Digest;
 
-use crate::fixture::{BUILD, Cluster, layout, story};
+use crate::fixture::{BUILD, Cluster, layout, plan, story};
 
 #[test]
 fn a_backup_taken_under_load_from_three_coordinators_restores_onto_five() {
@@ -165,5 +165,44 @@ fn a_backup_with_a_coordinators_file_goes_through_whichever_coordinator_it_reach
             let endpoint = seedbed_fleet::wire::Endpoint::new(&file).unwrap();
             ledger::back_up(&endpoint, &directory.path().join(reached.to_string())).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn a_backup_goes_through_a_follower_if_the_link_to_the_leader_stalls() {
+    use tokio::io::AsyncReadExt;
+
+    story(async {
+        let (directory, cluster) = (tempfile::tempdir().unwrap(), Cluster::start(3));
+        let build = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(100_000));
+        cluster.client().submit(ledger::SweepId(1), Default::default(), plan(1), &build).await.unwrap();
+        let (leader, mut file) = (
+            cluster.leader().await,
+            CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap().0.cluster,
+        );
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let target = std::mem::replace(
+            &mut file.coordinators[leader as usize - 1],
+            proxy.local_addr().unwrap().to_string(),
+        );
+        tokio::spawn(async move {
+            while let Ok((mut caller, _)) = proxy.accept().await {
+                let mut called = tokio::net::TcpStream::connect(&target).await.unwrap();
+                // It carries the handshake and the offer. Hanging up then saves the test the wait for a stall.
+                tokio::spawn(async move {
+                    let ((mut from_caller, mut to_caller), (from_called, mut to_called)) =
+                        (caller.split(), called.split());
+                    let mut from_called = from_called.take(10_000);
+                    tokio::select! {
+                        _ = tokio::io::copy(&mut from_caller, &mut to_called) => {}
+                        _ = tokio::io::copy(&mut from_called, &mut to_caller) => {}
+                    }
+                });
+            }
+        });
+
+        let bytes = ledger::back_up(&Endpoint::new(&file).unwrap(), &directory.path().join("backup")).await;
+
+        assert!(bytes.unwrap() > 100_000);
     });
 }

@@ -135,6 +135,7 @@ impl Cluster {
             glibc,
             held: vec![],
             ages: Vec::new(),
+            not_started: 0,
         };
         let link = LeaderLink::new(&self.worker_endpoint(), Service::Work);
         let mut worker = Worker {

@@ -31,7 +31,7 @@ impl Leader {
         self.sessions.by_id.insert(id, Session { worker, unsaved_alarms: 0, deferred: Vec::new() });
         self.dispatcher.join(join, now);
         self.record_expected(now);
-        self.discount_matches(&join.held);
+        self.discount_matches(join.started());
     }
 
     pub(super) fn drain(&mut self, id: SessionId, kept: &[Job], now: Instant) {

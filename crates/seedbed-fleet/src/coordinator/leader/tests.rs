@@ -53,6 +53,7 @@ impl Fixture {
             glibc: None,
             held: vec![],
             ages: Vec::new(),
+            not_started: 0,
         };
         self.handle(LeaderEvent::Joined(session, join));
     }

@@ -329,3 +329,21 @@ fn a_new_session_makes_no_run_seem_younger() {
         }
     }
 }
+
+#[test]
+fn a_worker_whose_sessions_keep_ending_keeps_no_job_for_ever() {
+    for (session, is_audited) in [(1.3, false), (1.3, true), (0.2, true), (30.0, true)] {
+        let mut fleet = Model::with_workers(0);
+        let stuck = fleet.add("stuck", Kind { slowness: 1e6, ..PLAIN });
+        fleet.add("sound", PLAIN);
+        fleet.spec.wall_limit = Some(secs(10.0));
+        fleet.is_audited = if is_audited { |_| true } else { |_| false };
+        let sweep = fleet.submit(plan(&networks(4, "20")));
+
+        while fleet.dispatcher.has_work(sweep) {
+            assert!(fleet.time < secs(600.0), "with sessions of {session} s, and audits: {is_audited}");
+            fleet.run_for(secs(session));
+            fleet.reconnect(stuck);
+        }
+    }
+}

@@ -465,6 +465,7 @@ fn a_large_fleet_does_not_queue_a_whole_sweep_of_short_runs() {
             glibc: None,
             held: Vec::new(),
             ages: Vec::new(),
+            not_started: 0,
         };
         fleet.dispatcher.join(&join, now);
     }

@@ -195,6 +195,7 @@ impl Model {
             glibc: None,
             held: Vec::new(),
             ages: Vec::new(),
+            not_started: 0,
         };
         self.dispatcher.join(&join, self.now());
         let key = WorkerLocation::named(&join.name()).worker;

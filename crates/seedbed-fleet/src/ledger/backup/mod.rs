@@ -36,7 +36,9 @@ use crate::config::error::ConfigError;
 use crate::config::init::Layout;
 use crate::config::roles::CoordinatorConfig;
 use crate::durable::{create_directory, sync_directory};
-use crate::wire::{ClusterIdentity, Connection, Endpoint, LeaderLink, SLOW_ELECTION_WAIT, Service};
+use crate::wire::{
+    ClusterIdentity, Connection, CoordinatorId, Endpoint, LeaderLink, SLOW_ELECTION_WAIT, Service,
+};
 
 /// How long a backup looks for a leader, unless slow disks explain the wait.
 const LEADER_WAIT: Duration = Duration::from_secs(30);
@@ -45,6 +47,8 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(25);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A backup begins again if its leader is lost, up to this many attempts in all.
 const ATTEMPTS: u32 = 5;
+/// A follower waits 1.25 s before it forwards a backup.
+const HEAD_START: Duration = Duration::from_secs(4);
 const STAGING_PREFIX: &str = ".seedbed-restore-";
 const INTERRUPTED: &str = "interrupted; nothing was restored";
 
@@ -52,9 +56,11 @@ const INTERRUPTED: &str = "interrupted; nothing was restored";
 pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
     ensure!(!path.exists(), "{} exists already; choose another name", path.display());
     let cannot_write = || format!("cannot write {}", path.display());
+    let mut lost = Vec::new();
     for _ in 0..ATTEMPTS {
         let mut writer = BackupWriter::beside(path).with_context(cannot_write)?;
-        let mut connection = find_leader(endpoint).await?;
+        let (id, mut connection) = find_leader(endpoint, &lost).await?;
+        lost.push(id);
         loop {
             match receive_rows(&mut connection.receiver).await {
                 Ok(Some(rows)) => writer.write(&rows).with_context(cannot_write)?,
@@ -66,20 +72,25 @@ pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
     bail!("the backup lost its coordinator {ATTEMPTS} times; check the cluster and the network")
 }
 
-async fn find_leader(endpoint: &Endpoint) -> anyhow::Result<Connection> {
+/// The way through one that has been `lost` before may only stall again, so the others get a head start.
+async fn find_leader(
+    endpoint: &Endpoint,
+    lost: &[CoordinatorId],
+) -> anyhow::Result<(CoordinatorId, Connection)> {
     // Each is asked at its own pace, so that a silent one delays no other.
     let keep_asking = async |id| loop {
+        sleep(HEAD_START * lost.iter().filter(|&&it| it == id).count() as u32).await;
         let offered = within(ANSWER_LIMIT, async {
             let mut connection = endpoint.connect(id, Service::Backup).await?;
             Ok(connection.recv::<BackupOffer>().await?.map(|()| connection))
         });
         match offered.await {
-            Ok(Ok(connection)) => break connection,
+            Ok(Ok(connection)) => break (id, connection),
             _ => sleep(RETRY_INTERVAL).await,
         }
     };
     tokio::select! {
-        (connection, ..) = select_all(endpoint.coordinators().map(|id| Box::pin(keep_asking(id)))) => Ok(connection),
+        (found, ..) = select_all(endpoint.coordinators().map(|id| Box::pin(keep_asking(id)))) => Ok(found),
         error = give_up(endpoint) => Err(error),
     }
 }

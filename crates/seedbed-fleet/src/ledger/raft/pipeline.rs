@@ -37,6 +37,10 @@ impl<'a> Pipeline<'a> {
     }
 
     pub async fn send(&mut self, request: PeerRequest) -> Result<(), PeerError> {
+        self.try_send(request).await.inspect_err(|error| self.peers.note_failed_append(self.to, error))
+    }
+
+    async fn try_send(&mut self, request: PeerRequest) -> Result<(), PeerError> {
         let exchange = match &mut self.exchange {
             Some(exchange) => exchange,
             idle => idle.insert(self.peers.open(self.to).await?),
@@ -57,7 +61,8 @@ impl<'a> Pipeline<'a> {
 
     /// Checks what has arrived, and ends its call.
     pub async fn take(&mut self, arrival: Arrival) -> Result<PeerReply, PeerError> {
-        let reply = self.exchange.as_mut().expect("a call is under way").check(arrival).await?;
+        let reply = self.exchange.as_mut().expect("a call is under way").check(arrival).await;
+        let reply = reply.inspect_err(|error| self.peers.note_failed_append(self.to, error))?;
         self.limits.pop_front();
         if let Some(exchange) = self.exchange.take_if(|_| self.limits.is_empty()) {
             exchange.finish();

@@ -30,7 +30,10 @@ pub fn stretched(milliseconds: u64, round_trip: Duration) -> Duration {
 const SYNCS_TO_WAIT: f64 = 4.0;
 
 #[derive(Default)]
-pub struct ElectionBackoff(Mutex<BackoffState>);
+pub struct ElectionBackoff {
+    state: Mutex<BackoffState>,
+    not_before: Option<Instant>,
+}
 
 #[derive(Default)]
 enum BackoffState {
@@ -41,19 +44,28 @@ enum BackoffState {
 }
 
 impl ElectionBackoff {
+    /// One that leaves the next few elections to the others.
+    pub fn making_way(round_trip: Duration) -> ElectionBackoff {
+        ElectionBackoff {
+            not_before: Some(Instant::now() + stretched(8 * ELECTION_MS_MAX, round_trip)),
+            ..Self::default()
+        }
+    }
+
     /// Times the storing of a vote.
     pub async fn while_voting<T>(&self, store_vote: impl Future<Output = T>) -> T {
         let start = Instant::now();
-        *self.0.lock().unwrap() = BackoffState::ForTheSync;
+        *self.state.lock().unwrap() = BackoffState::ForTheSync;
         let stored = store_vote.await;
         let wait = start.elapsed().mul_f64(SYNCS_TO_WAIT * (1.0 + fastrand::f64()));
-        *self.0.lock().unwrap() = BackoffState::Until(Instant::now() + wait);
+        *self.state.lock().unwrap() = BackoffState::Until(Instant::now() + wait);
         stored
     }
 
     /// The other voters may need `slack` longer to store theirs.
     pub fn may_campaign(&self, slack: Duration) -> bool {
-        match *self.0.lock().unwrap() {
+        match *self.state.lock().unwrap() {
+            _ if self.not_before.is_some_and(|time| Instant::now() < time + slack) => false,
             BackoffState::Over => true,
             BackoffState::ForTheSync => false,
             BackoffState::Until(end) => Instant::now() >= end + slack,

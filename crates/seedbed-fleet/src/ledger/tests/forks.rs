@@ -60,3 +60,30 @@ async fn entries_do_not_continue_another_history_that_has_the_same_terms() {
 
     assert_stalls_with_its_verdict(&cluster, follower).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it shows an open bug, and `tests/open-bugs/expect AA26` runs it"]
+async fn a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it() {
+    let (cluster, sweep) = (Cluster::new(3).await, SweepId(8));
+    cluster.save(0..1).await;
+    // One entry has had another effect on these two, as it could under 0.2.0.
+    for id in [1, 2] {
+        cluster.assert_saved(id, 1).await;
+        let store = cluster.ledger(id).store();
+        let incarnation = cluster.ledger(id).changes().borrow().incarnation;
+        let write = Proposal { incarnation, commands: vec![super::submit(sweep, super::spec(), 1)].encode() };
+        let entry =
+            RaftEntry { log_id: store.applied().unwrap().unwrap(), payload: EntryPayload::Normal(write) };
+        store.state().apply(&[entry]).unwrap();
+    }
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        cluster.start(id);
+        cluster.assert_saved(id, 1).await;
+    }
+
+    let holds =
+        async |id| cluster.ledger(id).read_local(move |view| Ok(view.sweep(sweep).is_ok())).await.unwrap();
+    assert!(holds(1).await && holds(2).await);
+    assert!(holds(3).await, "the copies still differ");
+}

@@ -205,3 +205,51 @@ async fn a_peer_is_heard_although_its_round_trip_is_longer_than_a_call_usually_h
 
     cluster.until(1, LedgerPhase::has_rejoined).await;
 }
+
+/// An address that leads to `target`. Once `is_broken`, a connection carries nothing from its first large write on.
+async fn way_for_small_packets_to(target: String, is_broken: tokio::sync::watch::Receiver<bool>) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await
+            && let Ok(called) = TcpStream::connect(&target).await
+        {
+            let [(from_caller, to_caller), (from_called, to_called)] =
+                [caller, called].map(TcpStream::into_split);
+            for (mut from, mut to) in [(from_caller, to_called), (from_called, to_caller)] {
+                let is_broken = is_broken.clone();
+                tokio::spawn(async move {
+                    let (mut buffer, mut is_stuck) = ([0; 8192], false);
+                    while let Ok(length @ 1..) = from.read(&mut buffer).await {
+                        is_stuck |= length > 3000 && *is_broken.borrow();
+                        _ = to.write_all(&buffer[..if is_stuck { 0 } else { length }]).await;
+                    }
+                });
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_links_lose_every_large_packet_is_replaced() {
+    let (cluster, is_broken) = (Cluster::new(3).await, tokio::sync::watch::Sender::new(false));
+    let mut file = cluster.membership(1);
+    for address in &mut file.coordinators {
+        *address = way_for_small_packets_to(address.clone(), is_broken.subscribe()).await;
+    }
+    cluster.stop(1).await;
+    cluster.start_with(1, cluster.data(1), &file);
+    cluster.assert_saved(1, 0).await;
+    while cluster.roles().await[0] != 1 {
+        cluster.leader().await.make_way_for(1).await;
+        cluster.write(Vec::new()).await;
+    }
+
+    is_broken.send_replace(true);
+
+    cluster.write(Command::upload(noise(0, 20_000)).collect()).await;
+    cluster.save(0..10).await;
+    is_broken.send_replace(false);
+    cluster.assert_saved(1, 10).await;
+}

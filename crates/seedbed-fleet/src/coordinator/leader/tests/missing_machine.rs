@@ -201,6 +201,7 @@ fn an_earlier_builds_memory_keeps_no_audit_from_the_only_other_machine() {
         glibc: None,
         held: vec![],
         ages: Vec::new(),
+        not_started: 0,
     };
     let auditor = WorkerLocation::named(&small.name()).worker;
     it.handle(LeaderEvent::Joined(OTHER, small));

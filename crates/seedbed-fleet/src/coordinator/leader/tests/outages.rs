@@ -155,6 +155,7 @@ fn a_lease_that_a_worker_ignored_for_its_unconfirmed_report_comes_again() {
         glibc: None,
         held: vec![run.job],
         ages: Vec::new(),
+        not_started: 0,
     };
     it.handle(LeaderEvent::Joined(AGAIN, join));
     let of_the_first_copy = std::mem::take(&mut it.writes);

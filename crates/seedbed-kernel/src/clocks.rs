@@ -11,6 +11,7 @@ use syscalls::{Errno, Sysno};
 use crate::abi::{Timespec, Timeval};
 use crate::calls::{Call, Outcome};
 use crate::kernel::Handler;
+use crate::state::clocks::is_calendar;
 use crate::{Host, Kernel};
 
 pub(crate) const CALLS: &[(Sysno, Handler)] = &[
@@ -34,8 +35,9 @@ impl Kernel {
 
     /// What `clock_gettime` would store, unless that call would do more: fail, take time or meet a signal.
     #[inline]
-    pub fn read_clock_for_free(&mut self, clock: libc::clockid_t, host: &impl Host) -> Option<Duration> {
+    pub fn read_clock_for_free(&mut self, clock: libc::clockid_t, host: &mut impl Host) -> Option<Duration> {
         let reading = self.read_clock(clock).ok()?;
+        note_reading(clock, host);
         (host.is_outside() || !self.has_pending_signals() && self.busy.count_free_call()).then_some(reading)
     }
 
@@ -64,7 +66,19 @@ impl Kernel {
     }
 }
 
+/// The scenario cannot skew a reading that has been made, so it must know of those in the rest of a turn.
+#[inline]
+fn note_reading(clock: libc::clockid_t, host: &mut (impl Host + ?Sized)) {
+    if is_calendar(clock)
+        && !host.is_outside()
+        && let Some(port) = host.port()
+    {
+        port.rely_on_calendar();
+    }
+}
+
 fn clock_gettime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    note_reading(call.integers()[0], call.host);
     call.memory.put(call.arguments[1], &Timespec::from(kernel.read_clock(call.integers()[0])?))?;
     Ok(0)
 }
@@ -77,12 +91,14 @@ fn clock_getres(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 fn gettimeofday(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     const UTC: [i32; 2] = [0; 2];
+    note_reading(libc::CLOCK_REALTIME, call.host);
     call.memory.put_if_asked(call.arguments[0], &Timeval::from(kernel.calendar()))?;
     call.memory.put_if_asked(call.arguments[1], &UTC)?;
     Ok(0)
 }
 
 fn time(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    note_reading(libc::CLOCK_REALTIME, call.host);
     let seconds = kernel.calendar().as_secs();
     call.memory.put_if_asked(call.arguments[0], &seconds)?;
     Ok(seconds)

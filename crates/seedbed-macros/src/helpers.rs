@@ -215,6 +215,15 @@ mod tests {
     }
 
     #[test]
+    fn the_trigger_of_an_after_each_is_demanded_like_a_sometimes() {
+        let helper = "pub fn answers(sim: &mut S, name: &str) { sim.after_each(name, a, b).within(c) }";
+        for body in ["if elected { sim.after_each(\"name\", a, b).within(c) }", "answers(sim, \"name\")"] {
+            assert_eq!(demanded(body, &["", helper]), "\"the trigger of `name`\"", "{body}");
+        }
+        assert!(demanded("sim.after_each(&made(), a, b)", &[""]).ends_with("COMPUTED_SOMETIMES"));
+    }
+
+    #[test]
     fn a_check_is_demanded_however_the_scenario_may_reach_it() {
         for (body, item) in [
             ("note(sim)", "pub fn note() { if rare { CHECK } }"),

@@ -1,4 +1,4 @@
-//! Finds the `sometimes` checks in a piece of code, so that they are known even if no run reaches them.
+//! Finds the `sometimes` and `after_each` checks in a piece of code, so that they are known even if no run reaches them.
 //!
 //! It reads tokens and not syntax, so that it also finds calls inside macros.
 
@@ -60,10 +60,15 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// The name of the check, if this calls `sometimes`.
+    /// Whether it has the name of a method that demands something of at least one run.
+    pub fn is_of_check(&self) -> bool {
+        self.name == "sometimes" || self.name == "after_each"
+    }
+
+    /// The name of the check, if this calls such a method.
     pub fn check_name(&self) -> Option<&Value> {
         match self.form {
-            _ if self.name != "sometimes" => None,
+            _ if !self.is_of_check() => None,
             Form::Bare => None,
             Form::Method => self.arguments.first(),
             Form::Path(_) => self.arguments.get(1),

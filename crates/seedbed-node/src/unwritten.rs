@@ -4,8 +4,8 @@
 //! and whatever only `Debug` shows is *unwritten*. That may be a skipped field, a marker or something that `Debug`
 //! computes, and nothing here guesses which: a copy is intact if it shows the same there as its original did.
 //!
-//! Where the two views cannot be matched, the whole part counts as unwritten. The one thing left out is the inside of a
-//! type that encodes itself as plain data, since a point on a curve is intact in any coordinates.
+//! Where the two views cannot be matched, the whole part counts as unwritten. A type that encodes itself as plain data
+//! is compared only by the text that it writes, if any, since a point on a curve is intact in any coordinates.
 
 use std::collections::BTreeMap;
 use std::fmt::{Arguments, Debug, Write};
@@ -37,6 +37,7 @@ impl Unwritten {
             let shown = Part::parse(&shown);
             found.compare(&shown, &Part::parse(&written), 0);
             found.whole = shown.digest();
+            found.note_texts(&texts[1], shown.name);
         }
         found
     }
@@ -127,6 +128,16 @@ impl Unwritten {
             }
         }
         !inner.is_empty()
+    }
+
+    /// A type's text form, which `written` has, may hold more than its binary one. That of an IPv6 address has its scope.
+    fn note_texts(&mut self, written: &str, name: &str) {
+        let written = written.replace("\\\\", "/").replace("\\\"", "'");
+        if let Some(digest) =
+            written.split('"').skip(1).step_by(2).map(digest_of_words).reduce(u64::wrapping_add)
+        {
+            self.shown.insert((step(0, "texts") | BY_CHANCE, digest), name.into());
+        }
     }
 
     fn note(&mut self, place: u64, whole: &Part<'_>, unwritten: &Part<'_>) {

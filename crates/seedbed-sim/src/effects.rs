@@ -38,6 +38,8 @@ pub(crate) enum Effect {
     Emit(Span),
     /// It is always the last.
     Exit(Exit),
+    /// Its `main` has returned, and it may not exit.
+    Return,
     Publish {
         name: Span,
         value: Span,
@@ -89,6 +91,7 @@ pub(crate) struct StallReport {
 /// What the answer to a node's call may depend on, and the scenario can change.
 #[derive(Clone, Copy)]
 pub(crate) enum Reliance {
+    Calendar,
     DiskContents,
     DiskSpace,
     SendError,
@@ -101,7 +104,7 @@ pub(crate) struct Effects {
     pub list: Vec<Effect>,
     pub bytes: Bytes,
     /// For each [`Reliance`], how many effects came before the latest such call.
-    reliances: [Cell<Option<usize>>; 3],
+    reliances: [Cell<Option<usize>>; 4],
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
     /// Present if the node was not idle when the turn ended.

@@ -146,6 +146,7 @@ impl Entries {
             RecordKind::Choice(chosen) => What::Choice(text(chosen)),
             RecordKind::Signal(signal) => What::Signal(signal),
             RecordKind::Exit(exit) => What::Exit(exit),
+            RecordKind::Return => What::Exit(seedbed_format::Exit::Status(0)),
             RecordKind::Killed(unsynced) => What::Killed(unsynced),
             RecordKind::DiskFault(fault, duration) => What::DiskFault(fault, duration),
             RecordKind::SyncFailed(_) => What::SyncFailed,

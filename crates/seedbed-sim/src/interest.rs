@@ -140,7 +140,7 @@ impl Subscribers {
         }
         match seen.what {
             Happening::Event(_) => look_up(Topic::Events, &[seen.node]),
-            Happening::Crashed => look_up(Topic::Crashes, &[seen.node]),
+            Happening::Crashed | Happening::Returned => look_up(Topic::Crashes, &[seen.node]),
             Happening::Published(name, _) => look_up(Interest::value(name).topic, &[seen.node]),
             _ => {}
         }

@@ -23,6 +23,10 @@ pub trait Port: Driver {
         options: crate::effects::SendOptions,
     );
 
+    /// Reports that the answer to a call depends on the node's calendar.
+    #[doc(hidden)]
+    fn rely_on_calendar(&self);
+
     /// The error with which a send fails that the node makes now, if it does.
     fn send_error(&self) -> Option<SendError> {
         self.conditions().send_error
@@ -63,6 +67,10 @@ pub trait Port: Driver {
 
     /// Ends the process, which must then do nothing more. Returns false, and does nothing, if it may not end.
     fn exit(&mut self, exit: Exit) -> bool;
+
+    /// Reports that the node's `main` has returned, although it may not exit.
+    #[doc(hidden)]
+    fn report_return(&mut self);
 
     /// Whether the node has sent, emitted, published, written or synced anything in this turn.
     #[doc(hidden)]

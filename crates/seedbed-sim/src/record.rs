@@ -81,6 +81,8 @@ pub(crate) enum RecordKind {
     Choice(Span),
     StreamFault(u32, StreamFault),
     StreamNews(StreamNews),
+    /// The node's `main` has returned, although it may not exit.
+    Return,
 }
 
 /// The names under which a run's coverage counts entries, by tag.
@@ -97,7 +99,7 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 
 pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const COMMAND_TAG: usize = 8;
-pub(crate) const TAGS: usize = 37;
+pub(crate) const TAGS: usize = 38;
 
 impl RecordKind {
     /// Its number in the log hash.
@@ -141,6 +143,7 @@ impl RecordKind {
             Self::CommandLost => 34,
             Self::StreamFault(..) => 35,
             Self::StreamNews(_) => 36,
+            Self::Return => 37,
         }
     }
 }

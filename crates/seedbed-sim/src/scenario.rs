@@ -97,11 +97,11 @@ impl Stage<'_> {
             sim.reject(reason);
         } else if let Err(panic) = played {
             let message = panic_message(&*panic);
-            let reader = sim.world.misreader.take().map(Location::from);
+            let (reader, cause) = sim.world.misreader.take().unzip();
             // That message begins with a node's name, which no cause may have.
-            let text = if reader.is_some() { "a value is read as another type" } else { &message };
+            let text = cause.unwrap_or(&message);
             let (location, code) = sim.world.host.latest_panic().unzip();
-            let location = reader.or(location);
+            let location = reader.map(Location::from).or(location);
             let code = code.as_deref().unwrap_or(&panics::Unknown);
             let origin = location.as_ref().and_then(|at| code.origin(at));
             let words = panics::words(text, code);

@@ -86,6 +86,10 @@ impl Port for TurnPort<'_> {
         self.conditions
     }
 
+    fn rely_on_calendar(&self) {
+        self.effects.note_reliance(Reliance::Calendar);
+    }
+
     fn send_error(&self) -> Option<SendError> {
         self.effects.note_reliance(Reliance::SendError);
         self.conditions.send_error
@@ -102,6 +106,10 @@ impl Port for TurnPort<'_> {
     fn exit(&mut self, exit: Exit) -> bool {
         self.effects.list.extend(self.may_exit.then_some(Effect::Exit(exit)));
         self.may_exit
+    }
+
+    fn report_return(&mut self) {
+        self.effects.list.push(Effect::Return);
     }
 
     fn has_had_effect(&self) -> bool {

@@ -12,6 +12,8 @@ use seedbed_node::{Message, Unwritten, ValueType};
 use std::net::SocketAddr;
 use std::panic::Location;
 
+const MISREAD: &str = "a value is read as another type";
+
 /// The present state of the run, as seen from outside the nodes.
 ///
 /// A monitor sees it as it is at the event that it is shown. That is so even for the events from before it was added,
@@ -89,11 +91,32 @@ impl<'a> View<'a> {
     }
 
     /// Whether the node has booted and not crashed since. It may be paused.
+    ///
+    /// # Panics
+    /// If its `main` has returned where no exit is allowed. A scenario might pass it by either answer: as a node that serves,
+    /// or as one that a fault excuses.
+    #[track_caller]
     pub fn is_up(self, node: NodeId) -> bool {
+        let should_be_up = self.should_be_up(node);
+        if should_be_up && self.exit(node).is_some() {
+            self.0
+                .misreader
+                .set(Some((Location::caller(), "it asks whether a node is up whose `main` has returned")));
+            panic!(
+                "the `main` of {} has returned, which ends its process. Keep it running, or call `sim.allow_exits`",
+                self.name(node)
+            )
+        }
+        should_be_up
+    }
+
+    /// Whether the node has booted, and neither a crash nor an allowed exit has taken it down since.
+    #[doc(hidden)]
+    pub fn should_be_up(self, node: NodeId) -> bool {
         self.status(node).is_some_and(|status| status.is_up)
     }
 
-    /// How the node's process ended, if it is down because it exited or had no handler for a signal.
+    /// How the node's process ended, if it has exited, returned from `main` or had no handler for a signal.
     pub fn exit(self, node: NodeId) -> Option<Exit> {
         self.status(node)?.exit
     }
@@ -296,15 +319,15 @@ impl<'a> View<'a> {
             postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {
             let (node, published, read) = (self.name(node), value_type.name, std::any::type_name::<T>());
-            self.0.misreader.set(Some(reader));
+            self.0.misreader.set(Some((reader, MISREAD)));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
         if let Some(part) = Unwritten::lost_in(&value, unwritten, value_type.name) {
-            self.0.misreader.set(Some(reader));
+            self.0.misreader.set(Some((reader, MISREAD)));
             let node = self.name(node);
             panic!(
                 "{node} published `{name}`, but serde skips a field of `{part}`, which would lose its value. Stop \
-                 skipping it, or leave it out of `Debug` if no check reads it"
+                 skipping it, or leave it out of `Debug` if no check reads it. Publish an address with a scope as text"
             )
         }
         value

@@ -250,7 +250,7 @@ impl Monitor<Job> for Foreman {
     }
 }
 
-#[seedbed::scenario(params(code = "", how = "", length = "4s"))]
+#[seedbed::scenario(params(code = "", how = "", length = "4s"), sometimes_if_reached = ["the trigger of `it is done`"])]
 fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
     const UNSPOILT: &str = "nothing is spoilt";
     let (code, how): (String, String) = (sim.param("code")?, sim.param("how")?);

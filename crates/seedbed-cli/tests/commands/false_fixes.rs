@@ -49,7 +49,7 @@ impl Node for Clerk {
     fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
 }
 
-#[seedbed::scenario(params(code = "", check = "after_each"))]
+#[seedbed::scenario(params(code = "", check = "after_each"), sometimes_if_reached = ["the trigger of `it is answered`"])]
 fn serves(sim: &mut Sim<Clerk>) -> Outcome {
     let (code, check): (String, String) = (sim.param("code")?, sim.param("check")?);
     let ada = sim.start("ada", code);

@@ -108,7 +108,11 @@ impl Proxy {
 
     /// Counts the readings that it has made of those.
     pub fn count_clock_reads(&self, count: u32) {
-        self.with_kernel(|kernel, _| kernel.count_clock_reads(count));
+        self.with_kernel(|kernel, host| {
+            kernel.count_clock_reads(count);
+            // The stub does not say which clocks it has read.
+            host.port().filter(|_| count > 0).inspect(|port| port.rely_on_calendar());
+        });
         (0..count).for_each(|_| self.pass(Point::ClockRead));
     }
 

@@ -147,7 +147,13 @@ fn end_after_return(is_later_turn: bool) -> bool {
     {
         fault::refuse("returned from `main` with a TCP socket open", String::new);
     }
-    with_port(|_, port| port.exit(Exit::Status(0)))
+    with_port(|_, port| {
+        let has_exited = port.exit(Exit::Status(0));
+        if !has_exited && !is_later_turn {
+            port.report_return();
+        }
+        has_exited
+    })
 }
 
 #[cold]

@@ -38,6 +38,10 @@ impl Port for Boundary<'_> {
         self.0.conditions()
     }
 
+    fn rely_on_calendar(&self) {
+        self.0.rely_on_calendar();
+    }
+
     fn send_error(&self) -> Option<seedbed_sim::SendError> {
         self.0.send_error()
     }
@@ -66,6 +70,7 @@ impl Port for Boundary<'_> {
         fn stack(&mut self) -> SharedStack;
         fn report_staged(&mut self);
         fn report_udp_ports(&mut self, ports: &[u16]);
+        fn report_return(&mut self);
         fn refuse_datagram(&mut self);
         fn exit(&mut self, exit: Exit) -> bool;
         fn planned_stalls(&mut self) -> Option<&[Stall]>;

@@ -38,7 +38,7 @@ impl Clocks {
     pub(crate) fn origin(&self, clock: libc::clockid_t) -> Result<Duration, Errno> {
         use libc::*;
         match clock {
-            CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_REALTIME_ALARM | CLOCK_TAI => Ok(self.calendar()),
+            _ if is_calendar(clock) => Ok(self.calendar()),
             CLOCK_MONOTONIC
             | CLOCK_MONOTONIC_RAW
             | CLOCK_MONOTONIC_COARSE
@@ -47,4 +47,10 @@ impl Clocks {
             _ => Err(Errno::EINVAL),
         }
     }
+}
+
+#[inline]
+pub(crate) fn is_calendar(clock: libc::clockid_t) -> bool {
+    use libc::*;
+    matches!(clock, CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_REALTIME_ALARM | CLOCK_TAI)
 }

@@ -219,7 +219,7 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
         let idle_node = |&node: &NodeId| {
             let reason = if !view.has_booted(node) {
                 "never booted"
-            } else if !self.condition.can_hold_at(node, view.is_up(node)) {
+            } else if !self.condition.can_hold_at(node, view.should_be_up(node)) {
                 "is outside the condition's scope, or never had its value"
             } else {
                 return None;

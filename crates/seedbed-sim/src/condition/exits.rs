@@ -25,7 +25,9 @@ impl<E> Condition<E> for Exited {
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Exit> {
         let node = view.0.nodes.get(self.0.index())?;
-        if seen.is_some_and(|seen| seen.node == self.0 && matches!(seen.what, Happening::Crashed)) {
+        if seen.is_some_and(|seen| {
+            seen.node == self.0 && matches!(seen.what, Happening::Crashed | Happening::Returned)
+        }) {
             let exit_at = |position| node.past.status(position).map_or(node.exit, |status| status.exit);
             if let (None, Some(exit)) = (exit_at(view.position() - 1), exit_at(view.position())) {
                 return Some(exit);
@@ -53,7 +55,7 @@ impl<E> Condition<E> for Exited {
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
-        let state = if view.is_up(self.0) { "is still up" } else { "is down, but did not exit" };
+        let state = if view.should_be_up(self.0) { "is still up" } else { "is down, but did not exit" };
         format!("{} {state}", view.name(self.0))
     }
 

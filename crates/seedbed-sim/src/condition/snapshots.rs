@@ -21,7 +21,10 @@ const LISTED_MAX: usize = 8;
 fn changes_state<E>(seen: Option<&Seen<'_, E>>) -> bool {
     use Happening::*;
     seen.is_none_or(|seen| {
-        matches!(seen.what, Published(..) | Booted(_) | Crashed | Paused | Resumed | Partition { .. })
+        matches!(
+            seen.what,
+            Published(..) | Booted(_) | Crashed | Returned | Paused | Resumed | Partition { .. }
+        )
     })
 }
 
@@ -117,7 +120,8 @@ impl<T: Message + PartialEq> Agreed<T> {
 
     /// The nodes that must agree now, each with its value.
     fn values<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = (NodeId, Option<T>)> + 'a {
-        let counted = self.scope.nodes(view).filter(move |&node| view.is_up(node) || !view.has_booted(node));
+        let counted =
+            self.scope.nodes(view).filter(move |&node| view.should_be_up(node) || !view.has_booted(node));
         let undeclared =
             self.scope.listed().into_iter().flat_map(move |all| all.range(NodeId(view.declared() as u32)..));
         counted

@@ -182,7 +182,7 @@ impl<E, T: Message> Condition<E> for State<T> {
                         view.position(),
                     );
                 }
-                Happening::Crashed if !view.has_pending_turn(seen.node) => {
+                Happening::Crashed | Happening::Returned if !view.has_pending_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
                 }
                 _ => {}

@@ -241,6 +241,11 @@ impl DiskLog {
         self.failing_until = self.failing_until.max(time);
     }
 
+    /// How many operations have taken effect since the power came on.
+    pub fn operations(&self) -> u64 {
+        self.operations
+    }
+
     /// Ends the process's syncs. Its operations stay unsynced.
     pub fn end_process(&mut self) -> DiskUpdate {
         self.under_way.clear();

@@ -5,6 +5,7 @@ use super::pages::Pages;
 use super::state::{Disk, Packed};
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
 use seedbed_format::VirtualTime;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -246,6 +247,15 @@ impl Disk {
         for tree in [&mut self.visible, &mut self.durable] {
             tree.apply(change, self.installed_at, u64::MAX);
         }
+    }
+
+    /// The disk as the node saw it after this many operations. Any later ones are in the rest of its turn.
+    pub fn after(&self, operations: u64) -> Cow<'_, Self> {
+        let mut disk = Cow::Borrowed(self);
+        if operations < self.operations {
+            disk.to_mut().rewind(operations);
+        }
+        disk
     }
 
     /// The bytes that the node would read at this path, which may not lead through a symbolic link.

@@ -1,10 +1,11 @@
 //! The scenario's own actions on the nodes' disks. Shrinking never removes these actions.
 
 use super::handle::Sim;
-use crate::disk::assert_is_file_path;
+use crate::disk::{Disk, assert_is_file_path};
 use crate::effects::Reliance;
 use crate::{DiskFault, Launch};
 use seedbed_format::NodeId;
+use std::borrow::Cow;
 use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
@@ -21,17 +22,20 @@ impl<L: Launch> Sim<L> {
         self.act_between_turns(|world| world.write_file(node, path, contents.as_ref()));
     }
 
-    /// What the node would read from this file after its latest turn, synced or not. The node may be down.
+    /// What the node would read from this file now, synced or not. The node may be down.
     /// Symbolic links are not followed.
     pub fn read_file(&self, node: NodeId, path: &str) -> Option<Vec<u8>> {
-        self.world.has_read_nodes.set(true);
-        self.world.turns.processes.disk(node).read_file(path)
+        self.disk(node).read_file(path)
     }
 
     /// The path of every regular file on the node's disk.
     pub fn files(&self, node: NodeId) -> Vec<String> {
+        self.disk(node).file_paths()
+    }
+
+    fn disk(&self, node: NodeId) -> Cow<'_, Disk> {
         self.world.has_read_nodes.set(true);
-        self.world.turns.processes.disk(node).file_paths()
+        self.world.turns.processes.disk(node).after(self.world.nodes[node.index()].disk.operations())
     }
 
     /// Makes the node's writes to files fail with `ENOSPC` for this long, if they need more space.

@@ -31,7 +31,7 @@ impl<L: Launch> Sim<L> {
     /// Skews the node's calendar, limits its path's MTU, puts it behind a NAT or makes its sends fail, until
     /// [`restore`](Self::restore). This replaces the scenario's earlier impairment of that kind.
     ///
-    /// A change to its sends fails `checks-complete` in the middle of a turn of the node's that goes on to send.
+    /// A change to its sends or its calendar fails `checks-complete` in the middle of a turn of the node's that goes on to use them.
     #[track_caller]
     pub fn impair(&mut self, node: NodeId, impairment: Impairment) {
         note!(self, "impair({node:?}, {impairment:?})");
@@ -73,8 +73,11 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn change_impairments(&mut self, node: NodeId, change: impl FnOnce(&mut World)) {
-        let error = self.world.impairments.send_error(node);
+        let (error, skew) = (self.world.impairments.send_error(node), self.world.impairments.skew(node));
         self.act(change);
+        if self.world.impairments.skew(node) != skew {
+            self.refuse_if_too_late(node, Reliance::Calendar);
+        }
         if self.world.impairments.send_error(node) != error {
             self.refuse_if_too_late(node, Reliance::SendError);
         }

@@ -177,7 +177,10 @@ impl World {
                 self.network.partition(id, [from, to], one_way, now + duration, true, &mut self.timeline);
             }
             Action::Disk { node, fault, duration }
-                if self.nodes.get(node.index()).is_some_and(|node| node.up) =>
+                if self
+                    .nodes
+                    .get(node.index())
+                    .is_some_and(|node| node.up || is_declared && node.present) =>
             {
                 self.disturb_disk(node, id, fault, duration, true);
             }

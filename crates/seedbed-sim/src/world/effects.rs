@@ -99,6 +99,7 @@ impl World {
                 nodes.unfinished_lines.note((node, stream), step.map(|it| turns.bytes().get(it)), cause, now)
             }
             Effect::Exit(exit) => self.exit(node, cause, exit),
+            Effect::Return => nodes.note_return(node, cause, timeline),
             Effect::Stall(report) => self.begin_stall(node, cause, report),
             Effect::Emit(event) => {
                 let event = timeline.log.bytes.store(turns.bytes().get(event));

@@ -49,8 +49,8 @@ pub(crate) struct World {
     pub recorder: Option<Box<Recorder>>,
     /// See [`Script::reads_nodes`](seedbed_format::Script::reads_nodes).
     pub has_read_nodes: std::cell::Cell<bool>,
-    /// The scenario's line that has read a value as another type, while the panic for that unwinds.
-    pub misreader: Cell<Option<&'static Location<'static>>>,
+    /// The scenario's line that has asked what has no true answer, and the cause, while the panic for that unwinds.
+    pub misreader: Cell<Option<(&'static Location<'static>, &'static str)>>,
     pub clock_readers: ClockReaders,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,

@@ -71,7 +71,7 @@ impl<Id> Ticketed<Id> {
     fn progress(&self, view: View<'_>) -> String {
         match self.begun {
             None => "it never began".into(),
-            Some((boot, _)) if view.is_up(self.node) && view.boots(self.node) == boot => {
+            Some((boot, _)) if view.should_be_up(self.node) && view.boots(self.node) == boot => {
                 "it is still open".into()
             }
             Some(_) => "its node crashed".into(),

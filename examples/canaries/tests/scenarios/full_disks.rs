@@ -177,3 +177,26 @@ fn a_page_faults_once_in_a_turn(sim: &mut Sim<Blocking<Hammerer>>) -> Outcome {
     sim.start("ada", ());
     sim.wait(event!(())).within(secs(1)).map(drop)
 }
+
+/// Says at each boot whether it could write a file.
+struct Starter;
+
+impl BlockingNode for Starter {
+    type Config = ();
+    type Command = ();
+    type Event = bool;
+
+    fn main(_: (), link: Link<Blocking<Self>>) {
+        link.emit(&std::fs::write(format!("/tmp/{}", link.now().0), "started").is_ok());
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_declared_fault_of_a_disk_begins_while_its_node_is_down(sim: &mut Sim<Blocking<Starter>>) -> Outcome {
+    use seedbed::{Action, DiskFault};
+    let (node, at) = (sim.start("ada", ()), |time| VirtualTime::ZERO + millis(time));
+    sim.declare(at(1000), Action::Restart { node, downtime: Some(secs(1)), wiped: false, moved: false });
+    sim.declare(at(1500), Action::Disk { node, fault: DiskFault::Full, duration: secs(10) });
+    sim.run_for(secs(1))?;
+    sim.wait(event!(false)).within(secs(2)).map(drop)
+}

@@ -26,11 +26,14 @@ impl BlockingNode for Announcer {
             ),
             "write" => drop(std::fs::write("/tmp/old", [1; 9])),
             "read" => drop(std::fs::read("/tmp/old")),
+            "calendar" => _ = std::time::SystemTime::now(),
+            // SAFETY: it may be given no pointer.
+            "time" => _ = unsafe { libc::time(std::ptr::null_mut()) },
             "send" => drop(socket.send_to(&[1], "10.0.1.1:9000")),
             _ => std::thread::sleep(secs(1)),
         };
         std::thread::sleep(millis(100));
-        ["write", "read", "send"].into_iter().for_each(make);
+        ["write", "read", "send", "calendar"].into_iter().for_each(make);
         link.emit(&());
         make(&call);
         link.blocking_command();
@@ -53,6 +56,7 @@ fn acts_at_an_event(sim: &mut Sim<Blocking<Announcer>>) -> Outcome {
         "fill_disk" => sim.fill_disk(ada, secs(1)),
         "impair" => sim.impair(ada, failed_sends),
         "restore" => sim.restore(ada),
+        "skew" => sim.impair(ada, Impairment::Skew(-1_000_000_000)),
         _ => {
             sim.pause(ada);
             sim.write_file(ada, "/tmp/old", "other");
@@ -65,9 +69,14 @@ fn acts_at_an_event(sim: &mut Sim<Blocking<Announcer>>) -> Outcome {
 #[test]
 fn an_action_is_refused_if_the_call_that_it_should_change_has_been_answered() {
     let mut runner = runner();
-    for (action, changed) in
-        [("fill_disk", "write"), ("impair", "send"), ("restore", "send"), ("write_file", "read")]
-    {
+    for (action, changed) in [
+        ("fill_disk", "write"),
+        ("impair", "send"),
+        ("restore", "send"),
+        ("write_file", "read"),
+        ("skew", "calendar"),
+        ("skew", "time"),
+    ] {
         let checks = [(changed, "false"), (changed, "true"), ("sleep", "false")].map(|(call, finishes)| {
             let run =
                 run("acts_at_an_event", &[("call", call), ("action", action), ("finishes_turn", finishes)]);
@@ -98,4 +107,48 @@ fn a_stall_in_what_a_crash_cuts_off_is_replayed() {
         let second = runner.attempt(&replay, drop).unwrap();
         assert_eq!((second.log_hash, second.unmatched), (first.log_hash, 0), "seed {seed}");
     }
+}
+
+/// Changes its files before and after an event.
+struct Archiver;
+
+impl BlockingNode for Archiver {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main(_: (), link: Link<Blocking<Self>>) {
+        loop {
+            std::thread::sleep(secs(1));
+            std::fs::write("/tmp/before", "old").unwrap();
+            link.emit(&());
+            std::fs::write("/tmp/before", "new").unwrap();
+            std::fs::rename("/tmp/before", "/tmp/after").unwrap();
+            std::thread::sleep(secs(1));
+            std::fs::remove_file("/tmp/after").unwrap();
+            std::thread::sleep(secs(1));
+            link.emit(&());
+            std::fs::write("/tmp/last", "").unwrap();
+        }
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn files_are_read_as_they_were_at_the_event(sim: &mut Sim<Blocking<Archiver>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    let disk = |sim: &Sim<_>| {
+        let text = |path: &str| String::from_utf8(sim.read_file(ada, path).unwrap()).unwrap();
+        Vec::from_iter(sim.files(ada).iter().map(|path| format!("{path}={}", text(path))))
+    };
+    sim.wait(event!(())).within(secs(2))?;
+    assert_eq!(disk(sim), ["/tmp/before=old"]);
+    sim.pause(ada);
+    sim.run_for(millis(500))?;
+    assert_eq!(disk(sim), ["/tmp/before=old"]);
+    sim.resume(ada);
+    assert_eq!(disk(sim), ["/tmp/after=new"]);
+    sim.wait(event!(())).within(secs(9))?;
+    assert_eq!((sim.files(ada), sim.read_file(ada, "/tmp/last")), (vec![], None));
+    sim.run_for(secs(0))?;
+    sim.check_eq("the turn is over", disk(sim), vec!["/tmp/last=".to_string()])
 }

@@ -103,6 +103,76 @@ fn a_node_that_returns_at_a_signal_has_exited(sim: &mut Sim<Tokio<TokioLeaver>>)
     sim.wait(exited(ada)).within(millis(1)).map(drop)
 }
 
+/// Serves for 100 ms and gives up. It may leave a thread that does nothing.
+struct BriefServer;
+
+impl BlockingNode for BriefServer {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    fn main(leaves_a_thread: bool, link: Link<Blocking<Self>>) {
+        extern "C" fn ignore(_: i32) {}
+        // SAFETY: the handler is an ordinary function.
+        unsafe { libc::signal(libc::SIGTERM, ignore as *const () as usize) };
+        if leaves_a_thread {
+            thread::spawn(|| thread::sleep(secs(999)));
+        }
+        link.publish("serving", &true);
+        thread::sleep(millis(100));
+    }
+}
+
+#[seedbed::scenario(params(check = "", leaves_a_thread = false, allows_exits = false))]
+fn gives_up(sim: &mut Sim<Blocking<BriefServer>>) -> Outcome {
+    if sim.param("allows_exits")? {
+        sim.allow_exits(None);
+    }
+    let leaves_a_thread = sim.param("leaves_a_thread")?;
+    let ada = sim.start("ada", leaves_a_thread);
+    let (check, serving) = (sim.param::<String>("check")?, || published("serving", |it: &bool| *it));
+    if check.starts_with("later") {
+        sim.run_for(secs(1))?;
+    }
+    match check.trim_start_matches("later ") {
+        "never exits" => sim.never("it exits", exited(ada)).during(secs(5)),
+        "exits" => sim.wait(exited(ada)).within(secs(5)).map(drop),
+        "serves" => sim.wait(serving()).within(secs(5)).map(drop),
+        "goes on serving" => sim.wait(serving().lasting(secs(2))).within(secs(5)).map(drop),
+        "is up" => sim.check("it is up", sim.view().is_up(ada)),
+        _ => {
+            sim.restart(ada);
+            sim.wait(serving()).within(secs(1))?;
+            sim.check("it is up", sim.view().is_up(ada) && sim.view().exit(ada).is_none())
+        }
+    }
+}
+
+#[test]
+fn a_scenario_sees_a_return_as_an_exit_whether_or_not_it_allows_exits() {
+    let mut runner = runner();
+    for (check, passes) in [
+        ("never exits", false),
+        ("exits", true),
+        ("later exits", true),
+        ("serves", true),
+        ("later serves", false),
+        ("goes on serving", false),
+        ("later goes on serving", false),
+        ("is up", true),
+        ("later is up", false),
+        ("later restarts", true),
+    ] {
+        for [thread, allows] in [["false", "false"], ["true", "false"], ["false", "true"], ["true", "true"]] {
+            let settings = [("check", check), ("leaves_a_thread", thread), ("allows_exits", allows)];
+            let conclusion = attempt(&mut runner, &run("gives_up", &settings)).conclusion;
+            let is_right =
+                if passes { conclusion == Conclusion::Passed } else { conclusion.failure().is_some() };
+            assert!(is_right, "{settings:?}: {conclusion:?}");
+        }
+    }
+}
+
 /// Leaves its `main` to a thread, which returns at a command. Another thread emits every second.
 struct Adapter;
 

@@ -1,9 +1,9 @@
 //! Each scenario is judged rightly with `control=true`, and wrongly without.
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Impairment, Link, Place, micros, state};
+use seedbed::{Blocking, BlockingNode, Link, Place, micros, state};
 use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, UdpSocket};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Report {
@@ -49,12 +49,6 @@ impl BlockingNode for Actor {
                     link.overhear(|_| true, |_| {});
                 }
                 report(tracing::level_filters::LevelFilter::current() != tracing::level_filters::LevelFilter::OFF);
-            }
-            "reads" => {
-                let start = SystemTime::now();
-                std::thread::sleep(secs(1));
-                report(false);
-                report(start.elapsed().is_err());
             }
             _ => {}
         }
@@ -106,16 +100,6 @@ fn old_address(sim: &mut Stage) -> Outcome {
     }
     let (sender, receiver) = (start(sim, "sends")?, start(sim, "compares")?);
     sim.command(sender, sim.view().address(receiver));
-    forbid_bad_reports(sim)
-}
-
-#[seedbed::scenario(params(control = false))]
-fn skew_at_an_event(sim: &mut Stage) -> Outcome {
-    let node = start(sim, "reads")?;
-    if !sim.param::<bool>("control")? {
-        sim.wait(event!(_)).within(secs(2))?;
-    }
-    sim.impair(node, Impairment::Skew(-60_000_000_000));
     forbid_bad_reports(sim)
 }
 

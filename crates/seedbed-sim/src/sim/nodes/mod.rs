@@ -193,7 +193,7 @@ impl<L: Launch> Sim<L> {
     /// Boots a node again, crashing it first if it is up. Time passes until 1 ms after the crash.
     pub fn restart(&mut self, node: NodeId) {
         note!(self, "restart({node:?})");
-        if self.view().is_up(node) {
+        if self.view().should_be_up(node) {
             self.crash(node)
         } else {
             self.kill(node)

@@ -1,0 +1,16 @@
+# BP8. An `after_each` in a branch that no run took was green
+
+Status: fixed
+
+**Found by** a tester of the simulator's core, a model.
+
+**How it showed.** A scenario added its `after_each` once it had seen a leader. The node never elected one, and nothing was unmet.
+
+**Cause.** Only the line itself made the demand for a trigger. The attribute looked for `sometimes` alone.
+
+**Fix.** It finds both by the same rules. A name in another crate is [K47](../../README.md#known-issues)'s limit.
+
+A scenario that switches its `after_each` by a parameter now needs `sometimes_if_reached`, as with a `sometimes`. That stopped two scenarios of the project's tests, and the control of an older tester's case, `many-responses.sh`.
+Telling such a branch from one that depends on the run would be a guess from tokens, and a wrong guess would be a pass.
+
+**Test.** `the_trigger_of_an_after_each_is_demanded_like_a_sometimes` in `seedbed-macros`. It was not run without the fix, but the tester's case failed before it.

@@ -15,3 +15,5 @@ The tests are `deadlocks` and `limits::a_lower_bound_holds_for_a_process_too` in
 **What is left.** Beside a thread that can wake, a deadlock of Go's mutexes passes, since those make no call at all. So does one of `parking_lot`'s locks, or of Rust's lock for readers in a stripped program.
 
 **Case.** `tests/open-bugs/programs/crossed-locks-of-go.sh`.
+
+**Found since:** BT3 to BT6.

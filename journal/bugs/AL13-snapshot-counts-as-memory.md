@@ -15,4 +15,4 @@ Found in 0.4.0 by a tester of executables. Its class is model-labelled.
 
 **Fix.** That of [AL9](AL9-pages-only-read.md).
 
-**Test.** `snapshots::a_snapshot_does_not_make_untouched_memory_count`, which keeps a boot that has reserved more than the limit, and takes it over. The tester's case was run again, and passes.
+**Test.** `snapshots::a_snapshot_does_not_make_untouched_memory_count`, which keeps a boot that has reserved more than the limit, and takes it over. It fails if the fix is taken out. The tester's case was run again, and passes.

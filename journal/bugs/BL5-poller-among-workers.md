@@ -15,3 +15,5 @@ Status: fixed
 **Fix.** Queues are no longer marked, and no thread vouches for another: see [judging work that waits](../stuck-nodes.md#work-that-waits). A node with such a thread is run on for up to 12 s.
 
 **Test.** `held_up_loops::a_loop_that_other_threads_hold_up_never_passes` in the canaries, of whose 44 generated loops 31 passed before the fix. The tester's case was run again, and is right.
+
+**Found since:** BT1.

@@ -15,3 +15,5 @@ Status: fixed
 **Fix.** The threads that are left are no longer run on. The boot is tried in another execution, from before the exit: see [judging work that waits](../stuck-nodes.md#work-that-waits). That costs one more partial execution for each such exit.
 
 **Test.** `held_up_loops::a_loop_that_other_threads_hold_up_never_passes` in the canaries, of whose 44 generated loops 31 passed before the fix. The tester's case was run again, and is right.
+
+**Found since:** BT10 and BT13, which this fix caused.

@@ -11,3 +11,5 @@ It is what is left of [BB5](BB5-last-line-is-lost.md), and was found by its fixe
 **Fix.** The adapter alone gets a last turn, apart from the run, and its events are logged. A window that closed while the line was waiting still judges those. An adapter that panics at the torn line makes the run inconclusive, since neither a pass nor a failure would be true.
 
 **Test.** `last_lines::an_unfinished_line_fails_the_windows_in_which_it_was_written_and_no_others` in `examples/executables`, which failed before the fix, as did `an_adapter_that_cannot_bear_a_torn_line_neither_passes_nor_fails`. The case was run again, and is right.
+
+**Found since:** BT8.

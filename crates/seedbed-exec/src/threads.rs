@@ -437,7 +437,7 @@ impl Thread {
         let crashes = &self.process.crashes;
         let was_sent = |signal| self.proxy.with_kernel(|kernel, _| kernel.has_been_sent(signal));
         let is_from_outside = matches!(exit, Exit::Signal(signal) if was_sent(signal));
-        if let Some(fault) = crashes.handled_fault().filter(|_| !is_from_outside) {
+        if let Some(fault) = crashes.handled_fault() {
             self.crash_of(fault);
         }
         self.process.end_lines(&self.proxy);

@@ -330,6 +330,7 @@ static void probe_and_quit(void) {
   _exit(0);
 }
 static void pass_signal_on(void) { handle(SIGQUIT, report, 0); }
+static void hear_hangup(void) { handle(SIGHUP, on_interruption, SA_RESTART | SA_RESETHAND); }
 static void raise_own(void) { raise(atoi(argument)); }
 static void child(void) { SHOW(fork()); }
 static void unknown(void) { SHOW(syscall(SYS_swapon, "", 0)); }
@@ -556,7 +557,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(watch_cycles), CASE(scan), CASE(look_up), CASE(status), CASE(lock_steps), CASE(join_first), CASE(output_as_pipe),
   CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
-  CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(main_steps), CASE(reserve), CASE(fill),
+  CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(hear_hangup), CASE(main_steps), CASE(reserve), CASE(fill),
 };
 
 int main(void) {

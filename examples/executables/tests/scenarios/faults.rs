@@ -230,6 +230,15 @@ fn a_program_may_die_of_a_signal_that_it_was_sent(sim: &mut Sim<Lines>) -> Outco
     sim.wait(exited(ada)).within(secs(1)).map(drop)
 }
 
+#[seedbed::test(seeds = 1, fails = "no-escape")]
+fn a_signal_that_it_was_sent_excuses_no_crash(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, "hear_hangup")?;
+    sim.signal(ada, seedbed::Signal::Hangup);
+    sim.command(ada, "reported_crash k1".into());
+    sim.run_for(secs(1))
+}
+
 #[seedbed::test(seeds = 1)]
 fn a_program_that_has_recovered_from_a_fault_may_exit(sim: &mut Sim<Lines>) -> Outcome {
     sim.allow_exits(None);

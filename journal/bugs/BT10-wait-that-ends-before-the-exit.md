@@ -1,0 +1,23 @@
+# BT10. A correct node is now inconclusive if it exits by itself within 12 s of one busy wait for the thread that exits
+
+Status: open
+
+**Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
+
+**Caused by the fix:** yes, 3e6f6a98. Every variant passes at a2b645f4.
+
+**Promise.** internals/linux.md: only a thread that "often" waits busily needs `allow_busy_nodes`, and an exit is acquitted "where the work came to wait". The message is untrue too: "ada was stopped in a busy loop, and did not go idle by itself within 10 s".
+
+**How it showed.** Told to stop, `main` tells a worker, syncs a file and sets a flag. The worker yields until that flag is set, once in its life, answers on a channel, and goes back to its inbox. `main` gets the answer, and exits at once, after 1 ms or after 5 idle seconds. Each is inconclusive.
+
+Executables are hit too (not in the script; both pass at a2b645f4): a C program whose thread yields for 5 ms at the start until `main` is ready, and whose `main` returns 200 ms later; and a plain Go program in which 16 goroutines each do 2,000 rounds of an empty write and `runtime.Gosched()`, and `main` waits for them, sleeps 100 ms and returns.
+
+**Control.** It passes if it exits at a second command, or after 13 s.
+
+**Cause** (by reading). The first trial removes the exiting thread, for which the worker waits. In the second the boot is run on, reaches the same exit by its own timer, and `fate_of_ended` asks `any_acquits`, which is false within a trial. Work that came to wait in the turn of the exit gets no second trial at all. BT13 has the same root.
+
+**Fix.** None has been built. The run is inconclusive, and `allow_busy_nodes` lets it pass. Taking an exit within a trial for an acquittal would bring BL7 back, since the two make the same calls; asking who holds a known lock is left to try.
+
+The tester's case passes since dae4ce57, because a trial ends a sync at once. The one here sleeps for 5 ms in its place.
+
+**Test.** Expected to fail: `tests/open-bugs/BT10/wait-that-ends-before-the-exit.sh`.

@@ -1,0 +1,6 @@
+#include <future>
+
+int main() {
+  std::promise<void> stop;
+  stop.get_future().wait();
+}

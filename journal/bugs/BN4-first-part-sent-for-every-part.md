@@ -29,3 +29,5 @@ A handshake's answer under a key of no session still passes `delivery-handled` a
 **Test.** `a_part_that_leaves_twice_does_not_stand_for_another` and `each_answer_that_a_slow_node_reports_needs_parts_of_its_own` failed without the fix.
 The tester's node is now `one_part_for_all` in `.ci/variants`. It passed 48 of 48 runs before the fix, and fails at seed 1, also if it paces its parts.
 The tester's script was run again, and is right.
+
+**What is left:** [BU4](BU4-parts-without-places.md).

@@ -1,0 +1,20 @@
+# BU4. A node that sends its first part N times still passes if its labels state the total and not the place (what is left of BN4)
+
+Status: open
+
+**Found by** a tester of the fixes to the discovery kit, a model. Class: wrong pass.
+
+**Promise.** "Every part of it leaves" (`delivery-handled/request`), and "a part that leaves twice counts once". `Label` says that zero means "not stated" in each number, and the kit accepts a place of zero.
+The guide does tell an author to give the place and the total, so this is an adapter that does less than it is told, and gets no word of it.
+
+**How it showed.** `handshake-same-part`, with `part(0, N)` as its labels, passed 100 of 100 and 64 of 64 runs with every report on, and exit 0.
+
+**Control.** With places in its labels the same node fails at seed 1. So does one that numbers the repeats 1 to N, and one that sends only its first part with neither number. The correct node without places passes 24 runs.
+
+**Cause.** `Replies::lacking` takes every part with place zero for a new one, so `completes_reply` counts datagrams, as before the fix. Such a run is not marked as unjudged.
+
+**Did the fix cause it?** No, the fix of BN4 and BQ2 left it. The kit before it passes the node too (16 runs).
+
+**Fix.** None has been tried.
+
+**Test.** Expected to fail: `tests/open-bugs/BU4/run`.

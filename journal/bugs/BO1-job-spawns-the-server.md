@@ -17,3 +17,5 @@ tokio tells of neither without `tokio_unstable`, so `hosted/pool_jobs.rs` watche
 Counting the ids of tasks was rejected, since a job may have a runtime of its own. So was failing every job that outlives `run`, which Linux lets finish.
 
 **Test.** `returns::a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence` has ten wrong programs and four right ones, each with a new pool and an old one. It failed without the fix. The first case now passes.
+
+**What is left:** BT2.

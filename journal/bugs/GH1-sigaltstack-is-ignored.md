@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** `entry/handler_stack.rs` keeps the setting, and runs such a handler on a stack of that size. It is not the node's own, which may have no room for seedbed's frames.
 
 **Test.** `stacks::a_handler_overflows_the_stack_that_it_has_on_linux`, and the program `handlers-stack` of `on_linux`. The tests failed without the fix, and are the first cases.
+
+The fix caused BT12.

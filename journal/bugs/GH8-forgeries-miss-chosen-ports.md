@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A node's kernel reports its UDP ports at the end of each turn that changes them. `world/services.rs` pairs two nodes' sockets in order where the usual port has none. That is still a guess for nodes whose sockets differ in number and in ports.
 
 **Test.** `own_ports::a_forged_copy_finds_the_port_that_a_node_has_chosen`, with six layouts. It failed without the fix, and is the first case.
+
+The fix caused BT9, which is fixed.

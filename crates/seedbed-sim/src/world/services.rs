@@ -25,22 +25,50 @@ impl Services {
 
     /// The port on which `third` has what `owner` has on `port`.
     ///
-    /// Nodes that bind as many ports do so for the same purposes, in the same order. Otherwise one node's own port stands for
-    /// the other's and any other for itself, unless the third has no socket there, but has one that the owner lacks.
+    /// One node's own port stands for the other's, and any other for itself, if the third has a socket there. Otherwise, or
+    /// if all its ports are the owner's shifted by one amount, the sockets are paired in order. A port that Linux chose is
+    /// paired with its like, if there is one.
     pub fn counterpart(&self, port: u16, owner: Party, third: Party) -> u16 {
         let [of_owner, of_third] = [&owner, &third]
             .map(|(node, own)| self.0.get(node).map_or(std::slice::from_ref(own), Vec::as_slice));
         let usual = if port == owner.1 { third.1 } else { port };
-        let Some(place) = of_owner.iter().position(|&it| it == port) else { return usual };
-        let is_alike = |&it: &u16| (it < FIRST_EPHEMERAL) == (port < FIRST_EPHEMERAL);
-        let lacked = || of_third.iter().copied().filter(|it| !of_owner.contains(it));
-        if of_third.contains(&usual) && (port == owner.1 || lacked().next().is_none()) {
-            usual
-        } else if of_third.len() == of_owner.len() {
-            of_third[place]
-        } else {
-            let found = of_third.iter().copied().find(|&it| it == usual);
-            found.or_else(|| lacked().find(is_alike)).or_else(|| lacked().next()).unwrap_or(usual)
+        let alike = |all: &[u16]| {
+            Vec::from_iter(
+                all.iter().copied().filter(|&it| (it < FIRST_EPHEMERAL) == (port < FIRST_EPHEMERAL)),
+            )
+        };
+        let (owners, thirds) = (alike(of_owner), alike(of_third));
+        let Some(place) = owners.iter().position(|&it| it == port) else { return usual };
+        let paired = thirds.get(place).copied().filter(|_| thirds.len() == owners.len());
+        let is_shift =
+            |to: &u16| owners.iter().zip(&thirds).all(|(a, b)| b.wrapping_sub(*a) == to.wrapping_sub(port));
+        let lacked = || thirds.iter().chain(of_third).copied().find(|it| !of_owner.contains(it));
+        match of_third.contains(&usual) {
+            true => paired.filter(|to| port != owner.1 && is_shift(to)).unwrap_or(usual),
+            false => {
+                paired.filter(|to| !of_owner.contains(to) || is_shift(to)).or_else(lacked).unwrap_or(usual)
+            }
         }
+    }
+}
+
+#[test]
+fn each_port_is_paired_with_that_of_the_same_service() {
+    for (of_owner, of_third, expected) in [
+        (&[4000, 40_000][..], &[50_000, 4000][..], &[4000, 50_000][..]),
+        (&[4000, 5001], &[5002, 4000], &[4000, 5002]),
+        (&[30_303], &[30_303], &[30_303]),
+        (&[30_302], &[30_303], &[30_303]),
+        (&[9000], &[30_303], &[30_303]),
+        (&[40_000], &[50_000], &[50_000]),
+        (&[40_000], &[9000], &[9000]),
+        (&[9000, 5353], &[9000], &[9000, 5353]),
+        (&[5353, 4002, 40_000], &[5353, 4003, 50_000], &[5353, 4003, 50_000]),
+        (&[4001, 4002], &[4002, 4003], &[4002, 4003]),
+    ] {
+        let services = Services([(NodeId(0), of_owner.into()), (NodeId(1), of_third.into())].into());
+        let found =
+            of_owner.iter().map(|&port| services.counterpart(port, (NodeId(0), 9000), (NodeId(1), 9000)));
+        assert_eq!(Vec::from_iter(found), expected, "{of_owner:?} {of_third:?}");
     }
 }

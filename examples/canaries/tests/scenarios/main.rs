@@ -39,6 +39,7 @@ mod stuck_nodes;
 mod tcp;
 mod threads;
 mod tokio_nodes;
+mod traffic;
 mod unheard;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};

@@ -19,7 +19,9 @@ Only the last was built. The others were rejected by reasoning.
 ## The choice
 
 The attribute's macro runs in the compiler, whose arguments name each direct dependency's library. That gives its fingerprint, which has its features and the hashes of its own dependencies' fingerprints.
-The macro walks those, build scripts included, and puts a digest of every package's features in the executable. The names would take kilobytes in each scenario's listing and each failure's file, so a message cannot say which feature differs.
+The macro walks those, build scripts included, and puts a digest of that tree's features in the executable. The names would take kilobytes in each scenario's listing and each failure's file, so a message cannot say which feature differs.
+
+The first digest was of a set of packages and their features, in which a build script's copy of a crate stood in for the executable's (BS1).
 
 Anything unexpected gives no digest. Such a build is alike only if both requests are known and equal, so a change of cargo's format can make a pass stale, and never the reverse. Both of cargo's layouts are read.
 

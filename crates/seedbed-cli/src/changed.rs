@@ -80,5 +80,14 @@ pub fn changed_build(
             origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
         Recipe { profile: trace.flags.profile().or(by_assertions).map(String::from), ..Recipe::default() }
     };
-    Ok(build.resolve_as(target, &trace.recipe.clone().unwrap_or_else(guess))?)
+    let recipe = trace.recipe.clone().unwrap_or_else(guess);
+    let compiled = build.resolve_as(target.clone(), &recipe)?;
+    let is_alike =
+        |it: &Build| crate::args::origin(it, trace).is_ok_and(|of| it.departure_from(trace, &of).is_none());
+    if trace.recipe.is_some() || !trace.flags.knows_dependencies() || is_alike(&compiled) {
+        return Ok(compiled);
+    }
+    // An alias is as likely to have been typed at the workspace's root.
+    let at_root = build.resolve_as(target, &Recipe { packages: Some(Vec::new()), ..recipe });
+    Ok(at_root.ok().filter(is_alike).unwrap_or(compiled))
 }

@@ -73,7 +73,11 @@ impl Args {
     /// The build beside a file comes first, since the one that the user names can be right for only one of two builds.
     fn open<'a>(&self, path: &'a Path) -> anyhow::Result<OpenFile<'a>> {
         let mut trace = Trace::read(path)?;
-        let build = Build::beside(path, &trace)?.map_or_else(|| self.build.resolve_for(path, &trace), Ok)?;
+        let named =
+            self.build.build.as_deref().map(Build::open).transpose()?.filter(|it| it.digest() == trace.build);
+        let build = named
+            .or(Build::beside(path, &trace)?)
+            .map_or_else(|| self.build.resolve_for(path, &trace), Ok)?;
         let mut runner = self.limits.start(&build)?;
         if !self.original {
             runner.shrink_if_counted(&mut trace)?;

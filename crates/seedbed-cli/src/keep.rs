@@ -59,7 +59,7 @@ impl Args {
             return Err(BadInput(format!("nothing would try this regression, because {why}")).into());
         }
         // The build that was named may have the fix already.
-        let own = Build::beside(&self.file, &trace)?;
+        let own = Build::beside(&self.file, &trace)?.filter(|own| own.digest() != build.digest());
         let options = self.effort.options(&self.limits);
         for build in own.iter().chain([&build]) {
             let mut runner = Runner::start(build, options.clone())?;

@@ -14,7 +14,6 @@ use serde_json::Value;
 
 /// One thing that cargo has compiled or run.
 struct Unit {
-    package: String,
     /// What cargo appends to the names of its files.
     suffix: String,
     /// The file that holds its fingerprint's hash. The fingerprint is beside it.
@@ -33,26 +32,43 @@ pub(crate) fn observe(arguments: &[String]) -> Option<[String; 2]> {
     let roots = BTreeSet::from_iter(searched.filter_map(|it| profile_directory(it.as_ref())));
     let units = BTreeMap::from_iter(roots.iter().flat_map(|root| units_in(root)));
 
-    let libraries = values("--extern").filter_map(|it| Some(Path::new(it.split_once('=')?.1)));
-    let mut due = libraries.map(|it| hash_of_library(it, &units)).collect::<Option<Vec<_>>>()?;
-    let (mut seen, mut features) = (BTreeSet::new(), BTreeSet::new());
-    while let Some(hash) = due.pop() {
-        if !seen.insert(hash) {
-            continue;
-        }
-        let Unit { package, file, .. } = units.get(&hash)?;
-        let fingerprint: Value = serde_json::from_slice(&fs::read(file.with_extension("json")).ok()?).ok()?;
-        let active = fingerprint["features"].as_str()?;
-        features.extend((!["", "[]"].contains(&active)).then(|| format!("{package} {active}\n")));
-        for dependency in fingerprint["deps"].as_array()? {
-            due.push(dependency[3].as_u64()?);
-        }
-    }
-    let mut digest = FnvHasher::default();
-    features.iter().for_each(|line| digest.write(line.as_bytes()));
+    let libraries = values("--extern").filter_map(|it| it.split_once('='));
+    let used = libraries.map(|(name, file)| Some((name, hash_of_library(file.as_ref(), &units)?)));
+    let features = features_below(used.collect::<Option<_>>()?, &units, &mut BTreeMap::new())?;
     // The profiles of seedbed's commands inherit from `test`.
     let profile = Some(name(roots.first()?)?).filter(|it| *it != "debug" && !it.starts_with("seedbed-run"));
-    Some([format!("profile {}", profile.unwrap_or("test")), format!("dependencies {:016x}", digest.finish())])
+    Some([
+        format!("profile {}", profile.unwrap_or("test")),
+        format!("dependencies {:016x}", digest_of(&features)),
+    ])
+}
+
+/// A line for each of these dependencies that has features, or uses a crate that has. It says which copy of a crate has them,
+/// since a build script or a macro may use another. `digests` has those of the units that were seen before.
+fn features_below(
+    used: Vec<(&str, u64)>,
+    units: &BTreeMap<u64, Unit>,
+    digests: &mut BTreeMap<u64, Option<u64>>,
+) -> Option<String> {
+    let mut lines = BTreeSet::new();
+    for (name, hash) in used {
+        if !digests.contains_key(&hash) {
+            let file = units.get(&hash)?.file.with_extension("json");
+            let fingerprint: Value = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
+            let used = fingerprint["deps"].as_array()?.iter().map(|it| it[1].as_str().zip(it[3].as_u64()));
+            let below = features_below(used.collect::<Option<_>>()?, units, digests)?;
+            let all = fingerprint["features"].as_str()?.replace("[]", "") + &below;
+            digests.insert(hash, (!all.is_empty()).then(|| digest_of(&all)));
+        }
+        lines.extend(digests[&hash].map(|digest| format!("{name} {digest}\n")));
+    }
+    Some(String::from_iter(lines))
+}
+
+fn digest_of(text: &str) -> u64 {
+    let mut digest = FnvHasher::default();
+    digest.write(text.as_bytes());
+    digest.finish()
 }
 
 /// Libraries are in its `deps`, or from cargo 1.100 in `build/PACKAGE/SUFFIX/out`.
@@ -63,22 +79,22 @@ fn profile_directory(libraries: &Path) -> Option<&Path> {
 /// The finished units of a profile, by their fingerprints' hashes.
 fn units_in(root: &Path) -> Vec<(u64, Unit)> {
     let mut units = Vec::new();
-    let mut add = |package: &str, suffix: &str, directory: &Path| {
+    let mut add = |suffix: &str, directory: &Path| {
         let fingerprints = entries(directory).filter(|it| it.extension().is_some_and(|it| it == "json"));
         units.extend(fingerprints.map(|it| it.with_extension("")).filter_map(|file| {
             let hash = u64::from_str_radix(&fs::read_to_string(&file).ok()?, 16).ok()?.swap_bytes();
-            Some((hash, Unit { package: package.into(), suffix: suffix.into(), file }))
+            Some((hash, Unit { suffix: suffix.into(), file }))
         }));
     };
     for directory in entries(&root.join(".fingerprint")) {
-        if let Some((package, suffix)) = name(&directory).and_then(|it| it.rsplit_once('-')) {
-            add(package, suffix, &directory);
+        if let Some((_, suffix)) = name(&directory).and_then(|it| it.rsplit_once('-')) {
+            add(suffix, &directory);
         }
     }
     for package in entries(&root.join("build")) {
         for directory in entries(&package) {
-            if let Some((package, suffix)) = name(&package).zip(name(&directory)) {
-                add(package, suffix, &directory.join("fingerprint"));
+            if let Some(suffix) = name(&directory) {
+                add(suffix, &directory.join("fingerprint"));
             }
         }
     }
@@ -90,8 +106,12 @@ fn hash_of_library(library: &Path, units: &BTreeMap<u64, Unit>) -> Option<u64> {
     // One that is also a shared library has no suffix, and so one place for all its builds.
     let (name, suffix) = stem.split_once('-').map_or((stem, None), |(name, suffix)| (name, Some(suffix)));
     let (file, root) = (format!("lib-{name}"), profile_directory(library.parent()?)?);
+    // What `cargo check` made of it does have one.
+    let is_checked = |unit: &Unit| root.join(format!("deps/lib{name}-{}.rmeta", unit.suffix)).exists();
     let mut found = units.iter().filter(|(_, unit)| {
-        unit.file.starts_with(root) && unit.file.ends_with(&file) && suffix.is_none_or(|it| it == unit.suffix)
+        unit.file.starts_with(root)
+            && unit.file.ends_with(&file)
+            && suffix.map_or_else(|| !is_checked(unit), |it| it == unit.suffix)
     });
     found.next().filter(|_| found.next().is_none()).map(|(&hash, _)| hash)
 }
@@ -161,16 +181,26 @@ mod tests {
         for (from, to) in [
             ("'../my-store'", "'../my-store', features = ['fast']"),
             ("'../tables'", "'../tables'\ntables.features = ['small']"),
+            // Which copy of a crate has a feature counts too.
+            (
+                "'../tables'",
+                "'../tables'\nrenamed = { package = 'my-store', path = '../my-store', features = ['fast'] }",
+            ),
         ] {
             fs::write(root.join("node/Cargo.toml"), manifest.replace(from, to)).unwrap();
             assert!(digests.insert(observed("")[1].clone()), "{to}");
         }
         // What earlier builds have left behind does not count.
         fs::write(root.join("node/Cargo.toml"), manifest).unwrap();
+        let mut check = Command::new(env!("CARGO"));
+        check.args(["check", "--offline"]).env("CARGO_TARGET_DIR", root.join("target"));
+        assert!(check.current_dir(root.join("app")).output().unwrap().status.success());
         let arguments = compile(root, "");
         assert_eq!(observe(&arguments), Some(plain));
 
-        for (_, unit) in units_in(&root.join("target/debug")).iter().filter(|it| it.1.package == "my-store") {
+        for (_, unit) in
+            units_in(&root.join("target/debug")).iter().filter(|it| it.1.file.ends_with("lib-my_store"))
+        {
             fs::remove_file(&unit.file).unwrap();
         }
         assert_eq!(observe(&arguments), None);

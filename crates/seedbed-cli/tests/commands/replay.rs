@@ -149,6 +149,9 @@ fn the_libraries_of_a_build_that_is_not_trusted_are_never_loaded() {
     project.sh("mkdir build.libraries && echo code >build.libraries/libnode.so").exits(0);
     let file = project.catch("--out own").1;
     project.sh(&format!("seedbed replay {file}")).exits(100);
+    let named = format!("named/{}", &file[4..]);
+    project.sh(&format!("cp -a own named && seedbed diff {named} {named} --build ./build")).exits(0);
+    project.sh(&format!("seedbed keep {named} --build ./build")).exits(0);
     project
         .sh(&format!("cp -a own theirs && seedbed replay theirs/{}", &file[4..]))
         .exits(2)

@@ -41,8 +41,11 @@ impl Invocation {
         let line = line_of_parent()?;
         let here = fs::read_link(format!("/proc/{}/cwd", parent_id())).ok()?;
         let package = fs::canonicalize(env::var_os("CARGO_MANIFEST_DIR")?).ok()?;
-        let is_root = package.join("Cargo.lock").exists();
-        let parsed = parse(&line, |directory| !is_root && here.join(directory).starts_with(&package))?;
+        let manifest = fs::read_to_string(package.join("Cargo.toml")).ok()?.parse::<toml::Table>().ok()?;
+        let is_root = manifest.contains_key("workspace") && package.join("Cargo.lock").exists();
+        let is_inside =
+            |directory: &Path| here.join(directory).canonicalize().is_ok_and(|it| it.starts_with(&package));
+        let parsed = parse(&line, |directory| !is_root && is_inside(directory))?;
         let target_directory = parsed.target_directory.as_ref().map(|directory| here.join(directory));
         Some(Self { directory: here, target_directory, ..parsed })
     }

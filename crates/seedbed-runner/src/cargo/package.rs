@@ -39,9 +39,6 @@ pub struct Package {
     /// Whether it is its workspace's only member.
     #[serde(skip)]
     is_alone: bool,
-    /// Whether it is all that cargo chooses at the workspace's root, without a flag.
-    #[serde(skip)]
-    is_sole_default: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -61,7 +58,6 @@ pub(super) struct CargoTarget {
 struct Metadata {
     packages: Vec<Package>,
     workspace_root: PathBuf,
-    workspace_default_members: Vec<String>,
     #[serde(flatten)]
     directories: Directories,
 }
@@ -75,8 +71,7 @@ impl Package {
     /// The same, with the absolute path `here` in place of the current directory.
     pub(crate) fn find_around(name: Option<&str>, here: &Path) -> Result<Self, Error> {
         let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
-        let Ok(Metadata { packages, workspace_root, workspace_default_members, directories }) =
-            serde_json::from_slice(&output.stdout)
+        let Ok(Metadata { packages, workspace_root, directories }) = serde_json::from_slice(&output.stdout)
         else {
             let why = String::from_utf8_lossy(&output.stderr);
             return Err(Error::Input(format!(
@@ -102,7 +97,6 @@ impl Package {
             .map(|package| Self {
                 workspace_root,
                 directories,
-                is_sole_default: workspace_default_members == [package.id.as_str()],
                 is_alone: packages.len() == 1,
                 ..package.clone()
             })
@@ -118,9 +112,17 @@ impl Package {
     pub fn is_all_that_is_chosen(&self, recipe: &Recipe) -> bool {
         match recipe.packages.as_deref() {
             None => true,
-            Some([]) => self.is_sole_default,
+            Some([]) => self.is_alone || self.is_sole_default(),
             Some(flags) => self.is_alone || flags.iter().all(|it| *it == format!("--package={}", self.name)),
         }
+    }
+
+    /// Whether it is all that cargo chooses at the workspace's root, without a flag. `cargo metadata` says that only of the
+    /// current directory.
+    fn is_sole_default(&self) -> bool {
+        let has_no_list =
+            |root: toml::Table| root.get("workspace").and_then(|it| it.get("default-members")).is_none();
+        self.directory() == self.workspace_root && self.workspace_manifest().is_ok_and(has_no_list)
     }
 
     /// Whether one of its targets is a crate of this name.

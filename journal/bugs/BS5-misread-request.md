@@ -1,0 +1,13 @@
+# BS5. `--manifest-path ../Cargo.toml` was read as the package alone
+
+Status: fixed
+
+**Found by** a tester of the fixes to verdicts, a model. Class: wrong pass.
+
+**How it showed.** A bug needed another member's feature, and passed `--adapt` with nothing edited.
+
+**Cause.** The directory was compared without resolving `..`, and any `Cargo.lock` made a package a root.
+
+**Fix.** The directory is resolved, and a root must have a `[workspace]`. Equal requests still outweigh digests that differ, so a request that is misread in another way would do the same.
+
+**Test.** The suite has none yet. The tester's case was run again, and passes.

@@ -44,7 +44,7 @@ pub enum Kind {
     PthreadRwLock,
     /// That of `parking_lot` or `dashmap`.
     ParkingRwLock,
-    /// It is one of the [scopes](super::scopes), which is watched only to learn when it was opened.
+    /// It is one of the standard library's scopes, which is watched only to learn when it was opened.
     Scope,
     /// These three are in the process of an executable.
     ForeignMutex,

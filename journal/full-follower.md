@@ -32,3 +32,5 @@ A follower stops getting copies when its room would not hold eight times the nex
 
 The leader first weighed every entry of a message. But it sends a follower that has just rejoined what that has already copied, so a low one never heard that those were committed. The test of BM2 found it. A
 follower now says where its log ends.
+
+Nor was it seen that other rules take a follower for one that is level. A low leader made way for it ([BU2](bugs/BU2-leader-makes-way-for-a-full-follower.md)), and a recall waits for it ([BU1](bugs/BU1-retired-beside-a-full-follower.md)).

@@ -59,7 +59,9 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         if std::mem::replace(&mut latest, roster) != roster {
             latest_since = Instant::now();
         }
-        if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && roster.voters.includes(**id))
+        // One from which entries are withheld could not win.
+        let may_succeed = |id| roster.voters.includes(id) && !peers.withheld().contains(&id);
+        if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && may_succeed(**id))
             && incarnation.store.ask_for_space().await.is_some_and(|space| !space.has_room_for_files())
         {
             tracing::warn!("this disk has too little space left to lead; making way for coordinator {to}");

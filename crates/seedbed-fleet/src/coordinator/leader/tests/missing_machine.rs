@@ -260,3 +260,39 @@ fn a_new_leader_counts_no_match_beside_its_author_until_the_other_workers_could_
         assert_eq!(it.audit_matches(), 1);
     }
 }
+
+#[test]
+fn a_worker_that_keeps_joining_with_an_audit_that_it_cannot_start_does_not_keep_it_from_counting() {
+    for (not_started, matches) in [(1, 1), (0, 0)] {
+        let (mut it, [run, audit]) = Fixture::with_one_worker();
+        it.report(run.job, ended_like(PASS, &run));
+        it.commit_all();
+        it.join(OTHER, "a", 1);
+        it.report(audit.job, JobResult::matched());
+        assert_eq!(it.audit_matches(), 0);
+        // The other worker is late with it, so the author gets a second copy.
+        let (author, began) = (it.leader.sessions.get_mut(SESSION).unwrap().worker.location.worker, it.now);
+        while !it.leader.dispatcher.holds(author, audit.job) {
+            assert!(it.now - began < Duration::from_secs(3600), "no copy came");
+            it.now += TICK;
+            it.handle(LeaderEvent::Tick);
+        }
+
+        let (machine, process, held) = ("a".into(), OTHER.0 as u32, vec![audit.job]);
+        let join = Join {
+            machine,
+            process,
+            port: 0,
+            slots: 1,
+            memory: u64::MAX,
+            glibc: None,
+            held,
+            ages: Vec::new(),
+            not_started,
+        };
+        it.handle(LeaderEvent::Joined(SessionId(3), join));
+        it.report(audit.job, JobResult::matched());
+
+        assert_eq!(it.audit_matches(), matches);
+    }
+}

@@ -195,13 +195,13 @@ fn a_program_without_section_headers_gets_its_traps_or_is_refused() {
 #[test]
 fn a_link_is_kept_if_the_image_has_what_it_leads_to() {
     let directory = tempfile::tempdir().unwrap();
-    let [app, shared] = ["app", "shared"].map(|name| directory.path().join(name));
-    [&app, &shared].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+    let [app, assets] = ["app", "assets"].map(|name| directory.path().join(name));
+    [&app, &assets].into_iter().for_each(|path| fs::create_dir(path).unwrap());
     fs::write(directory.path().join("outside"), "text").unwrap();
-    for (name, target) in [("here", "."), ("beside", "../shared"), ("away", "../outside")] {
+    for (name, target) in [("here", "."), ("beside", "../assets"), ("away", "../outside")] {
         std::os::unix::fs::symlink(target, app.join(name)).unwrap();
     }
-    let image = Image::new("mine").file("/app", app).file("/usr/share", shared);
+    let image = Image::new("mine").file("/app", app).file("/usr/share", assets);
     for (place, expected) in [("/app/here", "."), ("/app/beside", "/usr/share")] {
         assert!(
             matches!(entry(image.clone(), place).1, Entry::Link(target) if target == expected),

@@ -8,3 +8,28 @@ The testers were models. None of these has a case.
 | Hosting | Followed up as GH1 to GH4, and BP13 | The fixes of BA8, AK1, AK2, AK5 to AK7 and BH7 |
 | Fleet | `--stop-after` is green if the last result is a known failure. A killed backup leaves a hidden file | The fixes of BK1 to BK7, UG5, AG9 and AB12. Lossy links and quotas |
 | Verdicts and kit | A card's HTML may not name the limit that a run exceeded | Large sweeps with known failures, and what shrinking them all costs. The fixes of BJ8 to BJ10, ER3, ER4 and K50 |
+
+## Later testers
+
+The fixes of BA8, AK1, AK2, AK5 to AK7, BH7, BJ8, BJ9 and ER3 held, as did TCP's staged calls. A sweep of 42,000 runs with 29,716 known failures passed, and its shrinking cost ten times its running.
+
+These were seen, and have no case or entry yet:
+
+- `run --known` drops an entry with a misspelt scenario in silence.
+- A `.seedbed-files` that is not UTF-8 gives an error that does not name it.
+- A file `._x.seedbed` among kept regressions turns the tests red.
+- A newline in `--out` gives a wrong path in the line `replay`.
+- A node passes with 1,500 MiB from `MAP_POPULATE`.
+- `reset_connections` says nothing if there is no connection.
+- A kill while `damaged/` is being removed can leave a folder `unidentified-*`.
+- A leader whose syncs take 0.8 s keeps its place beside two quick disks, and sweeps take four times as long.
+
+## The cases of 0.4.0's testers, run again
+
+On a2b645f4, 103 of their 107 scripts and sets of rows that were reached were right. The run was stopped for the machine's sake, before most of the cases of earlier releases and all of the fleet's.
+
+| Case | Result |
+| --- | --- |
+| `tabs-change-an-id.sh` | Wrong, although AC5 had been called fixed. It has a second fix |
+| `unpolished-night-compares.sh` | Its control failed, on a loaded machine. It interrupts polishing after 5 s, and was written for counted failures, which AB10's fix removed. Not mended |
+| `copy-from-a-connection.sh`, `real-processor.sh` | They need Go 1.26 |

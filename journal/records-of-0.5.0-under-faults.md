@@ -74,3 +74,27 @@ Every promise of the list that is not named above, including local runs, reports
 - Repeat: the ledger's clock (BK6); `--stop-after`; an election when deleting on full disks, with no harm; a worker with a limit on data size starts and can run nothing (it says why).
 - Not tried: the stall of 91 s, the stray SIGHUP, distant workers and packet loss, a deleted pack, quotas, rereading retention.
 - New, seen once: a backup killed by SIGKILL leaves a hidden `.tmp*` file that the next backup does not remove.
+
+## A second record, of a2b645f4
+
+Another tester, also a model, ran the same audit with its relays of bytes replaced by a reflector of IP packets, so that TCP itself met loss, delay, reordering and cuts.
+Six new episodes add lossy links, a spell of delay, hung and unequally slow disks, and a starved leader. No saved verdict was lost, doubled or changed.
+
+| Seed | Coordinators | Their round trip, and steady loss | Episodes | Calls | Verdicts |
+| --- | --: | --- | --: | --: | --: |
+| 601 | 3 | 2 to 20 ms, 0.2% | 36 | 3,261 | 39,871 |
+| 602 | 5 | 2 to 20 ms, 0.2% | 41 | 3,521 | 53,524 |
+| 603 | 3 | 10 to 60 ms, 0.3% | 17 | 1,951 | 11,408 |
+| 604 | 5 | 40 to 150 ms, 0.05% | 5 | 1,321 | 4,724 |
+
+| Outcome | Promises |
+| --- | --- |
+| Held | P1 to P7, P15 to P30, P32 to P35, P37, P39 to P43, P45 to P49, P65, P189, P209, P212 to P217 and P243 |
+| Held, as far as tried | P50, P59, P61, P89, P187, P188, P190, P191, P193, P203 to P207, P218, P237, P246, P248 to P250, P254, P257, P267, P269 and P277 |
+| Broken, in separate experiments | P31 (BR7), P36 (BR1, BR8), P38 (BR9), P44 (BR6), P53 (BR2), P54 and P176 (BR10), P194 and P265 (BR3), P255 (BR4), P263 (BR5) |
+| No evidence | The rest |
+
+Upgrades from 0.3.0 and 0.4.0 held, each with 12 kills during the first starts, and so did restores of their backups. Quotas could not be mounted.
+
+The judge was changed once after it failed. It no longer compares the checksum of an inconclusive verdict with a local run's if the sweep lowered the wall limit, which the file now records (BJ4).
+With the same limits, a local run gave the sweep's checksum for the example of each history. Seed 601's two alarms for P25 came from a stand-in for a build that was not ready. The judge's self-test was not run.

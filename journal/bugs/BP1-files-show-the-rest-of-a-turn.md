@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** They read the disk as it was after the operations that the world has applied, as a kill would leave it. In the middle of a turn that goes on to write, each call copies the disk's tree.
 
 **Test.** `rest_of_turn::files_are_read_as_they_were_at_the_event` in the canaries, which failed without the fix.
+The tester's case is right now.

@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** A declared one needs only a node that is present, as a declared impairment does. It costs nothing.
 
 **Test.** `full_disks::a_declared_fault_of_a_disk_begins_while_its_node_is_down` in the canaries. It was not run without the fix, but the tester's case failed before it.
+The tester's case is right now.

@@ -16,3 +16,4 @@ Making it a real exit was rejected. A crash excuses a node in `agree`, in groups
 It costs users the values of a node that has done its job and returned. They must be awaited before that, or the node must keep running.
 
 **Test.** `returns::a_scenario_sees_a_return_as_an_exit_whether_or_not_it_allows_exits` in the canaries, which failed without the fix.
+The tester's case is right now.

@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** The texts that the original and its copy write are compared too, so any type whose binary form holds less is refused. Carrying the scope would need another encoding of every message, and so of every stored log.
 
 **Test.** `round_trip::tests::so_is_what_only_the_text_form_of_a_type_has` in `seedbed-node`, which failed without the fix.
+The tester's case is right now.

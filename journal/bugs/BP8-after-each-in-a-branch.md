@@ -14,3 +14,4 @@ A scenario that switches its `after_each` by a parameter now needs `sometimes_if
 Telling such a branch from one that depends on the run would be a guess from tokens, and a wrong guess would be a pass.
 
 **Test.** `the_trigger_of_an_after_each_is_demanded_like_a_sometimes` in `seedbed-macros`. It was not run without the fix, but the tester's case failed before it.
+The tester's case is right now.

@@ -93,3 +93,35 @@ A model that wrote none of these changes read them, and ran none. What it found 
 | `a_burst_of_quick_sweeps…`, and the dispatcher's model | Stops are stored, and counted there (AG9) | Yes. The counts, times and seeds are the same |
 | The case of FF3 | Its flood holds 10,000 connections in place of 500, and opens them more slowly | Yes in what it demands, but its workload changed |
 | The case of K17 | It also denies namespaces, which is what remains | Yes. A new test has the old form, where namespaces are allowed |
+
+## After a2b645f4
+
+A model that wrote none of these changes read them, up to a2d3a001, and ran none. What it found less strict is not yet mended, and belongs to AB17.
+
+| Test | Change and why | As strict? |
+| --- | --- | --- |
+| `a_tapped_node_may_show_its_acceptance_late` | A challenge after a handshake fails the node at the next handshake or the deadline, not at once. A correct node that sends late was blamed (GK1) | No, but the old demand was wrong. A new test has both ways to fail |
+| `a_list_of_known_failures_changes_no_shrunk_schedule` | A follower that only a wide id covers is polished at once (AB10) | No. A list may now change that follower's schedule, which must equal the briefly polished one. The rest is exact |
+| The case of UG5 | Deleted with its fix | No. It demanded service with a round trip of 2.5 s. The tests demand it at 0.7 s, and at 2.2 s only that a coordinator rejoins, over one slow link |
+| The case of RD4 | Deleted, since no record is shared any more (AK2) | No. `a_decoded_record_is_the_nodes_own` has no crash, and measures no memory |
+| The cases of FF4 and BE4 | Deleted with their fixes | Yes in what they demand, but their workloads changed. A spoilt byte stands for the failed read, and the small disk has 100 MiB in place of 700 |
+| The cases of AA17, AB4, AB15, AB19, AB22, AC4 and FS1 | What they showed is fixed, and each now shows what is left | Each entry names a test for the fixed part. AB4's has the same defect and 100 seeds. Most were not compared line by line |
+| The cases of AA12 and WE4 | One has a prepared table and the other a known group, which is what remains | Yes. New tests have the old forms |
+| The cases of other fixed bugs | Deleted with their fixes | Each entry names a test in their place. Most were not compared line by line |
+| `what_fjall_cuts_from_a_sound_journal_is_put_back` | Deleted with its mechanism (FF4) | Yes, stricter. Its replacement also has a death and a sealed journal |
+| `a_group_is_folded_while…` | It demanded the fold that is BN5 | Yes. Two groups must lead, and only a follower may fold |
+| `a_pool_is_run_on_only_until…` | It demanded that a real deadlock be missed (BL5) | Yes, stricter. That deadlock must be found, though it no longer shows that the watch is short |
+| `a_red_test_prints_commands…` | It executes the printed line, in place of matching `cargo test` (BN2) | Yes. Another test still matches cargo's line |
+| Tests of recipes | Another build now also differs in what it saw, and `--package` confirms no file without a recipe (BN1, BN3) | Yes, stricter. One status of 0 became 106 |
+| `no_way_of_following_a_sweep_passes…` | One more row, and an `error` for 106 and a `failure` for 100 | Yes, stricter |
+| Three tests of pruning, the fault test `shared-chunks`, and `a_build_that_another_key_submitted…` | They count or skip a build's mark, and a refusal has other words (EV1) | Yes. The counts are exact, and the builds' bytes are compared |
+| The other fault tests | Helpers moved, and a schedule is added | Yes. No limit, timing, workload or seed changed |
+| The scenarios `serves` and `one_job` | They declare `sometimes_if_reached` for an `after_each` that a parameter switches (BP8) | Yes. It keeps the demand that they had |
+| Seven tests of repeats and audits | Their counter lies in a prepared table, since a rehearsal now catches a plain static first (AA12) | Yes. The assertions are the same |
+| The stock scenario | Hostile seeds also have a NAT (BQ3) | Yes. It adds a fault, so those seeds run differently |
+| The comparison with Linux | It draws `EPOLLET` for UDP (AB15), tames IPv6's local routes (FS2), and wants distinct pairs of ports | Yes, stricter. The number of seeds is the same |
+| The model of scenarios | A waiting signal comes before the rest of a turn (BP6) | Yes. Only its predictions changed |
+| The dispatcher's model | A worker that joins again tells the ages of its jobs (FR5) | Yes. The assertions are the same |
+| `a_nodes_last_words_are_not_routine` | It demands the last 16 lines, not one (FR7) | Yes, stricter |
+| Tests of excuses, of `compare`, of actions at an event, and the variants | More disturbances and rows | Yes. The old ones remain |
+| `scoped_under_lock`, `slow_boot`, and `a_link_is_kept_if…` | A number keeps two closures apart, a node gets two more lines, and a folder is renamed | Yes. The assertions are the same |

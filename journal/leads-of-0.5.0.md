@@ -39,4 +39,4 @@ On a2b645f4, 103 of their 107 scripts and sets of rows that were reached were ri
 Each was seen once. Memory that is allocated after the run can make it inconclusive. `/var/run` is absent. `mallinfo` may miss `pvalloc`. A library's constructor that waits for a file hangs the command.
 Listing a build's scenarios runs its constructors outside the seal. The child of a script that is given as `--build` outlives the command. One sweep was refused although two of three disks had room. One start of five coordinators timed out under load.
 
-No tester has tried the fixes of BS1 to BS5, BS7, BT9, BT11, BU2, BQ5, BQ6 or BR1 to BR10.
+No tester has tried the fixes of BS1 to BS5, BS7, BT9, BT11, BU2, BQ5, BQ6, BR3, BR5, BR6, BV1, BV4 or BW1.

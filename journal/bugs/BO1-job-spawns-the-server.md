@@ -19,3 +19,5 @@ Counting the ids of tasks was rejected, since a job may have a runtime of its ow
 **Test.** `returns::a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence` has ten wrong programs and four right ones, each with a new pool and an old one. It failed without the fix. The first case now passes.
 
 **What is left:** BT2.
+
+That test failed when tokio had the whole workspace's features: `main` stopped waiting while a job was under way. It now goes on waiting unless something other than the pool has woken the runtime.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Where no exit is allowed, the world never heard of the return.
 
-**Fix.** The return is logged as an exit with status 0. `exited` holds, the node's values are withdrawn, and no signal reaches it.
+**Fix.** The return is logged as an exit with status 0. `exited` holds. The first form also withdrew the node's values and dropped its signals, which caused [BV4](BV4-return-excuses.md).
 
 Making it a real exit was rejected. A crash excuses a node in `agree`, in groups and in the discovery kit, so a server that gives up would have passed those. For the same reason `is_up` has no safe answer, and fails the run:
 "up" passes a check that it serves, and "down" passes a scenario that checks only the nodes that are up.

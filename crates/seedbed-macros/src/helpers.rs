@@ -220,7 +220,9 @@ mod tests {
         for body in ["if elected { sim.after_each(\"name\", a, b).within(c) }", "answers(sim, \"name\")"] {
             assert_eq!(demanded(body, &["", helper]), "\"the trigger of `name`\"", "{body}");
         }
-        assert!(demanded("sim.after_each(&made(), a, b)", &[""]).ends_with("COMPUTED_SOMETIMES"));
+        let helper = "pub fn both(sim: &mut S, one: &str, two: &str) { sim.after_each(one, a, b); sim.sometimes(two, c) }";
+        assert_eq!(demanded("both(sim, \"a\", \"b\")", &["", helper]), "\"b\" , \"the trigger of `a`\"");
+        assert_eq!(demanded("hooks.after_each(|| ())", &[""]), "");
     }
 
     #[test]

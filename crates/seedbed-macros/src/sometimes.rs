@@ -60,15 +60,10 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// Whether it has the name of a method that demands something of at least one run.
-    pub fn is_of_check(&self) -> bool {
-        self.name == "sometimes" || self.name == "after_each"
-    }
-
-    /// The name of the check, if this calls such a method.
-    pub fn check_name(&self) -> Option<&Value> {
+    /// The name of the check, if this calls that method.
+    pub fn check_name(&self, method: &str) -> Option<&Value> {
         match self.form {
-            _ if !self.is_of_check() => None,
+            _ if self.name != method => None,
             Form::Bare => None,
             Form::Method => self.arguments.first(),
             Form::Path(_) => self.arguments.get(1),
@@ -297,7 +292,7 @@ mod tests {
 
     fn expansion(code: TokenStream) -> String {
         let found = Scan::of(code, &[]).calls.into_iter().filter_map(|call| {
-            let Value::Text(name) = call.check_name()? else { return None };
+            let Value::Text(name) = call.check_name("sometimes")? else { return None };
             let conditions = call.conditions.iter().map(|text| text.parse::<TokenStream>().unwrap());
             Some(quote!(#(#[cfg(#conditions)])* #name))
         });

@@ -97,17 +97,19 @@ impl<'a> View<'a> {
     /// or as one that a fault excuses.
     #[track_caller]
     pub fn is_up(self, node: NodeId) -> bool {
-        let should_be_up = self.should_be_up(node);
-        if should_be_up && self.exit(node).is_some() {
-            self.0
-                .misreader
-                .set(Some((Location::caller(), "it asks whether a node is up whose `main` has returned")));
+        self.refuse_if_returned(node, Location::caller());
+        self.should_be_up(node)
+    }
+
+    /// Panics if the scenario's line `user` counts on a node whose `main` has returned where no exit is allowed.
+    pub(crate) fn refuse_if_returned(self, node: NodeId, user: &'static Location<'static>) {
+        if self.status(node).is_some_and(|status| status.is_up && status.exit.is_some()) {
+            self.0.misreader.set(Some((user, "it counts on a node whose `main` has returned")));
             panic!(
                 "the `main` of {} has returned, which ends its process. Keep it running, or call `sim.allow_exits`",
                 self.name(node)
             )
         }
-        should_be_up
     }
 
     /// Whether the node has booted, and neither a crash nor an allowed exit has taken it down since.
@@ -315,6 +317,7 @@ impl<'a> View<'a> {
         value: &[u8],
         value_type: &[u8],
     ) -> T {
+        self.refuse_if_returned(node, reader);
         let (value_type, unwritten): (ValueType<'_>, &[u8]) =
             postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {

@@ -250,6 +250,8 @@ impl Replica {
         if let Some(vote) = vote {
             incarnation.spent_ballot.get_or_init(|| vote.leader_id);
         }
+        // A purge that an earlier instance had put off ended with it.
+        incarnation.store.purge_goal.store(0, std::sync::atomic::Ordering::Relaxed);
         let _ = incarnation.raft.set(
             raft::start(self.config.id, incarnation.id, &incarnation.store, &self.peers, backoff, in_use)
                 .await?,

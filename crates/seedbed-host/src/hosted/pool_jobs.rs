@@ -22,10 +22,13 @@ struct Pool {
     idle: BTreeSet<ThreadId>,
     /// That of the main thread, while it waits.
     waker: Option<Waker>,
+    /// Whether something else than the pool has woken the runtime during that wait.
+    is_runtime_needed: bool,
 }
 
 /// Each boot has its own statics.
-static POOL: Mutex<Pool> = Mutex::new(Pool { threads: 0, idle: BTreeSet::new(), waker: None });
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { threads: 0, idle: BTreeSet::new(), waker: None, is_runtime_needed: false });
 
 thread_local! {
     static IS_OF_POOL: Cell<bool> = const { Cell::new(false) };
@@ -45,7 +48,10 @@ pub(super) fn watch(builder: &mut Builder) -> &mut Builder {
             with_pool(|pool| pool.threads -= 1);
             wake_if(|| !any());
         })
-        .on_thread_unpark(|| wake_if(|| true))
+        .on_thread_unpark(|| {
+            with_pool(|pool| pool.is_runtime_needed |= pool.waker.is_some());
+            wake_if(|| true);
+        })
 }
 
 fn wake_if(is_due: impl FnOnce() -> bool) {
@@ -66,9 +72,9 @@ pub(super) fn any() -> bool {
 
 /// Waits until none is, or until anything else has need of the runtime.
 pub(super) async fn wait() {
-    let mut has_waited = false;
     poll_fn(|cx| {
-        if std::mem::replace(&mut has_waited, true) || !any() {
+        // A thread that only waits for one of the pool's own locks seems idle for a moment.
+        if with_pool(|pool| pool.is_runtime_needed) || !any() {
             return Poll::Ready(());
         }
         with_pool(|pool| pool.waker = Some(cx.waker().clone()));

@@ -19,38 +19,42 @@ pub(super) struct Site<'a> {
 impl Crate {
     /// The name of each check that the code asks for. It is `None` if only a run can tell.
     pub(super) fn check_names(&self, site: Site<'_>) -> Vec<(Option<String>, Conditions)> {
-        let names = site.scan.calls.iter().filter_map(|call| Some((self.name_given(call, site, 0)?, call)));
-        // Whoever calls this code names the others.
-        let own =
-            names.filter(|((name, _), _)| **name != Value::OfMacro && parameter(name, site.scan).is_none());
-        own.map(|((name, check), call)| {
-            let demand = |name| if check == "after_each" { format!("the trigger of `{name}`") } else { name };
-            (self.text_of(name, site, 0).map(demand), call.conditions.clone())
-        })
-        .collect()
+        // A trigger whose name only a run can tell is demanded once its line is reached.
+        let triggers = self.names_given_to("after_each", site).into_iter();
+        let triggers =
+            triggers.filter_map(|(name, own)| Some((Some(format!("the trigger of `{}`", name?)), own)));
+        self.names_given_to("sometimes", site).into_iter().chain(triggers).collect()
     }
 
-    /// The argument that becomes the name of a check, if any does, and the method that makes the check.
-    fn name_given<'a>(&self, call: &'a Call, site: Site<'_>, depth: u32) -> Option<(&'a Value, String)> {
-        if call.is_of_check() || depth == DEPTH_MAX {
-            return Some((call.check_name()?, call.name.clone()));
+    fn names_given_to(&self, method: &str, site: Site<'_>) -> Vec<(Option<String>, Conditions)> {
+        let names =
+            site.scan.calls.iter().filter_map(|call| Some((self.name_given(method, call, site, 0)?, call)));
+        // Whoever calls this code names the others.
+        let own = names.filter(|(name, _)| **name != Value::OfMacro && parameter(name, site.scan).is_none());
+        own.map(|(name, call)| (self.text_of(name, site, 0), call.conditions.clone())).collect()
+    }
+
+    /// The argument that becomes the name of a check, if any does.
+    fn name_given<'a>(&self, method: &str, call: &'a Call, site: Site<'_>, depth: u32) -> Option<&'a Value> {
+        if call.name == method || depth == DEPTH_MAX {
+            return call.check_name(method);
         }
         self.meanings(&call.name, &call.form, site.module, site.types).into_iter().find_map(|helper| {
             let module = if helper.kind == Kind::Macro { site.module } else { &helper.module };
             let inner = Site { scan: &helper.scan, module, ..site };
             let is_given = |value: &Value| *value == Value::OfMacro || parameter(value, inner.scan).is_some();
             let calls = inner.scan.calls.iter().filter(|it| it.arguments.iter().any(is_given));
-            let (name, check) =
-                calls.filter_map(|it| self.name_given(it, inner, depth + 1)).find(|it| is_given(it.0))?;
+            let name = calls
+                .filter_map(|it| self.name_given(method, it, inner, depth + 1))
+                .find(|it| is_given(it))?;
             // Counting from the end leaves out a receiver. A macro's pattern is not read, so it must be given one text.
             let texts =
                 Vec::from_iter(call.arguments.iter().filter(|it| self.text_of(it, site, 0).is_some()));
-            let given = match (parameter(name, inner.scan), &texts[..]) {
+            match (parameter(name, inner.scan), &texts[..]) {
                 (Some(from_end), _) => call.arguments.iter().rev().nth(from_end),
                 (None, [only]) => Some(*only),
                 (None, _) => Some(&Value::Computed),
-            };
-            Some((given?, check))
+            }
         })
     }
 

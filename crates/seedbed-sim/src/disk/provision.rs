@@ -94,9 +94,9 @@ impl Disk {
             .filter(|&inode| self.visible[inode].pages().is_some())
             .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
         self.unwritten.forget(file);
-        // A node may tell by its time that a file has been replaced.
+        // A node may tell by its time that a file has been replaced, even if it reads only whole seconds.
         let modified = match existing.filter(|&inode| inode == file) {
-            Some(_) => self.installed_at.max(self.visible[file].modified + Duration::from_nanos(1)),
+            Some(_) => self.installed_at.max(Duration::from_secs(self.visible[file].modified.as_secs() + 1)),
             None => self.installed_at,
         };
         for tree in [&mut self.visible, &mut self.durable] {

@@ -56,7 +56,6 @@ where
         note!(sim, "after_each({name}, {}).within({limit:?})", trigger.in_full());
         sim.incomplete.pop();
         if !sim.refuse_if_empty(&name, &trigger, &location) {
-            sim.inside(|sim| sim.demand(&trigger_of(&name), false));
             sim.monitor(Responses {
                 name,
                 location,
@@ -71,11 +70,6 @@ where
             });
         }
     }
-}
-
-/// What an `after_each` demands of at least one run. The scenario's attribute words it alike.
-fn trigger_of(name: &str) -> String {
-    format!("the trigger of `{name}`")
 }
 
 /// The monitor of one `after_each`.
@@ -220,6 +214,6 @@ where
     fn report(&self, coverage: &mut Coverage) {
         let judged = (self.triggers - self.unjudged) as u64;
         *coverage.exercised.entry(self.name.clone()).or_default() += judged;
-        *coverage.sometimes.entry(trigger_of(&self.name)).or_default() |= judged > 0;
+        *coverage.sometimes.entry(format!("the trigger of `{}`", self.name)).or_default() |= judged > 0;
     }
 }

@@ -7,7 +7,7 @@ use super::handle::Sim;
 use crate::Launch;
 use seedbed_format::Coverage;
 
-/// What the attribute demands if the code has a `sometimes` or an `after_each` whose name it cannot read. Any undeclared name meets it.
+/// What the attribute demands if the code has a `sometimes` whose name it cannot read. Any undeclared name meets it.
 #[doc(hidden)]
 pub const COMPUTED_SOMETIMES: &str = "any `sometimes` with a computed name";
 
@@ -22,12 +22,6 @@ impl<L: Launch> Sim<L> {
         if (self.sometimes.is_literal)(name) {
             self.sometimes.literals.insert(name.into());
         }
-        self.demand(name, holds);
-    }
-
-    /// Notes that the run has reached something that must hold in at least one run.
-    #[track_caller]
-    pub(super) fn demand(&mut self, name: &str, holds: bool) {
         if !self.coverage.sometimes.contains_key(name)
             && let Some(is_met) = self.coverage.sometimes.get_mut(COMPUTED_SOMETIMES)
         {

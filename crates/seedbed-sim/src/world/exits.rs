@@ -9,10 +9,9 @@ use crate::record::RecordKind;
 use seedbed_format::{EventId, Exit, NodeId, Signal};
 
 impl World {
-    /// Gives a node a signal: at once, when it resumes, or never if its process has ended.
+    /// Gives a node a signal: at once, when it resumes, or never if it is down.
     pub fn signal(&mut self, node: NodeId, id: EventId, signal: Signal) {
         if self.nodes[node.index()].up
-            && self.nodes[node.index()].exit.is_none()
             && !self.nodes.keep_if_paused(node, self.now(), || Waiting::Signal(id, signal))
         {
             self.nodes.note_signal(node);

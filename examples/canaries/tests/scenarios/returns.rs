@@ -139,6 +139,11 @@ fn gives_up(sim: &mut Sim<Blocking<BriefServer>>) -> Outcome {
         "exits" => sim.wait(exited(ada)).within(secs(5)).map(drop),
         "serves" => sim.wait(serving()).within(secs(5)).map(drop),
         "goes on serving" => sim.wait(serving().lasting(secs(2))).within(secs(5)).map(drop),
+        "never serves" => sim.never("it serves", serving()).during(secs(1)),
+        "ends at a signal" => {
+            sim.signal(ada, Signal::Terminate);
+            sim.wait(exited(ada)).within(secs(5)).map(drop)
+        }
         "is up" => sim.check("it is up", sim.view().is_up(ada)),
         _ => {
             sim.restart(ada);
@@ -476,5 +481,14 @@ fn a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence() {
             };
             assert!(is_right, "{way}, seed {seed}: {conclusion:?}");
         }
+    }
+}
+
+#[test]
+fn a_return_that_was_not_allowed_excuses_no_value_and_answers_no_signal() {
+    let mut runner = runner();
+    for check in ["later never serves", "later ends at a signal"] {
+        let ending = attempt(&mut runner, &run("gives_up", &[("check", check)]));
+        assert!(ending.conclusion.failure().expect(check).message.contains("has returned"), "{check}");
     }
 }

@@ -159,6 +159,10 @@ impl<L: Launch> Sim<L> {
         self.refuse_if_taken_down(node, "a signal");
         self.boot_if_due(node);
         let id = self.action_id();
+        self.finish_pending_work();
+        if self.proceed().is_ok() {
+            self.view().refuse_if_returned(node, std::panic::Location::caller());
+        }
         self.act_between_turns(|world| world.signal(node, id, signal));
     }
 

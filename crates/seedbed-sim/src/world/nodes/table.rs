@@ -88,13 +88,6 @@ impl NodeState {
     pub(super) fn keep_status(&mut self, log: &Log) {
         self.past.keep_status(self.status(), log);
     }
-
-    /// Call this after the end of the process is logged.
-    fn withdraw_values(&mut self, log: &Log) {
-        for (name, value) in std::mem::take(&mut self.published) {
-            self.past.keep_value(name, Some(value), log);
-        }
-    }
 }
 
 /// The value that a node last published under some name.
@@ -208,7 +201,6 @@ impl NodeTable {
     pub(crate) fn note_return(&mut self, node: NodeId, cause: EventId, timeline: &mut Timeline) {
         self.note_exit(node, Exit::Status(0), &timeline.log);
         timeline.record(cause, Some(cause), node, false, RecordKind::Return);
-        self.states[node.index()].withdraw_values(&timeline.log);
     }
 
     /// Has the node boot at `time`, or as soon after it as it can.
@@ -260,7 +252,9 @@ impl NodeTable {
             return None;
         }
         timeline.record(id, None, node, decided, RecordKind::Crash);
-        state.withdraw_values(&timeline.log);
+        for (name, value) in std::mem::take(&mut state.published) {
+            state.past.keep_value(name, Some(value), &timeline.log);
+        }
         state.stalled.clear();
         state.earliest_boot = timeline.now() + RESTART_TIME;
         state.latest_turn = timeline.log.end();

@@ -1,0 +1,19 @@
+# BV9. A skew at an executable's line now fails `checks-complete` although the program reads only the monotonic clock
+
+Status: open
+
+**Found by** a tester of the fixes, a model. Class: wrong failure.
+
+**Caused by the fix** fcb8d6f0 (FS1). Its entry admits it ("any of its readings counts"), but the manual does not.
+
+**Promise.** order.md: a change of its skew fails `checks-complete` "if it could have changed" a call in the rest of the turn. faults.md: under a skew, "`Instant` and timers are not affected".
+
+**How it showed.** A C program prints a line and reads `CLOCK_MONOTONIC`, as an event loop does before it sleeps. It never reads the calendar. `impair(Skew)` at that line fails the run. The message does name the way round.
+
+**Control.** It passes without that reading. A Rust node that reads `Instant` there passes.
+
+**Cause.** `Proxy::count_clock_reads` (`seedbed-host/src/foreign/mod.rs`) calls `rely_on_calendar` for any count, since the stub does not say which clock it has read.
+
+**Fix.** None has been tried yet.
+
+**Case.** `tests/open-bugs/BV9/executable-at-a-line.sh`.

@@ -98,3 +98,8 @@ Upgrades from 0.3.0 and 0.4.0 held, each with 12 kills during the first starts, 
 
 The judge was changed once after it failed. It no longer compares the checksum of an inconclusive verdict with a local run's if the sweep lowered the wall limit, which the file now records (BJ4).
 With the same limits, a local run gave the sweep's checksum for the example of each history. Seed 601's two alarms for P25 came from a stand-in for a build that was not ready. A second reader repeated one of those runs, and found the change sound but less strict than it could be: a local run with the same limit should replace the comparison. That was not done, and the judge's self-test was not run.
+
+## Starting Raft again
+
+A third tester, a model, recorded three coordinators through 26 new starts of Raft on an open store, with kills, pauses, and old or empty disks: 1,808 calls and about 18,700 verdicts. No promise about a verdict was broken.
+P243's judge raised five alarms, although the right build arrived each time. It probably counts a build's hidden mark, which was not confirmed. From openraft's source, the tester judged the rules for voting and rejoining as strict as before.

@@ -20,4 +20,5 @@ Counting the ids of tasks was rejected, since a job may have a runtime of its ow
 
 **What is left:** BT2.
 
-That test failed when tokio had the whole workspace's features: `main` stopped waiting while a job was under way. It now goes on waiting unless something other than the pool has woken the runtime.
+That test failed when tokio had the whole workspace's features: `main` stopped waiting while a job was under way. By reading, `test-util` has the end of each job wake the runtime. A first guess, that a thread at the pool's own lock seemed idle, mended nothing.
+A wake now ends the wait only if there is a task, or a job is waiting at a futex, as one does that uses the runtime.

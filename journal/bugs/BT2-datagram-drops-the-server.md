@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** By reading. `pool_jobs::wait` ends at any wake of the runtime, so that a job which uses its timers finds it shut down. A ready socket is such a wake, and the later task is then cancelled.
 
-**Fix.** None was tried. Going on waiting would mend it, but would let pass a job that uses timers which Linux has shut down.
+**Fix, in part.** The wait now goes on unless a job is waiting at a futex, so the case's job waits on a channel in place of sleeping. Always going on would mend it, but would let pass a job that uses timers which Linux has shut down.
 
 **Test.** Expected to fail: `tests/open-bugs/BT2/datagram-drops-the-server.sh`.

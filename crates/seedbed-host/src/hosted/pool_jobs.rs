@@ -20,15 +20,22 @@ struct Pool {
     /// How many threads it has, with those that have yet to run.
     threads: usize,
     idle: BTreeSet<ThreadId>,
+    /// How many jobs are waiting at a futex.
+    waiting_jobs: usize,
     /// That of the main thread, while it waits.
     waker: Option<Waker>,
-    /// Whether something else than the pool has woken the runtime during that wait.
+    /// Whether the runtime has been woken during that wait while a job waited, as one does that uses its timers.
     is_runtime_needed: bool,
 }
 
 /// Each boot has its own statics.
-static POOL: Mutex<Pool> =
-    Mutex::new(Pool { threads: 0, idle: BTreeSet::new(), waker: None, is_runtime_needed: false });
+static POOL: Mutex<Pool> = Mutex::new(Pool {
+    threads: 0,
+    idle: BTreeSet::new(),
+    waiting_jobs: 0,
+    waker: None,
+    is_runtime_needed: false,
+});
 
 thread_local! {
     static IS_OF_POOL: Cell<bool> = const { Cell::new(false) };
@@ -49,7 +56,7 @@ pub(super) fn watch(builder: &mut Builder) -> &mut Builder {
             wake_if(|| !any());
         })
         .on_thread_unpark(|| {
-            with_pool(|pool| pool.is_runtime_needed |= pool.waker.is_some());
+            with_pool(|pool| pool.is_runtime_needed |= pool.waker.is_some() && pool.waiting_jobs > 0);
             wake_if(|| true);
         })
 }
@@ -70,11 +77,11 @@ pub(super) fn any() -> bool {
     })
 }
 
-/// Waits until none is, or until anything else has need of the runtime.
-pub(super) async fn wait() {
+/// Waits until none is, or until a task or a job has need of the runtime. Being woken does not show that: with tokio's
+/// feature `test-util`, the end of each job wakes it.
+pub(super) async fn wait(has_tasks: impl Fn() -> bool) {
     poll_fn(|cx| {
-        // A thread that only waits for one of the pool's own locks seems idle for a moment.
-        if with_pool(|pool| pool.is_runtime_needed) || !any() {
+        if has_tasks() || with_pool(|pool| pool.is_runtime_needed) || !any() {
             return Poll::Ready(());
         }
         with_pool(|pool| pool.waker = Some(cx.waker().clone()));
@@ -83,21 +90,31 @@ pub(super) async fn wait() {
     .await;
 }
 
-/// A thread of the pool has no job until this is dropped.
-pub(crate) struct Idle(ThreadId);
+/// A thread of the pool waits at a futex until this is dropped.
+pub(crate) enum Waiting {
+    ForAJob(ThreadId),
+    InAJob,
+}
 
 /// Notes that the running thread is about to wait at a futex.
-pub(crate) fn begin_wait() -> Option<Idle> {
-    (IS_OF_POOL.get() && !is_outside() && tokio::task::try_id().is_none()).then(|| {
+pub(crate) fn begin_wait() -> Option<Waiting> {
+    (IS_OF_POOL.get() && !is_outside()).then(|| {
+        if tokio::task::try_id().is_some() {
+            with_pool(|pool| pool.waiting_jobs += 1);
+            return Waiting::InAJob;
+        }
         let thread = with_kernel(|kernel, _| kernel.running_thread());
         with_pool(|pool| pool.idle.insert(thread));
         wake_if(|| !any());
-        Idle(thread)
+        Waiting::ForAJob(thread)
     })
 }
 
-impl Drop for Idle {
+impl Drop for Waiting {
     fn drop(&mut self) {
-        with_pool(|pool| pool.idle.remove(&self.0));
+        with_pool(|pool| match self {
+            Self::ForAJob(thread) => _ = pool.idle.remove(thread),
+            Self::InAJob => pool.waiting_jobs -= 1,
+        });
     }
 }

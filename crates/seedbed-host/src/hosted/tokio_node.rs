@@ -113,9 +113,7 @@ async fn keeps_runtime() -> bool {
     if !exit::is_allowed() && !has_tasks() && pool_jobs::any() {
         // This takes any wake that is left from `run`.
         tokio::task::yield_now().await;
-        if !has_tasks() {
-            pool_jobs::wait().await;
-        }
+        pool_jobs::wait(has_tasks).await;
     }
     let has_threads = with_kernel(|kernel, _| kernel.threads_started() > 1);
     !exit::is_allowed() && (has_tasks() || has_threads && !pool_jobs::any())

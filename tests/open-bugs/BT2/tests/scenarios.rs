@@ -18,7 +18,7 @@ impl TokioNode for Server {
         }
         // The bug: `run` returns.
         tokio::task::spawn_blocking(move || {
-            std::thread::sleep(millis(100));
+            _ = { let (_sender, receiver) = std::sync::mpsc::channel::<()>(); receiver.recv_timeout(millis(100)) };
             tokio::spawn(async move {
                 loop {
                     link.emit(&());

@@ -30,4 +30,4 @@ A handshake's answer under a key of no session still passes `delivery-handled` a
 The tester's node is now `one_part_for_all` in `.ci/variants`. It passed 48 of 48 runs before the fix, and fails at seed 1, also if it paces its parts.
 The tester's script was run again, and is right.
 
-**What is left:** [BU4](BU4-parts-without-places.md).
+**It left** [BU4](BU4-parts-without-places.md).

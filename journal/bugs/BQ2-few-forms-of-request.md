@@ -14,4 +14,4 @@ They were first put in the declared workload. That made every kept regression of
 
 **Test.** The four nodes are in `.ci/variants`, and each is caught within 16 seeds. The tester's runs are the evidence that they passed before. The tester's script was run again, and is right.
 
-**What is left:** [BU5](BU5-lists-of-five-forms.md).
+**It left** [BU5](BU5-lists-of-five-forms.md).

@@ -1,6 +1,6 @@
 # BU4. A node that sends its first part N times still passes if its labels state the total and not the place (what is left of BN4)
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model. Class: wrong pass.
 
@@ -15,6 +15,10 @@ The guide does tell an author to give the place and the total, so this is an ada
 
 **Did the fix cause it?** No, the fix of BN4 and BQ2 left it. The kit before it passes the node too (16 runs).
 
-**Fix.** None has been tried.
+**Fix.** Parts without places are encrypted afresh, so only their receiver can tell whether they differ. If just enough leave as their answer is reported, they are now followed to the asker in the order sent, and it must get a whole reply.
+If they leave later, or more leave than were owed, nothing shows what they held. The sweep is then not green, and says to state the places, as the guide always did. That also covers labels with no total.
 
-**Test.** Expected to fail: `tests/open-bugs/BU4/run`.
+Refusing every label without a place was simpler, but would have turned red a correct node whose replies can be judged.
+
+**Test.** `parts_that_state_no_place_are_followed_to_the_asker_or_are_a_blind_spot` failed without the fix. The tester's nodes are `one_part_for_all_without_places` and `parts_without_places` in `.ci/variants`.
+The correct one passed 200 runs. The tester's script was run again, and is right.

@@ -1,6 +1,6 @@
 # BU5. Wrong answers to a repeated 0, a 0 in the middle, a long list or a low distance before a high one still pass (what is left of BQ2)
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit, a model. Class: wrong pass.
 
@@ -21,6 +21,8 @@ Status: open
 
 **Did the fix cause it?** No, the fix of BN4 and BQ2 left it.
 
-**Fix.** None has been tried.
+**Fix.** The five forms are deleted. A list is now up to 256 random distances, with one to four of 0, 254, 255 and 256 shuffled in. One in eight is empty. Most are short.
+That changes what most seeds of the stock scenario give, and no stored schedule.
 
-**Test.** Expected to fail: `tests/open-bugs/BU5/run`.
+**Test.** The four nodes are in `.ci/variants`. The tester's runs are the evidence that they passed before. They and BQ2's four each failed within two seeds, from two starts.
+The reference node passed 600 fresh runs, and the `discv5` crate 200. The tester's script was run again, and is right.

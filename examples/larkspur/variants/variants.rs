@@ -91,6 +91,8 @@ variants! {
     no_handshake_events: "none", "lookup_requests,answers,encryptions,table", "honest", "usual";
     no_table: "none", "lookup_requests,answers,handshakes,encryptions", "honest", "usual";
     no_optional_event: "none", "none", "default", "usual";
+    parts_twice_through_a_tap: "lawful-parts-twice", "tap", "default", "usual";
+    parts_without_places: "no-place", "all", "own", "usual";
     late_replies_and_no_numbers: "none", "all", "own", "late,unnumbered";
 
     a_lookup_that_sleeps: "lookup-sleeps", "all", "own", "usual", checks = "lookup-sound" => "lookup-sound";
@@ -112,9 +114,15 @@ variants! {
     distance_zero_only_first: "zero-only-first", "all", "own", "usual", checks = "answer-true" => "answer-true";
     a_repeated_distance: "repeated-distance", "all", "own", "usual", checks = "answer-true" => "answer-true";
     only_three_distances: "three-distances", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    a_repeated_zero: "zero-twice", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    zero_in_the_middle: "zero-in-the-middle", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    only_eight_distances: "eight-distances", "all", "own", "usual", checks = "answer-true" => "answer-true";
+    a_low_distance_ends_the_list: "stops-at-low-distance", "all", "own", "usual", checks = "answer-true" => "answer-true";
     no_distance_no_answer: "empty-unanswered", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     its_own_port_in_a_pong: "pong-own-port", "all", "own", "usual", checks = "answer-true" => "answer-true";
     one_part_for_all: "handshake-same-part", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    one_part_for_all_without_places:
+        "handshake-same-part,no-place", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     a_wrong_id_with_no_numbers: "handshake-wrong-id", "all", "own", "unnumbered", checks = "delivery-handled" => "delivery-handled";
     a_slow_node_that_waits_for_a_retry:
         "handshake-unanswered", "tap", "default", "slow", checks = "delivery-handled" => "delivery-handled";

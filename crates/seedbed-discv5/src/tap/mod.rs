@@ -20,7 +20,7 @@ use crate::packet::{Auth, Buffer, DATAGRAM_MAX, Packet};
 use crate::record::Record;
 pub use keyring::Keyring;
 pub(crate) use replies::tag_of;
-use replies::{Replies, ReplyId};
+use replies::{Answers, Replies, ReplyId};
 use sessions::{Decrypted, Direction, Sessions};
 
 /// How many challenges are kept: of those sent to each peer, and of those received from it.
@@ -55,7 +55,7 @@ pub struct Tap {
     asked_at: Map<(IpAddr, u16), List<Id>>,
     /// The data of the latest challenges from an unknown address. A challenge does not say who sent it.
     stray_challenges: List<Challenge>,
-    replies_sent: Replies,
+    replies_sent: Answers,
     replies_received: Replies,
     events: Vec<Event>,
     /// The node's own records that it has sent, if they are wanted.
@@ -94,7 +94,7 @@ impl Tap {
             peers: Map::default(),
             asked_at: Map::default(),
             stray_challenges: List::new(),
-            replies_sent: Replies::default(),
+            replies_sent: Answers::default(),
             replies_received: Replies::default(),
             events: Vec::new(),
             own_records: None,
@@ -150,7 +150,7 @@ impl Tap {
         let buffer = &mut [0; DATAGRAM_MAX];
         let arrived = self
             .open_received(&packet, from, buffer)
-            .and_then(|(source, decrypted)| self.read_reply(source, &packet, &decrypted));
+            .and_then(|(source, decrypted)| self.read_message(source, &packet, &decrypted));
         self.events.extend(arrived.map(Event::Wire));
     }
 
@@ -198,10 +198,12 @@ impl Tap {
     }
 
     /// Returns an event if the packet completes a reply to the node.
-    fn read_reply(&mut self, source: Id, packet: &Packet<&[u8]>, decrypted: &Decrypted) -> Option<WireEvent> {
-        if Message::is_request(decrypted.plaintext) {
-            return None;
-        }
+    fn read_message(
+        &mut self,
+        source: Id,
+        packet: &Packet<&[u8]>,
+        decrypted: &Decrypted,
+    ) -> Option<WireEvent> {
         let Message { request_id, body } = Message::decode(decrypted.plaintext).ok()?;
         let (peer, wire_id) = (source.tag(), Digest::of(request_id));
         let records = match body {
@@ -210,7 +212,11 @@ impl Tap {
                 let reply = ReplyId { peer, wire_id, key: decrypted.key };
                 self.replies_received.add(reply, total, &records, &packet.header.nonce).whole?
             }
-            Body::Ping { .. } | Body::FindNode(_) | Body::TalkRequest { .. } => return None,
+            Body::FindNode(_) => {
+                self.replies_sent.asked(peer, wire_id);
+                return None;
+            }
+            Body::Ping { .. } | Body::TalkRequest { .. } => return None,
         };
         Some(WireEvent::ReplyArrived { peer, wire_id, records })
     }
@@ -445,6 +451,65 @@ mod tests {
 
         tap.received_from(own, &handshake);
         assert!(counts_from(&mut tap, own));
+    }
+
+    /// The answers that a tap reports. `?` is a copy of the request arriving, and a letter is one of two parts leaving.
+    fn answers_in(story: &str) -> String {
+        let (bob, ephemeral) = (KeyPair::new([2; 32]).id(), KeyPair::new([3; 32]));
+        let mut tap =
+            Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, [[2; 32]].into_iter().collect());
+        let (ada, at) = (tap.id, SocketAddr::from(([127, 0, 0, 1], 9000)));
+        let header = |auth| Header { iv: [0; 16], nonce: [0; 12], auth };
+        let challenge = Packet::new(header(Auth::Challenge { id_nonce: [0; 16], known_seq: 0 }), Vec::new());
+        let shared = ephemeral.agree(&tap.key.public()).unwrap();
+        let [bobs_key, adas_key] = derive_keys(&shared, &challenge.header_bytes, &bob, &ada);
+        let record = |letter: u8| Record::sign(&KeyPair::new([letter; 32]), 1, at, &[]).unwrap();
+        let handshake =
+            Handshake { source: bob, signature: [0; 64], ephemeral: ephemeral.public(), record: Vec::new() };
+        let mut auth = Auth::Handshake(handshake);
+        tap.sent(at, &challenge.encode(&bob));
+        for step in story.bytes() {
+            if step == b'?' {
+                let request =
+                    Message { request_id: &[1], body: Body::FindNode(vec![256].into_iter().collect()) };
+                let auth = std::mem::replace(&mut auth, Auth::Message { source: bob });
+                tap.received_from(at, &Packet::encrypt(header(auth), &bobs_key, &request).encode(&ada));
+            } else {
+                let bytes = record(step).bytes;
+                let body = Body::Nodes { total: 2, records: [&bytes[..]].into_iter().collect() };
+                let part = Message { request_id: &[1], body };
+                let packet = Packet::encrypt(header(Auth::Message { source: ada }), &adas_key, &part);
+                tap.sent(at, &packet.encode(&bob));
+            }
+        }
+        let letter = |tag| ('a'..='d').find(|&letter| record(letter as u8).tag() == tag).unwrap();
+        let answers = tap.events().into_iter().filter_map(|event| match event {
+            Event::Answered { records, .. } => Some(String::from_iter(records.iter().map(letter))),
+            _ => None,
+        });
+        Vec::from_iter(answers).join(" ")
+    }
+
+    #[test]
+    fn a_spare_copy_of_a_part_is_not_joined_to_the_next_answer() {
+        for (story, answers) in [
+            ("?aabb?ccdd", "ab cd"),
+            ("?aaabbb?aaaddd", "ab ad"),
+            ("??aabbccdd", "ab cd"),
+            ("?aab?bccdd", "ab cd"),
+            ("?abb?cd", "ab cd"),
+            ("?aba?cd", "ab cd"),
+            ("?aabb?aabb", "ab ab"),
+            ("?aabb?bbaa", "ab ba"),
+            ("?ab?ab?ad", "ab ab ad"),
+            ("??abba", "ab ba"),
+            ("??aba?bcd", "ab ab cd"),
+            ("?a?bab", "ab ab"),
+            ("?abab", "ab ab"),
+            ("?aa?aa", ""),
+        ] {
+            assert_eq!(answers_in(story), answers, "{story}");
+        }
     }
 
     #[test]

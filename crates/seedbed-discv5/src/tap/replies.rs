@@ -24,6 +24,8 @@ pub(super) struct Progress {
     /// How many different parts have been seen, and how many there are.
     pub parts: u8,
     pub total: u8,
+    /// How many spare copies of its first part have been seen.
+    copies: u8,
     /// The records of all the parts, once none is missing.
     pub whole: Option<RecordTags>,
 }
@@ -32,6 +34,7 @@ struct Unfinished {
     id: ReplyId,
     total: u8,
     parts: List<u64, 6>,
+    copies: u8,
     records: Vec<RecordTag>,
 }
 
@@ -51,18 +54,20 @@ impl Replies {
         let tags =
             records.iter().zip(&digests).filter_map(|(record, &digest)| recall_tag(record, Digest(digest)));
         if total == 1 {
-            return Progress { parts: 1, total, whole: Some(tags.collect()) };
+            return Progress { parts: 1, total, copies: 0, whole: Some(tags.collect()) };
         }
 
         let index =
             self.0.iter().rposition(|reply| reply.id == id && reply.total == total).unwrap_or_else(|| {
-                let reply =
-                    Unfinished { id, total, parts: List::new(), records: Vec::with_capacity(USUAL_RECORDS) };
+                let records = Vec::with_capacity(USUAL_RECORDS);
+                let reply = Unfinished { id, total, parts: List::new(), copies: 0, records };
                 push_bounded(&mut self.0, reply, UNFINISHED_MAX);
                 self.0.len() - 1
             });
         let reply = &mut self.0[index];
-        if !reply.parts.contains(&part) {
+        if reply.parts.contains(&part) {
+            reply.copies = reply.copies.saturating_add(u8::from(reply.parts.len() == 1));
+        } else {
             reply.parts.push(part);
             reply.records.extend(tags);
         }
@@ -70,8 +75,52 @@ impl Replies {
         Progress {
             parts,
             total,
+            copies: reply.copies,
             whole: (parts == total).then(|| self.0.remove(index).records.into_iter().collect()),
         }
+    }
+}
+
+/// The replies that the node sends. It may send a part again after the reply is whole, and that begins no new answer.
+#[derive(Default)]
+pub(super) struct Answers {
+    replies: Replies,
+    /// A peer and an id for each copy of a request that has had no whole reply.
+    owed: List<(PeerTag, Digest)>,
+    /// The last part of each whole reply whose first part left several times, and how many more copies of it are to be expected.
+    endings: List<(ReplyId, Digest, u8)>,
+}
+
+impl Answers {
+    /// A request for records has arrived. If all before it have their replies, what has left since is spare.
+    pub fn asked(&mut self, peer: PeerTag, wire_id: Digest) {
+        if !self.owed.contains(&(peer, wire_id)) {
+            self.replies.0.retain(|reply| (reply.id.peer, reply.id.wire_id) != (peer, wire_id));
+        }
+        push_bounded(&mut self.owed, (peer, wire_id), UNFINISHED_MAX);
+    }
+
+    pub fn add(&mut self, id: ReplyId, total: u64, records: &[&[u8]], nonce: &Nonce) -> Progress {
+        let part = || Digest::of(&records.concat());
+        if let Some(index) = self.endings.iter().position(|ending| ending.0 == id) {
+            let (_, last, copies) = &mut self.endings[index];
+            if *copies > 0 && *last == part() {
+                *copies -= 1;
+                let total = total.clamp(1, u8::MAX.into()) as u8;
+                return Progress { parts: total, total, copies: 0, whole: None };
+            }
+            self.endings.remove(index);
+        }
+        let progress = self.replies.add(id, total, records, nonce);
+        if progress.whole.is_some() {
+            if let Some(index) = self.owed.iter().position(|&owed| owed == (id.peer, id.wire_id)) {
+                self.owed.remove(index);
+            }
+            if progress.copies > 0 {
+                push_bounded(&mut self.endings, (id, part(), progress.copies), UNFINISHED_MAX);
+            }
+        }
+        progress
     }
 }
 

@@ -55,17 +55,18 @@ impl Work {
         })
     }
 
-    /// A request for records in a form that the workload leaves out: with no distance, with 0 among others, with one
-    /// distance twice, or with many.
+    /// A request for records with any list of distances, which the workload leaves out. Most buckets are empty, so a few
+    /// distances that give records are shuffled in among up to 256 that seldom do.
     fn odd_request(dice: &mut Dice) -> Work {
-        let far = 255 + dice.below(2) as u16;
-        Work::Ask(Query::FindNodes(match dice.below(5) {
-            0 => vec![],
-            1 => vec![0, far],
-            2 => vec![far, 0],
-            3 => vec![256, far, 256],
-            _ => vec![252, 253, 254, 255, 256],
-        }))
+        let mut distances = Vec::new();
+        if !dice.chance(1, 8) {
+            let most = 1 << (2 * dice.below(5));
+            distances.extend((0..dice.below(most + 1)).map(|_| 1 + dice.below(256) as u16));
+            let fruitful = [0, 0, 256, 256, 255, 254];
+            distances.extend((0..=dice.below(4)).filter_map(|_| dice.pick(&fruitful)));
+            dice.shuffle(&mut distances);
+        }
+        Work::Ask(Query::FindNodes(distances))
     }
 
     pub fn any_update(dice: &mut Dice) -> Work {

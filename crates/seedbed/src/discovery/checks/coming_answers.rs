@@ -219,10 +219,12 @@ fn replies<'a>(sent: impl Iterator<Item = &'a Part>) -> Vec<Vec<Part>> {
     let mut replies: Vec<Vec<Part>> = Vec::new();
     for &part in sent {
         let is_sibling = |other: &Part| {
-            other.label.part != part.label.part
+            (other.label.part != part.label.part || part.label.part == 0)
                 && Label { part: part.label.part, ..other.label } == part.label
         };
-        match replies.last_mut().filter(|reply| reply.iter().all(is_sibling)) {
+        // Parts that state no place are taken in the order sent.
+        let has_room = |reply: &[Part]| part.label.part != 0 || reply.len() < part.label.parts.into();
+        match replies.last_mut().filter(|reply| has_room(reply) && reply.iter().all(is_sibling)) {
             Some(reply) => reply.push(part),
             None => replies.push(vec![part]),
         }

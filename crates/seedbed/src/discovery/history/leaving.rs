@@ -6,7 +6,7 @@ use crate::discovery::excuses::Excuses;
 use crate::discovery::observation::MemberDatagram;
 use seedbed_format::NodeId;
 use seedbed_node::Label;
-use seedbed_node::discovery::{Digest, RequestId};
+use seedbed_node::discovery::{Digest, RequestId, kind};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -19,6 +19,16 @@ impl History {
         label.parts <= 1
             || self.is_whole_to_tap(datagram)
             || replies.lacking(to, *label, unpaused).is_some_and(is_last)
+    }
+
+    /// Whether the datagram that is leaving states no place, and may be a copy of another part with nothing to show that.
+    /// If just enough parts leave as their answer is reported, what the asker makes of them shows it.
+    pub fn may_be_any_part(&self, MemberDatagram { from, to, label, .. }: MemberDatagram<'_>) -> bool {
+        let (member, unpaused) = (&self[from], self[from].unpaused(self.now));
+        let is_spare = || member.replies.waiting.iter().all(|answer| answer.due < unpaused);
+        (label.kind == kind::Nodes && label.part == 0 && label.parts != 1)
+            && (member.is_ours && self[to].is_ours && member.profile.reports.answers)
+            && (is_spare() || (label.parts > 1 && !member.replies.is_answering_at(self.now)))
     }
 
     /// A tap knows the parts by their records, and reports an answer just before the one that completes it.

@@ -229,6 +229,10 @@ impl DeliveryHandled {
             }
             kind::Pong | kind::Nodes | kind::TalkReply => {
                 self.coming.sent(datagram, history);
+                if history.may_be_any_part(datagram) {
+                    let remedy = "label each part of a reply with its place and total";
+                    findings.blind_spot = Some((Rule::RequestAnswered, remedy));
+                }
                 if !history.completes_reply(datagram) {
                     return;
                 }

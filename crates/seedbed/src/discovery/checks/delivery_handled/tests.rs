@@ -579,6 +579,36 @@ fn a_part_that_leaves_twice_does_not_stand_for_another() {
 }
 
 #[test]
+fn parts_that_state_no_place_are_followed_to_the_asker_or_are_a_blind_spot() {
+    let sent = |(part, parts), datagrams: u8, gap| {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.answer(request, [1, 2, 3]);
+        let label = seedbed_node::Label::new(kind::Nodes).part(part, parts);
+        let packets = Vec::from_iter(
+            (0..datagrams).map(|n| fixture.wait(millis(gap)).send(BOB, ADA, label, vec![n; 400])),
+        );
+        packets.iter().for_each(|packet| _ = fixture.deliver(packet));
+        (fixture, request)
+    };
+    for (numbers, datagrams, gap, is_blind) in [
+        ((0, 3), 3, 0, false),
+        ((0, 3), 3, 5, true),
+        ((0, 3), 6, 0, true),
+        ((0, 0), 3, 0, true),
+        ((0, 0), 3, 5, true),
+        ((0, 0), 1, 0, false),
+        ((0, 0), 1, 5, false),
+        ((1, 1), 2, 5, false),
+    ] {
+        let (mut fixture, request) = sent(numbers, datagrams, gap);
+        fixture.end(request, complete([1, 2, 3])).wait(secs(1)).holds();
+        assert_eq!(fixture.is_blind(), is_blind, "{datagrams} of {numbers:?}, {gap} ms apart");
+    }
+    sent((0, 3), 3, 0).0.wake(CAL).wait(secs(1)).fails("a whole reply arrived and was ignored");
+}
+
+#[test]
 fn each_answer_that_a_slow_node_reports_needs_parts_of_its_own() {
     let sent = |parts: &[u8]| {
         let mut fixture = Fixture::of(super::CHECK);

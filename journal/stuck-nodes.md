@@ -36,14 +36,13 @@ A semaphore, a condition, a channel of one place and a socket can all be locks. 
 
 - A stopped node with a thread that was busy, and has not slept since, is run on. Whenever it is busy its timeouts and syncs are held back, while its clocks run. A job then ends, and a loop does not.
 - Work that needs a timer once may be a busy wait that is now over. Twice, it is inconclusive.
-- After an exit nothing can be run on truthfully. So the attempt is executed again, and the boot is judged as if it had been killed earlier.
+- After an exit, running on may acquit but cannot convict. If it does not acquit, the attempt is executed again, and the boot is judged as if it had been killed earlier.
 
 | Also weighed | Result |
 | --- | --- |
 | Treat channels and conditions as rest, and only locks as suspect | Not built. A loop that is woken by a sleeper and blocked by it again makes the same calls as a job that waits busily for that sleeper, so the kind of wait is only a guess at intent |
 | Trust one stretch of work that ends by itself | Not built. A sibling that was queued takes the lock at the same instant, with no timer |
 | Always watch for 12 s, and always hold for 12 s | Built. One node that works all the time took 15 s of a loaded core to pass, and two tests went from 23 s to 100 s each. Hence the early end after 50 unaided ends, and a first hold of 250 ms |
-| After an exit, ask who holds the lock | Not built. It needs the list of locks again |
 | Fork for each trial | Not built. An executable's process and a mapped file would be shared with the fork |
 
 The generated test found one hole in the first form: a timerfd is ready by the clock, so it was not held back.
@@ -52,8 +51,26 @@ So at an exit, work counts only once it has kept its node busy for 400 µs outsi
 
 What still passes by design: a loop that sleeps or syncs now and then, and one that only a timer of its own runtime holds up. Both make the calls of a thread that works for a while at each tick.
 
+### Holders that are busy
+
+Holding timers back did not stop a holder that came back to its lock by working ([BT1](bugs/BT1-holder-comes-back-unaided.md)). Its busy pauses are now held back too, while a thread is at work that it has woken. So are those of any thread that a timer has woken.
+Every other hold, by chance, begins only once a woken thread is busy. Otherwise two holders that overlap would keep the lock for the whole watch, and the loop would never be seen at work.
+
+| Also weighed | Result |
+| --- | --- |
+| Hold back all but one of the busy threads, in turn | Not built. It would refuse every pool whose workers share a spin lock, which the test now has |
+| Hold back only threads that have slept | Not built. A holder may wait for a channel under its lock, which the test has too |
+| Suspect only waits at known locks | Not built. It would let a semaphore through again |
+
+### Work at an exit
+
+Trials alone could not acquit a node that exits by its own timer, since each trial met that exit again ([BT10](bugs/BT10-wait-that-ends-before-the-exit.md)). They also cost one execution for each worker at each exit. The other threads are therefore run on first, without the ender.
+BL7 is kept out by asking whether the work then waits at a lock that the ender has, and by its length where it waits at something else. The second is a threshold, and [HT1](bugs/HT1-wait-or-loop-at-an-exit.md) says why nothing better exists.
+
+My first plan was one more trial, without the ender, from where the work came to wait. It fails when the worker is still on its way to that wait as the other thread exits, which is the usual order.
+
 ## Cost
 
-A node with waiting work is run on for up to 12 s, and a deadlock that forms meanwhile is reported. Each exit that cuts such work short costs one to three more executions up to that point, so many of them in one run cost their square.
+A node with waiting work is run on for up to 12 s, and a deadlock that forms meanwhile is reported. An exit that running on does not acquit costs one to four more executions up to that point, so many of them in one run cost their square, up to the wall limit.
 
 A loop that does not end takes a few core-seconds to judge. An attempt is executed twice if a thread wants a lock when its node stops. A stripped build cannot tell a lock from a channel, so most of its runs with threads are inconclusive.

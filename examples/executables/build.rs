@@ -1,4 +1,4 @@
-//! Compiles the programs, and packs each into an image. The tests of Go and Node.js are ignored where those are not installed.
+//! Compiles the programs, and packs each into an image. The tests of Go, musl and Node.js are ignored where those are not installed.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -15,6 +15,12 @@ fn main() {
         compile("static-c", &["cc", "-O2", "-pthread", "-static", "-DSTATIC", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
         compile("rust", &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=debuginfo"], "programs/locks.rs"),
+        compile(
+            "stripped-rust",
+            &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=symbols"],
+            "programs/locks.rs",
+        ),
+        compile("future", &["c++", "-O2", "-pthread"], "programs/future.cpp"),
     ];
     for (name, place) in [("with-directory", "/app/source/c/cases.c"), ("with-file", "/app/source")] {
         images.push(
@@ -24,6 +30,10 @@ fn main() {
     images.push(Image::new("linked").file("/app", tree_with_links().unwrap()));
     if find("go").is_some() {
         images.push(compile("go", &["go", "build"], "programs/echo.go"));
+    }
+    if find("musl-gcc").is_some() {
+        images.push(compile("musl", &["musl-gcc", "-O2", "-static"], "programs/musl.c"));
+        images.push(compile("stripped-musl", &["musl-gcc", "-O2", "-static", "-s"], "programs/musl.c"));
     }
     if let Some(node) = find("node") {
         images.push(Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js"));
@@ -76,8 +86,9 @@ fn compile(name: &str, compiler: &[&str], source: &str) -> Image {
 
 /// Looks for a program, and tells the tests if it is there.
 fn find(name: &str) -> Option<PathBuf> {
-    println!("cargo::rustc-check-cfg=cfg(has_{name})");
+    let flag = format!("has_{}", name.replace('-', "_"));
+    println!("cargo::rustc-check-cfg=cfg({flag})");
     let path = env::var_os("PATH")?;
     let found = env::split_paths(&path).map(|directory| directory.join(name)).find(|file| file.is_file());
-    found.inspect(|_| println!("cargo::rustc-cfg=has_{name}"))
+    found.inspect(|_| println!("cargo::rustc-cfg={flag}"))
 }

@@ -1,6 +1,6 @@
 # BT1. An endless loop now passes if the thread that holds its lock comes back to the lock without a timer
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). `watch_waiting_work` takes any idleness under held timers as "the work has ended by itself". Here the holder needs no timer to get back to the lock, so the node goes idle with the poller queued at it, every time. The journal rejected "trust one stretch" for this reason, but every stretch ends so here.
 
-**Fix.** None has been built. Holding back all but one of the busy threads, in turn, is left to try.
+**Fix.** A busy holder is held back as a sleeping one is: see [judging work that waits](../stuck-nodes.md#holders-that-are-busy). The cost is that a thread which again and again waits busily for a busy thread that has woken it, or that a timer has woken, needs `allow_busy_nodes`. It makes the same calls as the loop.
 
-**Test.** Expected to fail: `tests/open-bugs/BT1/holder-comes-back-unaided.sh`.
+**Test.** `busy_holders::only_work_that_ends_without_its_holders_help_passes` in the canaries. All 17 of its loops passed before the fix, and its 17 correct programs pass before and after. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT10. A correct node is now inconclusive if it exits by itself within 12 s of one busy wait for the thread that exits
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
 
@@ -16,8 +16,6 @@ Executables are hit too (not in the script; both pass at a2b645f4): a C program 
 
 **Cause** (by reading). The first trial removes the exiting thread, for which the worker waits. In the second the boot is run on, reaches the same exit by its own timer, and `fate_of_ended` asks `any_acquits`, which is false within a trial. Work that came to wait in the turn of the exit gets no second trial at all. BT13 has the same root.
 
-**Fix.** None has been built. The run is inconclusive, and `allow_busy_nodes` lets it pass. Taking an exit within a trial for an acquittal would bring BL7 back, since the two make the same calls; asking who holds a known lock is left to try.
+**Fix.** After an exit the other threads are run on without the one that exited, and work that then waits is acquitted unless that thread has its lock: see [judging work that waits](../stuck-nodes.md#work-at-an-exit). Where neither a known lock nor the length of the work tells, no answer is right for both programs. That is [HT1](HT1-wait-or-loop-at-an-exit.md).
 
-The tester's case passes since dae4ce57, because a trial ends a sync at once. The one here sleeps for 5 ms in its place.
-
-**Test.** Expected to fail: `tests/open-bugs/BT10/wait-that-ends-before-the-exit.sh`.
+**Test.** `work_at_an_exit::an_exit_is_blamed_only_for_work_that_it_may_have_held_up` in the canaries, of whose 12 programs 6 were wrongly inconclusive before the fix. `a_busy_wait_that_is_over_is_not_blamed_at_an_exit` in `examples/executables` was not run without the fix in its present form. The tester's case was run again, and is right.

@@ -17,3 +17,5 @@ Status: fixed
 **Fix.** Any end of the process while a thread is in the handler of a fault is that fault.
 
 **Test.** `a_signal_that_it_was_sent_excuses_no_crash` in `examples/executables`. It was not run without the fix, but the tester's case, which failed before, is right now.
+
+`any_end_in_the_handler_of_a_fault_is_that_fault_and_no_other_end_is` adds three variants, and three programs that must pass. The fix held for all.

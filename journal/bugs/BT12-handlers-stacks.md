@@ -1,6 +1,6 @@
 # BT12. A handler's stand-in stack is never freed, and `SS_AUTODISARM` now fails the run
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to hosting, a model. Class: wrong failure.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `handler_stack::run` reserves a stack for each thread, and nothing gives it back. `set` refuses the flag.
 
-**Fix.** None was tried. GH1's fix stays, since it ended a wrong pass, and these triggers are rarer.
+**Fix.** A thread that ends leaves its stand-in to later ones. `SS_AUTODISARM` does what it does on Linux.
 
-**Test.** Expected to fail: `tests/open-bugs/BT12/handlers-stacks.sh`.
+**Test.** `stacks::a_thread_that_ends_gives_back_the_stack_of_its_handlers`, and the program `disarmed-stack` of `on_linux`, which the real kernel runs too. They were not run without the fix. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT14. A correct run with many graceful exits now takes minutes in place of seconds, and `--wall-limit` does not stop it
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: hang.
 
@@ -22,6 +22,6 @@ With 50 exits and `--wall-limit 5s` the run reports 13.2 s of processor time, an
 
 **Cause** (by reading, and from the progress line, whose virtual time keeps falling back). Each trial ends its execution, so there is one execution from the start for each worker at each exit, and each seems to get a new wall limit.
 
-**Fix.** None has been tried yet.
+**Fix.** Work that is [seen to end after the exit](../stuck-nodes.md#work-at-an-exit) needs no further execution. Those that are still needed, as for a runtime that is busy at every exit, count against the wall limit of each later one. So such a run is inconclusive at the limit, and needs a higher one.
 
-**Case.** `tests/open-bugs/BT14/many-exits.sh`.
+**Test.** `work_at_an_exit::the_executions_that_judge_exits_share_one_limit` in the canaries failed before the fix. `many_exits_do_not_cost_their_square` has the tester's node, and was not run without the fix. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT3. No deadlock of musl's lock for readers and writers is seen, although the manual says that it is followed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). The arm for musl needs `is_in("pthread_rwlock_")`. musl has no unwinding tables, so only the innermost frame is known, and that is `sccp`. The wait is then `Unknown`. The fix's tests have no musl program.
 
-**Fix.** None has been tried.
+**Fix.** The lock is told by its layout, which differs from a semaphore's in one word, and its holders are watched. Stripped, a circle is inconclusive. A stream's lock names its owner.
 
-**Test.** Expected to fail: `tests/open-bugs/BT3/rwlock-of-musl.sh`.
+**Test.** `the_waits_of_musl_are_told_apart` in `examples/executables`, which failed before the fix. It is ignored where `musl-gcc` is missing. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT4. A thread that reads glibc's lock twice, with a writer waiting in between, deadlocks and passes
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). Such a reader waits on the lock's first word, and not on one of its two futexes, so it is `Nobody` or `Unknown`. The writer waits for a thread that is not counted as stuck.
 
-**Fix.** None has been tried.
+**Fix.** Such a reader is taken to wait for the writers that wait with no time limit. Stripped, the circle is inconclusive.
 
-**Test.** Expected to fail: `tests/open-bugs/BT4/reads-twice-behind-a-writer.sh`.
+**Test.** `readers_scopes_and_initialisers_are_followed` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT5. A Rust executable that deadlocks at the end of a `thread::scope` passes, even if all its threads wait for good
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -16,6 +16,7 @@ Status: open
 
 **Nearby, not in the script.** Beside a ticking thread, a circle through `OnceLock::get_or_init`, `pthread_once` or the guard of a C++ static also passes. Hosted nodes have `Kind::Once`. The manual's "other locks" may cover those.
 
-**Fix.** None has been tried.
+**Fix.** A parked thread that is not seen to be in a channel may be waiting for any thread that descends from it. A circle through that is a failure if the scope's function is named and there is one such thread, and otherwise inconclusive.
+So a stripped program is inconclusive too if a thread waits for good on a channel, with a lock that its own child wants. `may_wait_for_good` lets it pass. Rust's `Once`, glibc's `pthread_once` and the guards of C++ are watched like mutexes.
 
-**Test.** Expected to fail: `tests/open-bugs/BT5/scope-under-a-lock.sh`.
+**Test.** `readers_scopes_and_initialisers_are_followed` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # BT6. A thread of a stripped Rust executable that locks a `Mutex` twice passes
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). `holders == [self.id] => Unknown`, which is meant for musl's conditions, and `Unknown` passes beside a thread that can wake.
 
-**Fix.** None has been tried.
+**Fix.** Only musl's wait for a condition is excused now, by [its own signs](BT7-condition-taken-for-a-lock.md). The run is inconclusive.
 
-**Test.** Expected to fail: `tests/open-bugs/BT6/stripped-locks-twice.sh`.
+**Test.** `a_condition_is_not_taken_for_a_lock` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.

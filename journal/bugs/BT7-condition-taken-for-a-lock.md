@@ -1,6 +1,6 @@
 # BT7. Correct executables that wait for a condition are now inconclusive: Rust with LTO or stripped, musl, and C++ futures
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
 
@@ -16,6 +16,12 @@ Status: open
 
 **Cause** (by reading). A `Condvar`'s futex is a counter, and at 2 it is `CONTENDED`; the watcher takes the notifier for its holder. `CONDITIONS` needs a frame's name, which LTO inlines, musl cannot unwind to (`sccp`), and which it lacks for futures.
 
-**Fix.** None has been built. Dropping either doubt would let deadlocks of stripped programs pass again. A mutex's word returns to 0 and a counter's does not, which is left to try.
+**Fix.** `futex_waits.rs` first tells whose wait it is from the form of the call, and then reads what that library keeps beside the futex.
 
-**Test.** Expected to fail: `tests/open-bugs/BT7/condition-taken-for-a-lock.sh`.
+- Rust's `Condvar` and `Barrier` wait on a word that is as it was at the latest wake, or 0 if there was none. A lock is free when it wakes a waiter. That costs one read of memory at each wake.
+- musl waits for a condition on a word in the frame of that call, and joins on a word of the thread's record.
+- A C++ future is known by its function.
+
+A `latch` or an `atomic::wait` makes the same call as a lock that is built on it, so threads that all wait for good on one are still inconclusive. The message now names the way to a pass: `Executable::may_wait_for_good`, which lifts doubts and no failure.
+
+**Test.** `a_condition_is_not_taken_for_a_lock` and `the_waits_of_musl_are_told_apart` in `examples/executables` failed before the fix. The second is ignored where `musl-gcc` is missing. `a_program_can_be_cleared_of_a_doubt_but_not_of_a_deadlock` tests the new call. The tester's case was run again, and is right.

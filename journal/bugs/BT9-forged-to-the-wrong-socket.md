@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The usual port is kept if the third node has it, unless all its ports are shifted by one amount. Ports that Linux chose are paired apart from the others.
 
 **Test.** `each_port_is_paired_with_that_of_the_same_service` in `world/services.rs`. It failed without the fix. The first case now passes.
+
+Six more rows were added later, with other orders, more sockets and a fixed port in the range that Linux chooses from. The fix held for all.

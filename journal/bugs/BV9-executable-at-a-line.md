@@ -1,6 +1,6 @@
 # BV9. A skew at an executable's line now fails `checks-complete` although the program reads only the monotonic clock
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause.** `Proxy::count_clock_reads` (`seedbed-host/src/foreign/mod.rs`) calls `rely_on_calendar` for any count, since the stub does not say which clock it has read.
 
-**Fix.** None has been tried yet.
+**Fix.** The stub says whether it has read the calendar. `rdtsc` had the same fault, since it was counted as a call of `time`.
 
-**Case.** `tests/open-bugs/BV9/executable-at-a-line.sh`.
+**Test.** `a_skew_comes_too_late_only_for_a_reading_of_the_calendar` in `examples/executables`, which was not run without the fix. The tester's case was run again, and is right.

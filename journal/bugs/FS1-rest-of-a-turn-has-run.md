@@ -11,7 +11,7 @@ By reading, a write after `reset_connections` succeeds likewise. And during a pa
 
 **Cause.** The node's code has run to the end of its turn before the scenario sees the event.
 
-**Fix, in part.** The kernel reports each reading of the calendar, so a skew that comes too late for one fails `checks-complete`. An executable's stub does not say which clock it has read, so any of its readings counts.
+**Fix, in part.** The kernel reports each reading of the calendar, so a skew that comes too late for one fails `checks-complete`.
 `rest_of_turn::an_action_is_refused_if_the_call_that_it_should_change_has_been_answered` has two rows for it. They were not run without the fix, but the first case failed before it.
 
 **What is left.** The reset, the options, and the time that a file gets from a write after a skew. The world cannot yet tell a later write from the remaining segments of an earlier one, so the same refusal would stop every correct scenario

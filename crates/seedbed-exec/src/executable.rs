@@ -31,6 +31,7 @@ pub struct Executable {
     arguments: Vec<String>,
     environment: Vec<(String, String)>,
     meant_statuses: Vec<u8>,
+    may_wait_for_good: bool,
 }
 
 impl Executable {
@@ -49,6 +50,7 @@ impl Executable {
             arguments: Vec::new(),
             environment: Vec::new(),
             meant_statuses: Vec::new(),
+            may_wait_for_good: false,
         };
         bare.env("HOME", HOME).env("USER", USER_NAME).env("LD_LIBRARY_PATH", LIBRARIES)
     }
@@ -87,6 +89,16 @@ impl Executable {
     #[must_use]
     pub fn may_exit_with(mut self, status: u8) -> Self {
         self.meant_statuses.push(status);
+        self
+    }
+
+    /// Says that the program is right to wait where the simulator cannot tell a lock from a condition.
+    ///
+    /// Without this call, a run that ends in such a wait is inconclusive. With it, a deadlock of unknown locks passes, so wait
+    /// for what the program should do. One of known locks still fails `no-deadlock`.
+    #[must_use]
+    pub fn may_wait_for_good(mut self) -> Self {
+        self.may_wait_for_good = true;
         self
     }
 
@@ -154,7 +166,7 @@ impl Executable {
         proxy.with_kernel(|kernel, _| kernel.number_descriptors_from_zero());
         let now = proxy.with_kernel(|kernel, _| kernel.monotonic());
         let crashes = Crashes::new(self.meant_statuses.clone());
-        let process = Process::start(image, address.port(), now, crashes, reader);
+        let process = Process::start(image, address.port(), now, crashes, self.may_wait_for_good, reader);
         foreign::examine_with(process);
         process.on_listening.set(Some(Box::new(on_listening)));
         // Signals are for the program's threads.

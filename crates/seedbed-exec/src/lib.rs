@@ -25,6 +25,7 @@ mod deadlocks;
 #[cfg(feature = "discv5")]
 pub mod discv5;
 mod executable;
+mod futex_waits;
 mod images;
 mod instructions;
 mod last_words;

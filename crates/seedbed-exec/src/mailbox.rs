@@ -56,6 +56,8 @@ pub struct Mailbox {
     pub calendar: u64,
     /// How often the program may still read them without a call.
     pub free_clock_reads: u64,
+    /// Whether one of those readings was of the calendar.
+    pub has_read_calendar: u64,
     /// The addresses of the `siginfo_t` and the `ucontext_t` with which the program has stopped. Both are on `stack`.
     pub info: u64,
     pub context: u64,

@@ -42,6 +42,12 @@ pub(crate) struct Process {
     pub exit_words: RefCell<BTreeMap<u64, u64>>,
     /// The registers with which each last called `futex`.
     pub futex_calls: RefCell<BTreeMap<u64, Registers>>,
+    /// What each futex held when it was last woken.
+    pub words_at_wakes: RefCell<BTreeMap<u64, u32>>,
+    /// The thread that started each of the others.
+    pub parents: RefCell<BTreeMap<u64, u64>>,
+    /// Whether the scenario has said that a wait which may be a deadlock is none.
+    pub may_wait_for_good: bool,
     pub crashes: Crashes,
     /// The thread whose vector registers the stub holds, and those of the others, by their ids.
     occupant: Cell<Option<u64>>,
@@ -58,6 +64,7 @@ impl Process {
         port: u16,
         started_at: Duration,
         crashes: Crashes,
+        may_wait_for_good: bool,
         reader: Reader,
     ) -> &'static Self {
         let stub = Stub::start().unwrap_or_else(|error| {
@@ -71,6 +78,9 @@ impl Process {
             on_listening: Cell::default(),
             exit_words: RefCell::default(),
             futex_calls: RefCell::default(),
+            words_at_wakes: RefCell::default(),
+            parents: RefCell::default(),
+            may_wait_for_good,
             crashes,
             occupant: Cell::default(),
             saved: RefCell::default(),

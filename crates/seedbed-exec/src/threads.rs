@@ -163,13 +163,14 @@ impl Thread {
         }
         stub.with_mailbox(|mailbox| {
             [mailbox.monotonic, mailbox.calendar] = clocks.map(|time| time.as_nanos() as u64);
-            mailbox.free_clock_reads = free_reads.into();
+            (mailbox.free_clock_reads, mailbox.has_read_calendar) = (free_reads.into(), 0);
         });
         let mut registers = self.context.registers;
         let stop = transcript.run(stub, &mut registers, |registers| self.run_past_ticks(registers, spun_for));
         self.context.registers = registers;
-        let reads = free_reads.saturating_sub(stub.with_mailbox(|mailbox| mailbox.free_clock_reads) as u32);
-        self.proxy.count_clock_reads(reads);
+        let (left, has_read_calendar) =
+            stub.with_mailbox(|it| (it.free_clock_reads, it.has_read_calendar != 0));
+        self.proxy.count_clock_reads(free_reads.saturating_sub(left as u32), has_read_calendar);
         stop.inspect(|_| stub.child.count_call())
     }
 
@@ -225,6 +226,11 @@ impl Thread {
             .note_call(number, || self.proxy.with_kernel(|kernel, _| kernel.is_file(arguments[0])));
         if number == Sysno::futex {
             self.process.futex_calls.borrow_mut().insert(self.id, self.context.registers);
+            if arguments[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAKE
+                && let Ok(word) = self.process.space.get(arguments[0])
+            {
+                self.process.words_at_wakes.borrow_mut().insert(arguments[0], word);
+            }
         }
         self.context.registers.rax = match self.answer_itself(number, arguments) {
             Some(Ok(result)) => result,
@@ -353,6 +359,7 @@ impl Thread {
         let serve = move |proxy, process| Self::new(proxy, process, context).serve();
         spawn(&format!("thread-{serial}"), self.process, serve).or(Err(Errno::EAGAIN))?;
         self.process.save_vectors_for(id);
+        self.process.parents.borrow_mut().insert(id, self.id);
         self.process
             .exit_words
             .borrow_mut()

@@ -64,6 +64,7 @@ unsafe fn read(clock: u64) -> u64 {
         return time[0] * BILLION + time[1];
     }
     (*MAILBOX).free_clock_reads -= 1;
+    (*MAILBOX).has_read_calendar |= u64::from(clock == CALENDAR);
     if clock == CALENDAR { (*MAILBOX).calendar } else { (*MAILBOX).monotonic }
 }
 

@@ -81,7 +81,7 @@ pub use dice::SplitMix64;
 pub use effects::{LineStep, Loop, Offer, SendOptions};
 pub use faults::{Faults, LinkQuality, Links};
 pub use group::Group;
-pub use host::{Activation, Host, HostedBoot, PATIENCE, Unsealed};
+pub use host::{Activation, Hold, Host, HostedBoot, Leftovers, PATIENCE, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};

@@ -128,8 +128,8 @@ impl Nodes for LocalNodes {
             *model_turn =
                 Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
         }
-        if !*has_ended && hosted.begin_trial() {
-            self.make_trial(node, host);
+        if !*has_ended && let Some(hold) = hosted.begin_trial() {
+            self.make_trial(node, hold, host);
         }
     }
 

@@ -9,6 +9,7 @@
 #include <netdb.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
@@ -305,6 +306,11 @@ static void compute(void) {
 static void watch_clock(void) { for (long end = nanos(CLOCK_MONOTONIC) + 5000000; nanos(CLOCK_MONOTONIC) < end;) {} }
 static void own_path(void) { puts(realpath("/proc/self/exe", 0) ?: "absent"); }
 static void date(void) { printf("%ld\n", time(0)); }
+static void read_after_line(void) {
+  usleep(1000), puts("reading");
+  flag = *argument == 'm' ? nanos(CLOCK_MONOTONIC) : *argument == 'c' ? __rdtsc() : *argument == 't' ? time(0) : nanos(CLOCK_REALTIME);
+  flag = nanos(CLOCK_BOOTTIME);
+}
 static void variable(void) { puts(getenv(argument) ?: "unset"); }
 static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }
 static void graceful(void) { handle(SIGTERM, on_terminate, 0); }
@@ -329,6 +335,10 @@ static void probe_and_quit(void) {
   if (!sigsetjmp(before_probe, 1)) crash();
   _exit(0);
 }
+static void *crash_there(void *none) { return reported_crash(), none; }
+static void crash_in_thread(void) { pthread_join(start(crash_there, 0), 0); }
+static void wait_in_handler(int number, siginfo_t *info, void *context) { for (puts("done");;) pause(); }
+static void crash_and_wait(void) { handle(SIGSEGV, wait_in_handler, 0), crash(); }
 static void pass_signal_on(void) { handle(SIGQUIT, report, 0); }
 static void hear_hangup(void) { handle(SIGHUP, on_interruption, SA_RESTART | SA_RESETHAND); }
 static void raise_own(void) { raise(atoi(argument)); }
@@ -558,6 +568,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
   CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(hear_hangup), CASE(main_steps), CASE(reserve), CASE(fill),
+  CASE(read_after_line), CASE(crash_in_thread), CASE(crash_and_wait),
 };
 
 int main(void) {

@@ -4,9 +4,13 @@ static pthread_mutex_t locks[2] = {PTHREAD_MUTEX_INITIALIZER, PTHREAD_RECURSIVE_
 static pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
 static pthread_cond_t never_signalled = PTHREAD_COND_INITIALIZER;
 static pthread_t followers[8];
+static pthread_once_t once = PTHREAD_ONCE_INIT;
+static sem_t never_posted;
 
 // A lock of the program's own, which guards its process id where glibc's mutex has its owner.
 static struct { int word, unused, pid, users, kind; } own;
+
+static void lock_first(void) { usleep(2000), pthread_mutex_lock(locks); }
 
 static void *follow(void *steps) {
   for (char *step = steps; *step; step++, usleep(1000)) switch (*step) {
@@ -15,6 +19,12 @@ static void *follow(void *steps) {
     case 't': pthread_mutex_timedlock(locks, &(struct timespec){time(0) + 100}); break;
     case 'r': pthread_rwlock_rdlock(&table); break;
     case 'w': pthread_rwlock_wrlock(&table); break;
+    case 'W': pthread_rwlock_timedwrlock(&table, &(struct timespec){time(0) + 100}); break;
+#ifdef __GLIBC__
+    case 'P': table = (pthread_rwlock_t)PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; break;
+#endif
+    case 'i': pthread_once(&once, lock_first); break;
+    case 'e': sem_init(&never_posted, 0, 0), sem_wait(&never_posted); break;
     case 'c': pthread_cond_wait(&never_signalled, &locks[1]); break;
     case 'p': pause(); break;
     case 's': flockfile(stderr); break;
@@ -25,6 +35,10 @@ static void *follow(void *steps) {
     case 'f': syscall(SYS_futex, &(int){7}, FUTEX_WAIT_PRIVATE, 7, 0); break;
     case 'y': for (;; sched_yield()) pthread_mutex_lock(locks), pthread_mutex_unlock(locks);
     case 'h': for (;; usleep(300000)) pthread_mutex_lock(locks), usleep(2000), pthread_mutex_unlock(locks);
+    case 'Y': while (!flag) sched_yield(); pause(); break;
+    case 'Z': while (!flag) sched_yield(); pthread_mutex_lock(&locks[1]), pthread_cond_wait(&never_signalled, &locks[1]); break;
+    case 'F': flag = 1; break;
+    case 'x': _exit(0);
     case '0' ... '7': pthread_join(followers[*step - '0'], 0);
   }
   return 0;

@@ -1,16 +1,17 @@
 //! Follows steps as `locks.c` does, with the locks of Rust. The first guards the process id where glibc's mutex has its owner.
 
-use std::sync::{Condvar, Mutex, RwLock};
+use std::sync::{mpsc, Barrier, Condvar, Mutex, Once, RwLock};
 use std::{io, mem, process, thread, time::Duration};
 
 static LOCKS: [Mutex<u64>; 2] = [Mutex::new(0), Mutex::new(0)];
 static TABLE: RwLock<()> = RwLock::new(());
+static ONCE: Once = Once::new();
 static SIGNALLED: Condvar = Condvar::new();
 
 #[inline(never)]
 #[no_mangle]
 fn follow(steps: &str) {
-    for step in steps.bytes() {
+    for (index, step) in steps.bytes().enumerate() {
         match step {
             b'a' | b'b' => mem::forget(LOCKS[usize::from(step - b'a')].lock()),
             b'r' => mem::forget(TABLE.read()),
@@ -18,6 +19,12 @@ fn follow(steps: &str) {
             b'n' => SIGNALLED.notify_one(),
             b'c' => drop(SIGNALLED.wait(LOCKS[1].lock().unwrap())),
             b'p' => thread::park(),
+            b'e' => drop(Box::leak(Box::new(mpsc::channel::<()>())).1.recv()),
+            b'B' => drop(Barrier::new(2).wait()),
+            b'i' => ONCE.call_once(|| follow("..a")),
+            // The rest are followed in a scope, by its only thread or by one of two.
+            b'(' => return thread::scope(|scope| drop(scope.spawn(|| follow(&steps[index + 1..])))),
+            b'[' => return thread::scope(|scope| drop((scope.spawn(|| follow("p")), scope.spawn(|| follow(&steps[index + 1..]))))),
             _ => {}
         }
         thread::sleep(Duration::from_millis(1));

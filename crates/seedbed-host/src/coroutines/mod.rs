@@ -69,6 +69,8 @@ pub(crate) struct Coroutines {
     /// Those that have not ended, by id.
     live: Vec<Option<Coroutine>>,
     running: Option<ThreadId>,
+    /// The one whose slice was cut short by its exit, until the next turn has taken note.
+    pub(crate) cut_short: Option<ThreadId>,
     /// Those that have ended and wait to be joined, with their results.
     ended: Vec<(Coroutine, *mut c_void)>,
     spare_stacks: Vec<Range<usize>>,
@@ -266,6 +268,12 @@ impl Coroutines {
             // SAFETY: the caller's promise.
             unsafe { frames.save(pointer) };
         }
+    }
+
+    /// Lets the boot go on without the thread in which its turn was cut short, and says whether there is one.
+    pub(crate) fn abandon_running(&mut self) -> bool {
+        self.cut_short = self.running;
+        self.forget_running()
     }
 
     /// Notes that no thread runs any more, and says whether the turn was cut short in one.

@@ -5,7 +5,7 @@
 //! neither move the node's addresses nor count as the node's memory.
 
 pub(crate) mod exit;
-mod handler_stack;
+pub(crate) mod handler_stack;
 mod memory;
 pub(crate) mod points;
 pub(crate) mod running;

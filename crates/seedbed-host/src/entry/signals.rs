@@ -33,11 +33,7 @@ pub(super) fn deliver(first: Delivery) {
             mem::transmute::<u64, Handler>(handler)(delivery.signal, &mut info, &mut context);
         };
         let call = || stack_margin::out_of_trap(call);
-        if delivery.flags & libc::SA_ONSTACK == 0 {
-            call()
-        } else {
-            handler_stack::run(call)
-        }
+        handler_stack::run(delivery.flags & libc::SA_ONSTACK != 0, call);
         with_kernel(|kernel, _| kernel.end_signal(delivery));
     }
 }

@@ -11,7 +11,7 @@ use seedbed_sim::{Port, panics};
 
 pub use crate::hosted::foreign_waits::{Examiner, examine_with, holders_of};
 pub use crate::hosted::holders::Kind as LockKind;
-pub use crate::hosted::waits::{is_in_mid_step, stuck_among};
+pub use crate::hosted::waits::{is_ender, is_in_mid_step, stuck_among};
 pub use crate::seal::children::hold;
 pub use crate::seal::memory::malloc::REQUEST_MAX;
 pub use crate::seal::printing::logging::environment;
@@ -107,11 +107,10 @@ impl Proxy {
     }
 
     /// Counts the readings that it has made of those.
-    pub fn count_clock_reads(&self, count: u32) {
+    pub fn count_clock_reads(&self, count: u32, has_read_calendar: bool) {
         self.with_kernel(|kernel, host| {
             kernel.count_clock_reads(count);
-            // The stub does not say which clocks it has read.
-            host.port().filter(|_| count > 0).inspect(|port| port.rely_on_calendar());
+            host.port().filter(|_| has_read_calendar).inspect(|port| port.rely_on_calendar());
         });
         (0..count).for_each(|_| self.pass(Point::ClockRead));
     }
@@ -130,7 +129,8 @@ impl Proxy {
     /// What `rdtsc` gives. It counts as a call, so a loop that watches it lets other threads run.
     pub fn cycle_counter(&self, memory: &mut dyn Memory) -> u64 {
         // The thread may be stalled after that call. The counter is read afterwards, since it never goes back.
-        if let Err(refusal) = self.call(Sysno::time, [0; 6], memory, &|_| {}) {
+        let unheeded_reading = [libc::CLOCK_MONOTONIC as u64, 0, 0, 0, 0, 0];
+        if let Err(refusal) = self.call(Sysno::clock_gettime, unheeded_reading, memory, &|_| {}) {
             self.refuse(refusal.action, &refusal.detail, None);
         }
         processor::cycle_counter(self.with_kernel(|kernel, _| kernel.monotonic()).as_nanos() as u64)

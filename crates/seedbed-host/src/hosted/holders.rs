@@ -26,6 +26,8 @@ const HANDOFF: u64 = 1;
 const WRITTEN: u64 = 0x3fff_ffff;
 const HELD_IN_MUSL: u64 = libc::EBUSY as u64;
 const WAITERS_IN_MUSL: u64 = 1 << 31;
+/// The word of glibc's or Rust's `Once` while it runs, and that of the guard of a static in C++.
+const FOREIGN_ONCE_RUNS: [u64; 4] = [1, 5, 0x100, 0x1_0100];
 /// More than all of a node's threads can add to a lock's word by reading.
 const SHARES_MAX: u64 = 1 << 16;
 /// Stands for any thread that has ended, since its own number may be reused.
@@ -46,10 +48,11 @@ pub enum Kind {
     ParkingRwLock,
     /// It is one of the standard library's scopes, which is watched only to learn when it was opened.
     Scope,
-    /// These three are in the process of an executable.
+    /// The rest are in the process of an executable.
     ForeignMutex,
     ForeignRwLock,
     ForeignPthreadRwLock,
+    ForeignOnce,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -149,6 +152,7 @@ impl Lock {
             Kind::Scope => 0,
             // Nothing tells when their memory is reused, so what cannot be a state of the lock counts as free.
             Kind::ForeignMutex => matches!(foreign_word() & !WAITERS_IN_MUSL, 1 | 2 | HELD_IN_MUSL).into(),
+            Kind::ForeignOnce => FOREIGN_ONCE_RUNS.contains(&foreign_word()).into(),
             Kind::ForeignRwLock => {
                 Some(foreign_word() & WRITTEN).filter(|&it| it == WRITTEN || it < SHARES_MAX).unwrap_or(0)
             }
@@ -161,7 +165,12 @@ impl Lock {
     fn has_one_holder(self) -> bool {
         matches!(
             self.kind,
-            Kind::Mutex | Kind::Once | Kind::ParkingMutex | Kind::ParkingOnce | Kind::ForeignMutex
+            Kind::Mutex
+                | Kind::Once
+                | Kind::ParkingMutex
+                | Kind::ParkingOnce
+                | Kind::ForeignMutex
+                | Kind::ForeignOnce
         )
     }
 }
@@ -222,6 +231,7 @@ fn with_watched<R>(code: impl FnOnce(&mut Watched) -> R) -> Option<R> {
                     ForeignMutex,
                     ForeignRwLock,
                     ForeignPthreadRwLock,
+                    ForeignOnce,
                 ];
                 let Some(&kind) = kinds.get(kind as usize) else { continue };
                 let lock = Lock { kind, address, parking: Parking { futex, note } };

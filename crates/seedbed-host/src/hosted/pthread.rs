@@ -69,6 +69,7 @@ fn exit(result: *mut c_void) -> ! {
         }
     }
     locals::destroy();
+    entry::handler_stack::release();
     Interruptibility::take();
     // SAFETY: this thread is running.
     unsafe { Record::selected().abandon_robust_mutexes() };

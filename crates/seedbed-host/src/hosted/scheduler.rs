@@ -71,6 +71,12 @@ impl Scheduler {
         // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
         points::during_turn(|| unsafe {
             with_threads(|all| all.restore_frames());
+            if hindsight::is_watching()
+                && let Some(ender) = with_threads(|all| all.cut_short.take())
+            {
+                // What has become of the locks since the last whole slice is its doing.
+                holders::watch(ender, || {});
+            }
             while let Some(thread) = with_kernel(|kernel, seal| kernel.next_thread(seal)) {
                 has_run = true;
                 let slice = || coroutines::resume(thread, pthread::first_frame);

@@ -1,9 +1,10 @@
-//! Judging work that the end of its process has cut short.
+//! Judging work that the end of its process has cut short, where running the other threads on has not acquitted it.
 //!
 //! The thread that ended it may have taken a loop's lock with it, or the loop itself. So the attempt is executed again with
 //! [`hindsight`], as far as an earlier turn of that boot. There the boot is examined as if it had been killed, and that execution ends.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use seedbed_format::NodeId;
 use seedbed_kernel::Trial;
@@ -23,8 +24,8 @@ seal_state! {
     static UNDER_WAY: Cell<Option<(Boot, Trial)>> = Cell::new(None);
 }
 
-fn subject(((node, boot), Trial { turn, absent }): (Boot, Trial), kind: u64) -> Subject {
-    [node.0.into(), boot.into(), kind, turn, absent.unwrap_or(0), 0]
+fn subject(((node, boot), Trial { turn, absent, hold }): (Boot, Trial), kind: u64) -> Subject {
+    [node.0.into(), boot.into(), kind, turn, absent.unwrap_or(0), hold.as_nanos() as u64]
 }
 
 fn result(trial: (Boot, Trial)) -> Option<bool> {
@@ -34,8 +35,9 @@ fn result(trial: (Boot, Trial)) -> Option<bool> {
 
 /// The first trial of this boot that has been asked for and not been made.
 pub(super) fn first_wanted(boot: Boot) -> Option<Trial> {
-    let wanted = hindsight::watched().filter_map(|known @ [.., turn, absent, _]| {
-        let trial = Trial { turn, absent: Some(absent).filter(|&it| it != 0) };
+    let wanted = hindsight::watched().filter_map(|known @ [.., turn, absent, hold]| {
+        let trial =
+            Trial { turn, absent: Some(absent).filter(|&it| it != 0), hold: Duration::from_nanos(hold) };
         (known == subject((boot, trial), WANTED) && result((boot, trial)).is_none()).then_some(trial)
     });
     wanted.min()

@@ -63,7 +63,7 @@ pub(crate) struct Busy {
     /// How often the node has been idle.
     pub(crate) stretch: u64,
     /// Whether any thread has run in this turn.
-    has_run: bool,
+    pub(crate) has_run: bool,
     /// The threads that are in a pause, and so are not idle.
     pub(crate) paused: Vec<ThreadId>,
     /// The length of all pauses since the boot, which is what the processor's clocks show.

@@ -5,6 +5,7 @@
 
 mod calls;
 mod futexes;
+mod holding;
 mod pauses;
 mod scheduling;
 pub(crate) mod signals;

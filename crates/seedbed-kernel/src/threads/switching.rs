@@ -20,10 +20,12 @@ impl Kernel {
             }
         }
         let yielding = std::mem::take(&mut threads.is_yielding).then_some(threads.running);
-        let is_held =
-            |id, thread: &Thread| threads.is_holding && thread.is_overdue(*now) && !busy.paused.contains(&id);
-        let other = threads
-            .draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding && !is_held(id, thread));
+        if threads.hold.is_some() {
+            threads.note_wakers(busy.has_run, &busy.paused);
+        }
+        let is_held = |id| threads.is_holding && threads.is_held_back(id, *now, &busy.paused);
+        let other =
+            threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding && !is_held(id));
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
         if threads.has_paused {

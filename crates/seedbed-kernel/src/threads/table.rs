@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use seedbed_format::VirtualTime;
 use seedbed_node::TimerId;
-use seedbed_sim::Resumption;
 use seedbed_sim::prefetch::prefetch;
+use seedbed_sim::{Hold, Resumption};
 use slab::Slab;
 use syscalls::Sysno;
 
@@ -102,6 +102,7 @@ pub(crate) struct OwnWork {
     pub futex: u64,
     /// How often it has taken part in work that ended while timers were held.
     pub(super) unaided_ends: u32,
+    pub(super) waker: Waker,
     /// Present if it has paused for being busy, and has not waited since.
     pub(super) span: Option<Span>,
     /// The longest of its recent ones during which another thread ran, unless it has rested since.
@@ -114,6 +115,18 @@ impl OwnWork {
     }
 }
 
+/// What ended a thread's latest wait. That is followed only during a hold.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Waker {
+    #[default]
+    Unknown,
+    /// It still waits.
+    NoneYet,
+    Time,
+    /// Another thread, whose serial number is kept until that one waits itself.
+    Thread(Option<u64>),
+}
+
 /// A time in which a thread was busy and did not wait.
 pub(super) struct Span {
     /// The turns in which it first paused, and in which it came to wait. They are one until then.
@@ -122,6 +135,8 @@ pub(super) struct Span {
     pub times: Range<VirtualTime>,
     /// Whether another thread ran meanwhile.
     pub is_disturbed: bool,
+    /// Whether it has been seen to end by itself, or is left to another trial.
+    pub is_excused: bool,
 }
 
 /// What a thread has asked of the scheduler. It can read that back, but the seed picks the thread that runs.
@@ -168,7 +183,7 @@ pub(crate) struct Threads {
     /// The last turn before an input from outside found a runtime busy, unless the node has been idle since.
     pub(super) interrupted_after: Option<u64>,
     /// Whether timers are [held](crate::Kernel::hold_timers) when the node is busy, and whether they are in this turn.
-    pub(super) holds_timers: bool,
+    pub(super) hold: Option<Hold>,
     pub(crate) is_holding: bool,
     /// When the node last went idle while they were.
     pub(super) released_at: VirtualTime,
@@ -190,7 +205,7 @@ impl Default for Threads {
             has_paused: false,
             busy_since: None,
             interrupted_after: None,
-            holds_timers: false,
+            hold: None,
             is_holding: false,
             released_at: VirtualTime::ZERO,
             processors: 1,

@@ -13,6 +13,8 @@ use crate::Kernel;
 
 /// A runtime's threads yield to each other for less than this in the normal course of things, also while one of them exits.
 const BUSY_MIN: Duration = Duration::from_micros(400);
+/// Shorter work that has come to wait by an exit is taken for a loop only if it waits at a lock that is known as one.
+const LONG: Duration = Duration::from_millis(100);
 
 /// Stopping a boot after one of its turns, to see whether it would have gone idle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +23,20 @@ pub struct Trial {
     pub turn: u64,
     /// The number of a thread that is to run no more.
     pub absent: Option<u64>,
+    /// Unless this is zero, the boot must first go idle within it, while its timers are held back.
+    pub hold: Duration,
+}
+
+impl Trial {
+    fn after(turn: u64) -> Self {
+        Self { turn, absent: None, hold: Duration::ZERO }
+    }
+}
+
+impl Span {
+    fn length(&self) -> Duration {
+        self.times.end - self.times.start
+    }
 }
 
 impl Threads {
@@ -31,7 +47,11 @@ impl Threads {
         }
         let (turns, times) = (self.turns..self.turns, *self.busy_since.get_or_insert(now)..now);
         self.has_paused = true;
-        self.own_work().span.get_or_insert(Span { turns, times, is_disturbed: false }).times.end = now;
+        self.own_work()
+            .span
+            .get_or_insert(Span { turns, times, is_disturbed: false, is_excused: false })
+            .times
+            .end = now;
     }
 
     /// Notes that the running thread waits, which ends any span of its.
@@ -39,8 +59,8 @@ impl Threads {
         let (turn, work) = (self.turns, self.own_work());
         let Some(mut span) = work.span.take().filter(|span| span.is_disturbed) else { return };
         span.turns.end = turn;
-        let length = |span: &Span| span.times.end - span.times.start;
-        let is_better = |old: &Span| length(old) > length(&span) && span.times.end < old.times.end + PATIENCE;
+        let is_better =
+            |old: &Span| old.length() > span.length() && span.times.end < old.times.end + PATIENCE;
         work.longest_span = work.longest_span.take().filter(is_better).or(Some(span));
     }
 
@@ -111,34 +131,48 @@ impl Kernel {
         recent.map(|work| work.unaided_ends).min().unwrap_or(0)
     }
 
-    /// Whether, from the next turn on, no timeout expires and no sync ends while the node is busy. Its clocks run on.
-    /// The boot must have left the run. From the first call, a loop is no longer refused after 10 s.
-    pub fn hold_timers(&mut self, holds: bool) {
-        self.busy.extra_time = PATIENCE * 2 + Duration::from_secs(1);
-        self.threads.holds_timers = holds;
-    }
-
-    /// Whether timers are held back at this moment.
-    pub(crate) fn must_hold_timers(&self) -> bool {
-        self.threads.holds_timers && self.present_loop().is_some()
-    }
-
     /// The work that was under way or waiting when this thread ended the process. Each list has the trials that could acquit one piece.
     pub fn cut_work(&self, ender: ThreadId) -> Vec<Vec<Trial>> {
-        let (trial, absent) = (|turn| Trial { turn, absent: None }, self.threads.all.contains(ender.index()));
-        let absent = absent.then(|| self.thread_number(ender));
+        let absent = self.threads.all.contains(ender.index()).then(|| self.thread_number(ender));
         let others = self.threads.all.iter().filter(|(index, _)| *index != ender.index());
         let spans = others.flat_map(|(_, it)| [&it.work.span, &it.work.longest_span]).flatten();
-        let of_span = |Span { turns, .. }: &Span| {
-            // It ends if the process is not told to, or if the ender leaves it alone, or else it had ended before.
-            let after = (turns.start < turns.end && turns.end < self.turns()).then(|| trial(turns.end));
-            Vec::from_iter([trial(turns.start), Trial { turn: turns.start, absent }].into_iter().chain(after))
+        let of_span = |span @ Span { turns, .. }: &Span| {
+            // It ends if the process is not told to, or if the ender leaves it alone, or else it had ended before, or needs no timer.
+            let first = Trial::after(turns.start);
+            let after =
+                (turns.start < turns.end && turns.end < self.turns()).then(|| Trial::after(turns.end));
+            let held = (span.length() >= LONG).then(|| Trial { hold: span.length() * 2, ..first });
+            Vec::from_iter([first, Trial { absent, ..first }].into_iter().chain(after).chain(held))
         };
         let is_recent =
             |span: &&Span| span.turns.start < self.turns() && self.now < span.times.end + PATIENCE;
-        let interrupted = self.threads.interrupted_after.map(|turn| vec![trial(turn)]);
-        let is_long = |span: &&Span| span.times.end - span.times.start >= BUSY_MIN;
-        spans.filter(is_recent).filter(is_long).map(of_span).chain(interrupted).collect()
+        spans.filter(is_recent).filter(|span| span.length() >= BUSY_MIN).map(of_span).collect()
+    }
+
+    /// The trial that a runtime needs if it has ended at an input that found it busy.
+    pub fn interrupted_work(&self) -> Option<Trial> {
+        self.threads.interrupted_after.map(Trial::after)
+    }
+
+    /// Whether a thread was busy for long, and has not yet waited for as long. Anything that it waits on may be a loop's lock.
+    pub fn has_just_stopped_long_work(&self) -> bool {
+        self.threads.all.iter().any(|(_, Thread { work, .. })| {
+            let length = work.longest_span.as_ref().filter(|span| !span.is_excused).map(Span::length);
+            length
+                .zip(work.done_at)
+                .is_some_and(|(length, done_at)| length >= LONG && self.now < done_at + length)
+        })
+    }
+
+    /// Leaves out of that the work that has ended so far.
+    pub fn excuse_past_work(&mut self) {
+        let spans = self.threads.all.iter_mut().filter_map(|(_, it)| it.work.longest_span.as_mut());
+        spans.for_each(|span| span.is_excused = true);
+    }
+
+    /// Whether this thread has been busy, and has not slept or synced since.
+    pub fn has_work(&self, thread: ThreadId) -> bool {
+        self.threads.all[thread.index()].work.done_at.is_some()
     }
 
     /// Suspends for good the thread with this number, if there is one.

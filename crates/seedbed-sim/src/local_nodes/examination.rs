@@ -6,7 +6,7 @@
 use super::LocalNodes;
 use crate::dice::mix;
 use crate::effects::{Effect, Offer};
-use crate::host::{Host, HostedBoot, PATIENCE};
+use crate::host::{Hold, Host, HostedBoot, Leftovers, PATIENCE};
 use crate::turn::{ENDLESS_LOOP, Fate, Nodes, Turn};
 use seedbed_format::{EventId, Failure, NodeId, VirtualTime};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -32,22 +32,30 @@ impl LocalNodes {
         let machine = &self.nodes[node.index()];
         let Some(boot) = &machine.hosted else { return Fate::Idles };
         if machine.has_ended {
-            return self.fate_of_ended(node, may_stay_busy);
+            return self.fate_of_ended(node, may_stay_busy, host);
         }
         let has_work =
             !may_stay_busy && boot.waiting_work().is_some_and(|at| machine.latest_turn < at + PATIENCE);
         match self.look_for_deadlock(node) {
             failure @ Fate::Fails(_) => failure,
             Fate::Idles if !is_busy && !has_work => Fate::Idles,
-            _ => self.run_apart(node, may_stay_busy, host),
+            _ => self.run_apart(node, may_stay_busy, host, |apart| apart.run()),
         }
     }
 
     /// Examines a boot whose host has asked for that.
     #[cold]
-    pub(super) fn make_trial(&mut self, node: NodeId, host: &mut dyn Host) {
-        self.boot_of(node).hold_timers(false);
-        let fate = self.run_apart(node, false, host);
+    pub(super) fn make_trial(&mut self, node: NodeId, hold: Duration, host: &mut dyn Host) {
+        self.boot_of(node).hold_timers(None);
+        let fate = self.run_apart(node, false, host, |apart| {
+            if !hold.is_zero() {
+                if !apart.ends_by_itself(Hold::ForAnyThread, hold)? {
+                    return Break(Fate::StaysBusy);
+                }
+                apart.boot().excuse_past_work();
+            }
+            apart.run()
+        });
         self.boot_of(node).end_trial(matches!(fate, Fate::Idles));
     }
 
@@ -65,11 +73,27 @@ impl LocalNodes {
     }
 
     /// That of one that has exited or failed.
-    fn fate_of_ended(&mut self, node: NodeId, may_stay_busy: bool) -> Fate {
+    fn fate_of_ended(&mut self, node: NodeId, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
         match self.look_for_deadlock(node) {
-            Fate::Idles if !may_stay_busy && self.boot_of(node).may_have_ended_a_loop() => Fate::StaysBusy,
+            Fate::Idles if !may_stay_busy => {
+                let is_over = self.is_work_over(node, host);
+                if self.boot_of(node).may_have_ended_a_loop(is_over) { Fate::StaysBusy } else { Fate::Idles }
+            }
             fate => fate,
         }
+    }
+
+    /// Whether the other threads' work ends without the one that has ended their process, and is not merely held up by that.
+    /// They may need that thread, so nothing that they do here is held against them.
+    fn is_work_over(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+        let leftovers = self.boot_of(node).outlive_end();
+        if leftovers != Leftovers::Runnable {
+            return leftovers == Leftovers::None;
+        }
+        self.boot_of(node).hold_timers(None);
+        let fate = self.run_apart(node, false, host, |apart| apart.run_leftovers());
+        self.nodes[node.index()].has_ended = true;
+        matches!(fate, Fate::Idles) && !self.boot_of(node).has_work_behind_an_ender()
     }
 
     /// See [`Nodes::hear_last_line`].
@@ -116,13 +140,27 @@ impl LocalNodes {
         result
     }
 
-    fn run_apart(&mut self, node: NodeId, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
+    fn run_apart(
+        &mut self,
+        node: NodeId,
+        may_stay_busy: bool,
+        host: &mut dyn Host,
+        steps: impl FnOnce(&mut Apart<'_>) -> ControlFlow<Fate>,
+    ) -> Fate {
         let fate = self.apart_from_run(node, host, |nodes, turn, host| {
             if may_stay_busy {
                 nodes.boot_of(node).offer_input();
             }
-            let mut apart = Apart { nodes, host, turn, timer: None, may_stay_busy, has_been_idle: false };
-            apart.run().break_value().unwrap_or(Fate::Idles)
+            let mut apart = Apart {
+                nodes,
+                host,
+                turn,
+                timer: None,
+                may_stay_busy,
+                has_been_idle: false,
+                has_outlived: false,
+            };
+            steps(&mut apart).break_value().unwrap_or(Fate::Idles)
         });
         match fate {
             // It may have been the offer that ended its loop.
@@ -141,6 +179,8 @@ struct Apart<'a> {
     timer: Option<VirtualTime>,
     may_stay_busy: bool,
     has_been_idle: bool,
+    /// Whether one of its threads has ended its process already.
+    has_outlived: bool,
 }
 
 impl Apart<'_> {
@@ -159,6 +199,22 @@ impl Apart<'_> {
         if self.turn.now > idle_at { self.rule_out_deadlock() } else { Continue(()) }
     }
 
+    fn run_leftovers(&mut self) -> ControlFlow<Fate> {
+        self.has_outlived = true;
+        if !self.goes_idle(FIRST_HOLD)? || self.boot().has_just_stopped_long_work() {
+            return Break(Fate::StaysBusy);
+        }
+        self.watch_waiting_work()
+    }
+
+    /// Whether the boot goes idle in time, while its timers are held back.
+    fn ends_by_itself(&mut self, hold: Hold, patience: Duration) -> ControlFlow<Fate, bool> {
+        self.boot().hold_timers(Some(hold));
+        let goes_idle = self.goes_idle(patience)?;
+        self.boot().hold_timers(None);
+        Continue(goes_idle)
+    }
+
     /// Runs the boot until its waiting work has stood still for long, or has been seen for as long to end by itself.
     fn watch_waiting_work(&mut self) -> ControlFlow<Fate> {
         let (start, mut has_needed_a_timer) = (self.turn.now, false);
@@ -170,10 +226,8 @@ impl Apart<'_> {
             && self.advance(end.min(done_at + PATIENCE))
         {
             let hold = if has_needed_a_timer { PATIENCE } else { FIRST_HOLD };
-            self.boot().hold_timers(true);
-            let ends_by_itself = self.goes_idle(hold)?;
-            self.boot().hold_timers(false);
-            if !ends_by_itself {
+            let kind = [Hold::ForAnyThread, Hold::ForWokenThreads][(self.turn.id.0 % 2) as usize];
+            if !self.ends_by_itself(kind, hold)? {
                 let still_busy_at = self.turn.now;
                 self.go_idle()?;
                 // Once, it may have waited busily for a timer. If it goes back to that, it cannot be told from a loop.
@@ -247,10 +301,15 @@ impl Apart<'_> {
                     return Break(endless_loop(node));
                 }
                 _ if listens => return Break(self.nodes.look_for_deadlock(node)),
-                _ if self.nodes.nodes[node.index()].has_ended => {
-                    return Break(self.nodes.fate_of_ended(node, self.may_stay_busy));
+                _ if !self.nodes.nodes[node.index()].has_ended => {}
+                _ if self.has_outlived => {
+                    return Break(if self.nodes.is_work_over(node, self.host) {
+                        Fate::Idles
+                    } else {
+                        Fate::StaysBusy
+                    });
                 }
-                _ => {}
+                _ => return Break(self.nodes.fate_of_ended(node, self.may_stay_busy, self.host)),
             }
             for effect in &self.nodes.effects.list {
                 if let Effect::SetTimer { deadline, .. } = *effect {

@@ -14,7 +14,7 @@ use seedbed_format::{Attempt, Choices, Run};
 
 use crate::fixture::{run, runner};
 
-const LOCKS: [&str; 11] = [
+pub const LOCKS: [&str; 11] = [
     "std",
     "written",
     "parking",
@@ -28,7 +28,7 @@ const LOCKS: [&str; 11] = [
     "tokio",
 ];
 /// How the threads that hold the lock now and then let time pass.
-const RESTS: [&str; 5] = ["sleep", "timeout", "poll", "timerfd", "sync"];
+pub const RESTS: [&str; 5] = ["sleep", "timeout", "poll", "timerfd", "sync"];
 const ENDS: [&str; 8] = [
     "none",
     "kill",
@@ -47,13 +47,13 @@ unsafe extern "C" {
 }
 
 /// Runs its argument under a lock.
-type Lock = &'static (dyn Fn(&dyn Fn()) + Sync);
+pub type Lock = &'static (dyn Fn(&dyn Fn()) + Sync);
 
-fn leak<T>(value: T) -> &'static T {
+pub fn leak<T>(value: T) -> &'static T {
     Box::leak(Box::new(value))
 }
 
-fn lock_of(kind: &str) -> Lock {
+pub fn lock_of(kind: &str) -> Lock {
     fn between<G>(take: impl Fn() -> G + Sync + 'static, free: impl Fn(G) + Sync + 'static) -> Lock {
         leak(move |work: &dyn Fn()| free((take(), work()).0))
     }
@@ -106,7 +106,7 @@ fn lock_of(kind: &str) -> Lock {
     }
 }
 
-fn rest(way: &str, length: Duration) {
+pub fn rest(way: &str, length: Duration) {
     let time = libc::timespec { tv_sec: 0, tv_nsec: length.as_nanos() as i64 };
     // SAFETY: each pointer is to a live value of the right type, or null where that is allowed.
     unsafe {
@@ -126,7 +126,7 @@ fn rest(way: &str, length: Duration) {
     }
 }
 
-fn yield_a_while() {
+pub fn yield_a_while() {
     (0..100).for_each(|_| thread::yield_now());
 }
 
@@ -234,7 +234,7 @@ fn follows_a_plan(sim: &mut Sim<Blocking<Planned>>) -> Outcome {
 }
 
 /// Whether the run was given no answer, since its node may be in a loop. Any other end but a pass or the planned panic is an error.
-fn is_suspected(run: Run) -> bool {
+pub fn is_suspected(run: Run) -> bool {
     let attempt = Attempt { until: seedbed_format::Until::End, ..Attempt::new(run, Choices::Strategy) };
     let why = match runner().attempt(&attempt, drop) {
         Err(why) => why.to_string(),

@@ -1,5 +1,6 @@
 //! The canaries' scenarios, and tests that start this same executable as a build.
 
+mod busy_holders;
 mod busy_loops;
 mod classifiers;
 mod closed_ports;
@@ -41,6 +42,7 @@ mod threads;
 mod tokio_nodes;
 mod traffic;
 mod unheard;
+mod work_at_an_exit;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};
 use canaries::cases;

@@ -155,3 +155,36 @@ fn a_handler_overflows_the_stack_that_it_has_on_linux() {
         }
     }
 }
+
+/// Starts and joins more threads than there could be stacks, of which each takes a signal on a stack for handlers.
+struct Relay;
+
+impl BlockingNode for Relay {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        extern "C" fn ignore(_: i32) {}
+        let room = vec![0u8; 64 << 10].leak().as_mut_ptr().expose_provenance();
+        for index in 0..34_000 {
+            // SAFETY: the stack is leaked, one thread has it at a time, and a zeroed action is valid.
+            let take_signal = move || unsafe {
+                let stack = libc::stack_t { ss_sp: room as _, ss_size: 16 << (10 + index % 3), ss_flags: 0 };
+                libc::sigaltstack(&stack, null_mut());
+                let (sa_sigaction, sa_flags) = ((ignore as *const ()).addr(), libc::SA_ONSTACK);
+                let action = libc::sigaction { sa_sigaction, sa_flags, ..std::mem::zeroed() };
+                libc::sigaction(libc::SIGUSR1, &action, null_mut());
+                libc::raise(libc::SIGUSR1);
+            };
+            std::thread::spawn(take_signal).join().unwrap();
+        }
+        link.emit(&());
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_thread_that_ends_gives_back_the_stack_of_its_handlers(sim: &mut Sim<Blocking<Relay>>) -> Outcome {
+    sim.start("ada", ());
+    sim.wait(event!(())).within(secs(20)).map(drop)
+}

@@ -48,19 +48,25 @@ fn waiting_for_a_thread_that_idles_or_can_wake_is_none() {
 fn all_take_locks(sim: &mut Sim<Lines>) -> Outcome {
     let (image, steps, own): (String, String, String) =
         (sim.param("image")?, sim.param("steps")?, sim.param("own")?);
-    let ada = sim.start("ada", program(&image));
+    sim.allow_exits(None);
+    let program = match image.strip_prefix("trusted ") {
+        Some(image) => program(image).may_wait_for_good(),
+        None => program(&image),
+    };
+    let ada = sim.start("ada", program);
     tell(sim, ada, &format!("lock_steps {steps}"))?;
     sim.command(ada, format!("main_steps {own}"));
     sim.run_for(millis(100))
 }
 
+const DEADLOCK: &str = "no-deadlock";
+const DOUBT: &str = "may be in a deadlock";
+const LOOP: &str = "was stopped in a busy loop";
+const PASS: &str = "Passed";
+
 #[test]
 fn a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass() {
-    const DEADLOCK: &str = "no-deadlock";
-    const DOUBT: &str = "may be in a deadlock";
-    const LOOP: &str = "was stopped in a busy loop";
-    const PASS: &str = "Passed";
-    let cases = [
+    expect(&[
         ("c", "rw", ".", DEADLOCK),
         ("c", "ra/.aw", ".", DEADLOCK),
         ("c", "sa/as", ".", DEADLOCK),
@@ -86,9 +92,101 @@ fn a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass()
         ("rust", "ap", "..a", PASS),
         ("rust", "rp/.w/..r", ".", PASS),
         ("rust", "nnc", "p", PASS),
-    ];
+    ]);
+}
+
+#[test]
+fn a_condition_is_not_taken_for_a_lock() {
+    expect(&[
+        ("stripped-rust", "c", "0p", PASS),
+        ("stripped-rust", ".c/nn", ".", PASS),
+        ("stripped-rust", "nnc", ".", PASS),
+        ("stripped-rust", "nnc", "p", PASS),
+        ("stripped-rust", "nnnnnc", "p", PASS),
+        ("stripped-rust", "B", "e", PASS),
+        ("rust", "B", "B", PASS),
+        ("future", ".", ".", PASS),
+        ("stripped-rust", "ab/ba", ".", DOUBT),
+        ("stripped-rust", "ab/ba", "nnc", DOUBT),
+        ("stripped-rust", "aa", ".", DOUBT),
+        ("stripped-rust", "p", "aa", DOUBT),
+        ("stripped-rust", "ae/.a", "p", PASS),
+    ]);
+}
+
+#[test]
+fn a_program_can_be_cleared_of_a_doubt_but_not_of_a_deadlock() {
+    expect(&[
+        ("c", "f", "f", ".may_wait_for_good()"),
+        ("trusted c", "f", "f", PASS),
+        ("stripped-rust", "..a", "ae", ".may_wait_for_good()"),
+        ("trusted stripped-rust", "..a", "ae", PASS),
+        ("trusted c", "ab/ba", "f", DEADLOCK),
+        ("trusted c", "y/h", "..", LOOP),
+    ]);
+}
+
+#[test]
+fn readers_scopes_and_initialisers_are_followed() {
+    expect(&[
+        ("c", "Pr.r/..w", ".", DEADLOCK),
+        ("c", "Pr..a/..w/a..r", ".", DEADLOCK),
+        ("static-c", "Pr.r/..w", ".", DOUBT),
+        ("c", "Prp/..w/...r", ".", PASS),
+        ("c", "Pr.r/..W", ".", PASS),
+        ("c", "r.rp/.w", ".", PASS),
+        ("c", "i/a.i", ".", DEADLOCK),
+        ("future", "g", ".", DEADLOCK),
+        ("c", "i/ap/.i", ".", PASS),
+        ("rust", "i/a.i", ".", DEADLOCK),
+        ("rust", "i/ap/.i", ".", PASS),
+        ("stripped-rust", "i/a.i", ".", DOUBT),
+        ("stripped-rust", "rw", ".", DOUBT),
+        ("stripped-rust", "wa/ar", ".", DOUBT),
+        ("stripped-rust", "rp/.w/..r", "p", PASS),
+        ("rust", "a(a", ".", DEADLOCK),
+        ("rust", "a((a", ".", DOUBT),
+        ("rust", "a[a", ".", DOUBT),
+        ("stripped-rust", "w(r", ".", DOUBT),
+        ("rust", "a(p/.a", ".", PASS),
+        ("rust", "ap/.(a", "p", PASS),
+        ("rust", "..a", "ae", PASS),
+    ]);
+}
+
+#[test]
+#[cfg_attr(not(has_musl_gcc), ignore = "musl is not installed")]
+fn the_waits_of_musl_are_told_apart() {
+    expect(&[
+        ("musl", "rw", ".", DEADLOCK),
+        ("musl", "ra/aw", ".", DEADLOCK),
+        ("musl", "wa/ar", ".", DEADLOCK),
+        ("musl", "sa/as", ".", DEADLOCK),
+        ("musl", ".a", "a0", DEADLOCK),
+        ("stripped-musl", "wa/aw", ".", DOUBT),
+        ("stripped-musl", "ab/ba", ".", DEADLOCK),
+        ("musl", "bc", "bc", PASS),
+        ("musl", "bc", "0", PASS),
+        ("musl", "e", "0", PASS),
+        ("musl", "wbc/.r/.w", "0", PASS),
+        ("stripped-musl", "bc/e", "0", PASS),
+    ]);
+}
+
+#[test]
+fn a_busy_wait_that_is_over_is_not_blamed_at_an_exit() {
+    expect(&[
+        ("c", "Z", ".....F.....x", PASS),
+        ("c", "Y/Z", ".....Fx", PASS),
+        ("static-c", "Y", ".....F..x", PASS),
+        ("c", "y", ".....a..x", LOOP),
+    ]);
+}
+
+/// Each case has an image, the steps of its threads and those of the main one, and words from the result.
+fn expect(cases: &[(&str, &str, &str, &str)]) {
     let mut runner = runner();
-    let wrong = Vec::from_iter(cases.into_iter().filter_map(|case @ (image, steps, own, expected)| {
+    let wrong = Vec::from_iter(cases.iter().filter_map(|&case @ (image, steps, own, expected)| {
         let run = run("all_take_locks", &[("image", image), ("steps", steps), ("own", own)]);
         let found = format!("{:?}", attempt(&mut runner, &run).map(|(ending, _)| ending.conclusion));
         (!found.contains(expected)).then(|| format!("{case:?}: {found}"))

@@ -6,7 +6,7 @@ use seedbed_exec::{Lines, printed};
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{Attempt, Choices, Location, Run};
 
-use crate::fixture::{run, runner};
+use crate::fixture::{attempt, run, runner};
 use crate::{program, tell};
 
 /// The line with which a node answers.
@@ -246,4 +246,57 @@ fn a_program_that_has_recovered_from_a_fault_may_exit(sim: &mut Sim<Lines>) -> O
     tell(sim, ada, "signals")?;
     sim.command(ada, "quit 0".into());
     sim.wait(exited(ada)).within(secs(1)).map(drop)
+}
+
+/// The program is told the line `before`, and sent a signal. The line `after` follows.
+#[seedbed::scenario(params(before = "", signal = "", after = ""))]
+fn is_signalled(sim: &mut Sim<Lines>) -> Outcome {
+    let (before, signal, after): (String, String, String) =
+        (sim.param("before")?, sim.param("signal")?, sim.param("after")?);
+    sim.allow_exits(None);
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, &before)?;
+    sim.signal(ada, if signal == "hangup" { seedbed::Signal::Hangup } else { seedbed::Signal::Terminate });
+    sim.command(ada, after);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn any_end_in_the_handler_of_a_fault_is_that_fault_and_no_other_end_is() {
+    let mut runner = runner();
+    for case @ (before, signal, after, is_crash) in [
+        ("hear_hangup", "hangup", "crash_in_thread k1", true),
+        ("hear_hangup", "hangup", "reported_crash 129", true),
+        ("hear_hangup", "hangup", "reported_crash k15", true),
+        ("hear_hangup", "hangup", "raise_own 1", false),
+        ("hear_hangup", "hangup", "probe_and_quit 1", false),
+        ("signals", "terminate", "date", false),
+    ] {
+        let run = run("is_signalled", &[("before", before), ("signal", signal), ("after", after)]);
+        let (ending, _) = attempt(&mut runner, &run).unwrap();
+        let failure = ending.conclusion.failure().map(|it| it.message.contains("invalid memory"));
+        assert_eq!(failure, is_crash.then_some(true), "{case:?}: {:?}", ending.conclusion);
+    }
+}
+
+/// The program reads a clock just after the line at which its calendar is skewed.
+#[seedbed::scenario(params(clock = ""))]
+fn is_skewed_at_a_line(sim: &mut Sim<Lines>) -> Outcome {
+    let clock: String = sim.param("clock")?;
+    let ada = sim.start("ada", program("c"));
+    tell(sim, ada, "date")?;
+    sim.command(ada, format!("read_after_line {clock}"));
+    sim.wait(printed("reading")).within(secs(1))?;
+    sim.impair(ada, Impairment::Skew(1_000_000_000));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn a_skew_comes_too_late_only_for_a_reading_of_the_calendar() {
+    let mut runner = runner();
+    for (clock, is_late) in [("monotonic", false), ("cycles", false), ("time", true), ("realtime", true)] {
+        let (ending, _) = attempt(&mut runner, &run("is_skewed_at_a_line", &[("clock", clock)])).unwrap();
+        let check = ending.conclusion.failure().map(|it| it.check.as_str());
+        assert_eq!(check, is_late.then_some("checks-complete"), "{clock}");
+    }
 }

@@ -29,7 +29,54 @@ pub const PROGRAMS: &[Program] = &[
         handlers_stack,
         "[(0, 2, 0), (12, 2, 0), (22, 2, 0), (0, 0, 65536), (1, 1, 65536), (0, 2, 0)]",
     ),
+    (
+        "disarmed-stack",
+        disarmed_stack,
+        "[(0, -2147483648, 65536), (0, 2, 0), (0, 0, 32768), (0, -2147483648, 65536), (0, 2, 0), (0, 0, 32768), \
+         (0, -2147483648, 65536), (0, -2147483646, 0), (22, -2147483646, 0)]",
+    ),
 ];
+
+/// What is said of a handlers' stack that is given with `SS_AUTODISARM`. Two handlers give another, and only the first has asked for one.
+fn disarmed_stack() -> String {
+    const SS_AUTODISARM: c_int = c_int::MIN;
+    static ANSWERS: Mutex<Vec<(i32, c_int, usize)>> = Mutex::new(Vec::new());
+    fn ask(change: Option<(c_int, usize)>) {
+        let new = change.map(|(ss_flags, ss_size)| libc::stack_t {
+            ss_sp: vec![0u8; ss_size].leak().as_mut_ptr().cast(),
+            ss_flags,
+            ss_size,
+        });
+        // SAFETY: the stack is leaked, and zeros are a valid description.
+        unsafe {
+            let has_failed =
+                libc::sigaltstack(new.as_ref().map_or(ptr::null(), ptr::from_ref), ptr::null_mut()) != 0;
+            let (error, mut stack) = (if has_failed { *libc::__errno_location() } else { 0 }, mem::zeroed());
+            libc::sigaltstack(ptr::null(), &mut stack);
+            ANSWERS.lock().unwrap().push((error, stack.ss_flags, stack.ss_size));
+        }
+    }
+    extern "C" fn give_another(_: c_int) {
+        ask(None);
+        ask(Some((0, 1 << 15)));
+    }
+    ask(Some((SS_AUTODISARM, 1 << 16)));
+    for sa_flags in [libc::SA_ONSTACK, 0] {
+        // SAFETY: a zeroed action is valid, and the handler interrupts nothing.
+        unsafe {
+            let action = libc::sigaction {
+                sa_sigaction: (give_another as *const ()).addr(),
+                sa_flags,
+                ..mem::zeroed()
+            };
+            libc::sigaction(libc::SIGUSR1, &action, ptr::null_mut());
+            libc::raise(libc::SIGUSR1);
+        }
+        ask(None);
+    }
+    [libc::SS_DISABLE, 77].into_iter().for_each(|flags| ask(Some((SS_AUTODISARM | flags, 1 << 16))));
+    format!("{:?}", ANSWERS.lock().unwrap())
+}
 
 /// The error of each change of the handlers' stack, with its flags and size afterwards. One is made in a handler.
 fn handlers_stack() -> String {

@@ -1,6 +1,0 @@
-#include <future>
-
-int main() {
-  std::promise<void> stop;
-  stop.get_future().wait();
-}

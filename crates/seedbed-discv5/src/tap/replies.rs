@@ -19,6 +19,12 @@ pub(super) struct ReplyId {
     pub key: Key,
 }
 
+impl ReplyId {
+    fn request(&self) -> (PeerTag, Digest) {
+        (self.peer, self.wire_id)
+    }
+}
+
 /// How far a reply has come.
 pub(super) struct Progress {
     /// How many different parts have been seen, and how many there are.
@@ -35,6 +41,8 @@ struct Unfinished {
     total: u8,
     parts: List<u64, 6>,
     copies: u8,
+    /// Whether its request has arrived again since it began, so that a part under other keys may begin another answer.
+    is_asked_again: bool,
     records: Vec<RecordTag>,
 }
 
@@ -60,7 +68,8 @@ impl Replies {
         let index =
             self.0.iter().rposition(|reply| reply.id == id && reply.total == total).unwrap_or_else(|| {
                 let records = Vec::with_capacity(USUAL_RECORDS);
-                let reply = Unfinished { id, total, parts: List::new(), copies: 0, records };
+                let reply =
+                    Unfinished { id, total, parts: List::new(), copies: 0, is_asked_again: false, records };
                 push_bounded(&mut self.0, reply, UNFINISHED_MAX);
                 self.0.len() - 1
             });
@@ -88,21 +97,24 @@ pub(super) struct Answers {
     /// A peer and an id for each copy of a request that has had no whole reply.
     owed: List<(PeerTag, Digest)>,
     /// The last part of each whole reply whose first part left several times, and how many more copies of it are to be expected.
-    endings: List<(ReplyId, Digest, u8)>,
+    endings: List<((PeerTag, Digest), Digest, u8)>,
 }
 
 impl Answers {
     /// A request for records has arrived. If all before it have their replies, what has left since is spare.
     pub fn asked(&mut self, peer: PeerTag, wire_id: Digest) {
         if !self.owed.contains(&(peer, wire_id)) {
-            self.replies.0.retain(|reply| (reply.id.peer, reply.id.wire_id) != (peer, wire_id));
+            self.replies.0.retain(|reply| reply.id.request() != (peer, wire_id));
+        }
+        for reply in self.replies.0.iter_mut().filter(|reply| reply.id.request() == (peer, wire_id)) {
+            reply.is_asked_again = true;
         }
         push_bounded(&mut self.owed, (peer, wire_id), UNFINISHED_MAX);
     }
 
     pub fn add(&mut self, id: ReplyId, total: u64, records: &[&[u8]], nonce: &Nonce) -> Progress {
         let part = || Digest::of(&records.concat());
-        if let Some(index) = self.endings.iter().position(|ending| ending.0 == id) {
+        if let Some(index) = self.endings.iter().position(|ending| ending.0 == id.request()) {
             let (_, last, copies) = &mut self.endings[index];
             if *copies > 0 && *last == part() {
                 *copies -= 1;
@@ -111,13 +123,18 @@ impl Answers {
             }
             self.endings.remove(index);
         }
+        // A node may go over to other keys in the middle of an answer.
+        let latest = self.replies.0.iter_mut().rfind(|reply| reply.id.request() == id.request());
+        if let Some(reply) = latest.filter(|reply| !reply.is_asked_again) {
+            reply.id = id;
+        }
         let progress = self.replies.add(id, total, records, nonce);
         if progress.whole.is_some() {
-            if let Some(index) = self.owed.iter().position(|&owed| owed == (id.peer, id.wire_id)) {
+            if let Some(index) = self.owed.iter().position(|&owed| owed == id.request()) {
                 self.owed.remove(index);
             }
             if progress.copies > 0 {
-                push_bounded(&mut self.endings, (id, part(), progress.copies), UNFINISHED_MAX);
+                push_bounded(&mut self.endings, (id.request(), part(), progress.copies), UNFINISHED_MAX);
             }
         }
         progress
@@ -160,6 +177,37 @@ mod tests {
 
         let whole = replies.add(id(1), 2, &[&two.bytes], &[4; 12]).whole;
         assert_eq!(whole, Some([one.tag(), two.tag()].into_iter().collect()));
+    }
+
+    #[test]
+    fn an_answer_is_whole_although_its_sender_changes_keys_in_the_middle() {
+        let addr = ([127, 0, 0, 1], 9000).into();
+        let records = [1, 2].map(|byte| Record::sign(&KeyPair::new([byte; 32]), 1, addr, &[]).unwrap());
+        // Each step is a part, and the key that it leaves under.
+        for (steps, wholes) in [
+            (&[(0, 1), (1, 2)][..], 1),
+            (&[(0, 1), (1, 2), (0, 2), (1, 2)], 2),
+            (&[(0, 1), (1, 1), (0, 2), (1, 2)], 2),
+            (&[(0, 1), (0, 1), (1, 1), (1, 2), (0, 2)], 1),
+            (&[(0, 1), (0, 2)], 0),
+        ] {
+            let mut answers = Answers::default();
+            let whole = |&(part, key): &(usize, u8)| {
+                answers.add(ReplyId { key: [key; 16], ..id(1) }, 2, &[&records[part].bytes], &[0; 12]).whole
+            };
+            let expected = vec![RecordTags::from_iter(records.iter().map(Record::tag)); wholes];
+            assert_eq!(Vec::from_iter(steps.iter().filter_map(whole)), expected, "{steps:?}");
+        }
+
+        // An answer that lost its session is not joined to the one that a retry gets.
+        let mut answers = Answers::default();
+        for (record, key) in records.iter().zip(1..) {
+            answers.asked(id(1).peer, id(1).wire_id);
+            assert_eq!(
+                answers.add(ReplyId { key: [key; 16], ..id(1) }, 2, &[&record.bytes], &[0; 12]).whole,
+                None
+            );
+        }
     }
 
     #[test]

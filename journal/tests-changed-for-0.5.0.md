@@ -125,3 +125,15 @@ A model that wrote none of these changes read them, up to a2d3a001, and ran none
 | `a_nodes_last_words_are_not_routine` | It demands the last 16 lines, not one (FR7) | Yes, stricter |
 | Tests of excuses, of `compare`, of actions at an event, and the variants | More disturbances and rows | Yes. The old ones remain |
 | `scoped_under_lock`, `slow_boot`, and `a_link_is_kept_if…` | A number keeps two closures apart, a node gets two more lines, and a folder is renamed | Yes. The assertions are the same |
+
+## Replacements that were made as strict
+
+Another model ran these.
+
+| Test | What it lacked | Now |
+| --- | --- | --- |
+| `a_tapped_node_may_show_its_acceptance_late` | The old story, with no second handshake | That story must fail at the deadline. Failing it at once would blame a correct node (GK1) |
+| `a_list_of_known_failures_changes_no_shrunk_schedule` | Any list could change a follower's schedule | Only a wide id can, and it must, just if brief polishing frees that follower |
+| The case of UG5 | A round trip of 2.5 s between all three | `coordinators_serve_with_a_round_trip_of_two_and_a_half_seconds`. Like the case, it is too slow for CI |
+| The case of RD4 | A crash, and a limit on memory | `a_crash_frees_the_records_that_its_node_held` |
+| The case of BT2 | Its job waited on a channel, where the tester's slept | The change was sound. After the first fix the tester's form exited 0, and the changed one 1, with the same control and demand |

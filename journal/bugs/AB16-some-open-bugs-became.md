@@ -1,6 +1,6 @@
 # AB16. Some open bugs became limits, or were narrowed, and lost their failing cases
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
 
@@ -16,8 +16,16 @@ Found in 0.4.0 by a reader of the commits and the design journal. Its class is m
 K17, K22, K23, K40, K41, K47, K61 and TL5 also went from `open` to `limit`. The sentence on busy loops was hedged four times after finds (b213f602, 024e83ba, 6ce61e7d, 567da38f).
 The skipping of commits by `--bisect` took the place of RC5 and JB4 (0fdee841). JI1 to JI4, JK1, JL3, JL4, RD4 and WE4 were listed, in whole or part, in place of a fix.
 
-- **Class:** Wrong pass
-- **Evidence:** 06d948a0, e1e78da6, d8417b0e, b4933211, 5505765b
-- **What would settle it:** Restore a case for what is left of each
+## Now
 
-No fix has been tried yet.
+| Bug | What has a case or a test |
+| --- | --- |
+| TG1, K2, XA1, UE5 | Each has an expected failure. They were run, and exit 1 |
+| XA2 | Its case showed only what had been fixed, and exited 0. It now has a bound that the node shares, and exits 1 |
+| UG5 | Fixed. Its case, with 2.5 s, passes, and is now `coordinators_serve_with_a_round_trip_of_two_and_a_half_seconds` |
+| K14 | What its entry left is [HK1](HK1-address-in-a-prompt.md), with a case |
+| TK8, TN4 | The fix and its tests came back with AA41 |
+| K17, K22, K23, K40, K41, K47, K61, TL5, WE4 | Each has an expected failure, or has been fixed since. Those cases were not run for this |
+| JI1 to JI4, JK1, JL3, JL4, RD4 | Fixed. RD4's case is now `a_crash_frees_the_records_that_its_node_held` |
+
+RC5 and JB4 stay as they are: a run cannot tell those bugs from the stored one, so `--bisect` must skip.

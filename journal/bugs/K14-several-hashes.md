@@ -20,6 +20,6 @@ about fifteen places switch to the simulator's heap. A place that was missed wou
 action of the scenario, and was not measured.
 
 Monitors, conditions, a prompter's `observe` and the decoding of events have a third heap, since they run alike in every attempt. That costs two indirect calls for each. A prompter's other methods run only in some attempts,
-so no heap could give them the same addresses, and a run that uses one of those is `diverged`.
+so no heap could give them the same addresses, and a run that uses one of those is `diverged`. That is [HK1](HK1-address-in-a-prompt.md).
 
 **Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` and `outside::the_addresses_of_the_scenario_and_its_checks_are…` in the canaries.

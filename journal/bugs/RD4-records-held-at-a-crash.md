@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** Since [AK2](AK2-record-values.md)'s fix no record is shared, so a crash frees them all. The first case now passes. What grows with a run's length is [K21](K21-memory-grows.md).
 
-**Test.** `a_decoded_record_is_the_nodes_own`, which is AK2's.
+**Test.** `a_decoded_record_is_the_nodes_own`, which is AK2's, and `a_crash_frees_the_records_that_its_node_held`, which is the first case with the same records, crashes and limit.

@@ -16,3 +16,5 @@ so the round trip may be 3 s, as the manual says.
 
 **Test.** `coordinators_that_are_further_apart_than_the_usual_election_timeout_serve`, `coordinators_whose_round_trip_grows_beyond_their_lease_serve_again`,
 `a_peer_is_heard_although_its_round_trip_is_longer_than_a_call_usually_has` and the test of BR1. The last three were written with their fixes, and seen to fail with those switched off. The case, with 2.5 s, is right now.
+
+That case is now `coordinators_serve_with_a_round_trip_of_two_and_a_half_seconds`. It passed 7 runs of 7, in 69 to 77 s, so it runs only with `--ignored`.

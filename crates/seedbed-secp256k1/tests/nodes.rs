@@ -201,6 +201,51 @@ fn a_decoded_record_is_the_nodes_own(sim: &mut Sim<Editor>) -> Outcome {
     sim.wait(event!(true).times(2)).within(secs(1)).map(drop)
 }
 
+/// Holds the thousand records of the latest round.
+struct Collector(Vec<Enr>);
+
+impl Node for Collector {
+    type Config = ();
+    type Command = u64;
+    type Event = usize;
+
+    fn boot((): &(), _: &mut Context<usize>) -> Self {
+        Self(Vec::new())
+    }
+
+    fn on_command(&mut self, cx: &mut Context<usize>, round: u64) {
+        let key = SigningKey::from_bytes(&[1; 32].into()).unwrap();
+        let decode: fn(&mut &[u8]) -> alloy_rlp::Result<Enr> = Enr::decode;
+        let make =
+            |seq| Enr::builder().seq(round * 1000 + seq).add_value("z", &[7u8; 100]).build(&key).unwrap();
+        self.0 =
+            (0..1000).map(|seq| black_box(decode)(&mut &alloy_rlp::encode(make(seq))[..]).unwrap()).collect();
+        cx.emit(&self.0.len());
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<usize>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn collects(sim: &mut Sim<Collector>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for round in 0..80 {
+        sim.command(ada, round);
+        sim.wait(event!(1000)).within(secs(1))?;
+        sim.restart(ada);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_frees_the_records_that_its_node_held() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options { memory_limit: 24 << 20, ..Options::default() }).unwrap();
+    let run = Run { scenario: "collects".into(), parameters: [].into(), strategy: Strategy::Plain, seed: 0 };
+    let ending = runner.attempt(&Attempt::new(run, Choices::Strategy), drop).unwrap();
+    assert_eq!(ending.conclusion, seedbed_format::Conclusion::Passed);
+}
+
 /// Makes a key at each level of an endless recursion.
 struct Diver;
 

@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Debug, Default)]
 struct Tally {
     failures: usize,
+    /// Whether one has been measured, and then taken for fixed.
+    has_confirmed_fix: bool,
     nodes: [usize; 2],
     decisions: [usize; 2],
     /// The seeds whose shrunk schedule fails on the fix, and the check that fails.
@@ -41,13 +43,18 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
         };
         let unchanged = runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()).unwrap();
         assert!(matches!(unchanged, Adapted::Fail(..)), "seed {seed} no longer fails with its bug");
-        // Only a failure on the fix matters here, and a measurement would be most of the test's time.
+        // Measuring each would be most of the test's time.
         let unmeasured = |trace: &mut Trace| {
             trace.artifact_mut().unwrap().rate = Some(Default::default());
             Ok(())
         };
-        match runner.adapt_and_measure(&mut trace.clone(), Which::Shrunk, &fix, unmeasured).unwrap() {
-            Adapted::Pass(..) | Adapted::Stale(..) => {}
+        let adapted = match tally.has_confirmed_fix {
+            false => runner.adapt(&trace, Which::Shrunk, &fix),
+            true => runner.adapt_and_measure(&mut trace.clone(), Which::Shrunk, &fix, unmeasured),
+        };
+        match adapted.unwrap() {
+            Adapted::Pass(..) => tally.has_confirmed_fix = true,
+            Adapted::Stale(..) => {}
             Adapted::Fail(ending, _) | Adapted::FailNearby(ending, _) => {
                 tally.wrong.push((seed, ending.conclusion.failure().unwrap().check.clone()));
             }
@@ -68,6 +75,7 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
 fn no_shrunk_schedule_fails_on_the_fix() {
     let tally = shrink_failures(0.., 60);
     assert_eq!(tally.wrong, []);
+    assert!(tally.has_confirmed_fix);
     // Keeping everything would be safe too, and useless.
     assert!(tally.nodes[1] < tally.nodes[0] && tally.decisions[1] < tally.decisions[0] / 2, "{tally:?}");
 }

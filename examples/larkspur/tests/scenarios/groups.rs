@@ -1,6 +1,6 @@
 //! Defects that fail one check have groups of their own, and a schedule never shrinks from one into another.
 
-use seedbed_format::{Artifact, Attempt, Choices, LogSummary, Run, Strategy, Which};
+use seedbed_format::{Artifact, Attempt, Choices, FailureSummary, LogSummary, Run, Strategy, Which};
 use seedbed_runner::{Build, Options, Runner};
 use std::collections::BTreeSet;
 
@@ -66,8 +66,8 @@ fn failed_requests_are_told_apart() {
 #[test]
 fn a_schedule_does_not_shrink_into_a_defect_that_needs_less() {
     let (mut runner, check) = (runner(), "valid-handshake-accepted");
-    let (harder, both) =
-        ("bad-handshake-burns-challenge", "bad-handshake-burns-challenge,challenge-overwritten");
+    let (harder, easier) = ("bad-handshake-burns-challenge", "challenge-overwritten");
+    let both = &format!("{harder},{easier}")[..];
     // In a crowd, or with more faults, the easier defect nearly always shows first. Even here it does in 99 runs of 100.
     let run = |defects, check, seed| {
         let mut run = run(defects, check, seed);
@@ -81,21 +81,25 @@ fn a_schedule_does_not_shrink_into_a_defect_that_needs_less() {
         ending.conclusion.failure().map(|_| LogSummary::from(&ending))
     };
     // The harder defect alone must explain the run's failure, so the easier one must have changed nothing before it.
+    // Nor may the easier one alone give the same log, which it does in one such run of eight.
     let is_harder_first = |&seed: &u64| {
         let alone = failing_log(harder, seed);
-        alone.is_some() && alone == failing_log(both, seed)
+        alone.is_some() && alone == failing_log(both, seed) && alone != failing_log(easier, seed)
     };
-    let seed = (0..5000).find(is_harder_first).expect("no run met the harder defect first");
+    let seeds = Vec::from_iter((0..5000).filter(is_harder_first).take(3));
+    assert_eq!(seeds.len(), 3, "too few runs met the harder defect first");
 
-    let trace = runner.run(&run(both, check, seed)).unwrap().trace;
-    let [rough, polished] = [trace.clone(), runner.polish(&trace).unwrap()].map(|trace| {
-        let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();
-        let ending = runner.attempt(&Attempt { run: run(harder, check, seed), ..shrunk }, drop).unwrap();
-        (ending.conclusion.failure().unwrap().clone(), trace.artifact().unwrap().shrunk.failure.clone())
-    });
-    // With its spare decisions, the easier defect can still change which handshake is refused first.
-    assert_eq!(rough.0.signature(), rough.1.signature());
-    assert_eq!(polished.0, polished.1);
+    for seed in seeds {
+        let trace = runner.run(&run(both, check, seed)).unwrap().trace;
+        let [rough, polished] = [trace.clone(), runner.polish(&trace).unwrap()].map(|trace| {
+            let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();
+            let ending = runner.attempt(&Attempt { run: run(harder, check, seed), ..shrunk }, drop).unwrap();
+            (ending.conclusion.failure().unwrap().clone(), trace.artifact().unwrap().shrunk.failure.clone())
+        });
+        // With its spare decisions, the easier defect can still change which handshake is refused first.
+        assert_eq!(rough.0.signature(), rough.1.signature(), "seed {seed}");
+        assert_eq!(polished.0, polished.1, "seed {seed}");
+    }
 }
 
 #[test]
@@ -130,8 +134,9 @@ fn a_list_of_known_failures_changes_no_shrunk_schedule() {
         let as_found =
             || bare.artifacts().iter().map(|artifact| artifact.original.failure.signature().group());
         let wide = bare.verdict().0.failures.into_iter().filter_map(|failure| failure.wide_group());
-        for known in
-            [as_found().take(1).collect(), as_found().take(1).chain(wide).collect(), as_found().collect()]
+        let first = || as_found().take(1);
+        for (known, is_wide) in
+            [(first().collect(), false), (first().chain(wide).collect(), true), (as_found().collect(), false)]
         {
             runner.set_known(known);
             let listed = runner.run(&bare.run).unwrap().trace;
@@ -139,12 +144,20 @@ fn a_list_of_known_failures_changes_no_shrunk_schedule() {
                 let mut one = listed.of_failure(index).unwrap();
                 runner.shrink_if_counted(&mut one).unwrap();
                 let essence = |of: &Artifact| (of.shrunk.log.hash, of.is_follower, of.group());
+                let is_covered = |of: &Artifact, is_follower| {
+                    let summary = FailureSummary { is_follower, ..of.into() };
+                    summary.covering_groups().iter().any(|id| listed.known.contains(id))
+                };
+                let is_masked =
+                    is_wide && is_covered(expected, expected.is_follower) && !is_covered(expected, false);
                 let mut expected = essence(expected);
-                // A follower that only a wide id covers is polished at once, and is kept so if that frees it.
-                if expected.1 && !one.artifacts()[0].is_follower {
-                    assert!(!listed.known.contains(&expected.2), "seed {}", bare.run.seed);
+                // A follower that only a wide id covers is polished at once, and is kept so just if that frees it.
+                if is_masked {
                     let polished = runner.polish_briefly(&bare.of_failure(index).unwrap()).unwrap();
-                    expected = essence(&polished.artifacts()[0]);
+                    let polished = &polished.artifacts()[0];
+                    if !is_covered(polished, polished.is_follower) {
+                        expected = essence(polished);
+                    }
                 }
                 assert_eq!(essence(&one.artifacts()[0]), expected, "seed {}", bare.run.seed);
             }

@@ -282,3 +282,15 @@ fn a_panic_that_the_old_build_had_at_its_site_hides_nothing_if_a_fix_changes_its
     fs::write(&kept, trace.encode()).unwrap();
     project.sh(&format!("seedbed replay {kept} --bisect --build ./build")).exits(0);
 }
+
+#[test]
+fn a_like_panic_at_the_stored_ones_own_moment_leaves_its_fix_in_doubt() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "has_twins --set bugs=first,second"));
+    let other = project.run("has_twins --seed 0 --set bugs=second").exits(100).last("group");
+    let mut trace = set_in(&kept, "bugs", "second");
+    let rate = trace.artifact_mut().unwrap().rate.as_mut().unwrap();
+    rate.hiders.retain(|id, _| other["id"] == id.to_string().as_str());
+    fs::write(&kept, trace.encode()).unwrap();
+    project.sh(&format!("seedbed replay {kept} --bisect --build ./build")).exits(125);
+}

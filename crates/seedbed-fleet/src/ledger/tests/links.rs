@@ -194,6 +194,19 @@ async fn coordinators_whose_round_trip_grows_beyond_their_lease_serve_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "it takes over a minute"]
+async fn coordinators_serve_with_a_round_trip_of_two_and_a_half_seconds() {
+    let (cluster, delay) = with_delays().await;
+    cluster.save(0..1).await;
+
+    delay.send_replace(Duration::from_millis(1250));
+
+    cluster.save(1..2).await;
+    cluster.save(2..3).await;
+    cluster.assert_saved(1, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_peer_is_heard_although_its_round_trip_is_longer_than_a_call_usually_has() {
     let (cluster, delay) =
         (Cluster::new(3).await, tokio::sync::watch::Sender::new(Duration::from_millis(1100)));

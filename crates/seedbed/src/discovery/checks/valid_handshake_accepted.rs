@@ -384,9 +384,14 @@ mod tests {
         arrived(millis(1)).wait(COMMAND_DEADLINE + micros(1)).fails(REFUSED);
 
         // A node that cannot read the message after the handshake is not merely slow.
-        let mut fixture = arrived(millis(1));
-        let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
-        fixture.deliver(&ping).send(BOB, ADA, kind::Challenge, vec![]);
+        let challenged = || {
+            let mut fixture = arrived(millis(1));
+            let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
+            fixture.deliver(&ping).send(BOB, ADA, kind::Challenge, vec![]);
+            fixture
+        };
+        challenged().wait(COMMAND_DEADLINE + micros(1)).fails(REFUSED);
+        let mut fixture = challenged();
         let next = fixture.send(ADA, BOB, kind::Handshake, vec![]);
         fixture.deliver(&next).fails(REFUSED);
 

@@ -657,13 +657,21 @@ fn threads_that_idle_for_good_do_not_fail() {
 
 #[test]
 fn a_lock_that_changes_hands_in_any_order_is_traced_to_its_idle_holder() {
-    let mut runner = runner();
-    // About one seed in a hundred has a handoff that is hard to follow, and each range includes one.
-    let programs = [("worked-pool", 310..350), ("mixed-guards", 60..100)];
-    for (name, seed) in programs.into_iter().flat_map(|(name, seeds)| seeds.map(move |seed| (name, seed))) {
-        let run = seedbed_format::Run { seed, ..run("threads", &[("program", name), ("preempt", "true")]) };
-        assert_eq!(attempt(&mut runner, &run).conclusion, Conclusion::Passed, "{name} {seed}");
-    }
+    // About one seed in a hundred has a handoff that is hard to follow, and any change to the logs moves those.
+    let try_seeds = |name, seeds| {
+        let (mut runner, run) = (runner(), run("threads", &[("program", name), ("preempt", "true")]));
+        for seed in seeds {
+            let run = seedbed_format::Run { seed, ..run.clone() };
+            assert_eq!(attempt(&mut runner, &run).conclusion, Conclusion::Passed, "{name} {seed}");
+        }
+    };
+    std::thread::scope(|scope| {
+        for name in ["worked-pool", "mixed-guards"] {
+            for first in (0..400).step_by(100) {
+                scope.spawn(move || try_seeds(name, first..first + 100));
+            }
+        }
+    });
 }
 
 /// Leaves its runtime idle, beside a thread that has a socket and takes a lock twice.

@@ -276,3 +276,49 @@ impl Node for Appender {
 fn a_crash_tears_an_append_at_every_byte() {
     assert_eq!(searched("torn_append", &[]), set(&["[]", "[0, 0, 0]", "[1]", "[1, 2]", "[1, 2, 3]"]));
 }
+
+/// Two letters race in either branch, but only in one inside a part.
+#[seedbed::scenario(params(options = "", is_early = false))]
+fn part_in_a_branch(sim: &mut Sim<Scribe>) -> Outcome {
+    let senders = ['a', 'b'].map(|letter| start(sim, [('!', Send(2, letter))]));
+    let cyd = start(sim, [('a', Emit('a')), ('b', Emit('b'))]);
+    let race = |sim: &mut Sim<Scribe>| senders.into_iter().for_each(|node| sim.command(node, Handle('!')));
+    sim.run_for(millis(5))?;
+    let has_part = if sim.param("is_early")? {
+        sim.command(senders[0], Handle('!'));
+        sim.run_for(millis(1))?;
+        sim.command(senders[1], Handle('!'));
+        let first = sim.wait(event!(Event::Emitted(_))).within(secs(1))?.event;
+        matches!(first, Event::Emitted(letter) if sim.param::<String>("options")?.starts_with(letter))
+    } else {
+        let options = Vec::from_iter(sim.param::<String>("options")?.chars());
+        sim.choose_from("branch", options) == Some('p')
+    };
+    if has_part {
+        sim.search_within(race);
+    } else {
+        sim.command(cyd, Handle('-'));
+    }
+    sim.run_for(secs(1))?;
+    note_history(sim, cyd)
+}
+
+#[test]
+fn a_part_is_searched_although_only_some_choices_lead_to_it() {
+    for options in ["p-", "-p", "--p-"] {
+        assert_eq!(
+            searched("part_in_a_branch", &[("options", options)]),
+            set(&["-", "ab", "ba"]),
+            "{options}"
+        );
+    }
+}
+
+#[test]
+fn a_part_that_only_a_varied_order_leads_to_leaves_a_gap() {
+    let is_complete = ["a", "b"].map(|first| {
+        let search = Search::new(run("part_in_a_branch", &[("options", first), ("is_early", "true")]));
+        outcomes(&mut runner(), search).1.is_complete()
+    });
+    assert_eq!(is_complete, [true, false]);
+}

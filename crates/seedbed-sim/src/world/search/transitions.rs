@@ -432,7 +432,8 @@ impl World {
         let mut recorder = self.recorder.take()?;
         recorder.widen(Footprint::World);
         recorder.catch_up(self);
-        let Recorder { mut path, present, has_forgotten, .. } = *recorder;
+        let Recorder { mut path, present, has_forgotten, is_confined, .. } = *recorder;
+        path.is_confined = is_confined;
         path.is_lost |= has_forgotten;
         path.gaps.append(&mut self.scheduler.offers.gaps);
         path.transitions.push(Transition { is_last: true, ..present });

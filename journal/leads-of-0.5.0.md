@@ -20,7 +20,6 @@ These were seen, and have no case or entry yet:
 - A file `._x.seedbed` among kept regressions turns the tests red.
 - A newline in `--out` gives a wrong path in the line `replay`.
 - A node passes with 1,500 MiB from `MAP_POPULATE`.
-- `reset_connections` says nothing if there is no connection.
 - A kill while `damaged/` is being removed can leave a folder `unidentified-*`.
 - A leader whose syncs take 0.8 s keeps its place beside two quick disks, and sweeps take four times as long.
 

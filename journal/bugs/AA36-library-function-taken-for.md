@@ -10,4 +10,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 - **Left to try:** Resolve the path's first part
 - **Evidence:** Read
 
-No fix has been tried yet.
+No fix was built. A path's first part would have to be told from a macro's argument and from a local import, and a wrong guess there would drop a demand. The report prints the option that waives the extra one.
+
+A `Debug` that shows a capacity gives the same two texts as a struct with a skipped field `capacity`, which must be refused. So that half has no fix but to leave the capacity out of `Debug`.

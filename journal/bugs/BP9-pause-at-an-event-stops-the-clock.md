@@ -1,6 +1,6 @@
 # BP9. A node that is paused at an event reads the clock of before the pause, so a bug of an expired lease passes
 
-Status: open
+Status: fixed
 
 **Found by** a tester of hosted nodes, a model. Class: wrong pass. Trigger: plain use.
 
@@ -11,12 +11,9 @@ A UDP socket that it binds after the event gets a datagram that came during the 
 
 **Cause.** The node's code has run to the end of its turn before the scenario sees the event, as in [FS1](FS1-rest-of-a-turn-has-run.md).
 
-**Fix.** None was built. Three were weighed:
+**Fix.** A node with threads [halts wherever the scenario's wait could end](../halting-at-events.md), and its code goes on only at the resumption.
 
-| Fix | Obstacle |
-| --- | --- |
-| Refuse the pause if the rest of the turn reads a clock | tokio reads one at the end of every turn, so every such pause of a tokio node would be refused |
-| Execute the attempt again, and end that turn at the reading | Each pause changes the run after it, so each needs an execution of its own |
-| Suspend a thread at each event, and run the rest of its turn only when the world comes to it | This would mend FS1 too, and is the one to try. Kills, stalls, the counts of points and the search's recorder all take a turn to be whole |
+A plain `Node` cannot halt. Its `cx.now()` is now the time of its input under the real driver too, so there is nothing for it to see. If the rest of its turn has read a clock of the system, `resume` fails `checks-complete`.
 
-**Case.** `tests/open-bugs/BP9/pause-at-an-event-stops-the-clock.sh`.
+**Test.** `halts::the_rest_of_a_turn_meets_what_the_scenario_has_done`, `halts::a_sleep_after_the_event_begins_at_the_resumption` and two new rows of `rest_of_turn::an_action_is_refused_if_the_call_that_it_should_change_has_been_answered` in the canaries, which
+all failed without the fix. `faults::a_pause_at_a_line_shows_on_the_clock` of the executables and `the_clock_stands_during_a_turn_as_in_the_simulator` of the real driver were not run without it. The tester's case is right now.

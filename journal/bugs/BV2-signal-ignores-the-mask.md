@@ -1,6 +1,6 @@
 # BV2. A signal during a pause at an event now kills a node that had blocked or handled it there
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -22,6 +22,6 @@ So a correct critical section is torn, and the node is blamed.
 
 **Cause.** `take_waiting_input` asks `would_die_of`, which reads the kernel's masks and handlers as they are at the *end* of the interrupted turn, and `pop_waiting` applies that answer to the point of the event. A `Reliance` on the signal's disposition would at least refuse these.
 
-**Fix.** None has been tried yet.
+**Fix.** The node now [halts at the event](../halting-at-events.md), so its masks and handlers are those of that point.
 
-**Case.** `tests/open-bugs/BV2/signal-ignores-the-mask.sh`.
+**Test.** `signals::a_signal_meets_the_mask_and_the_handler_of_the_event` in the canaries has six orders. It failed without the fix. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BV3. A node that drains its inputs at `SIGTERM` now loses a command that came a second before the signal
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -14,6 +14,7 @@ Status: open
 
 **Cause.** `keep_if_paused` puts the signal in front of the commands, and `has_backlog` (`world/nodes/pauses.rs`) holds the node's threads only for signals, datagrams and streams. So the signal's turn runs to the exit before the command is queued.
 
-**Fix.** None has been tried yet.
+**Fix.** A signal that does not end the process waits *behind* the other inputs, and no thread runs until it has been given. So its handler is still the first code to run, and finds everything queued.
+The cost is that `split_backlogs` does not split a backlog that has such a signal.
 
-**Case.** `tests/open-bugs/BV3/signal-loses-earlier-inputs.sh`.
+**Test.** `signals::a_handler_finds_all_that_came_during_the_pause` in the canaries has six orders of inputs, split and not. It failed without the fix. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BV5. Reading a node's files at an event now takes quadratic time, so a correct run of under a second reaches its wall limit
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause.** `Disk::after` clones the whole `Disk`, and `rewind` clones the durable tree and replays every unsynced operation, for each call of `read_file`. The rewound disk could be kept while the node's count of operations stands.
 
-**Fix.** None has been tried yet.
+**Fix.** The disk keeps the rewound tree until its next update, and moves it forward from one event of the turn to the next. A node with threads now [halts at the event](../halting-at-events.md), so its disk needs no rewinding.
 
-**Case.** `tests/open-bugs/BV5/reading-files-is-quadratic.sh`.
+**Test.** `rest_of_turn::reading_files_at_events_takes_linear_time` in the canaries, which reached its wall limit without the fix. The tester's case is right now.

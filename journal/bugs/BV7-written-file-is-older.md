@@ -1,6 +1,6 @@
 # BV7. A file that `write_file` writes after one of the node's own can be the older of the two
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: small.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause.** `World::calendar` (`world/disks.rs`) leaves out the node's lead of up to 0.9 ms, which the kernel's stamps have. Only a *replaced* file is kept from going back.
 
-**Fix.** None has been tried yet.
+**Fix.** The world asks each boot for its lead, and adds that of the latest, even while the node is down.
 
-**Case.** `tests/open-bugs/BV7/written-file-is-older.sh`.
+**Test.** `rest_of_turn::a_written_file_is_dated_between_the_nodes_own` in the canaries, which failed without the fix. The tester's case is right now.

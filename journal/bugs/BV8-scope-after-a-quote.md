@@ -1,6 +1,6 @@
 # BV8. An address still loses its scope in silence if a `char` that is `'"'` comes before it
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: small.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause.** `note_texts` (`seedbed-node/src/unwritten.rs`) splits at every `"`. `Debug` does not escape that character in a `char`, so texts and the rest change places.
 
-**Fix.** None has been tried yet.
+**Fix.** That `char` is taken out before the split.
 
-**Case.** `tests/open-bugs/BV8/scope-after-a-quote.sh`.
+**Test.** Three more rows of `so_is_what_only_the_text_form_of_a_type_has`, which were not run without the fix. The tester's case is right now.

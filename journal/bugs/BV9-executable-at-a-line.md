@@ -16,4 +16,4 @@ Status: fixed
 
 **Fix.** The stub says whether it has read the calendar. `rdtsc` had the same fault, since it was counted as a call of `time`.
 
-**Test.** `a_skew_comes_too_late_only_for_a_reading_of_the_calendar` in `examples/executables`, which was not run without the fix. The tester's case was run again, and is right.
+**Test.** An executable now [halts at its line](../halting-at-events.md), so no skew comes too late. `a_skew_at_a_line_shows_in_the_next_reading_of_the_calendar` in `examples/executables`, which was not run without the fix. The tester's case was run again, and is right.

@@ -1,6 +1,6 @@
 # FS1. A reset at an event is not seen by the calls in the rest of that turn
 
-Status: open
+Status: fixed
 
 **Found by** the developer of the fixes of [BI4](BI4-fault-at-an-event.md) and [EN1](EN1-options-in-the-rest-of-a-turn.md), a model, as what those left.
 
@@ -11,12 +11,9 @@ By reading, a write after `reset_connections` succeeds likewise. And during a pa
 
 **Cause.** The node's code has run to the end of its turn before the scenario sees the event.
 
-**Fix, in part.** The kernel reports each reading of the calendar, so a skew that comes too late for one fails `checks-complete`.
-`rest_of_turn::an_action_is_refused_if_the_call_that_it_should_change_has_been_answered` has two rows for it. They were not run without the fix, but the first case failed before it.
+**Fix.** At first a skew that came too late for a reading of the calendar failed `checks-complete`. That could not be done for a reset, since the world could not tell a later write from the remaining segments of an earlier one.
+Now a node with threads [halts at the event](../halting-at-events.md), so its later calls meet the reset or the skew, and its later options are not set yet. A plain `Node` has no sockets, and keeps the refusal, which now covers the times of its files too.
 
-**What is left.** The reset, the options, and the time that a file gets from a write after a skew. The world cannot yet tell a later write from the remaining segments of an earlier one, so the same refusal would stop every correct scenario
-that resets a connection in the middle of a split reply. Staged segments would need to say which call made them.
-
-**Case.** `tests/open-bugs/FS1/reset-at-an-event.sh`.
+**Test.** `halts::the_rest_of_a_turn_meets_what_the_scenario_has_done` in the canaries. It failed without the fix, at an earlier row than those of resets. The case is right now.
 
 Class: wrong pass. Trigger: rare.

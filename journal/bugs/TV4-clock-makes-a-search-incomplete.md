@@ -15,14 +15,4 @@ seen a timer whose orders it cannot all try or rule out. Passing them would be t
 
 **Test.** `other_times::an_order_that_only_other_times_show_is_searched_on_from_at_those_times` in `crates/seedbed/tests/exhaustive`. It failed with a first form of the fix, which left out the time of the new event itself; the 36 variants were counted with that form. Expected to fail: `tests/open-bugs/searches/computed-timer.sh`.
 
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-A search of correct code is `inconclusive`: a computed timer, a part in one branch, or a deadline 1 ms off.
-
-- **Class:** No answer
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** Worked through, not built
-- **Left to try:** Restart the search confined
-- **Evidence:** Read
+**Left.** There was no time for a further attempt. The search gives no answer there, and never a wrong one.

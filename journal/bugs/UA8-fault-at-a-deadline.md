@@ -17,14 +17,4 @@ Ruling such orders out would make the search complete. That was not done, since 
 
 **Test.** `deadlines::margins_leave_room_for_a_fault_after_a_deadline` in `crates/seedbed/tests/exhaustive`, which fails without the fix. A first form of it had a timer in place of the sync, and did not. Expected to fail: `tests/open-bugs/searches/near-a-deadline.sh`.
 
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-A search of correct code is `inconclusive`: a computed timer, a part in one branch, or a deadline 1 ms off.
-
-- **Class:** No answer
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** Worked through, not built
-- **Left to try:** Restart the search confined
-- **Evidence:** Read
+**Left.** There was no time for a further attempt. The search gives no answer there, and never a wrong one.

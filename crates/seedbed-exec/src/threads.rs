@@ -102,6 +102,7 @@ impl Thread {
     fn serve(mut self) {
         let mut spun_for = 0;
         loop {
+            self.proxy.halt_if_due();
             while let Some(delivery) =
                 self.proxy.with_kernel(|kernel, _| kernel.as_program(Kernel::take_signal))
             {

@@ -51,6 +51,11 @@ impl Kernel {
         self.clocks.calendar() + self.now.elapsed()
     }
 
+    /// How far its calendar is ahead of the true time, apart from any skew.
+    pub fn calendar_lead(&self) -> Duration {
+        self.clocks.lead
+    }
+
     #[inline]
     fn read_clock(&self, clock: libc::clockid_t) -> Result<Duration, Errno> {
         match clock {
@@ -66,14 +71,13 @@ impl Kernel {
     }
 }
 
-/// The scenario cannot skew a reading that has been made, so it must know of those in the rest of a turn.
+/// No skew or pause can change a reading that has been made, so the scenario must know of those in the rest of a turn.
 #[inline]
 fn note_reading(clock: libc::clockid_t, host: &mut (impl Host + ?Sized)) {
-    if is_calendar(clock)
-        && !host.is_outside()
+    if !host.is_outside()
         && let Some(port) = host.port()
     {
-        port.rely_on_calendar();
+        if is_calendar(clock) { port.rely_on_calendar() } else { port.rely_on_clock() }
     }
 }
 
@@ -106,6 +110,7 @@ fn time(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// Of the four times in a `struct tms`, only the process's own time in user mode can be more than zero.
 fn times(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    note_reading(libc::CLOCK_MONOTONIC, call.host);
     let ticks = |time: Duration| (time.as_millis() / TICK.as_millis()) as u64;
     call.memory.put_if_asked(call.arguments[0], &[ticks(kernel.busy.spent), 0, 0, 0])?;
     Ok(ticks(kernel.monotonic()))

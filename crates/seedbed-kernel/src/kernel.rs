@@ -125,6 +125,11 @@ impl Kernel {
         true
     }
 
+    /// Goes on with a turn in which the node has [halted](seedbed_sim::Halts). Its connections may have been reset meanwhile.
+    pub fn carry_on(&mut self) {
+        self.catch_up_with_streams();
+    }
+
     /// The inputs that will come whatever other nodes and the scenario do: the ends of its stalls and of its syncs.
     pub fn owed_inputs(&self) -> Vec<Input<'static>> {
         let stalled = self.threads().filter(|thread| thread.wait == Some(Wait::Stall));

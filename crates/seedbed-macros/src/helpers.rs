@@ -21,6 +21,7 @@ use syn::ItemFn;
 use crate::modules;
 use crate::sometimes::{Conditions, Form, Scan};
 use items::{Crate, Helper, Kind, function};
+use names::Demand;
 use source::Aim;
 
 /// What a scenario's code says.
@@ -32,8 +33,8 @@ pub(crate) struct Reading {
 
 /// What some code may use.
 struct Reach<'a> {
-    /// Those of its checks, or `None` for any that only a run can tell.
-    names: BTreeSet<(Option<String>, Conditions)>,
+    /// Those of its checks.
+    names: BTreeSet<(Demand, Conditions)>,
     helpers: Vec<&'a Helper>,
     types: BTreeSet<String>,
 }
@@ -63,8 +64,12 @@ impl Crate {
         let modules = all.iter().filter(|(_, functions)| !is_written || functions.contains(&name));
         let roots = Vec::from_iter(modules.map(|(module, _)| (&body, &module[..])));
         let names = self.reach(&roots, self.given_to_macros.clone(), Aim::Checks).names;
-        let element = |(name, conditions): (Option<String>, Conditions)| {
-            let name = name.map_or(quote!(::seedbed::backend::COMPUTED_SOMETIMES), |name| quote!(#name));
+        let element = |(name, conditions): (Demand, Conditions)| {
+            let name = match name {
+                Demand::ComputedSometimes => quote!(::seedbed::backend::COMPUTED_SOMETIMES),
+                Demand::ComputedTrigger => quote!(::seedbed::backend::COMPUTED_TRIGGER),
+                Demand::Named(name) => quote!(#name),
+            };
             let conditions = conditions.iter().filter_map(|text| text.parse::<TokenStream>().ok());
             quote!(#(#[cfg(#conditions)])* #name)
         };
@@ -223,6 +228,37 @@ mod tests {
         let helper = "pub fn both(sim: &mut S, one: &str, two: &str) { sim.after_each(one, a, b); sim.sometimes(two, c) }";
         assert_eq!(demanded("both(sim, \"a\", \"b\")", &["", helper]), "\"b\" , \"the trigger of `a`\"");
         assert_eq!(demanded("hooks.after_each(|| ())", &[""]), "");
+        assert_eq!(demanded("hooks.after_each(\"name\", || ())", &[""]), "");
+        for body in [
+            "sim.after_each(&format!(\"{n}\"), a, b)",
+            "Sim::after_each(sim, NAMES[0], a, b)",
+            "both(sim, x(), \"b\")",
+        ] {
+            assert!(demanded(body, &["", helper]).contains("COMPUTED_TRIGGER"), "{body}");
+            assert!(!demanded(body, &["", helper]).contains("COMPUTED_SOMETIMES"), "{body}");
+        }
+    }
+
+    #[test]
+    fn every_name_that_a_helper_is_given_is_demanded() {
+        let helpers =
+            "pub fn two(sim: S, a: &str, b: &str, f: F) { sim.sometimes(a, x); one(b, sim); one(a, sim) }
+            pub fn one(name: &str, sim: S) { sim.sometimes(name, x) }";
+        for last in ["f", "|x, y| x < y", "make::<u8, u8>()", "A | B", "x < y"] {
+            assert_eq!(
+                demanded(&format!(r#"two(sim, "a", "b", {last})"#), &["", helpers]),
+                r#""a" , "b""#,
+                "{last}"
+            );
+        }
+        assert!(
+            demanded(r#"for step in [one] { step("a", sim) }"#, &["", helpers])
+                .ends_with("COMPUTED_SOMETIMES")
+        );
+        assert_eq!(demanded(r#"use other::one; one("a", sim)"#, &["", helpers]), r#""a""#);
+        assert_eq!(demanded("let one = 1; f(one)", &["", helpers]), "");
+        let nested = r#"fn inner(sim: S, name: &str) { sim.after_each(name, a, b) } inner(sim, "a")"#;
+        assert!(demanded(nested, &[""]).ends_with("COMPUTED_TRIGGER"));
     }
 
     #[test]

@@ -5,8 +5,10 @@
 use std::collections::BTreeSet;
 
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
-use quote::quote;
-use syn::LitStr;
+use quote::{ToTokens, quote};
+use syn::parse::Parser;
+use syn::punctuated::Punctuated;
+use syn::{Expr, LitStr, Token};
 
 /// The predicates of the `cfg`s around something. Tokens do not outlive one expansion, so they are text.
 pub(crate) type Conditions = BTreeSet<String>;
@@ -64,6 +66,8 @@ impl Call {
     pub fn check_name(&self, method: &str) -> Option<&Value> {
         match self.form {
             _ if self.name != method => None,
+            // It is a method of the user's own.
+            _ if method == "after_each" && self.arguments.len() < 3 => None,
             Form::Bare => None,
             Form::Method => self.arguments.first(),
             Form::Path(_) => self.arguments.get(1),
@@ -153,13 +157,10 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             && (head.len() < before.len() || group.delimiter() == Delimiter::Parenthesis)
             && let Some(form) = form(path, &tokens[index..])
         {
-            let arguments = Vec::from_iter(group.stream());
-            let arguments =
-                arguments.split(|it| is(it, ",")).filter(|it| !it.is_empty()).map(Value::of).collect();
             found.calls.push(Call {
                 name: name.to_string(),
                 form,
-                arguments,
+                arguments: arguments_in(group),
                 conditions: texts(&conditions),
             });
         }
@@ -179,6 +180,17 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             conditions.truncate(outer.len());
         }
     }
+}
+
+/// Those of a call. Only a parser can tell the commas of a closure or a type from theirs, and a macro's need not parse.
+fn arguments_in(group: &Group) -> Vec<Value> {
+    let tokens = Vec::from_iter(group.stream());
+    if tokens.iter().any(|it| is(it, "|") || is(it, "<"))
+        && let Ok(arguments) = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(group.stream())
+    {
+        return arguments.iter().map(|it| Value::of(&Vec::from_iter(it.to_token_stream()))).collect();
+    }
+    tokens.split(|it| is(it, ",")).filter(|it| !it.is_empty()).map(Value::of).collect()
 }
 
 /// The form of an identifier between these tokens, unless it is a field's.

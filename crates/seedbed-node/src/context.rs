@@ -51,7 +51,7 @@ impl<'a, E: Serialize> Context<'a, E> {
         self.driver.misconduct()
     }
 
-    /// The present time.
+    /// The time at which the node was given this input. It stands until the handler returns.
     pub fn now(&self) -> VirtualTime {
         self.driver.now()
     }

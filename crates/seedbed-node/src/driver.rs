@@ -26,7 +26,7 @@ pub struct TimerId(pub u64);
 
 /// Tells the time and sets timers.
 pub trait Clock {
-    /// The present time.
+    /// The time at which the node was given its present input.
     fn now(&self) -> VirtualTime;
     /// Calls `on_timer(token)` at `deadline`. `peer` says whose answer the timer waits for.
     fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId;

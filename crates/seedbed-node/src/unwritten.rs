@@ -132,7 +132,8 @@ impl Unwritten {
 
     /// A type's text form, which `written` has, may hold more than its binary one. That of an IPv6 address has its scope.
     fn note_texts(&mut self, written: &str, name: &str) {
-        let written = written.replace("\\\\", "/").replace("\\\"", "'");
+        // What is left of the quotes delimits texts. One that is a `char` is not escaped.
+        let written = written.replace("\\\\", "/").replace("\\\"", "'").replace("'\"'", "");
         if let Some(digest) =
             written.split('"').skip(1).step_by(2).map(digest_of_words).reduce(u64::wrapping_add)
         {

@@ -231,3 +231,35 @@ fn a_sync_is_confirmed_only_if_the_nodes_own_files_have_reached_their_disk() {
     assert!(error.contains("cannot flush the file system of") && error.contains("own files"), "{error}");
     shell("umount 'own files' backing");
 }
+
+/// Reports whether its clock stands while a command takes time, and whether it has moved since the last.
+struct Dawdler(seedbed_node::VirtualTime);
+
+impl Node for Dawdler {
+    type Config = ();
+    type Command = ();
+    type Event = [bool; 2];
+
+    fn boot(_: &(), cx: &mut Context<[bool; 2]>) -> Self {
+        Self(cx.now())
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<[bool; 2]>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_command(&mut self, cx: &mut Context<[bool; 2]>, (): ()) {
+        let before = std::mem::replace(&mut self.0, cx.now());
+        std::thread::sleep(millis(1));
+        cx.emit(&[cx.now() == self.0, self.0 > before]);
+    }
+}
+
+#[test]
+fn the_clock_stands_during_a_turn_as_in_the_simulator() {
+    let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+    let options = Options::new(([127, 0, 0, 1], 0).into(), folder.path().join("disk"));
+    let node = UdpNode::<Dawdler>::spawn(&options, (), move |it| sender.send(it).unwrap()).unwrap();
+    for _ in 0..2 {
+        node.command(&()).unwrap();
+        assert_eq!(events.recv_timeout(secs(60)), Ok([true; 2]));
+    }
+}

@@ -92,6 +92,8 @@ pub(crate) struct StallReport {
 #[derive(Clone, Copy)]
 pub(crate) enum Reliance {
     Calendar,
+    /// Any clock, the calendar included.
+    Clock,
     DiskContents,
     DiskSpace,
     SendError,
@@ -104,9 +106,11 @@ pub(crate) struct Effects {
     pub list: Vec<Effect>,
     pub bytes: Bytes,
     /// For each [`Reliance`], how many effects came before the latest such call.
-    reliances: [Cell<Option<usize>>; 4],
+    reliances: [Cell<Option<usize>>; 5],
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
+    /// Whether the node has halted, so that more effects may follow.
+    pub is_halted: bool,
     /// Present if the node was not idle when the turn ended.
     pub busy_loop: Option<Loop>,
     /// Whether the boot, whose first turn this is, gets a turn at the end of each pause.
@@ -147,7 +151,7 @@ impl Effects {
         self.list.clear();
         self.bytes.clear();
         self.reliances = Default::default();
-        self.hears_resumptions = false;
+        (self.hears_resumptions, self.is_halted) = (false, false);
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
         (self.unread_since, self.busy_loop, self.udp_ports) = (None, None, None);
     }

@@ -2,7 +2,7 @@
 
 use crate::host::Host;
 use crate::record::{LogRecord, NO_NODE, RecordKind};
-use crate::world::state::World;
+use crate::world::state::{LateOutput, World};
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::ValueType;
@@ -26,6 +26,7 @@ impl Entries {
 
     /// Takes in the next record. `message` is its decoded command or event, and `routine` is [`Entry::routine`].
     pub fn push(&mut self, record: &LogRecord, message: &dyn Debug, routine: bool, world: &World) {
+        self.push_late_output(world);
         let index = self.next_index;
         self.next_index += 1;
         if let RecordKind::Boot(_) = record.kind {
@@ -63,7 +64,36 @@ impl Entries {
         };
         let output: Vec<_> = printed.lines().map(output).collect();
         self.selected.push_back(entry);
-        self.selected.extend(output);
+        self.select(output);
+    }
+
+    /// Takes in what nodes have printed after a halt, and before the next record.
+    pub fn push_late_output(&mut self, world: &World) {
+        let (next, late) = (self.next_index, &mut *world.late_output.borrow_mut());
+        while let Some(LateOutput { time, turn, node, boot, printed, .. }) =
+            late.pop_front_if(|it| it.position as u64 <= next)
+        {
+            let index = next - 1;
+            if self.filter.indices.contains(&index) && self.filter.time.contains(&time) && self.wants(node) {
+                let output = |line: &str| Entry {
+                    index,
+                    time,
+                    id: turn,
+                    cause: Some(turn),
+                    node: Some(node),
+                    boot,
+                    peer_boot: 0,
+                    decided: false,
+                    routine: false,
+                    what: What::Output(line.into()),
+                };
+                self.select(String::from_utf8_lossy(&printed).lines().map(output));
+            }
+        }
+    }
+
+    fn select(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        self.selected.extend(entries);
         if let Some(last) = self.filter.last {
             self.selected.drain(..self.selected.len().saturating_sub(last as usize));
         }

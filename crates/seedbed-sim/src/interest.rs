@@ -7,6 +7,7 @@ use seedbed_format::{Kind, NodeId};
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
+use crate::halts::{Awaited, Halts};
 use crate::monitor::{Happening, Seen};
 
 /// A class of events that a [`Monitor`](crate::Monitor) or a [`Condition`](crate::Condition) must be shown.
@@ -68,6 +69,33 @@ impl Interest {
 
     pub(crate) fn includes_traffic(self) -> bool {
         matches!(self.topic, Topic::Everything | Topic::Datagrams(_))
+    }
+}
+
+impl Awaited {
+    /// What a wait with these interests needs, since it can end at no other entry of the log.
+    pub fn new(mut interests: Vec<Interest>) -> Self {
+        let mut awaited = Self::default();
+        // An interest in datagrams may name their other end.
+        let node_of = |interest: &Interest| interest.node.filter(|_| !interest.includes_traffic());
+        interests.sort_by_key(node_of);
+        for interest in interests {
+            let halts = match node_of(&interest) {
+                Some(node) => awaited.of_one.entry(node).or_insert(awaited.of_all),
+                None => &mut awaited.of_all,
+            };
+            halts.at_sends |= interest.includes_traffic();
+            match interest.topic {
+                Topic::Everything | Topic::AllButTraffic => {
+                    *halts =
+                        Halts { at_input: true, at_events: true, at_values: true, at_stalls: true, ..*halts }
+                }
+                Topic::Events => halts.at_events = true,
+                Topic::Value(_) => halts.at_values = true,
+                Topic::Crashes | Topic::State | Topic::Datagrams(_) => {}
+            }
+        }
+        awaited
     }
 }
 

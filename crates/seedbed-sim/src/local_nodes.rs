@@ -15,7 +15,8 @@ use crate::streams::SharedStack;
 use crate::turn::{Fate, Nodes, Turn};
 use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{Failure, NodeId, Signal, VirtualTime};
+use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
+use std::time::Duration;
 
 struct LocalNode {
     program: Option<Program>,
@@ -29,6 +30,16 @@ struct LocalNode {
     /// The latest turn after which it was busy, or else its boot, with its own timer as the input.
     model_turn: Option<Box<Turn<'static>>>,
     latest_turn: VirtualTime,
+    calendar_lead: Duration,
+    /// Present if it has halted in its latest turn.
+    halted: Option<Progress>,
+}
+
+/// What the port of a turn keeps through a halt.
+struct Progress {
+    event: EventId,
+    drawn: u64,
+    stalls: Option<Vec<Stall>>,
 }
 
 impl LocalNode {
@@ -51,6 +62,66 @@ pub(crate) struct LocalNodes {
     stalls: Option<Vec<Stall>>,
 }
 
+impl LocalNodes {
+    /// Runs a node until its turn is over, or it halts.
+    fn run(&mut self, turn: Turn<'_>, Progress { event, drawn, stalls }: Progress, host: &mut dyn Host) {
+        let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
+        let LocalNode {
+            program,
+            hosted,
+            disk,
+            stack,
+            timers,
+            has_ended,
+            model_turn,
+            latest_turn,
+            calendar_lead,
+            halted,
+        } = &mut self.nodes[node.index()];
+        let program = program.as_ref().expect("a node that is left out never boots");
+        let Self { memo, effects, .. } = self;
+        *latest_turn = now;
+
+        let mut port = TurnPort {
+            now,
+            conditions,
+            boot,
+            event,
+            drawn,
+            timers,
+            may_exit,
+            stalls: stalls.as_deref(),
+            effects,
+            disk,
+            memo,
+            node,
+            stack,
+        };
+        let entropy = mix(!boot.id.0, id.0);
+        let activation = Activation { node, boot: boot.number, now, skew, entropy };
+        let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
+        let failure = hosted.activate(activation, program, input, &mut port).err();
+        let drawn = port.drawn;
+        effects.failure = failure;
+        *halted = effects.is_halted.then_some(Progress { event, drawn, stalls });
+        *has_ended = effects.failure.is_some() || effects.has_exited();
+        if let Input::Boot = input {
+            *calendar_lead = hosted.calendar_lead();
+        }
+        if effects.busy_loop.is_some() || matches!(input, Input::Boot) {
+            let conditions = Conditions { memory_bound: usize::MAX, ..Conditions::default() };
+            *model_turn =
+                Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
+        }
+        if !*has_ended
+            && halted.is_none()
+            && let Some(hold) = hosted.begin_trial()
+        {
+            self.make_trial(node, hold, host);
+        }
+    }
+}
+
 impl Nodes for LocalNodes {
     fn add(&mut self, program: Option<Program>) {
         let mut node = LocalNode {
@@ -62,6 +133,8 @@ impl Nodes for LocalNodes {
             has_ended: true,
             model_turn: None,
             latest_turn: VirtualTime::ZERO,
+            calendar_lead: Duration::ZERO,
+            halted: None,
         };
         node.install_files(|_| true);
         self.nodes.push(node);
@@ -94,43 +167,17 @@ impl Nodes for LocalNodes {
     }
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
-        let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
-        let LocalNode { program, hosted, disk, stack, timers, has_ended, model_turn, latest_turn } =
-            &mut self.nodes[node.index()];
-        let program = program.as_ref().expect("a node that is left out never boots");
-        let Self { memo, effects, .. } = self;
-        effects.clear();
-        *latest_turn = now;
+        self.effects.clear();
+        let start = Progress { event: turn.id, drawn: 0, stalls: self.stalls.take() };
+        self.run(turn, start, host);
+    }
 
-        let stalls = self.stalls.take();
-        let mut port = TurnPort {
-            now,
-            conditions,
-            boot,
-            event: id,
-            drawn: 0,
-            timers,
-            may_exit,
-            stalls: stalls.as_deref(),
-            effects,
-            disk,
-            memo,
-            node,
-            stack,
-        };
-        let entropy = mix(!boot.id.0, id.0);
-        let activation = Activation { node, boot: boot.number, now, skew, entropy };
-        let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
-        effects.failure = hosted.activate(activation, program, input, &mut port).err();
-        *has_ended = effects.failure.is_some() || effects.has_exited();
-        if effects.busy_loop.is_some() || matches!(input, Input::Boot) {
-            let conditions = Conditions { memory_bound: usize::MAX, ..Conditions::default() };
-            *model_turn =
-                Some(Turn { node, boot, id, now, conditions, may_exit, skew, input: Input::Timer(0) }.into());
-        }
-        if !*has_ended && let Some(hold) = hosted.begin_trial() {
-            self.make_trial(node, hold, host);
-        }
+    fn carry_on(&mut self, turn: Turn<'_>, effects: &mut Effects, host: &mut dyn Host) {
+        let progress = self.nodes[turn.node.index()].halted.take().expect("it has halted");
+        effects.is_halted = false;
+        std::mem::swap(effects, &mut self.effects);
+        self.run(Turn { id: progress.event, ..turn }, progress, host);
+        self.collect(effects);
     }
 
     fn collect(&mut self, out: &mut Effects) {
@@ -157,6 +204,10 @@ impl Nodes for LocalNodes {
 
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {
         self.nodes[node.index()].hosted.as_ref().is_none_or(|hosted| hosted.would_die_of(signal))
+    }
+
+    fn calendar_lead(&self, node: NodeId) -> Duration {
+        self.nodes[node.index()].calendar_lead
     }
 
     fn crash(&mut self, node: NodeId) {

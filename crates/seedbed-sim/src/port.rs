@@ -1,6 +1,7 @@
 //! What a node's process can ask of the simulator.
 
 use crate::disk::Files;
+use crate::halts::Halts;
 use crate::points::PointCounts;
 use crate::streams::SharedStack;
 use seedbed_format::schedule::{SendError, Stall};
@@ -26,6 +27,10 @@ pub trait Port: Driver {
     /// Reports that the answer to a call depends on the node's calendar.
     #[doc(hidden)]
     fn rely_on_calendar(&self);
+
+    /// Reports that it depends on any other of its clocks.
+    #[doc(hidden)]
+    fn rely_on_clock(&self);
 
     /// The error with which a send fails that the node makes now, if it does.
     fn send_error(&self) -> Option<SendError> {
@@ -108,6 +113,10 @@ pub trait Port: Driver {
     #[doc(hidden)]
     fn report_loop(&mut self, busy_loop: crate::effects::Loop);
 
+    /// Reports that the node has [halted](Halts), so that its turn is not over.
+    #[doc(hidden)]
+    fn report_halt(&mut self);
+
     /// Tells of the line that an executable has begun on one of its streams, and has not ended.
     #[doc(hidden)]
     fn report_unfinished_line(&mut self, stream: u8, step: crate::effects::LineStep<&[u8]>);
@@ -133,6 +142,10 @@ pub struct Conditions {
     pub resumption: Option<(Resumption, VirtualTime)>,
     /// The [bound](crate::Bounds::memory) on its memory.
     pub memory_bound: usize,
+    /// Where it is to halt.
+    pub halts: Halts,
+    /// Whether it has halted, and now carries on with that turn. The input then means nothing.
+    pub carries_on: bool,
 }
 
 /// What a pause does to an `epoll_wait` that has both timed out and got events meanwhile. Linux can do either.

@@ -17,6 +17,7 @@ use seedbed_format::schedule::Stall;
 use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// One input for one node, with everything that the node may know while it handles it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,6 +85,9 @@ pub(crate) trait Nodes {
     /// Replaces `out` with what came of the oldest turn that has not been collected.
     fn collect(&mut self, out: &mut Effects);
 
+    /// Runs on a node that has [halted](crate::Halts), and adds to the `effects` of its turn.
+    fn carry_on(&mut self, turn: Turn<'_>, effects: &mut Effects, host: &mut dyn Host);
+
     /// Looks for a deadlock in the node's boot, and runs that on if it `is_busy`. Whatever it does meanwhile is no part of
     /// the run, and it must get no further turn. One that `may_stay_busy` is run on only until it shows that it listens.
     fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate;
@@ -102,6 +106,9 @@ pub(crate) trait Nodes {
 
     /// Whether this signal would end the node's present boot at once.
     fn would_die_of(&self, node: NodeId, signal: Signal) -> bool;
+
+    /// How far the calendar of the node's latest boot is ahead of the true time, apart from any skew.
+    fn calendar_lead(&self, node: NodeId) -> Duration;
 
     /// Ends the node's boot.
     fn crash(&mut self, node: NodeId);
@@ -169,6 +176,10 @@ mod tests {
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
         }
 
+        fn carry_on(&mut self, turn: Turn<'_>, effects: &mut Effects, host: &mut dyn Host) {
+            self.0.carry_on(turn, effects, host);
+        }
+
         fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate {
             self.0.examine(node, is_busy, may_stay_busy, host)
         }
@@ -189,6 +200,10 @@ mod tests {
 
         fn would_die_of(&self, node: NodeId, signal: Signal) -> bool {
             self.0.would_die_of(node, signal)
+        }
+
+        fn calendar_lead(&self, node: NodeId) -> Duration {
+            self.0.calendar_lead(node)
         }
 
         fn crash(&mut self, node: NodeId) {

@@ -88,6 +88,11 @@ impl Port for TurnPort<'_> {
 
     fn rely_on_calendar(&self) {
         self.effects.note_reliance(Reliance::Calendar);
+        self.rely_on_clock();
+    }
+
+    fn rely_on_clock(&self) {
+        self.effects.note_reliance(Reliance::Clock);
     }
 
     fn send_error(&self) -> Option<SendError> {
@@ -164,6 +169,10 @@ impl Port for TurnPort<'_> {
 
     fn report_loop(&mut self, busy_loop: crate::effects::Loop) {
         self.effects.busy_loop = Some(busy_loop);
+    }
+
+    fn report_halt(&mut self) {
+        self.effects.is_halted = true;
     }
 
     fn report_unfinished_line(&mut self, stream: u8, step: crate::effects::LineStep<&[u8]>) {

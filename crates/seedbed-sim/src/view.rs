@@ -101,9 +101,15 @@ impl<'a> View<'a> {
         self.should_be_up(node)
     }
 
+    /// Whether the node's `main` had returned by this position of the log, where no exit is allowed.
+    pub(crate) fn has_returned(self, node: NodeId) -> bool {
+        let state = &self.0.nodes[node.index()];
+        state.status().has_returned() && state.past.status(self.position()).is_none_or(Status::has_returned)
+    }
+
     /// Panics if the scenario's line `user` counts on a node whose `main` has returned where no exit is allowed.
     pub(crate) fn refuse_if_returned(self, node: NodeId, user: &'static Location<'static>) {
-        if self.status(node).is_some_and(|status| status.is_up && status.exit.is_some()) {
+        if self.status(node).is_some_and(Status::has_returned) {
             self.0.misreader.set(Some((user, "it counts on a node whose `main` has returned")));
             panic!(
                 "the `main` of {} has returned, which ends its process. Keep it running, or call `sim.allow_exits`",
@@ -305,6 +311,7 @@ impl<'a> View<'a> {
         let state = self.0.nodes.get(node.index())?;
         let earlier = self.past_position().and_then(|position| state.past.value(name, position));
         let value = earlier.unwrap_or_else(|| state.published.get(name))?;
+        self.refuse_if_returned(node, reader);
         Some(self.read(reader, node, name, &value.bytes, &value.value_type))
     }
 
@@ -317,7 +324,6 @@ impl<'a> View<'a> {
         value: &[u8],
         value_type: &[u8],
     ) -> T {
-        self.refuse_if_returned(node, reader);
         let (value_type, unwritten): (ValueType<'_>, &[u8]) =
             postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {

@@ -307,9 +307,11 @@ static void watch_clock(void) { for (long end = nanos(CLOCK_MONOTONIC) + 5000000
 static void own_path(void) { puts(realpath("/proc/self/exe", 0) ?: "absent"); }
 static void date(void) { printf("%ld\n", time(0)); }
 static void read_after_line(void) {
+  long before = time(0);
   usleep(1000), puts("reading");
   flag = *argument == 'm' ? nanos(CLOCK_MONOTONIC) : *argument == 'c' ? __rdtsc() : *argument == 't' ? time(0) : nanos(CLOCK_REALTIME);
   flag = nanos(CLOCK_BOOTTIME);
+  puts(time(0) > before + 100 ? "skewed" : "true");
 }
 static void variable(void) { puts(getenv(argument) ?: "unset"); }
 static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }
@@ -553,6 +555,7 @@ static void status(void) {
 
 #define CASE(name) {#name, name}
 static const struct { const char *name; void (*run)(void); } cases[] = {
+  CASE(lease),
   CASE(mappings), CASE(memory), CASE(signals), CASE(threads), CASE(race), CASE(machine), CASE(spin), CASE(counting_spin),
   CASE(compute), CASE(watch_clock), CASE(date), CASE(variable), CASE(graceful), CASE(quit), CASE(crash), CASE(child),
   CASE(load_peers), CASE(save_state),

@@ -84,6 +84,14 @@ static void uptime(void) {
   printf("%d %d\n", readings[0] < readings[1], readings[1] < readings[2]);
 }
 
+static void lease(void) {
+  struct timespec start, end;
+  clock_gettime(CLOCK_MONOTONIC, &start);
+  puts("leased");
+  clock_gettime(CLOCK_MONOTONIC, &end);
+  puts(end.tv_sec > start.tv_sec + 1 ? "expired" : "held");
+}
+
 static void endless_timeout(void) {
   struct timeval time = {1L << 62};
   int own = socket(AF_UNIX, SOCK_DGRAM, 0);

@@ -88,6 +88,18 @@ pub(crate) struct Coroutines {
     pub(crate) has_returned: bool,
     /// Whether what it left running has been allowed to run since.
     pub(crate) is_main_outlived: bool,
+    /// What they left at their latest halt.
+    pub(crate) halt: Option<Halt>,
+}
+
+/// The state of a turn that other nodes' turns would overwrite while its threads are [halted](seedbed_sim::Halts).
+#[derive(Clone, Copy)]
+pub(crate) struct Halt {
+    pub(crate) entropy: u64,
+    /// Whether any thread has run.
+    pub(crate) has_run: bool,
+    /// The points that they have passed, and the blocks that are left in the slice.
+    pub(crate) points: (seedbed_sim::PointCounts, u32),
 }
 
 /// Lends out the coroutines of the node that is running, if one is. `code` runs on the simulator's heap.
@@ -301,12 +313,13 @@ impl Coroutines {
     }
 }
 
-/// Runs a thread until it suspends itself. If it has not run yet, it starts with `first_frame`.
+/// Runs a thread until it suspends itself. If it has not run yet, it starts with `first_frame`. One that
+/// `has_halted` keeps its keys for hash maps.
 ///
 /// # Safety
 /// The caller must be the scheduler of the node's turn, and have restored the main thread's frames.
 #[inline]
-pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
+pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !, has_halted: bool) {
     let state = with_coroutines(|all| {
         all.running = Some(thread);
         let coroutine = all.get(thread);
@@ -323,7 +336,9 @@ pub(crate) unsafe fn resume(thread: ThreadId, first_frame: fn() -> !) {
     unsafe {
         let main_mode = (thread != ThreadId::MAIN).then(|| {
             record.select();
-            map_keys::reset(current::random());
+            if !has_halted {
+                map_keys::reset(current::random());
+            }
             float_mode.install()
         });
         stack_margin::enter(limit, Heap::current());

@@ -5,6 +5,7 @@
 //! neither move the node's addresses nor count as the node's memory.
 
 pub(crate) mod exit;
+pub(crate) mod halts;
 pub(crate) mod handler_stack;
 mod memory;
 pub(crate) mod points;
@@ -139,11 +140,23 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             signals::deliver(signal);
         }
         match answer {
+            Answer::Done(result) if has_traffic => {
+                halt_if_due();
+                return result;
+            }
             Answer::Done(result) => return result,
             Answer::Blocked => suspend(),
             Answer::Interrupted => {}
             Answer::Refused(refusal) => refuse(refusal.action, || refusal.detail),
         }
+    }
+}
+
+/// Halts the running thread if that is [due](halts), and then runs the handlers of the signals that have come in a pause there.
+#[inline]
+pub(crate) fn halt_if_due() {
+    if halts::halt_if_due() {
+        signals::deliver_pending();
     }
 }
 
@@ -192,8 +205,12 @@ pub(crate) fn pass_on_traffic() {
             Traffic::Sent { source, destination, ref payload, options } => {
                 let label = classifier::sent(destination, payload);
                 with_port(|_, port| port.send_from(source, destination, payload, label, options));
+                halts::note(|it| it.at_sends);
             }
-            Traffic::Staged => with_port(|_, port| port.report_staged()),
+            Traffic::Staged => {
+                with_port(|_, port| port.report_staged());
+                halts::note(|it| it.at_sends);
+            }
             Traffic::Received { source, ref payload } => classifier::received(source, payload),
             Traffic::Stray(to) => with_port(|_, port| port.report_stray(to)),
             Traffic::Misplaced(address) => with_port(|_, port| port.report_misplaced(address)),

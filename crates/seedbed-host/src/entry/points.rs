@@ -9,6 +9,7 @@ use std::cell::{Cell, RefCell};
 use seedbed_format::schedule::{Point, Stall};
 use seedbed_sim::PointCounts;
 
+use super::halts;
 use super::running::{with_kernel, with_port};
 use super::waiting::suspend;
 use crate::seal::current::is_constructing;
@@ -33,20 +34,24 @@ seal_state! {
     static BLOCKS_LEFT: Cell<u32> = Cell::new(BLOCKS_PER_SLICE);
 }
 
-/// Runs the threads of a turn, with the stalls that are planned for it.
+/// How far a turn has got: the points that it has passed, and the blocks that are left in its slice.
+type Place = (PointCounts, u32);
+
+/// Runs the threads of a turn, with the stalls that are planned for it, from its start or from where it has halted.
 #[inline]
-pub(crate) fn during_turn(run_threads: impl FnOnce()) {
+pub(crate) fn during_turn(from: Option<Place>, run_threads: impl FnOnce()) -> Place {
     let plan = |stalls: &[Stall]| stalls.clone_into(&mut PLANNED.borrow_mut());
     IS_COUNTING.set(with_port(|_, port| port.planned_stalls().map(plan).is_some()));
-    if IS_COUNTING.get() {
-        COUNTS.replace(PointCounts::NONE);
-    }
+    let (mut counts, blocks_left) = from.unwrap_or((PointCounts::NONE, BLOCKS_PER_SLICE));
+    COUNTS.replace(counts);
+    BLOCKS_LEFT.set(blocks_left);
     run_threads();
     if IS_COUNTING.replace(false) {
-        let mut counts = COUNTS.take();
+        counts = COUNTS.take();
         counts.threads = with_kernel(|kernel, _| kernel.threads_started());
         with_port(|_, port| port.report_points(counts));
     }
+    (counts, BLOCKS_LEFT.get())
 }
 
 /// Starts a new slice, for a thread that has just been given the processor.
@@ -110,6 +115,7 @@ fn count(point: Point) {
         let planned = PLANNED.borrow().iter().copied().find(|stall| (stall.point, stall.nth) == (point, nth));
         if let Some(stall) = planned {
             report(stall);
+            halts::note(|it| it.at_stalls);
             suspend();
         }
     });

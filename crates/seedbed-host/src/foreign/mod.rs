@@ -19,7 +19,7 @@ pub use crate::seal::shelf;
 pub use crate::seal::traps::approximations::approximate;
 pub use child::{Child, real_call};
 
-use crate::entry::{self, points};
+use crate::entry::{self, halts, points};
 use crate::seal::interruptibility::Interruptibility;
 use crate::seal::traps::{fault, processor, profile};
 use crate::seal::{self, current, stop};
@@ -87,7 +87,8 @@ impl Proxy {
                 entry::pass_on_traffic();
             }
             if !printed.is_empty() {
-                print(&printed);
+                // The adapter may hold a lock here, which it needs for the last line of a node that is crashed.
+                halts::put_off(|| print(&printed));
             }
             match answer {
                 Answer::Done(result) => {
@@ -99,6 +100,11 @@ impl Proxy {
                 Answer::Refused(refusal) => return Err(refusal),
             }
         }
+    }
+
+    /// Halts the node, if the scenario may act at what the thread has just done.
+    pub fn halt_if_due(&self) {
+        halts::halt_if_due();
     }
 
     /// How often the thread can read a clock before a reading takes time or is followed by a stall, and so must be a call.

@@ -83,7 +83,7 @@ fn wait() -> bool {
         match with_kernel(|kernel, seal| kernel.next_thread(seal)) {
             Some(ThreadId::MAIN) => return true,
             // SAFETY: nothing else schedules this process, and it has no frames on the shared stack.
-            Some(thread) => unsafe { coroutines::resume(thread, pthread::first_frame) },
+            Some(thread) => unsafe { coroutines::resume(thread, pthread::first_frame, false) },
             None => match with_kernel(|kernel, _| kernel.threads().filter_map(|it| it.deadline).min()) {
                 Some(deadline) => with_kernel(|kernel, _| kernel.advance(deadline)),
                 None => return false,

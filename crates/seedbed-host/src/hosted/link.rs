@@ -12,7 +12,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::classifier::{self, Classifier};
-use crate::entry::{self, FUTEX_CALLS, points, with_kernel, with_port};
+use crate::entry::{self, FUTEX_CALLS, halts, points, with_kernel, with_port};
 use crate::seal::interruptibility::uninterrupted;
 use crate::seal::memory::heap::Lent;
 use crate::seal::printing::log_text;
@@ -113,6 +113,8 @@ impl<T: Linked> Link<T> {
         }
         points::pass(Point::Emit);
         with_port(|_, port| port.emit(&event));
+        halts::note(|it| it.at_events);
+        entry::halt_if_due();
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
@@ -131,6 +133,8 @@ impl<T: Linked> Link<T> {
         });
         points::pass(Point::Emit);
         with_port(|_, port| port.publish_checked(name, &bytes, value_type, &{ text }, &unwritten));
+        halts::note(|it| it.at_values);
+        entry::halt_if_due();
     }
 
     /// The value last written to the simulated disk under `name`.

@@ -3,11 +3,12 @@
 use std::ffi::c_void;
 
 use seedbed_format::Exit;
-use seedbed_sim::{Input, Port, Process};
+use seedbed_sim::{Conditions, Halts, Input, Port, Process};
 
 use super::{holders, pthread, waits};
-use crate::coroutines::{self, Coroutines, with_coroutines};
-use crate::entry::{self, points, with_kernel, with_port};
+use crate::coroutines::{self, Coroutines, Halt, with_coroutines};
+use crate::entry::{self, halts, points, with_kernel, with_port};
+use crate::seal::current::ENTROPY;
 use crate::seal::libc::startup;
 use crate::seal::memory::mapped_files;
 use crate::seal::outside::outside;
@@ -57,43 +58,34 @@ struct Scheduler;
 
 impl Scheduler {
     fn take(&mut self, input: &Input<'_>) {
-        let is_taken = with_port(|kernel, port| {
-            if let Some((resumption, time)) = port.conditions().resumption {
+        let (is_taken, Conditions { halts, carries_on, .. }) = with_port(|kernel, port| {
+            let conditions = port.conditions();
+            if let Some((resumption, time)) = conditions.resumption {
                 kernel.resume(resumption, time);
             }
-            kernel.begin(port.now(), input)
+            if conditions.carries_on && conditions.resumption.is_none() {
+                kernel.carry_on();
+                return (true, conditions);
+            }
+            (kernel.begin(port.now(), input), conditions)
         });
         if !is_taken {
             return with_port(|_, port| port.refuse_datagram());
         }
         let had_returned = with_threads(|all| all.has_returned);
-        let mut has_run = false;
-        // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
-        points::during_turn(|| unsafe {
-            with_threads(|all| all.restore_frames());
-            if hindsight::is_watching()
-                && let Some(ender) = with_threads(|all| all.cut_short.take())
-            {
-                // What has become of the locks since the last whole slice is its doing.
-                holders::watch(ender, || {});
-            }
-            while let Some(thread) = with_kernel(|kernel, seal| kernel.next_thread(seal)) {
-                has_run = true;
-                let slice = || coroutines::resume(thread, pthread::first_frame);
-                if hindsight::is_watching() {
-                    holders::watch(thread, slice)
-                } else {
-                    slice()
-                }
-                if !had_returned
-                    && with_threads(|all| all.has_returned)
-                    && !with_port(|kernel, port| port.may_exit() || kernel.has_left_run())
-                {
-                    break;
-                }
-            }
-            with_threads(|all| all.save_frames());
+        let halt = carries_on.then(|| with_threads(|all| all.halt.take())).flatten();
+        halt.inspect(|it| ENTROPY.set(it.entropy));
+        let mut has_run = halt.is_some_and(|it| it.has_run);
+        // What is left of a node whose `main` has returned may do nothing that a scenario could wait for.
+        let halts = if had_returned { Halts::default() } else { halts };
+        let mut is_halted = false;
+        let points = points::during_turn(halt.map(|it| it.points), || {
+            is_halted = halts::during_turn(halts, || has_run |= run_threads(had_returned));
         });
+        if is_halted {
+            with_threads(|all| all.halt = Some(Halt { entropy: ENTROPY.get(), has_run, points }));
+            return with_port(|kernel, port| kernel.halt(port));
+        }
         mapped_files::end_turn();
         let is_stuck = with_port(|kernel, port| {
             kernel.end(port);
@@ -106,6 +98,42 @@ impl Scheduler {
             check_for_deadlock();
         }
     }
+}
+
+/// Runs the node's threads until all wait or the node halts, and says whether any ran.
+#[inline]
+fn run_threads(had_returned: bool) -> bool {
+    let mut has_run = false;
+    // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
+    unsafe {
+        with_threads(|all| all.restore_frames());
+        if hindsight::is_watching()
+            && let Some(ender) = with_threads(|all| all.cut_short.take())
+        {
+            // What has become of the locks since the last whole slice is its doing.
+            holders::watch(ender, || {});
+        }
+        while !halts::is_due()
+            && let (has_halted, Some(thread)) =
+                with_kernel(|kernel, seal| (kernel.has_halted_thread(), kernel.next_thread(seal)))
+        {
+            has_run = true;
+            let slice = || coroutines::resume(thread, pthread::first_frame, has_halted);
+            if hindsight::is_watching() {
+                holders::watch(thread, slice)
+            } else {
+                slice()
+            }
+            if !had_returned && with_threads(|all| all.has_returned) {
+                halts::end();
+                if !with_port(|kernel, port| port.may_exit() || kernel.has_left_run()) {
+                    break;
+                }
+            }
+        }
+        with_threads(|all| all.save_frames());
+    }
+    has_run
 }
 
 impl Process for Scheduler {

@@ -42,6 +42,10 @@ impl Port for Boundary<'_> {
         self.0.rely_on_calendar();
     }
 
+    fn rely_on_clock(&self) {
+        self.0.rely_on_clock();
+    }
+
     fn send_error(&self) -> Option<seedbed_sim::SendError> {
         self.0.send_error()
     }
@@ -71,6 +75,7 @@ impl Port for Boundary<'_> {
         fn report_staged(&mut self);
         fn report_udp_ports(&mut self, ports: &[u16]);
         fn report_return(&mut self);
+        fn report_halt(&mut self);
         fn refuse_datagram(&mut self);
         fn exit(&mut self, exit: Exit) -> bool;
         fn planned_stalls(&mut self) -> Option<&[Stall]>;

@@ -21,7 +21,7 @@ seal_state! {
     /// How often code that runs outside a node has gone back inside, to wait.
     pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
-    pub(super) static ENTROPY: Cell<u64> = Cell::new(0);
+    pub(crate) static ENTROPY: Cell<u64> = Cell::new(0);
 }
 
 /// Each process has its own, since a constructor may wait.

@@ -16,8 +16,9 @@ const LEAD_NANOS_MAX: u64 = 900_000;
 /// What the clocks read at the start of the run.
 pub(crate) struct Clocks {
     pub(crate) monotonic: Duration,
-    calendar: Duration,
-    /// How many nanoseconds the calendar is ahead of that at present.
+    /// How far the calendar is ahead of [`DATE`].
+    pub(crate) lead: Duration,
+    /// How many nanoseconds it is ahead of that at present.
     pub(crate) skew: i64,
 }
 
@@ -27,11 +28,11 @@ impl Clocks {
         // Each boot adds a nanosecond, so that two boots at one instant read different times, and no clock goes back.
         let lead = Duration::from_nanos(key % LEAD_NANOS_MAX + u64::from(setup.boot));
         let uptime = Duration::from_secs(UPTIME_SECONDS_MIN + (key >> 32) % UPTIME_SECONDS_MIN);
-        Self { monotonic: uptime + lead, calendar: DATE + lead, skew: 0 }
+        Self { monotonic: uptime + lead, lead, skew: 0 }
     }
 
     pub(crate) fn calendar(&self) -> Duration {
-        Duration::from_nanos((self.calendar.as_nanos() as u64).saturating_add_signed(self.skew))
+        Duration::from_nanos(((DATE + self.lead).as_nanos() as u64).saturating_add_signed(self.skew))
     }
 
     #[inline]

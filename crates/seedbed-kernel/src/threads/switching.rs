@@ -13,6 +13,9 @@ impl Kernel {
             return None;
         }
         let Self { threads, now, busy, .. } = self;
+        if std::mem::take(&mut threads.is_halted) && threads.running().wait.is_none() {
+            return Some(threads.running);
+        }
         if busy.takes_time() {
             for (index, thread) in &threads.all {
                 let has_timed_out = !thread.is_in_epoll() && thread.wakes_at.is_some_and(|time| time <= *now);
@@ -33,6 +36,16 @@ impl Kernel {
         }
         busy.begin_slice(threads.running);
         Some(threads.running)
+    }
+
+    /// Has the running thread, which is about to [halt](seedbed_sim::Halts), carry on before any other.
+    pub fn halt_running_thread(&mut self) {
+        self.threads.is_halted = true;
+    }
+
+    /// Whether such a thread has yet to carry on.
+    pub fn has_halted_thread(&self) -> bool {
+        self.threads.is_halted
     }
 
     /// Forgets what the running thread's call has kept between its repeats.

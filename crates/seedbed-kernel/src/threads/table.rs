@@ -173,6 +173,8 @@ pub(crate) struct Threads {
     pub(super) started: u64,
     /// Whether the running thread has offered the processor to the others.
     pub(super) is_yielding: bool,
+    /// Whether it has halted, and so runs before any other.
+    pub(super) is_halted: bool,
     /// When the last sleep ends that a thread was given for yielding.
     pub(super) yields_until: Option<VirtualTime>,
     pub(crate) turns: u64,
@@ -200,6 +202,7 @@ impl Default for Threads {
             running: ThreadId::MAIN,
             started: 1,
             is_yielding: false,
+            is_halted: false,
             yields_until: None,
             turns: 0,
             has_paused: false,

@@ -56,12 +56,22 @@ impl Threads {
 }
 
 impl Kernel {
-    /// Ends a turn, with a timer for the earliest deadline. An earlier timer is left in place, since most waits are
-    /// cut short by a datagram and then asked for again.
-    pub fn end(&mut self, port: &mut dyn Port) {
+    /// Leaves a turn unfinished, since the node has [halted](seedbed_sim::Halts).
+    pub fn halt(&mut self, port: &mut dyn Port) {
+        self.report_ports(port);
+        port.report_halt();
+    }
+
+    fn report_ports(&mut self, port: &mut dyn Port) {
         if std::mem::take(&mut self.ports.has_changed) {
             port.report_udp_ports(&self.udp_ports());
         }
+    }
+
+    /// Ends a turn, with a timer for the earliest deadline. An earlier timer is left in place, since most waits are
+    /// cut short by a datagram and then asked for again.
+    pub fn end(&mut self, port: &mut dyn Port) {
+        self.report_ports(port);
         if let Some(busy_loop) = self.present_loop() {
             port.report_loop(busy_loop);
         }

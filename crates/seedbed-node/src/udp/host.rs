@@ -24,6 +24,7 @@ pub struct Host {
     is_ipv4: bool,
     poll: Poll,
     booted: (Instant, VirtualTime),
+    turn_began: VirtualTime,
     /// The deadline and token of each timer, by id.
     timers: BTreeMap<u64, (VirtualTime, u64)>,
     deadlines: BTreeSet<(VirtualTime, u64)>,
@@ -57,6 +58,7 @@ impl Host {
             socket,
             is_ipv4: options.listen.is_ipv4(),
             poll,
+            turn_began: VirtualTime::ZERO,
             booted: (Instant::now(), VirtualTime::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()),
             timers: BTreeMap::new(),
             deadlines: BTreeSet::new(),
@@ -80,7 +82,7 @@ impl Host {
     ) -> io::Result<()> {
         let (mut scratch, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
         let mut readiness = Events::with_capacity(2);
-        let mut node = N::boot(config, &mut Context::new(&mut self, &mut scratch));
+        let mut node = N::boot(config, &mut self.begin_turn(&mut scratch));
         let mut is_stopping = false;
         loop {
             for event in self.events.drain(..) {
@@ -95,23 +97,35 @@ impl Host {
             if synced.is_empty() && timer.is_none() && datagram.is_none() && order.is_none() {
                 self.wait(&mut readiness)?;
             }
-            let cx = &mut Context::new(&mut self, &mut scratch);
             // The timer goes first: any other input could cancel it.
             if let Some(token) = timer {
-                node.on_timer(cx, token);
+                node.on_timer(&mut self.begin_turn(&mut scratch), token);
             }
-            synced.into_iter().for_each(|token| node.on_synced(cx, token));
+            synced.into_iter().for_each(|token| node.on_synced(&mut self.begin_turn(&mut scratch), token));
             if let Some((len, from)) = datagram {
-                node.on_datagram(cx, from, &buffer[..len]);
+                node.on_datagram(&mut self.begin_turn(&mut scratch), from, &buffer[..len]);
             }
             match order {
                 Some(Order::Command(bytes)) => {
-                    node.on_command(cx, postcard::from_bytes(&bytes).map_err(io::Error::other)?);
+                    node.on_command(
+                        &mut self.begin_turn(&mut scratch),
+                        postcard::from_bytes(&bytes).map_err(io::Error::other)?,
+                    );
                 }
                 Some(Order::Stop) => is_stopping = true,
                 None => {}
             }
         }
+    }
+
+    fn read_clock(&self) -> VirtualTime {
+        self.booted.1 + self.booted.0.elapsed()
+    }
+
+    /// The context for one input. As in the simulator its clock stands, even if the process is stopped meanwhile.
+    fn begin_turn<'a, E: serde::Serialize>(&'a mut self, scratch: &'a mut Vec<u8>) -> Context<'a, E> {
+        self.turn_began = self.read_clock();
+        Context::new(self, scratch)
     }
 
     fn finish_syncs(&mut self) -> io::Result<Vec<u64>> {
@@ -123,7 +137,7 @@ impl Host {
     }
 
     fn due_timer(&mut self) -> Option<u64> {
-        let &(_, id) = self.deadlines.first().filter(|(deadline, _)| *deadline <= self.now())?;
+        let &(_, id) = self.deadlines.first().filter(|(deadline, _)| *deadline <= self.read_clock())?;
         self.deadlines.pop_first();
         self.timers.remove(&id).map(|(_, token)| token)
     }
@@ -141,7 +155,8 @@ impl Host {
     }
 
     fn wait(&mut self, readiness: &mut Events) -> io::Result<()> {
-        let timeout: Option<Duration> = self.deadlines.first().map(|&(deadline, _)| deadline - self.now());
+        let timeout: Option<Duration> =
+            self.deadlines.first().map(|&(deadline, _)| deadline - self.read_clock());
         match self.poll.poll(readiness, timeout) {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
             waited => waited,
@@ -166,7 +181,7 @@ impl Transport for Host {
 
 impl Clock for Host {
     fn now(&self) -> VirtualTime {
-        self.booted.1 + self.booted.0.elapsed()
+        self.turn_began
     }
 
     fn set_timer(&mut self, deadline: VirtualTime, token: u64, _: Option<SocketAddr>) -> TimerId {

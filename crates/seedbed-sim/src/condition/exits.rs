@@ -25,13 +25,13 @@ impl<E> Condition<E> for Exited {
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Exit> {
         let node = view.0.nodes.get(self.0.index())?;
-        if seen.is_some_and(|seen| {
-            seen.node == self.0 && matches!(seen.what, Happening::Crashed | Happening::Returned)
-        }) {
-            let exit_at = |position| node.past.status(position).map_or(node.exit, |status| status.exit);
-            if let (None, Some(exit)) = (exit_at(view.position() - 1), exit_at(view.position())) {
-                return Some(exit);
-            }
+        let exit_at = |position| node.past.status(position).map_or(node.exit, |status| status.exit);
+        let exit = exit_at(view.position())?;
+        let is_end = |seen: &Seen<'_, E>| matches!(seen.what, Happening::Crashed | Happening::Returned);
+        if seen.is_some_and(|seen| seen.node == self.0 && is_end(seen))
+            && exit_at(view.position() - 1).is_none()
+        {
+            return Some(exit);
         }
         view.exit(self.0).filter(|_| !view.has_pending_turn(self.0))
     }

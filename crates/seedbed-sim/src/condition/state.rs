@@ -182,11 +182,15 @@ impl<E, T: Message> Condition<E> for State<T> {
                         view.position(),
                     );
                 }
-                Happening::Crashed | Happening::Returned if !view.has_pending_turn(seen.node) => {
+                Happening::Crashed if !view.has_pending_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
                 }
                 _ => {}
             }
+        }
+        // A wait would pass if the value of a node that has returned counted, and a window would if it did not.
+        if let Some(node) = self.holders().find(|&node| view.has_returned(node)) {
+            view.refuse_if_returned(node, self.location);
         }
         self.holders().next()
     }

@@ -217,6 +217,7 @@ impl Files<'_> {
     }
 
     fn operate(&mut self, change: Change, name: &str, reach: Reach) {
+        self.effects.note_reliance(Reliance::Calendar);
         self.disk.operate(change, self.calendar, name, reach, self.effects);
     }
 

@@ -2,10 +2,9 @@
 
 use super::pages;
 use super::pages::Pages;
-use super::state::{Disk, Packed};
+use super::state::{Disk, Packed, Rewound};
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
 use seedbed_format::VirtualTime;
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -64,6 +63,7 @@ impl Default for Disk {
             full_until: VirtualTime::ZERO,
             installed_at: INSTALLED,
             unwritten: Default::default(),
+            rewound: Default::default(),
             image: None,
             image_files: Vec::new(),
         }
@@ -249,22 +249,35 @@ impl Disk {
         }
     }
 
-    /// The disk as the node saw it after this many operations. Any later ones are in the rest of its turn.
-    pub fn after(&self, operations: u64) -> Cow<'_, Self> {
-        let mut disk = Cow::Borrowed(self);
-        if operations < self.operations {
-            disk.to_mut().rewind(operations);
+    /// Shows the files as the node saw them after this many operations. Any later ones are in the rest of its turn.
+    pub fn look_after<R>(&self, count: u64, look: impl FnOnce(&Tree) -> R) -> R {
+        if count >= self.operations {
+            return look(&self.visible);
         }
-        disk
+        let kept =
+            self.rewound.take().filter(|it| it.later.start <= count && it.later.end == self.operations);
+        let Rewound { mut tree, later } = kept.unwrap_or_else(|| {
+            let mut disk = self.clone();
+            disk.rewind(count);
+            Rewound { tree: disk.visible, later: count..self.operations }
+        });
+        self.unsynced
+            .range(later.start..count)
+            .for_each(|(_, (change, time))| tree.apply(change, *time, u64::MAX));
+        let seen = look(&tree);
+        self.rewound.replace(Some(Rewound { tree, later: count..later.end }));
+        seen
     }
+}
 
+impl Tree {
     /// The bytes that the node would read at this path, which may not lead through a symbolic link.
-    pub fn read_file(&self, path: &str) -> Option<Vec<u8>> {
-        Some(self.visible[self.visible.inode_at(path)?].pages()?.read(0..u64::MAX))
+    pub(crate) fn read_file(&self, path: &str) -> Option<Vec<u8>> {
+        Some(self[self.inode_at(path)?].pages()?.read(0..u64::MAX))
     }
 
     /// The path of every regular file, apart from those that are still as an image has them.
-    pub fn file_paths(&self) -> Vec<String> {
-        self.visible.files_below(InodeId::ROOT)
+    pub(crate) fn file_paths(&self) -> Vec<String> {
+        self.files_below(InodeId::ROOT)
     }
 }

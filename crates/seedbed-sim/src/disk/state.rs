@@ -1,6 +1,8 @@
 //! A node's disk.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
@@ -27,9 +29,18 @@ pub(crate) struct Disk {
     /// The time that is stamped on what the scenario is putting there.
     pub(super) installed_at: Duration,
     pub(super) unwritten: Unwritten,
+    /// What the scenario last saw in the middle of a turn. It is kept until the next update, since it takes long to make.
+    pub(super) rewound: RefCell<Option<Rewound>>,
     /// The name of the latest image whose files it was given, and their paths, bytes and times.
     pub(super) image: Option<&'static str>,
     pub(super) image_files: Vec<(&'static str, Packed, Duration)>,
+}
+
+/// The visible tree without some later operations.
+#[derive(Clone)]
+pub(super) struct Rewound {
+    pub tree: Tree,
+    pub later: Range<u64>,
 }
 
 /// What an image has at a path.
@@ -74,6 +85,7 @@ impl Disk {
     }
 
     pub fn update(&mut self, update: DiskUpdate) {
+        self.rewound.take();
         match update {
             DiskUpdate::Durable(numbers) => {
                 self.follow_unwritten(numbers.last().map_or(0, |last| last + 1));

@@ -80,7 +80,7 @@ fn outcomes<const N: usize>(
         let mut machine = Machine::default();
         story(&mut machine);
         machine.lose_power(seed);
-        names.map(|name| machine.disk.read_file(name))
+        names.map(|name| machine.disk.visible.read_file(name))
     };
     (0..2000).map(outcome).collect()
 }
@@ -155,7 +155,7 @@ fn a_kill_leaves_writes_visible_and_unsynced_except_those_that_never_happened() 
         machine.turn(|files| files.write(file, 0, b"1"));
         machine.disk.files(&mut Effects::default(), VirtualTime::ZERO, Duration::ZERO).write(file, 0, b"2");
         machine.disk.update(machine.log.end_process());
-        assert_eq!(machine.disk.read_file("a"), some("1"));
+        assert_eq!(machine.disk.visible.read_file("a"), some("1"));
     });
     assert_eq!(seen, [[some("0")], [some("1")]].into());
 }
@@ -167,7 +167,7 @@ fn a_second_sync_does_not_save_what_a_failed_one_gave_up() {
         machine.turn(|files| files.write(file, 0, b"1"));
         machine.log.fail_syncs_until(VirtualTime(5));
         assert!(!machine.sync_at(file, 4) && machine.sync_at(file, 5));
-        assert_eq!(machine.disk.read_file("a"), some("1"));
+        assert_eq!(machine.disk.visible.read_file("a"), some("1"));
     });
     assert_eq!(seen, [[some("0")]].into());
 }
@@ -224,7 +224,7 @@ fn a_crash_can_lose_whatever_is_unsynced_however_much_came_later() {
     let sizes = [machine.log.count(), machine.disk.durable.inodes.len()];
     assert!(sizes.iter().all(|&size| size < 3 * RECENT), "{sizes:?}");
     machine.disk.update(Survivors::listed(&machine.log.take_unsynced(), |_| None).update());
-    let left = ["key", "rewritten", "replaced"].map(|name| machine.disk.read_file(name));
+    let left = ["key", "rewritten", "replaced"].map(|name| machine.disk.visible.read_file(name));
     assert_eq!(left, [None, some("old"), some("old")]);
 }
 
@@ -249,10 +249,10 @@ fn a_sync_keeps_what_was_visible_whatever_was_pruned_or_synced_in_part() {
                 }
             }
         }
-        let visible = machine.disk.read_file("a");
+        let visible = machine.disk.visible.read_file("a");
         machine.sync(file);
         machine.lose_power(seed);
-        assert!(machine.disk.read_file("a") == visible, "seed {seed}");
+        assert!(machine.disk.visible.read_file("a") == visible, "seed {seed}");
     }
 }
 
@@ -302,7 +302,7 @@ fn no_crash_amid_moves_loses_or_doubles_a_durable_file() {
             }
         }
         machine.lose_power(seed);
-        assert_eq!(machine.disk.file_paths().len(), 1, "seed {seed}");
+        assert_eq!(machine.disk.visible.file_paths().len(), 1, "seed {seed}");
     }
 }
 
@@ -329,7 +329,7 @@ fn churn(files: &mut Files<'_>, mark: u32, dice: &mut Dice) {
 fn forgetting_files_that_came_and_went_changes_neither_a_sync_nor_a_total_loss() {
     for seed in 0..20 {
         let (mut machine, mut dice) = (Machine::default(), Dice::new(seed, "churn"));
-        let read = |machine: &Machine| ["a", "b", "c"].map(|name| machine.disk.read_file(name));
+        let read = |machine: &Machine| ["a", "b", "c"].map(|name| machine.disk.visible.read_file(name));
         ["a", "b"].into_iter().for_each(|name| _ = durable_file(&mut machine, name, name.as_bytes()));
         let before = read(&machine);
         for mark in 0..RECENT as u32 + dice.below(2000) as u32 {
@@ -368,7 +368,7 @@ fn a_synced_removal_holds_although_the_file_was_made_under_a_name_that_was_never
         (0..3 * RECENT).for_each(|_| _ = machine.turn(|files| files.write(log, 0, b"x")));
         machine.sync(ROOT);
         machine.disk.update(Survivors::listed(&machine.log.take_unsynced(), |_| None).update());
-        assert_eq!(["message", "read"].map(|name| machine.disk.read_file(name)), [None, None]);
+        assert_eq!(["message", "read"].map(|name| machine.disk.visible.read_file(name)), [None, None]);
     }
 }
 
@@ -428,7 +428,7 @@ fn a_kill_takes_back_exactly_the_rest_of_the_turn_whatever_syncs_have_failed() {
                 _ => _ = files.write(file, offset, &[1 + dice.below(200) as u8; 2000]),
             }
         };
-        let read = |machine: &Machine| ["a", "b"].map(|name| machine.disk.read_file(name));
+        let read = |machine: &Machine| ["a", "b"].map(|name| machine.disk.visible.read_file(name));
         for _ in 0..20 {
             machine.turn(|files| change(files, &mut dice));
             let (before, is_killed) = (read(&machine), dice.chance(1, 3));
@@ -465,7 +465,7 @@ fn the_rest_of_a_paused_turn_comes_after_a_file_of_the_scenario() {
         machine.disk.update(machine.log.flush());
         machine.disk.update(DiskUpdate::Installed(path.into(), b"scenario's".into(), super::DATE));
     }
-    let read = |disk: &Disk| ["state", "db/given", "db/own"].map(|name| disk.read_file(name));
+    let read = |disk: &Disk| ["state", "db/given", "db/own"].map(|name| disk.visible.read_file(name));
 
     let mut crashed = machine.disk.clone();
     crashed.update(DiskUpdate::PowerLost(Vec::new()));
@@ -526,7 +526,10 @@ fn a_loss_of_power_restores_only_those_files_of_an_image_that_were_in_memory() {
     machine.sync(ROOT);
     machine.lose_power(0);
     boot(&mut machine);
-    assert_eq!(["job", "run/secrets/key"].map(|path| machine.disk.read_file(path)), [None, some("x")]);
+    assert_eq!(
+        ["job", "run/secrets/key"].map(|path| machine.disk.visible.read_file(path)),
+        [None, some("x")]
+    );
 }
 
 #[test]

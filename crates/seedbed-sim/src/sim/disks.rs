@@ -1,11 +1,10 @@
 //! The scenario's own actions on the nodes' disks. Shrinking never removes these actions.
 
 use super::handle::Sim;
-use crate::disk::{Disk, assert_is_file_path};
+use crate::disk::{Tree, assert_is_file_path};
 use crate::effects::Reliance;
 use crate::{DiskFault, Launch};
 use seedbed_format::NodeId;
-use std::borrow::Cow;
 use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
@@ -25,17 +24,21 @@ impl<L: Launch> Sim<L> {
     /// What the node would read from this file now, synced or not. The node may be down.
     /// Symbolic links are not followed.
     pub fn read_file(&self, node: NodeId, path: &str) -> Option<Vec<u8>> {
-        self.disk(node).read_file(path)
+        self.look_at_disk(node, |tree| tree.read_file(path))
     }
 
     /// The path of every regular file on the node's disk.
     pub fn files(&self, node: NodeId) -> Vec<String> {
-        self.disk(node).file_paths()
+        self.look_at_disk(node, Tree::file_paths)
     }
 
-    fn disk(&self, node: NodeId) -> Cow<'_, Disk> {
+    fn look_at_disk<R>(&self, node: NodeId, look: impl FnOnce(&Tree) -> R) -> R {
         self.world.has_read_nodes.set(true);
-        self.world.turns.processes.disk(node).after(self.world.nodes[node.index()].disk.operations())
+        self.world
+            .turns
+            .processes
+            .disk(node)
+            .look_after(self.world.nodes[node.index()].disk.operations(), look)
     }
 
     /// Makes the node's writes to files fail with `ENOSPC` for this long, if they need more space.

@@ -298,7 +298,7 @@ impl<L: Launch> Sim<L> {
         if self.proceed().is_ok() && self.world.rest_of_turn_relies_on(node, what) {
             let message = format!(
                 "{} is in the middle of a turn, and the calls in the rest of it have had their answers; act before that turn, \
-                 or finish it first with `sim.run_for(Duration::ZERO)?`, after a `resume` if the node is paused",
+                 or finish it first with `sim.run_for(Duration::ZERO)?`, which must come before any pause of the node",
                 self.view().name(node)
             );
             let location = std::panic::Location::caller().into();

@@ -1,6 +1,7 @@
 //! `after_each`: every time that one thing happens, another must follow in time.
 
 use super::handle::Sim;
+use super::sometimes::COMPUTED_TRIGGER;
 use crate::alarm_purpose::Purpose;
 use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
@@ -55,6 +56,7 @@ where
         let Self { sim, name, location, trigger, response } = self;
         note!(sim, "after_each({name}, {}).within({limit:?})", trigger.in_full());
         sim.incomplete.pop();
+        sim.inside(|sim| sim.meet_if_undeclared(&trigger_of(&name), COMPUTED_TRIGGER));
         if !sim.refuse_if_empty(&name, &trigger, &location) {
             sim.monitor(Responses {
                 name,
@@ -70,6 +72,11 @@ where
             });
         }
     }
+}
+
+/// The name under which a trigger is demanded.
+fn trigger_of(check: &str) -> String {
+    format!("the trigger of `{check}`")
 }
 
 /// The monitor of one `after_each`.
@@ -214,6 +221,6 @@ where
     fn report(&self, coverage: &mut Coverage) {
         let judged = (self.triggers - self.unjudged) as u64;
         *coverage.exercised.entry(self.name.clone()).or_default() += judged;
-        *coverage.sometimes.entry(format!("the trigger of `{}`", self.name)).or_default() |= judged > 0;
+        *coverage.sometimes.entry(trigger_of(&self.name)).or_default() |= judged > 0;
     }
 }

@@ -10,6 +10,9 @@ use seedbed_format::Coverage;
 /// What the attribute demands if the code has a `sometimes` whose name it cannot read. Any undeclared name meets it.
 #[doc(hidden)]
 pub const COMPUTED_SOMETIMES: &str = "any `sometimes` with a computed name";
+/// The same for an `after_each`.
+#[doc(hidden)]
+pub const COMPUTED_TRIGGER: &str = "any `after_each` with a computed name";
 
 impl<L: Launch> Sim<L> {
     /// Notes something that must be true in at least one run of a test or sweep.
@@ -22,17 +25,22 @@ impl<L: Launch> Sim<L> {
         if (self.sometimes.is_literal)(name) {
             self.sometimes.literals.insert(name.into());
         }
-        if !self.coverage.sometimes.contains_key(name)
-            && let Some(is_met) = self.coverage.sometimes.get_mut(COMPUTED_SOMETIMES)
-        {
-            *is_met = true;
-        }
+        self.meet_if_undeclared(name, COMPUTED_SOMETIMES);
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
         let limit = Coverage::SOMETIMES_MAX;
         assert!(
             self.coverage.sometimes.len() <= limit,
             "a run may have at most {limit} different `sometimes`"
         );
+    }
+
+    /// Meets the demand for a `computed` name, if the scenario has it, and this name is new to the run.
+    pub(super) fn meet_if_undeclared(&mut self, name: &str, computed: &str) {
+        if !self.coverage.sometimes.contains_key(name)
+            && let Some(is_met) = self.coverage.sometimes.get_mut(computed)
+        {
+            *is_met = true;
+        }
     }
 
     /// Notes the names that the scenario has, whether or not this run reaches them.

@@ -4,6 +4,7 @@ use super::handle::{Outcome, Sim, Stopped, failure};
 use super::stepping::TimeLimit;
 use super::watches::Watch;
 use crate::condition::interface::Condition;
+use crate::halts::Awaited;
 use crate::interest::Interest;
 use crate::process::Launch;
 use crate::record::RecordKind;
@@ -56,13 +57,16 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Lets time pass until the watch is met, and ends the wait there. Gives `None` if the deadline passes first.
-    fn await_watch<T>(
+    fn await_watch<T: 'static>(
         &mut self,
         name: &str,
         Watch(watched, _): &Watch<L::Event, T>,
         deadline: VirtualTime,
     ) -> Outcome<Option<T>> {
-        self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some())?;
+        self.inside(|sim| sim.world.awaited = Awaited::new(watched.borrow().condition.inner.interests()));
+        let outcome = self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some());
+        self.inside(|sim| sim.world.awaited = Awaited::default());
+        outcome?;
         let Some((output, position)) = watched.borrow_mut().result.take() else { return Ok(None) };
         self.missed.end_wait();
         self.use_up(position);

@@ -169,6 +169,8 @@ impl<L: Launch> Window<'_, L> {
             Phase::Awaiting(opener) => sim.find_opening(&mut *opener.inner),
             _ => None,
         };
+        // An opener has just read what no wait has used up, and may count it.
+        let unread = if matches!(phase, Phase::Awaiting(_)) { sim.view().position() } else { sim.used_up };
         let guard = Guard {
             name,
             location,
@@ -183,7 +185,7 @@ impl<L: Launch> Window<'_, L> {
         };
         match opening {
             Some((position, earliest)) => sim.add_open_window(guard, position, earliest),
-            None => sim.add_check(guard, sim.used_up, || false),
+            None => sim.add_check(guard, unread, || false),
         }
     }
 }

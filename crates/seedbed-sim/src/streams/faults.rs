@@ -18,9 +18,10 @@ fn is_meant_by(connection: &Connection, reset: &Segment) -> bool {
 }
 
 impl Stack {
-    /// Resets the connections with such ends, at both ends.
-    pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) {
-        for id in self.connections.ids_where(|connection| is_live(connection) && is_wanted(connection.ends)) {
+    /// Resets the connections with such ends, at both ends, and says whether there are any.
+    pub fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) -> bool {
+        let ids = self.connections.ids_where(|connection| is_live(connection) && is_wanted(connection.ends));
+        for &id in &ids {
             self.change(id, |connection, out| {
                 let reset = Segment::new(connection.ends, SegmentKind::Rst, connection.sent, None);
                 connection.emit(Segment { is_forced: true, ..reset }, out);
@@ -28,6 +29,7 @@ impl Stack {
             });
         }
         self.settle();
+        !ids.is_empty()
     }
 
     /// Ends the connection whose other end a fault has reset, and says whether there is one. It is known by its

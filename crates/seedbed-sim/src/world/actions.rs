@@ -29,6 +29,9 @@ impl World {
 
     /// Cuts the node's power, which takes its process and its unsynced writes, and cancels its next boot.
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
+        if !self.run_out_before_crash(node) {
+            return;
+        }
         self.network.closed_ports.set_powered(node, false);
         self.end_unfinished_lines(|writer| writer == node);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
@@ -47,6 +50,9 @@ impl World {
 
     /// Ends only the node's process, and cancels its next boot.
     pub fn kill(&mut self, node: NodeId, id: EventId, decided: bool) {
+        if !self.run_out_before_crash(node) {
+            return;
+        }
         self.end_unfinished_lines(|writer| writer == node);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.network.closed_ports.set_powered(node, true);
@@ -62,7 +68,13 @@ impl World {
         self.turns.processes.crash(node);
         self.record_crash(node);
         let mut commands = Vec::new();
-        for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
+        for unfinished in self
+            .turns
+            .interrupt(node, self.timeline.now())
+            .map(Waiting::RestOfTurn)
+            .into_iter()
+            .chain(waiting)
+        {
             match unfinished {
                 Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
                 Waiting::Datagram(slot) => self.network.lose(slot, Loss::Down, false, &mut self.timeline),
@@ -83,7 +95,12 @@ impl World {
 
     /// Stops a node, even in the middle of its turn, until the scenario resumes or crashes it.
     pub fn pause_by_script(&mut self, node: NodeId, id: EventId) {
-        self.nodes.pause_by_script(node, id, self.turns.interrupt(node), &mut self.timeline);
+        self.nodes.pause_by_script(
+            node,
+            id,
+            self.turns.interrupt(node, self.timeline.now()),
+            &mut self.timeline,
+        );
     }
 
     /// Ends any pause of the node. If the pause put off its boot, it boots.

@@ -49,10 +49,10 @@ impl World {
         self.record_expiry(node, &format!("{fault:?}"), id, end);
     }
 
-    /// What the node's calendar reads, to within a millisecond.
-    fn calendar(&self, node: NodeId) -> std::time::Duration {
+    /// What the node's calendar reads.
+    fn calendar(&self, node: NodeId) -> Duration {
         let start = (crate::disk::DATE.as_nanos() as u64).saturating_add_signed(self.impairments.skew(node));
-        std::time::Duration::from_nanos(start) + self.now().elapsed()
+        Duration::from_nanos(start) + self.turns.processes.calendar_lead(node) + self.now().elapsed()
     }
 
     /// Puts the files of a new setup on the disk as soon as the node is down.

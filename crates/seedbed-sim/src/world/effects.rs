@@ -20,7 +20,11 @@ impl World {
             return true;
         }
         let position = self.log().end();
-        while self.apply_next_effect() {
+        loop {
+            if !self.apply_next_effect() {
+                let Some(handled) = self.turns.halted() else { break };
+                self.carry_on(handled);
+            }
             if self.log().end() > position {
                 return true;
             }

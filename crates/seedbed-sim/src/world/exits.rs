@@ -6,7 +6,7 @@ use super::state::World;
 use super::turns::InputKind;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
-use seedbed_format::{EventId, Exit, NodeId, Signal};
+use seedbed_format::{EventId, Exit, Failure, NodeId, Signal};
 
 impl World {
     /// Gives a node a signal: at once, when it resumes, or never if it is down.
@@ -18,6 +18,23 @@ impl World {
             self.timeline.record(id, None, node, false, RecordKind::Signal(signal));
             self.start_turn(node, id, InputKind::Signal(signal));
         }
+    }
+
+    /// Fails for one of the scenario's commands that nothing will read.
+    #[cold]
+    pub(super) fn refuse_command_after_return(&mut self, node: NodeId) {
+        self.fail(Failure {
+            check: "checks-complete".into(),
+            cause: "a command went to a node whose `main` has returned".into(),
+            circumstances: Vec::new(),
+            subject: None,
+            message: format!(
+                "the `main` of {} has returned, so it would never get it. Keep it running, or call `sim.allow_exits`",
+                self.nodes[node.index()].name
+            ),
+            nodes: vec![node],
+            location: None,
+        });
     }
 
     /// Ends the process of a node that has exited while it handled `cause`.

@@ -8,7 +8,7 @@ use crate::queue::Due;
 use crate::record::RecordKind;
 use crate::turn::{Boot, Turn};
 use crate::{Conditions, Datagram, Input, Loss, address};
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{EventId, Failure, NodeId};
 
 impl World {
     pub fn boot(&mut self, node: NodeId, id: EventId) {
@@ -131,6 +131,9 @@ impl World {
     ) {
         let stored = self.timeline.log.bytes.store(bytes);
         self.timeline.record(cause, None, node, decided, RecordKind::Command(stored));
+        if !decided && self.nodes[node.index()].status().has_returned() {
+            return self.refuse_command_after_return(node);
+        }
         let input = InputKind::Command(stored);
         self.run_node(Handled { id, node, input });
         self.open_turn(Handled { id: cause, node, input }, cause, id != cause);
@@ -206,6 +209,26 @@ impl World {
             InputKind::SyncFailed(token) => Input::SyncFailed(token),
             InputKind::Command(bytes) => Input::Command(self.timeline.log.bytes.get(bytes)),
         };
+        let mut turn = Turn { input, ..self.describe_turn(node, id) };
+        turn.conditions.halts.at_input = match handled.input {
+            InputKind::Datagram(_) => turn.conditions.halts.at_sends,
+            _ => turn.conditions.halts.at_input,
+        };
+        let is_accepted = self.turns.run(turn, &mut *self.host);
+        if is_accepted {
+            self.nodes.forget_resumption(node);
+        }
+        if let InputKind::Boot = handled.input {
+            self.nodes.set_hears_resumptions(node, self.turns.hears_resumptions());
+            self.routes.services.forget(node);
+        }
+        self.take_reports(node, 0);
+        is_accepted
+    }
+
+    /// A turn that the node would have now, for an input that tells it nothing.
+    #[inline]
+    pub(super) fn describe_turn(&self, node: NodeId, id: EventId) -> Turn<'static> {
         let state = &self.nodes[node.index()];
         let boot = Boot {
             number: state.boots,
@@ -223,35 +246,42 @@ impl World {
             has_backlog: self.nodes.has_backlog(node),
             resumption: self.nodes.resumption(node),
             memory_bound: self.usage.bounds.memory,
+            halts: self.awaited.halts(node),
+            carries_on: false,
         };
-        let turn = Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input };
-        let is_accepted = self.turns.run(turn, &mut *self.host);
-        if is_accepted {
-            self.nodes.forget_resumption(node);
-        }
-        if let InputKind::Boot = handled.input {
-            self.nodes.set_hears_resumptions(node, self.turns.hears_resumptions());
-            self.routes.services.forget(node);
-        }
+        Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input: Input::Streams }
+    }
+
+    /// Notes what the node's code has just reported, which does not wait for its place among the effects.
+    #[inline]
+    pub(super) fn take_reports(&mut self, node: NodeId, earlier_effects: usize) {
         if let Some(ports) = self.turns.take_udp_ports() {
             self.routes.services.note(node, ports);
         }
-        if let Some(since) = self.turns.unread_since() {
-            self.nodes.note_late_read(node, since..turn.now);
+        if let Some(since) = self.turns.take_unread_since() {
+            self.nodes.note_late_read(node, since..self.timeline.now());
         }
-        self.record_stalls(node);
-        is_accepted
+        self.record_stalls(node, earlier_effects);
     }
 
     /// Makes the collected effects the next things to happen. The input must be the latest entry of the log.
     #[inline]
     pub(super) fn open_turn(&mut self, handled: Handled, cause: EventId, is_stand_in: bool) {
         self.nodes.note_turn(handled.node, self.timeline.log.end());
+        let failure = self.turns.open(handled, cause, is_stand_in);
+        self.judge_turn(handled, failure);
+    }
+
+    /// Fails for what has stopped the code of the open turn, if anything has.
+    #[inline]
+    pub(super) fn judge_turn(&mut self, handled: Handled, failure: Option<Box<Failure>>) {
         // A turn that panicked is applied at once, or the scenario could hide the panic by crashing the node first.
-        if let Some(failure) = self.turns.open(handled, cause, is_stand_in) {
+        if let Some(failure) = failure {
             while self.apply_next_effect() {}
             self.fail_in_turn(handled, *failure);
         }
-        self.check_memory(handled.node);
+        if self.turns.halted().is_none() {
+            self.check_memory(handled.node);
+        }
     }
 }

@@ -24,7 +24,8 @@ impl World {
 
     /// Crashes the node and makes the change. A step gives a `downtime`, after which it boots again; the scenario does not.
     pub fn redeploy(&mut self, node: NodeId, id: EventId, how: Redeployment, downtime: Option<Duration>) {
-        if how == Redeployment::Upgrade && downtime.is_none() && !self.nodes[node.index()].up {
+        let status = self.nodes[node.index()].status();
+        if how == Redeployment::Upgrade && downtime.is_none() && (!status.is_up || status.has_returned()) {
             // As with a restart, a machine whose process has ended keeps its power.
             self.kill(node, id, false);
         } else {

@@ -37,11 +37,11 @@ impl World {
         self.turns.processes.plan_stalls(stalls);
     }
 
-    /// Records the stalls of the turn that has just run. They have changed what the node's code did, even if a crash cuts them off.
+    /// Records the stalls of the turn that has just run, after its `earlier` effects. They have changed what the node's code did, even if a crash cuts them off.
     #[inline]
-    pub(super) fn record_stalls(&mut self, node: NodeId) {
+    pub(super) fn record_stalls(&mut self, node: NodeId, earlier: usize) {
         if self.scheduler.allowance.faults.contains(Faults::PREEMPT) {
-            self.turns.stalls().for_each(|it| self.scheduler.record_stall(node, it.event, it.stall));
+            self.turns.stalls(earlier).for_each(|it| self.scheduler.record_stall(node, it.event, it.stall));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The world's parts, and asking the strategy about them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::Location;
 
@@ -20,6 +20,7 @@ use super::{impairments, routes, streams, timeline, turns};
 use crate::bytes::Span;
 use crate::clock_readers::ClockReaders;
 use crate::faults::{Faults, Links};
+use crate::halts::Awaited;
 use crate::host::Host;
 use crate::log::Log;
 use crate::process::Program;
@@ -27,6 +28,17 @@ use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::interface::{Move, Strategy};
 use crate::strategy::selection::idle;
+
+/// What a node has printed since a halt. No entry of its own comes before that.
+pub(crate) struct LateOutput {
+    /// Where the log ended.
+    pub position: usize,
+    pub time: VirtualTime,
+    pub turn: EventId,
+    pub node: NodeId,
+    pub boot: u32,
+    pub printed: Vec<u8>,
+}
 
 pub(crate) struct World {
     pub timeline: timeline::Timeline,
@@ -52,6 +64,10 @@ pub(crate) struct World {
     /// The scenario's line that has asked what has no true answer, and the cause, while the panic for that unwinds.
     pub misreader: Cell<Option<(&'static Location<'static>, &'static str)>>,
     pub clock_readers: ClockReaders,
+    /// What the scenario is waiting for.
+    pub awaited: Awaited,
+    /// What has yet to go into a log that is wanted.
+    pub late_output: RefCell<VecDeque<LateOutput>>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -78,6 +94,8 @@ impl World {
             has_read_nodes: false.into(),
             misreader: Cell::new(None),
             clock_readers: ClockReaders::default(),
+            awaited: Awaited::default(),
+            late_output: RefCell::default(),
             conclusion: None,
         };
         world.set_links(Links::default());

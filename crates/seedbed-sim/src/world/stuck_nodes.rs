@@ -31,6 +31,11 @@ impl StuckNodes {
         }
     }
 
+    /// A node that has halted is not idle, should it never get further.
+    pub(super) fn note_halt(&mut self, node: NodeId) {
+        self.busy.entry(node).or_insert(Loop::Busy);
+    }
+
     pub fn is_spinning(&self, node: NodeId) -> bool {
         self.busy.get(&node) == Some(&Loop::Spinning)
     }

@@ -60,6 +60,7 @@ pub(crate) struct InterruptedTurn {
     turn: OpenTurn,
     effects: Effects,
     effect_ids: EffectIds,
+    pub stopped_at: VirtualTime,
 }
 
 impl InterruptedTurn {
@@ -114,9 +115,31 @@ impl Turns {
         self.processes.post(turn, host);
         self.processes.collect(&mut self.effects);
         if !self.effects.refused {
-            self.stuck.note_turn(node, self.effects.lasting_loop());
+            self.note_loop(node);
         }
         !self.effects.refused
+    }
+
+    #[inline]
+    fn note_loop(&mut self, node: NodeId) {
+        match self.effects.is_halted {
+            true => self.stuck.note_halt(node),
+            false => self.stuck.note_turn(node, self.effects.lasting_loop()),
+        }
+    }
+
+    /// The input of the open turn, if its node has halted.
+    #[inline]
+    pub(super) fn halted(&self) -> Option<Handled> {
+        self.open.filter(|_| self.effects.is_halted).map(|turn| turn.handled)
+    }
+
+    /// Runs that node on. Returns how many effects its turn had before, and the failure that has stopped its code, if any.
+    pub(super) fn carry_on(&mut self, turn: Turn<'_>, host: &mut dyn Host) -> (usize, Option<Box<Failure>>) {
+        let earlier = self.effects.list.len();
+        self.processes.carry_on(turn, &mut self.effects, host);
+        self.note_loop(turn.node);
+        (earlier, self.effects.failure.take())
     }
 
     /// Makes the collected effects the next things to happen. Returns the failure that stopped the node's code, if any.
@@ -194,10 +217,9 @@ impl Turns {
         self.effect_ids = saved;
     }
 
-    /// The stalls that took effect in the latest turn.
-    pub(super) fn stalls(&self) -> impl Iterator<Item = &StallReport> {
-        self.effects
-            .list
+    /// The stalls that took effect in the latest turn, after so many effects.
+    pub(super) fn stalls(&self, earlier: usize) -> impl Iterator<Item = &StallReport> {
+        self.effects.list[earlier..]
             .iter()
             .filter_map(|it| if let Effect::Stall(report) = it { Some(report) } else { None })
     }
@@ -214,8 +236,8 @@ impl Turns {
 
     /// When the oldest datagram arrived that the latest call has read late.
     #[inline]
-    pub(super) fn unread_since(&self) -> Option<VirtualTime> {
-        self.effects.unread_since
+    pub(super) fn take_unread_since(&mut self) -> Option<VirtualTime> {
+        self.effects.unread_since.take()
     }
 
     /// Ends the open turn, if there is one, and returns its event.
@@ -240,10 +262,15 @@ impl Turns {
     }
 
     /// Takes the rest of the turn away, if it is this node's.
-    pub(super) fn interrupt(&mut self, node: NodeId) -> Option<Box<InterruptedTurn>> {
+    pub(super) fn interrupt(&mut self, node: NodeId, now: VirtualTime) -> Option<Box<InterruptedTurn>> {
         let turn = self.open.take_if(|turn| turn.handled.node == node)?;
         let effects = std::mem::take(&mut self.effects);
-        Some(Box::new(InterruptedTurn { turn, effects, effect_ids: std::mem::take(&mut self.effect_ids) }))
+        Some(Box::new(InterruptedTurn {
+            turn,
+            effects,
+            effect_ids: std::mem::take(&mut self.effect_ids),
+            stopped_at: now,
+        }))
     }
 
     /// Carries on with a turn that was interrupted.

@@ -285,3 +285,20 @@ fn a_gate_held_in_the_past_what_it_has_since_released() {
         Ok(())
     });
 }
+
+#[test]
+fn an_opener_counts_each_event_once() {
+    macro_rules! causes {
+        ($sim:ident, $opener:expr) => {
+            [
+                verdict!($sim, commands($sim, "a"), $sim.never("raised", raised()).after($opener, secs(1))),
+                verdict!($sim, commands($sim, "aa+"), $sim.never("raised", raised()).after($opener, secs(1))),
+                verdict!($sim, commands($sim, "aa"), $sim.never("raised", raised()).after($opener, secs(1))),
+            ]
+        };
+    }
+    let expected = [Some("its window never opened".into()), Some("it happened".into()), None];
+    assert_eq!(causes!(sim, added().times(2)), expected);
+    assert_eq!(causes!(sim, added().times(2).or(added().times(3))), expected);
+    assert_eq!(causes!(sim, added().and(added().times(2))), expected);
+}

@@ -121,3 +121,14 @@ fn a_trigger_that_never_occurs_is_unmet() {
     });
     assert_eq!(ending.coverage.sometimes, [("the trigger of `answered`".into(), false)].into());
 }
+
+#[test]
+fn so_is_a_reset_that_finds_no_connection() {
+    let ending = play(|sim| {
+        let (ada, bob) = pair(sim);
+        sim.reset_connections(ada, bob);
+        sim.run_for(secs(1))
+    });
+    let demand = format!("the `reset_connections` in line {} finds a connection", line!() - 3);
+    assert_eq!(ending.coverage.sometimes, [(demand, false)].into());
+}

@@ -9,6 +9,7 @@ mod crashes;
 mod files;
 mod fixture;
 mod full_disks;
+mod halts;
 mod heap;
 mod held_up_loops;
 mod isolation;

@@ -1,6 +1,6 @@
-//! A node's code has run to the end of its turn by the time that the scenario acts at one of the turn's events.
+//! A node without threads has run to the end of its turn by the time that the scenario acts at one of the turn's events.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 
 use seedbed::prelude::*;
@@ -40,8 +40,40 @@ impl BlockingNode for Announcer {
     }
 }
 
+/// The same without threads.
+struct PlainAnnouncer(String);
+
+impl Node for PlainAnnouncer {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn boot(call: &String, cx: &mut Context<()>) -> Self {
+        cx.set_timer(millis(100), 0);
+        Self(call.clone())
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        for call in ["write", "read", "send", "calendar", "clock", "emit", &self.0] {
+            match call {
+                "write" => drop(std::fs::write("/tmp/old", [1; 9])),
+                "read" => drop(std::fs::read("/tmp/old")),
+                "calendar" => _ = std::time::SystemTime::now(),
+                "clock" => _ = std::time::Instant::now(),
+                // SAFETY: it may be given no pointer.
+                "time" => _ = unsafe { libc::time(std::ptr::null_mut()) },
+                "send" => cx.send(([10, 0, 1, 1], 9000).into(), &[1], Label::NONE),
+                "emit" => cx.emit(&()),
+                _ => _ = cx.set_timer(secs(9), 0),
+            }
+        }
+    }
+}
+
 #[seedbed::scenario(params(call = "", action = "", finishes_turn = false))]
-fn acts_at_an_event(sim: &mut Sim<Blocking<Announcer>>) -> Outcome {
+fn acts_at_an_event(sim: &mut Sim<PlainAnnouncer>) -> Outcome {
     let (call, action): (_, String) = (sim.param("call")?, sim.param("action")?);
     let (ada, failed_sends) = (sim.start("ada", call), Impairment::FailedSends(SendError::NoRoute));
     sim.start("bob", String::new());
@@ -57,6 +89,11 @@ fn acts_at_an_event(sim: &mut Sim<Blocking<Announcer>>) -> Outcome {
         "impair" => sim.impair(ada, failed_sends),
         "restore" => sim.restore(ada),
         "skew" => sim.impair(ada, Impairment::Skew(-1_000_000_000)),
+        "pause" => {
+            sim.pause(ada);
+            sim.run_for(secs(1))?;
+            sim.resume(ada);
+        }
         _ => {
             sim.pause(ada);
             sim.write_file(ada, "/tmp/old", "other");
@@ -76,6 +113,9 @@ fn an_action_is_refused_if_the_call_that_it_should_change_has_been_answered() {
         ("write_file", "read"),
         ("skew", "calendar"),
         ("skew", "time"),
+        ("skew", "write"),
+        ("pause", "clock"),
+        ("pause", "calendar"),
     ] {
         let checks = [(changed, "false"), (changed, "true"), ("sleep", "false")].map(|(call, finishes)| {
             let run =
@@ -151,4 +191,87 @@ fn files_are_read_as_they_were_at_the_event(sim: &mut Sim<Blocking<Archiver>>) -
     assert_eq!((sim.files(ada), sim.read_file(ada, "/tmp/last")), (vec![], None));
     sim.run_for(secs(0))?;
     sim.check_eq("the turn is over", disk(sim), vec!["/tmp/last=".to_string()])
+}
+
+/// In one turn it writes so many files, with an event after each.
+struct Hoarder;
+
+impl Node for Hoarder {
+    type Config = usize;
+    type Command = ();
+    type Event = usize;
+
+    fn boot(&count: &usize, cx: &mut Context<usize>) -> Self {
+        cx.set_timer(secs(1), count as u64);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<usize>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<usize>, count: u64) {
+        for number in 0..count as usize {
+            std::fs::write(format!("/tmp/{number}"), "x").unwrap();
+            cx.emit(&number);
+        }
+    }
+}
+
+/// It would take minutes if each reading rewound the disk.
+#[seedbed::test(seeds = 1, wall_limit = secs(30))]
+fn reading_files_at_events_takes_linear_time(sim: &mut Sim<Hoarder>) -> Outcome {
+    let ada = sim.start("ada", 10_000);
+    for number in 0..10_000 {
+        sim.wait(event!(_)).within(secs(2))?;
+        let files = [number, number + 1].map(|number| sim.read_file(ada, &format!("/tmp/{number}")));
+        assert_eq!(files, [Some(b"x".into()), None]);
+    }
+    Ok(())
+}
+
+/// At each command it stamps a file, and reports how the scenario's file compares with that one and with the one before.
+struct Stamper;
+
+impl BlockingNode for Stamper {
+    type Config = ();
+    type Command = String;
+    type Event = [bool; 2];
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let modified = |path: &str| std::fs::metadata(path).and_then(|it| it.modified()).ok();
+        loop {
+            let (given, before) = (modified(&link.blocking_command()), modified("/tmp/own"));
+            std::fs::write("/tmp/own", "x").unwrap();
+            link.emit(&[before <= given, given <= modified("/tmp/own")]);
+        }
+    }
+}
+
+#[seedbed::test(seeds = 4)]
+fn a_written_file_is_dated_between_the_nodes_own(sim: &mut Sim<Blocking<Stamper>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for path in ["first", "running", "killed", "skewed"] {
+        match path {
+            "killed" => sim.kill(ada),
+            "skewed" => sim.impair(ada, Impairment::Skew(1_000_000_000)),
+            _ => {}
+        }
+        sim.write_file(ada, &format!("/tmp/{path}"), "");
+        if path == "killed" {
+            sim.restart(ada);
+        }
+        sim.command(ada, format!("/tmp/{path}"));
+        let order = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq(path, order, [true; 2])?;
+    }
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_new_setup_leaves_the_turn_unfinished(sim: &mut Sim<Hoarder>) -> Outcome {
+    let ada = sim.start("ada", 2);
+    sim.wait(event!(0)).within(secs(2))?;
+    sim.set_up(ada, seedbed::Setup::new().file("/tmp/given", ""));
+    sim.kill(ada);
+    sim.restart(ada);
+    sim.check_eq("the kill comes at the event", sim.files(ada), ["/tmp/0", "/tmp/given"])
 }

@@ -139,6 +139,18 @@ fn gives_up(sim: &mut Sim<Blocking<BriefServer>>) -> Outcome {
         "exits" => sim.wait(exited(ada)).within(secs(5)).map(drop),
         "serves" => sim.wait(serving()).within(secs(5)).map(drop),
         "goes on serving" => sim.wait(serving().lasting(secs(2))).within(secs(5)).map(drop),
+        "never serves for long" => sim.never("it serves", serving().lasting(secs(2))).during(secs(5)),
+        "stops in time" => {
+            sim.always("it stops", published("serving", |it: &bool| !it).lasting(secs(2))).during(secs(5))
+        }
+        "takes a command" => {
+            sim.command(ada, ());
+            Ok(())
+        }
+        "takes one soon" => {
+            sim.command_within(ada, (), secs(1)..secs(2));
+            Ok(())
+        }
         "never serves" => sim.never("it serves", serving()).during(secs(1)),
         "ends at a signal" => {
             sim.signal(ada, Signal::Terminate);
@@ -487,8 +499,53 @@ fn a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence() {
 #[test]
 fn a_return_that_was_not_allowed_excuses_no_value_and_answers_no_signal() {
     let mut runner = runner();
-    for check in ["later never serves", "later ends at a signal"] {
+    for check in [
+        "later never serves",
+        "later ends at a signal",
+        "never serves for long",
+        "stops in time",
+        "later takes a command",
+        "takes one soon",
+    ] {
         let ending = attempt(&mut runner, &run("gives_up", &[("check", check)]));
         assert!(ending.conclusion.failure().expect(check).message.contains("has returned"), "{check}");
     }
+}
+
+/// At a command it publishes and reports whether it finds the file that it then writes, and returns.
+struct Job;
+
+impl BlockingNode for Job {
+    type Config = ();
+    type Command = ();
+    type Event = bool;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        link.blocking_command();
+        link.publish("done", &true);
+        link.emit(&std::fs::exists("/run/cache").unwrap());
+        std::fs::write("/run/cache", "").unwrap();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_return_has_its_place_in_the_log_and_leaves_the_power_on(sim: &mut Sim<Blocking<Job>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.offer_upgrade(ada, ());
+    for next in ["restart", "upgrade", "none"] {
+        sim.run_for(secs(1))?;
+        sim.command(ada, ());
+        sim.never("an event after the exit", event!(_)).after(exited(ada), millis(1));
+        sim.wait(published("done", |it: &bool| *it)).within(secs(0))?;
+        let first = sim.wait(event!(_).or(exited(ada))).within(secs(0))?;
+        let has_file = next != "restart";
+        sim.check(next, matches!(first, seedbed::Either::First(seen) if seen.event == has_file))?;
+        sim.wait(exited(ada)).within(secs(0))?;
+        match next {
+            "restart" => sim.restart(ada),
+            "upgrade" => sim.upgrade(ada),
+            _ => {}
+        }
+    }
+    Ok(())
 }

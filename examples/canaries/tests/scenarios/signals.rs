@@ -270,3 +270,118 @@ fn a_signal_comes_before_all_that_waited_through_a_pause(sim: &mut Sim<Blocking<
     }
     Ok(())
 }
+
+/// Reports each command and datagram that is queued before it heeds SIGTERM. A client sends a datagram for each command.
+struct Drainer;
+
+impl TokioNode for Drainer {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    async fn run(is_client: bool, link: Link<Self>) {
+        let mut terminate = signal(SignalKind::terminate()).unwrap();
+        let (socket, mut buffer) = (tokio::net::UdpSocket::bind(link.address()).await.unwrap(), [0]);
+        loop {
+            tokio::select! {
+                biased;
+                _ = socket.recv(&mut buffer) => link.emit(&()),
+                () = link.command() => match is_client {
+                    true => _ = socket.send_to(b"x", "10.0.0.1:9000").await,
+                    false => link.emit(&()),
+                },
+                _ = terminate.recv() => return,
+            }
+        }
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_handler_finds_all_that_came_during_the_pause(sim: &mut Sim<Tokio<Drainer>>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", false), sim.start("bob", true));
+    for is_split in [false, true] {
+        if is_split {
+            sim.split_backlogs();
+        }
+        // A command, a datagram or the signal.
+        for inputs in ["cs", "ds", "sc", "sd", "cdsdc", "scsd"] {
+            sim.run_for(secs(1))?;
+            sim.pause(ada);
+            for input in inputs.chars() {
+                match input {
+                    's' => sim.signal(ada, Signal::Terminate),
+                    _ => sim.command(if input == 'c' { ada } else { bob }, ()),
+                }
+                sim.run_for(secs(1))?;
+            }
+            sim.resume(ada);
+            for _ in inputs.matches(['c', 'd']) {
+                sim.wait(event!(())).named(inputs).within(secs(1))?;
+            }
+            sim.wait(exited(ada)).within(secs(1))?;
+            sim.restart(ada);
+        }
+    }
+    Ok(())
+}
+
+/// Takes the steps that its configuration lists: it blocks SIGTERM, unblocks it, handles it, restores its default, or emits a digit.
+struct Committer;
+
+impl BlockingNode for Committer {
+    type Config = String;
+    type Command = ();
+    type Event = char;
+
+    fn main(steps: String, link: Link<Blocking<Self>>) {
+        static HAS_RUN: AtomicBool = AtomicBool::new(false);
+        extern "C" fn note(_: c_int) {
+            HAS_RUN.store(true, Relaxed);
+        }
+        // SAFETY: the set is initialised.
+        let mask = |how| unsafe {
+            let mut set = std::mem::zeroed();
+            libc::sigaddset(&mut set, libc::SIGTERM);
+            libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+        };
+        // SAFETY: the handler only sets a flag.
+        let handle = |handler| _ = unsafe { libc::signal(libc::SIGTERM, handler) };
+        std::thread::sleep(millis(5));
+        for step in steps.chars() {
+            match step {
+                'b' => mask(libc::SIG_BLOCK),
+                'u' => mask(libc::SIG_UNBLOCK),
+                'h' => handle((note as *const ()).addr()),
+                'd' => handle(libc::SIG_DFL),
+                '?' => link.emit(&if HAS_RUN.load(Relaxed) { 'y' } else { 'n' }),
+                digit => link.emit(&digit),
+            }
+        }
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_signal_meets_the_mask_and_the_handler_of_the_event(sim: &mut Sim<Blocking<Committer>>) -> Outcome {
+    for (steps, later_events, survives) in [
+        ("b01u2", "1", false),
+        ("h01d2", "12", true),
+        ("0h1", "", false),
+        ("0b1", "", false),
+        ("b0h1?u?", "1ny", true),
+        ("h0?", "y", true),
+    ] {
+        let node = sim.start(steps, steps.into());
+        sim.wait(event!('0').on(node)).within(secs(1))?;
+        sim.pause(node);
+        sim.run_for(secs(1))?;
+        sim.signal(node, Signal::Terminate);
+        sim.resume(node);
+        let mut events = String::new();
+        while let Some(seen) = sim.wait(event!(_).on(node)).at_most(secs(1))? {
+            events.push(seen.event);
+        }
+        sim.check_eq(steps, (&*events, sim.view().is_up(node)), (later_events, survives))?;
+    }
+    Ok(())
+}

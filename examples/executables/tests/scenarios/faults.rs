@@ -287,16 +287,29 @@ fn is_skewed_at_a_line(sim: &mut Sim<Lines>) -> Outcome {
     tell(sim, ada, "date")?;
     sim.command(ada, format!("read_after_line {clock}"));
     sim.wait(printed("reading")).within(secs(1))?;
-    sim.impair(ada, Impairment::Skew(1_000_000_000));
-    sim.run_for(secs(1))
+    sim.impair(ada, Impairment::Skew(1_000_000_000_000));
+    sim.wait(printed("skewed")).within(secs(1)).map(drop)
 }
 
 #[test]
-fn a_skew_comes_too_late_only_for_a_reading_of_the_calendar() {
+fn a_skew_at_a_line_shows_in_the_next_reading_of_the_calendar() {
     let mut runner = runner();
-    for (clock, is_late) in [("monotonic", false), ("cycles", false), ("time", true), ("realtime", true)] {
+    for clock in ["monotonic", "cycles", "time", "realtime"] {
         let (ending, _) = attempt(&mut runner, &run("is_skewed_at_a_line", &[("clock", clock)])).unwrap();
-        let check = ending.conclusion.failure().map(|it| it.check.as_str());
-        assert_eq!(check, is_late.then_some("checks-complete"), "{clock}");
+        assert_eq!(ending.conclusion, seedbed_format::Conclusion::Passed, "{clock}");
     }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_pause_at_a_line_shows_on_the_clock(sim: &mut Sim<Lines>) -> Outcome {
+    let ada = sim.start("ada", program("c"));
+    for (seconds, answer) in [(0, "held"), (5, "expired")] {
+        sim.command_within(ada, "lease".into(), secs(1)..secs(1));
+        sim.wait(printed("leased")).within(secs(2))?;
+        sim.pause(ada);
+        sim.run_for(secs(seconds))?;
+        sim.resume(ada);
+        sim.wait(printed(answer)).within(secs(1))?;
+    }
+    Ok(())
 }

@@ -214,7 +214,7 @@ impl Model<'_> {
         }
         self.queue.cancel(|due| matches!(due, Due::Resume(of) if *of == node));
         if !self.is_signal_waiting(node) {
-            self.turn = self.node_mut(node).interrupted.take();
+            self.continue_interrupted_turn(node);
         }
         self.node_mut(node).resuming = true;
         self.excuse_tokio_timers_until_now(node);

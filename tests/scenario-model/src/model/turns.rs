@@ -59,7 +59,7 @@ pub struct Turn {
     pub node: Node,
     /// The id of its input.
     pub id: EventId,
-    /// When it began. That is what the node's clock says throughout, even across a pause.
+    /// When it began. That is what a native puppet's clock says throughout, even across a pause.
     began: Nanos,
     /// The event by which the puppet reports the input, until that is logged.
     report: Option<Event>,
@@ -126,6 +126,19 @@ impl Model<'_> {
         self.node_mut(node).unheard_resumption = None;
 
         self.review()
+    }
+
+    /// Goes on with the turn that a pause has split, if there is one. A tokio puppet has halted in it, so it reads the present time.
+    pub(super) fn continue_interrupted_turn(&mut self, node: Node) {
+        let (now, state) = (self.now, self.node_mut(node));
+        let mut interrupted = state.interrupted.take();
+        if let Some(turn) = interrupted.as_mut().filter(|_| state.puppet.tokio) {
+            (turn.began, state.unheard_resumption) = (now, None);
+            if let Some(Event::Booted { clock, .. } | Event::Received { clock, .. }) = &mut turn.report {
+                *clock = now;
+            }
+        }
+        self.turn = interrupted;
     }
 
     /// Does what an input does on reaching a paused node, before the node handles it.

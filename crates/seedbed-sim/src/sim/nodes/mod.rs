@@ -4,6 +4,7 @@ mod names;
 mod places;
 
 use super::handle::Sim;
+use crate::effects::Reliance;
 use crate::message::encode_command;
 use crate::sim::stepping::TIME_MAX;
 use crate::world::Basis;
@@ -40,7 +41,7 @@ impl<L: Launch> Sim<L> {
     pub fn set_up(&mut self, node: NodeId, setup: Setup) {
         if setup.files().next().is_some() {
             note!(self, "set_up({node:?})");
-            self.act_between_turns(|world| world.provide_files(node, setup.files()));
+            self.act(|world| world.provide_files(node, setup.files()));
         }
         self.world.turns.processes.set_up(node, setup);
     }
@@ -197,7 +198,7 @@ impl<L: Launch> Sim<L> {
     /// Boots a node again, crashing it first if it is up. Time passes until 1 ms after the crash.
     pub fn restart(&mut self, node: NodeId) {
         note!(self, "restart({node:?})");
-        if self.view().should_be_up(node) {
+        if self.view().should_be_up(node) && !self.view().has_returned(node) {
             self.crash(node)
         } else {
             self.kill(node)
@@ -245,8 +246,15 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Lets a paused node carry on. It has handled everything that waited by the time that this returns.
+    ///
+    /// It fails `checks-complete` if a node without threads was paused in the middle of a turn that goes on to read a clock of
+    /// the system, unless no time has passed.
+    #[track_caller]
     pub fn resume(&mut self, node: NodeId) {
         note!(self, "resume({node:?})");
+        if self.world.nodes.rest_of_turn(node).is_some_and(|rest| rest.stopped_at < self.now()) {
+            self.refuse_if_too_late(node, Reliance::Clock);
+        }
         self.action_id();
         self.act_between_turns(|world| world.resume_by_script(node));
     }

@@ -14,6 +14,13 @@ pub(crate) struct Status {
     pub exit: Option<Exit>,
 }
 
+impl Status {
+    /// Whether its `main` has returned where no exit is allowed.
+    pub fn has_returned(self) -> bool {
+        self.is_up && self.exit.is_some()
+    }
+}
+
 /// What has been replaced, oldest first. Each comes with the position of the log from which it no longer stood.
 #[derive(Default)]
 pub(crate) struct Past {

@@ -10,6 +10,7 @@ use crate::record::RecordKind;
 use crate::world::timeline::Timeline;
 use crate::world::turns::InterruptedTurn;
 use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
+use std::collections::VecDeque;
 
 impl NodeTable {
     /// How a node resumes from the fault with this id. An id is a hash, so half of all faults have each order. In a split
@@ -69,7 +70,7 @@ impl NodeTable {
             state.resumption = state.resumption.map(|(order, _)| (order, timeline.now()));
             if state.hears_resumptions {
                 state.waiting.retain(|(_, waiting)| !matches!(waiting, Waiting::Resumption(_)));
-                state.waiting.push_back((timeline.now(), Waiting::Resumption(id)));
+                add(&mut state.waiting, timeline.now(), Waiting::Resumption(id));
             }
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
@@ -102,18 +103,7 @@ impl NodeTable {
     ) -> bool {
         let state = &mut self.states[node.index()];
         if state.pause.is_some() {
-            match input() {
-                // Linux delivers signals before the process runs any code.
-                signal @ Waiting::Signal(..) => {
-                    let is_ahead =
-                        |(_, it): &&(_, _)| matches!(it, Waiting::RestOfTurn(_) | Waiting::Signal(..));
-                    state.waiting.insert(
-                        state.waiting.iter().take_while(is_ahead).count(),
-                        (VirtualTime::ZERO, signal),
-                    );
-                }
-                other => state.waiting.push_back((now, other)),
-            }
+            add(&mut state.waiting, now, input());
         }
         state.pause.is_some()
     }
@@ -169,17 +159,20 @@ impl NodeTable {
     /// rest of its turn.
     #[inline]
     pub fn pop_waiting(&mut self, is_fatal: impl Fn(NodeId, Signal) -> bool) -> Option<(NodeId, Waiting)> {
-        let node = self.resumed.take()?;
-        let state = &mut self.states[node.index()];
-        if let (None, Some((_, Waiting::RestOfTurn(_)))) = (state.pause, state.waiting.front()) {
-            let is_end =
-                |(_, it): &(_, _)| matches!(*it, Waiting::Signal(_, signal) if is_fatal(node, signal));
-            if let Some(place) = state.waiting.iter().position(is_end) {
-                state.waiting.make_contiguous()[..=place].rotate_right(1);
-            }
-        }
-        let (_, waiting) = state.waiting.pop_front_if(|_| state.pause.is_none())?;
+        let node = self.resumed.take().filter(|node| self.states[node.index()].pause.is_none())?;
+        let waiting = &mut self.states[node.index()].waiting;
+        let is_end =
+            |place: &usize| matches!(waiting[*place].1, Waiting::Signal(_, it) if is_fatal(node, it));
+        let signals = waiting.partition_point(|&(came, _)| came < VirtualTime::NEVER)..waiting.len();
+        let (_, first) = waiting.remove(signals.into_iter().find(is_end).unwrap_or(0))?;
         self.resumed = Some(node);
-        Some((node, waiting))
+        Some((node, first))
     }
+}
+
+/// Signals stay behind the other inputs. No thread runs until the last has been given, so a handler is the first code to run, and
+/// all that came during the pause is in the node's queues by then.
+fn add(waiting: &mut VecDeque<(VirtualTime, Waiting)>, now: VirtualTime, input: Waiting) {
+    let time = if matches!(input, Waiting::Signal(..)) { VirtualTime::NEVER } else { now };
+    waiting.insert(waiting.partition_point(|&(came, _)| came <= time), (time, input));
 }

@@ -48,7 +48,9 @@ impl World {
             self.streams.latest_shrinking = Some(id);
             self.with_stack(node, |stack| stack.shrink_buffers(ends));
         } else {
-            self.change_stack_from_afar(node, id, StreamNews::Reset, |stack| stack.reset(|it| it == ends));
+            self.change_stack_from_afar(node, id, StreamNews::Reset, |stack| {
+                _ = stack.reset(|it| it == ends)
+            });
         }
     }
 
@@ -65,14 +67,17 @@ impl World {
         }
     }
 
-    /// Resets the connections that `node` has with `peer`.
-    pub fn reset_connections(&mut self, node: NodeId, peer: NodeId, id: EventId) {
+    /// Resets the connections that `node` has with `peer`, and says whether there are any.
+    pub fn reset_connections(&mut self, node: NodeId, peer: NodeId, id: EventId) -> bool {
         let remotes = self.with_stack(node, |stack| stack.remotes());
         let is_with_peer = |remote: &_| self.routes.owner_over(*remote, true) == Some(peer);
         let remotes = Vec::from_iter(remotes.into_iter().filter(is_with_peer));
+        let mut has_any = false;
         let reset = |stack: &mut Stack| {
-            stack.reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })
+            has_any = stack
+                .reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })
         };
         self.change_stack_from_afar(node, id, StreamNews::Reset, reset);
+        has_any
     }
 }

@@ -42,7 +42,11 @@ fn threads(sim: &mut Sim<Blocking<Program>>) -> Outcome {
     sim.restart(bob);
     let results = sim.watch(event!(_).on(bob));
     sim.run_for(millis(10))?;
-    [ada, bob].into_iter().for_each(|node| sim.command(node, 7));
+    for node in [ada, bob] {
+        if sim.view().exit(node).is_none() {
+            sim.command(node, 7);
+        }
+    }
     sim.wait(results).within(secs(60))?;
     sim.run_for(secs(1))
 }

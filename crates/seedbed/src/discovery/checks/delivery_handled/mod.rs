@@ -82,8 +82,8 @@ pub(super) struct DeliveryHandled {
     foreign_part_at: NodeMap<Option<VirtualTime>>,
     /// Whether each node paid its last debt as the datagram arrived.
     was_prompt: NodeMap<bool>,
-    /// The node whose timer fired last, and when.
-    woken: Option<(NodeId, VirtualTime)>,
+    /// The node whose timer fired last, when, and the position of that in the event log.
+    woken: Option<(NodeId, VirtualTime, u64)>,
 }
 
 impl Default for DeliveryHandled {
@@ -123,7 +123,7 @@ impl Checker for DeliveryHandled {
                 }
             }
             Observation::Woke { node } => {
-                self.woken = Some((node, history.now));
+                self.woken = Some((node, history.now, history.position));
                 self.defer_latest(history, findings);
             }
             Observation::Crashed { .. } => self.defer_latest(history, findings),
@@ -171,7 +171,10 @@ impl Checker for DeliveryHandled {
                             || member.has_just_read(owed.arrived_at, history.now))
                 };
                 self.pay(ended.node, is_paid, history, findings);
-                if self.woken == Some((ended.node, history.now)) {
+                // A node may refuse a request at once, and an earlier timer of that instant is not what ended it.
+                if self.woken.is_some_and(|(node, at, position)| {
+                    (node, at) == (ended.node, history.now) && ended.request.position <= position
+                }) {
                     must_have_waited(ended, *self.foreign_part_at.get_mut(ended.node), history, findings);
                 }
             }

@@ -64,6 +64,28 @@ fn a_request_may_not_time_out_early() {
 }
 
 #[test]
+fn a_request_that_is_refused_at_once_was_not_ended_by_a_timer_that_came_before_it() {
+    for origin in [Origin::Command(Ticket(1)), Origin::Upkeep] {
+        let refused = |wakes_after| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let request = fixture.wake(ADA).start_unsent(ADA, BOB, origin, Query::Ping);
+            if wakes_after {
+                fixture.wake(ADA);
+            }
+            fixture.end(request, Reply::Missing);
+            fixture
+        };
+        refused(false).undecided();
+        refused(true).fails("a request timed out too soon");
+    }
+    // The timer may still end an earlier request too soon.
+    let mut fixture = Fixture::of(super::CHECK);
+    let hasty = fixture.ask(ADA, BOB);
+    let refused = fixture.wait(millis(1)).wake(ADA).ask(ADA, CAL);
+    fixture.end(refused, Reply::Missing).end(hasty, Reply::Missing).fails("a request timed out too soon");
+}
+
+#[test]
 fn a_stall_excuses_the_reply_that_it_holds_up_and_an_early_end() {
     let mut fixture = Fixture::of(super::CHECK);
     let request = fixture.ask(ADA, BOB);

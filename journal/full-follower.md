@@ -18,9 +18,9 @@ first entries that it lacked, and the deletions lay behind the rest.
 ## The design
 
 Only the leader knows whether a majority has room without a follower. If so, it sends that one heartbeats, and no file, verdict or snapshot that would not fit after its pending flushes. If the majority is
-lost, it sends everything again. The follower goes on voting, and its spare room stays whole until then ([BU7](bugs/BU7-failover-spends-the-spare-room.md)).
+lost, it sends the whole backlog if that fits, and else nothing. The follower goes on voting, and its spare room stays whole ([BU7](bugs/BU7-failover-spends-the-spare-room.md)).
 
-It hears in the roll call that the leader's state has become smaller than its own. If every peer answers, it rejoins, which frees the spare room. Its source counts the entries that it lacks. It sends
+It hears in the roll call that the leader's state has become smaller than its own, or fits its room after a deletion ([BU8](bugs/BU8-full-follower-never-tries-again.md)). If every peer answers, it rejoins, which frees the spare room. Its source counts the entries that it lacks. It sends
 those if they fit, or else the state although it still has the entries, or else nothing. To the rejoin rule that is a source which has just purged its log. A coordinator that waits so answers surveys, so the others
 can restart, and it is not retired. Its state is now compacted while it rejoins too, since it may just have applied a deletion.
 

@@ -6,7 +6,7 @@ The testers were models. None of these has a case.
 | --- | --- | --- |
 | Simulator | Followed up as GH6, GH7 and BP12 | TCP that is released inside a search, `SO_SNDBUF`, TCP's staged calls under pauses and kills |
 | Hosting | Followed up as GH1 to GH4, and BP13 | The fixes of BA8, AK1, AK2, AK5 to AK7 and BH7 |
-| Fleet | `--stop-after` is green if the last result is a known failure. A killed backup leaves a hidden file | The fixes of BK1 to BK7, UG5, AG9 and AB12. Lossy links and quotas |
+| Fleet | Followed up as BR6 and BR7 | The fixes of BK1 to BK7, UG5, AG9 and AB12. Lossy links and quotas |
 | Verdicts and kit | A card's HTML may not name the limit that a run exceeded | Large sweeps with known failures, and what shrinking them all costs. The fixes of BJ8 to BJ10, ER3, ER4 and K50 |
 
 ## Later testers
@@ -21,7 +21,6 @@ These were seen, and have no case or entry yet:
 - A newline in `--out` gives a wrong path in the line `replay`.
 - A node passes with 1,500 MiB from `MAP_POPULATE`.
 - A kill while `damaged/` is being removed can leave a folder `unidentified-*`.
-- A leader whose syncs take 0.8 s keeps its place beside two quick disks, and sweeps take four times as long.
 
 ## The cases of 0.4.0's testers, run again
 
@@ -36,6 +35,6 @@ On a2b645f4, 103 of their 107 scripts and sets of rows that were reached were ri
 ## Leads of the testers of fixes
 
 Each was seen once. Memory that is allocated after the run can make it inconclusive. `/var/run` is absent. `mallinfo` may miss `pvalloc`. A library's constructor that waits for a file hangs the command.
-Listing a build's scenarios runs its constructors outside the seal. The child of a script that is given as `--build` outlives the command. One sweep was refused although two of three disks had room. One start of five coordinators timed out under load.
+Listing a build's scenarios runs its constructors outside the seal. The child of a script that is given as `--build` outlives the command. One start of five coordinators timed out under load.
 
 No tester has tried the fixes of BS1 to BS5, BS7, BT9, BT11, BU2, BQ5, BQ6, BR3, BR5, BR6, BV1, BV4 or BW1.

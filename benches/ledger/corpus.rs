@@ -6,13 +6,15 @@
 use std::fs;
 use std::path::Path;
 use std::thread::available_parallelism;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use seedbed_format::encoding::compact;
 use seedbed_format::{Digest, Plan, RunOutcome, Seeds, Series, Trace, Verdict};
 use seedbed_runner::{Build, Jobs, Options};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Corpus {
     /// By executed run. Verdicts stay encoded, in a fifth of the memory.
@@ -83,8 +85,20 @@ fn decode(verdict: &[u8]) -> Verdict {
 fn execute(build: &Build, plan: &Plan) -> Result<Vec<(Bytes, Bytes)>> {
     let (mut results, start) = (vec![Default::default(); plan.len() as usize], Instant::now());
     let jobs = Jobs::new(available_parallelism()?);
+    println!(
+        "first executing {} runs on {} cores, which is done once for each build",
+        plan.len(),
+        jobs.count
+    );
+    let (mut done, mut told_at) = (0, start);
     jobs.execute(build, &Options::default(), plan, |run, judged| {
         results[run as usize] = (judged.verdict.encode().into(), judged.file.into());
+        done += 1;
+        if told_at.elapsed() >= PROGRESS_INTERVAL {
+            told_at = Instant::now();
+            let left = start.elapsed().mul_f64((plan.len() - done) as f64 / done as f64);
+            println!("  {done} runs after {:.0?}, about {left:.0?} left", start.elapsed());
+        }
         anyhow::Ok(())
     })?;
     println!("executing the {} runs: {:.1?}", plan.len(), start.elapsed());

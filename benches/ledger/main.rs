@@ -7,6 +7,8 @@
 //! A real build first executes every run of the suite. The workers are stand-ins that answer each lease at once
 //! with that run's result, so the coordinators are all that is measured: TLS, dispatch, the check of every trace,
 //! replication and syncs. Every verdict and trace is then read back and compared. Paths start at the repository.
+//!
+//! Executing the default suite takes about three core-hours for each new build. The second command needs seconds for that.
 
 mod coordinators;
 mod corpus;

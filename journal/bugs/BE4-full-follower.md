@@ -24,7 +24,7 @@ keeps asking it for snapshots, which put compactions off, but this was not check
 
 **Fix.** The leader withholds what a follower has no room for, and the follower keeps its vote. Once the ledger has shrunk, it rejoins, and copies the entries or the state, whichever
 fits whole. [The decision](../full-follower.md) has the design, its cost, and the first fix, which was undone. A state that fits only in place of the old one is [GF1](GF1-state-fits-only-in-place.md).
-A tester found three more remainders, which are open: [BU6](BU6-state-is-sent-without-end.md), [BU7](BU7-failover-spends-the-spare-room.md) and [BU8](BU8-full-follower-never-tries-again.md).
+A tester found three more remainders, since fixed: [BU6](BU6-state-is-sent-without-end.md), [BU7](BU7-failover-spends-the-spare-room.md) and [BU8](BU8-full-follower-never-tries-again.md).
 
 **Test.** `a_follower_that_the_ledger_has_outgrown_comes_back_once_sweeps_are_deleted`, also with a restart meanwhile, a purged log and sweeps that are kept. It was written with the fix, and seen to fail with that switched off.
 The tester's case is right now: the ledgers took 67, 67 and 50 MiB.

@@ -1,6 +1,6 @@
 # BU8. A full follower can stay behind after deletions although the state fits
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fix of [BE4](BE4-full-follower.md), a model.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** It compares the leader's whole state with only its own tables, and asks whether that is smaller, not whether it fits.
 
-**Fix.** None has been tried. Left to try: rejoin once the state fits its room.
+**Fix.** It also rejoins when the state fits its room and the leader has applied a removal that it has not. Fitting alone was not chosen: a follower that another program has left low would give up its vote at every
+write, which was [BM1](BM1-low-follower-gives-up-its-vote.md).
 
-**Test.** The expected failure `ledger/full-follower-never-tries-again.py`.
+**Test.** `a_follower_comes_back_for_a_state_that_fits_although_it_is_larger_than_its_own`, which keeps the first builds, the last ones or none. It failed before the fix. The tester's case is right now.

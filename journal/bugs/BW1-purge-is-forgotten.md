@@ -34,4 +34,4 @@ By reading, with all three alive that leader starves the follower until then, an
 
 **Fix.** Each start of Raft clears the goal. The next purge sets it again.
 
-**Test.** The tester's script, `tests/open-bugs/ledger/purge-is-forgotten.py`, failed before the fix, and its half with the fault passes now. It takes minutes, so CI does not run it, and has no test of this yet.
+**Test.** `a_purge_that_the_old_instance_had_put_off_keeps_no_entry_from_a_follower`. It came later, and was seen to fail with the fix switched off. The tester's script failed before the fix, and its half with the fault passed after it.

@@ -1,6 +1,6 @@
 # BW2. A leader whose entries stall does not step down if one of the peers that it lacks refuses connections
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: hang.
 
@@ -16,8 +16,6 @@ A sweep of 200 runs had not ended after 75 s: `leading in term 1; writes are wai
 **Cause.** `note_failed_append` counts only `WireError::Silent`, and `do_appends_keep_stalling` wants three such peers of four. A dead process refuses or closes the connection, so it counts as one that takes entries.
 By reading, so do a peer that is rejoining or answers `Unavailable`, and a retired one. Peers that take no entries for any reason could be counted, provided that at least one stalls.
 
-**Script.** `stalls-beside-a-dead-peer.py`, about 2 minutes.
+**Fix.** The leader counts the peers that do take entries: those that follow it, and to which appends neither stall nor are withheld. It steps down if some peer stalls and those are no majority.
 
-**Fix.** None has been tried yet.
-
-**Case.** `tests/open-bugs/ledger/stalls-beside-a-dead-peer.py`.
+**Test.** `a_leader_whose_entries_stall_is_replaced_whatever_keeps_another_peer_from_taking_them`, beside a peer that is dead, cut off or rejoining. It failed before the fix. The tester's case is right now.

@@ -1,6 +1,6 @@
 # BW3. A round trip that keeps rising and falling restarts Raft each time, and a long backup fails
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: small.
 
@@ -17,8 +17,10 @@ Each coordinator logged `changing the timeouts` 8 to 11 times. One run exited 1 
 on that, although its snapshot is confirmed already and the store stays open. By reading, `serve` drops a peer's copy or install of a snapshot in the same way, so a long one might never end.
 Transfers could end only when the store closes, or shortening could wait longer each time.
 
-**Script.** `backup-meets-restarts.py`, about 4 minutes.
+**Fix.** A backup and a peer's copy end only when the store closes. An install needs Raft at both ends, so Raft also starts again less often: once a delay has come back within ten minutes, the timeouts shrink only
+after a lull that is twice as long as the last. They still grow as readily as before.
 
-**Fix.** None has been tried yet.
+**Cost.** After such a delay, failovers stay slow for up to twenty minutes.
 
-**Case.** `tests/open-bugs/ledger/backup-meets-restarts.py`.
+**Test.** `a_backup_goes_on` and `a_peers_copy_goes_on_and_keeps_no_store_from_closing` failed before the fix, and `a_delay_that_keeps_coming_back_leaves_the_timeouts_long` with it switched off. The tester's case is
+right now: the backup took 73 s, against 71 s in the control, and each coordinator changed its timeouts three times.

@@ -19,10 +19,10 @@ use serde::Serialize;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::abandoned::remove_abandoned;
+use crate::abandoned::{remove_abandoned, temporary_directory};
 use crate::client;
 use crate::config::{self, ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerPhase};
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::Endpoint;
 use crate::worker::Capacity;
@@ -114,7 +114,7 @@ impl LocalCluster {
     /// builds. Its private keys never do, since `parent` may be published. They are deleted once they have been read.
     pub async fn start_temporary(seedbed: &Path, parent: &Path, shape: &ClusterSize) -> Result<Self> {
         let data = fs::create_dir_all(parent)
-            .and_then(|()| tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempdir_in(parent))
+            .and_then(|()| temporary_directory(parent, TEMPORARY_PREFIX))
             .with_context(|| format!("cannot write in {}", parent.display()))?;
         let executes = !rustix::fs::statvfs(data.path())?.f_flag.contains(StatVfsMountFlags::NOEXEC);
         ensure!(
@@ -122,9 +122,7 @@ impl LocalCluster {
             "the file system of {} forbids executing builds; choose another --out",
             parent.display()
         );
-        let keys = tempfile::Builder::new()
-            .prefix(KEYS_PREFIX)
-            .tempdir()
+        let keys = temporary_directory(&std::env::temp_dir(), KEYS_PREFIX)
             .context("cannot write in the temporary directory")?;
         let in_use = File::open(keys.path())?;
         in_use.lock()?;
@@ -218,15 +216,21 @@ impl LocalCluster {
     pub async fn ready(&mut self) -> Result<()> {
         let workers = self.processes.iter().filter(|process| process.role == "worker").count();
         let endpoint = self.for_status.clone();
-        let joined = async {
+        let readiness = || async {
+            let statuses =
+                Vec::from_iter(client::status(&endpoint).await.into_iter().flat_map(|(_, status)| status));
             let has_all =
                 |status: &CoordinatorStatus| status.load.is_some_and(|load| load.workers >= workers as u64);
-            while !client::status(&endpoint).await.iter().flat_map(|(_, status)| status).any(has_all) {
-                tokio::time::sleep(READY_POLL).await;
+            if statuses.iter().any(has_all) {
+                Readiness::Ready
+            } else if statuses.iter().any(|status| status.ledger.phase == LedgerPhase::Opening) {
+                Readiness::Opening
+            } else {
+                Readiness::Unready
             }
         };
         tokio::select! {
-            joined = tokio::time::timeout(READY_LIMIT, joined) => joined.ok().with_context(|| {
+            is_ready = becomes_ready(readiness) => is_ready.then_some(()).with_context(|| {
                 format!("the cluster is not ready after {READY_LIMIT:?}; see the logs in {}", self.root.display())
             }),
             ended = self.next_exit() => {
@@ -320,6 +324,43 @@ fn two_launchers_that_try_the_same_ports_choose_different_ones() {
     let held = [(); 2].map(|()| reserve_ports(candidates.iter().copied(), 3).unwrap());
     let addresses = held.iter().flatten().map(|socket| socket.local_addr().unwrap());
     assert_eq!(std::collections::BTreeSet::from_iter(addresses).len(), 6);
+}
+
+#[derive(Clone, Copy)]
+enum Readiness {
+    /// A store is being opened, which takes over a hundred syncs. Its coordinator would say so if one of them hung.
+    Opening,
+    Unready,
+    Ready,
+}
+
+/// Gives up [`READY_LIMIT`] after the last store has opened.
+async fn becomes_ready<F: Future<Output = Readiness>>(readiness: impl Fn() -> F) -> bool {
+    let mut since = tokio::time::Instant::now();
+    while since.elapsed() < READY_LIMIT {
+        match readiness().await {
+            Readiness::Opening => since = tokio::time::Instant::now(),
+            Readiness::Unready => {}
+            Readiness::Ready => return true,
+        }
+        tokio::time::sleep(READY_POLL).await;
+    }
+    false
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_waited_for_as_long_as_its_stores_are_opening() {
+    for (opened, ready, is_ready) in [(0, 1, true), (600, 700, true), (0, 130, false), (600, 730, false)] {
+        let began = tokio::time::Instant::now();
+        let readiness = || async {
+            match began.elapsed().as_secs() {
+                second if second < opened => Readiness::Opening,
+                second if second < ready => Readiness::Unready,
+                _ => Readiness::Ready,
+            }
+        };
+        assert_eq!(becomes_ready(readiness).await, is_ready, "{opened} {ready}");
+    }
 }
 
 /// Benched workers are tried again now and then, so one good moment does not clear the count.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""BU1. Of five, one has a small disk that the ledger has outgrown. Another is down until it is retired, and comes back.
+"""BU1. Of five, one is down until it is retired. The ledger then outgrows another's small disk, and the first comes back.
 
 It should be taken back, so that the cluster carries on when a third dies. In the control the fifth disk is large enough.
 Needs a mount namespace.
@@ -18,13 +18,13 @@ def trial(is_control):
             file.write_bytes(contents)
     cluster.start()
     assert until(cluster.serves, 60), (cluster.status(), cluster.ended())
+    away = next(id for id in (2, 3) if id != cluster.leader())
+    cluster.kill(away)
+    assert until(lambda: any(f"{away} is retired" in cluster.log(id) for id in cluster.ids), 40)
     for name in range(6):
         build = another_build(name, 12)
         cluster.submit(1, build)
         build.unlink()
-    away = next(id for id in (2, 3) if id != cluster.leader())
-    cluster.kill(away)
-    until(lambda: any(f"{away} is retired" in cluster.log(id) for id in cluster.ids), 40)
     cluster.start(away)
     is_back = until(lambda: cluster.serves(1, 2, 3, 4), 30, 1)
     print(f"  Coordinator {away} was started again, and is {'' if is_back else 'not '}back")

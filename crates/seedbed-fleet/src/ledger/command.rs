@@ -10,8 +10,8 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::record::{
-    Admitted, Audit, EarlyResult, Expected, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec,
-    UnfinishedAttempt,
+    Admitted, Audit, EarlyResult, Expected, PackedVerdict, RaisedAlarm, Retention, RunningJobs, SweepId,
+    SweepSpec, UnfinishedAttempt,
 };
 use crate::protocol::work::Job;
 
@@ -171,6 +171,18 @@ impl Command {
             bytes: contents.slice(start..len.min(start + CHUNK_BYTES)),
         });
         chunks.chain([Command::SealFile { file, bytes: len as u64 }])
+    }
+
+    /// The command that collects garbage. It also stores the retention.
+    pub(super) fn collection(
+        elapsed: Duration,
+        Retention { max_ended_sweeps, keep_for }: Retention,
+    ) -> Command {
+        Command::CollectGarbage {
+            elapsed,
+            keep_for,
+            keep_sweeps: max_ended_sweeps.map_or(usize::MAX, usize::from),
+        }
     }
 }
 

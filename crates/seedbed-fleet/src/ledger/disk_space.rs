@@ -21,6 +21,15 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// What decides whether a copy of a state fits a disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StateSize {
+    /// The least that the copy is likely to take.
+    pub copy_bytes: u64,
+    /// No entry after this index has removed a verdict or a file.
+    pub freed_at: u64,
+}
+
 /// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
 /// at a quarter of that, which lets running sweeps end. Verdicts wait at a sixteenth, so that deletions, which are
 /// writes too, can still be made.
@@ -69,4 +78,16 @@ impl DiskSpace {
             free_bytes: disk.f_bavail * disk.f_frsize,
         })
     }
+}
+
+/// Counts blocks, because a journal has its full length before anything is written to it. Files come and go
+/// meanwhile, and those that cannot be read count for nothing.
+pub fn space_taken_by(directory: &Path) -> u64 {
+    let linked = Some(directory.join(LEDGER)).filter(|ledger| ledger.is_symlink());
+    let files = [directory.into()]
+        .into_iter()
+        .chain(linked)
+        .flat_map(walkdir::WalkDir::new)
+        .filter_map(|file| file.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * 512).sum()
 }

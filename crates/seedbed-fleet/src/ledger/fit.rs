@@ -3,17 +3,21 @@
 //! Such a disk has only its spare room left. Were that spent on the first of the entries that it lacks, it could take neither
 //! the deletions that follow them, nor the small state that those leave. So:
 //!
-//! - A leader **withholds** what a follower has no room for, while a majority has room without it. The follower keeps its vote.
-//! - That follower **rejoins** once the ledger has become smaller than its own copy, and every peer answers.
+//! - A leader **withholds** what a follower has no room for. The follower keeps its vote. If no majority has room without it, it
+//!   may use its spare room, but only to catch up **whole**: a part would complete no majority.
+//! - That follower **rejoins** once deletions have made the state fit its room or smaller than its own, and every peer answers.
 //! - A coordinator that rejoins is sent the entries if they **all fit**, or else the state if that does, or else nothing.
 //!
 //! This only ever makes a coordinator wait, and has no part in the rejoin rule.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use super::command::Command;
-use super::disk_space::DiskSpace;
+use super::disk_space::{DiskSpace, StateSize};
 use super::raft_types::{LogId, MESSAGE_BYTES, RaftEntry, payload_bytes};
 use super::store::{LogView, MEMTABLE_BYTES};
 use super::store_error::StoreError;
@@ -24,6 +28,8 @@ use super::stored::Storable;
 const WRITES_OF_AN_ENTRY: u64 = 8;
 /// A disk keeps this much for a later state, or half of its room, unless the cluster has no leader and so may need it.
 const KEPT_BYTES_MAX: u64 = 32 << 20;
+/// A copy that has filled a disk is tried again with this much more room.
+const MORE_ROOM_BYTES: u64 = 2 << 20;
 
 /// What a follower says of its disk when it accepts entries or a heartbeat.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,6 +37,8 @@ pub struct FollowerRoom {
     pub space: DiskSpace,
     /// How much of that its flushes will take.
     pub unflushed_bytes: u64,
+    /// Its free bytes with its spare room.
+    pub all_bytes: u64,
     /// The index after its last entry. A leader sends again what it has copied while it rejoined.
     pub log_end: u64,
 }
@@ -55,22 +63,44 @@ pub struct CopyRoom {
     pub bytes: u64,
     /// Its last entry.
     pub last: Option<LogId>,
+    pub tried: Option<TriedCopy>,
 }
 
 impl CopyRoom {
     /// Whether it can store and apply all that it lacks of `log`.
     pub fn fits_entries(self, log: &LogView, is_led: bool) -> Result<bool, StoreError> {
         let room = self.bytes - if is_led { KEPT_BYTES_MAX.min(self.bytes / 2) } else { 0 };
-        let (mut next, mut bytes) = (self.last.next_index(), 0);
-        while let entries @ [.., end] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
-            bytes += entries.iter().filter(|entry| takes_room(entry)).map(payload_bytes).sum::<u64>();
-            if room_for_a_backlog(bytes) > room {
-                return Ok(false);
-            }
-            next = end.log_id.index + 1;
-        }
-        Ok(true)
+        does_backlog_fit(log, self.last.next_index()..u64::MAX, room)
     }
+
+    pub fn fits_state(self, state: StateSize) -> bool {
+        let tried = self.tried.filter(|tried| state.freed_at <= tried.freed_at);
+        self.bytes >= state.copy_bytes.max(tried.map_or(0, |tried| tried.taken_bytes + MORE_ROOM_BYTES))
+    }
+}
+
+/// What a copy of a state had taken when it ended or failed. It takes no less until space is freed in that state.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TriedCopy {
+    pub taken_bytes: u64,
+    /// As in its [`StateSize`].
+    pub freed_at: u64,
+}
+
+/// The latest of those. It outlives the store, which closes when a copy fails.
+pub type LatestCopy = Arc<Mutex<Option<TriedCopy>>>;
+
+/// Whether these entries can be stored and applied in `room` bytes.
+pub fn does_backlog_fit(log: &LogView, mut indexes: Range<u64>, room: u64) -> Result<bool, StoreError> {
+    let mut bytes = 0;
+    while let entries @ [.., end] = &log.entries(indexes.clone(), MESSAGE_BYTES)?[..] {
+        bytes += entries.iter().filter(|entry| takes_room(entry)).map(payload_bytes).sum::<u64>();
+        if room_for_a_backlog(bytes) > room {
+            return Ok(false);
+        }
+        indexes.start = end.log_id.index + 1;
+    }
+    Ok(true)
 }
 
 /// It lies in the log and in the state. Once it is flushed, it also stays in their journals for a while.

@@ -1,9 +1,9 @@
 //! The ledger as the rest of a coordinator sees it.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::backup_offer::BackupOffer;
 use super::command::{Command, CommandResult};
 use super::config::LedgerConfig;
-use super::disk_space::{DiskSpace, LEDGER};
+use super::disk_space::{DiskSpace, space_taken_by};
 use super::incarnation::Incarnation;
 use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
@@ -30,6 +30,9 @@ use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
 /// A status mentions writes that have waited this long.
 const STUCK_SECONDS: u64 = 5;
+/// Three roll calls.
+const SWEEP_ROOM_WAIT: Duration = Duration::from_millis(1500);
+const SWEEP_ROOM_POLL: Duration = Duration::from_millis(50);
 
 /// One coordinator's handle on the replicated ledger. Clones are cheap.
 #[derive(Clone)]
@@ -60,14 +63,24 @@ impl Ledger {
 
     /// Sends the whole state to a caller of [`back_up`](super::back_up), if this coordinator leads.
     pub async fn serve_backup(&self, mut connection: Connection) -> anyhow::Result<()> {
-        let Ok(incarnation) = self.confirm_leadership().await else {
+        let Ok(store) = self.prepare_a_backup().await else {
             let phase = self.0.phase.borrow().to_string();
             return Ok(connection.send(&BackupOffer::Err(phase)).await?);
         };
-        let snapshot = Snapshot::of(incarnation.store.state());
+        let snapshot = Snapshot::of(store.state());
         connection.send(&BackupOffer::Ok(())).await?;
-        let send = snapshot::send(&mut connection, &incarnation.store, snapshot);
-        Ok(incarnation.ended.run_until_cancelled(send).await.ok_or(LedgerError::NotLeader)??)
+        let send = snapshot::send(&mut connection, &store, snapshot);
+        Ok(store.closing.run_until_cancelled(send).await.ok_or(LedgerError::NotLeader)??)
+    }
+
+    /// Returns the store once it has every confirmed write, and this leader's retention, which a restored cluster is given.
+    async fn prepare_a_backup(&self) -> Result<Arc<Store>, LedgerError> {
+        let incarnation = self.confirm_leadership().await?;
+        let retention = self.0.config.settings.retention();
+        if ask(&incarnation.store, |view| Ok(view.retention()?)).await? != Some(retention) {
+            propose(&self.0, &incarnation, vec![Command::collection(Duration::ZERO, retention)]).await?;
+        }
+        Ok(incarnation.store.clone())
     }
 
     /// Waits until the ledger has stopped for good and closed its files.
@@ -113,7 +126,27 @@ impl Ledger {
     }
 
     /// Fails if this disk, or one that a majority needs, is too low for a new sweep, a file or a verdict among `commands`.
+    ///
+    /// Nobody repeats a sweep that was refused, so that waits a little. This leader may be about to make way, or be so new
+    /// that only a low follower has answered it.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
+        let is_a_sweep = commands.iter().any(|command| matches!(command, Command::Submit { .. }));
+        let deadline = tokio::time::Instant::now() + SWEEP_ROOM_WAIT + 4 * self.round_trip();
+        loop {
+            match self.require_room_now(commands).await {
+                Err(LedgerError::DiskFull { .. }) if is_a_sweep && tokio::time::Instant::now() < deadline => {
+                    let pause = async |_: &Raft| {
+                        tokio::time::sleep(SWEEP_ROOM_POLL).await;
+                        Some(())
+                    };
+                    while_leading(&self.0, &*self.incarnation()?, pause).await?;
+                }
+                found => return found,
+            }
+        }
+    }
+
+    async fn require_room_now(&self, commands: &[Command]) -> Result<(), LedgerError> {
         let incarnation = self.incarnation()?;
         // If the disk hangs, so does this write, and a leader is then replaced at once.
         let try_the_disk = async {
@@ -183,7 +216,7 @@ impl Ledger {
     }
 
     /// The round trip to the furthest coordinator, for which its timeouts are set.
-    pub fn round_trip(&self) -> std::time::Duration {
+    pub fn round_trip(&self) -> Duration {
         self.0.peers.round_trip()
     }
 
@@ -244,6 +277,11 @@ impl Ledger {
     }
 
     #[cfg(test)]
+    pub(super) fn peers(&self) -> Arc<super::peers::Peers> {
+        self.0.peers.clone()
+    }
+
+    #[cfg(test)]
     pub(super) async fn make_way_for(&self, id: CoordinatorId) {
         self.incarnation().unwrap().raft.wait().await.trigger().transfer_leader(id).await.unwrap();
     }
@@ -268,16 +306,4 @@ async fn ask<T: Send + 'static>(
         Err(QueryError::Store(error)) => Err(error),
     });
     Ok(answer.await.map_err(|_| LedgerError::NotLeader)??)
-}
-
-/// Counts blocks, because a journal has its full length before anything is written to it. Files come and go
-/// meanwhile, and those that cannot be read count for nothing.
-fn space_taken_by(directory: &Path) -> u64 {
-    let linked = Some(directory.join(LEDGER)).filter(|ledger| ledger.is_symlink());
-    let files = [directory.into()]
-        .into_iter()
-        .chain(linked)
-        .flat_map(walkdir::WalkDir::new)
-        .filter_map(|file| file.ok()?.metadata().ok());
-    files.map(|file| file.blocks() * 512).sum()
 }

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use super::distance::DistanceWatch;
 use super::incarnation::Incarnation;
 use super::raft::{self, ElectionBackoff, Raft};
 use super::rejoin::rejoin;
@@ -146,6 +147,7 @@ impl Replica {
             Err(error) = upkeep::keep_refusals(&store, &self.peers) => IncarnationEnd::Store(error),
             Err(error) = self.rejoin_and_serve(&store) => IncarnationEnd::Store(error),
         };
+        store.closing.cancel();
         self.stop_serving().await;
         self.peers.unsettle();
         ending
@@ -169,18 +171,19 @@ impl Replica {
         *self.incarnation.lock().unwrap() = Some(incarnation.clone());
         let rejoin = async {
             let accept_loss = self.config.settings.accept_loss;
-            rejoin(&incarnation, &self.peers, accept_loss, &|phase| self.set_phase(phase)).await;
+            rejoin(&incarnation, &self.peers, &self.latest_copy, accept_loss, &|phase| self.set_phase(phase))
+                .await;
             self.peers.time_the_peers().await.map_or(Duration::ZERO, |trips| trips.furthest)
         };
         self.peers.set_round_trip(self.showing_hangs(store, rejoin).await);
-        let mut backoff = Arc::default();
+        let (mut backoff, mut distance) = (Arc::default(), DistanceWatch::default());
         loop {
             let in_use = TaskTracker::new();
             let raft =
                 self.showing_hangs(store, self.start_raft(&incarnation, &backoff, in_use.token())).await?;
             backoff = tokio::select! {
                 error = self.serve(&incarnation, raft, &backoff) => return Err(error),
-                round_trip = upkeep::watch_distance(&self.peers) => {
+                round_trip = distance.until_unsuited(&self.peers) => {
                     tracing::warn!("the round trip is now {} ms; changing the timeouts to suit it", round_trip.as_millis());
                     self.peers.set_round_trip(round_trip);
                     Arc::default()

@@ -31,6 +31,7 @@ mod backup_offer;
 mod command;
 pub(crate) mod config;
 mod disk_space;
+mod distance;
 mod fit;
 mod forks;
 pub(crate) mod handle;
@@ -55,6 +56,7 @@ mod status;
 mod store;
 mod store_error;
 mod stored;
+mod succession;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -47,8 +47,6 @@ const TIMED_CALLS: usize = 3;
 const NEAR: Duration = Duration::from_millis(10);
 /// Every process reads its file once a second.
 const ADDRESS_WAIT: Duration = Duration::from_secs(5);
-/// Raft tries again sooner than this.
-const WITHHELD_FOR: Duration = Duration::from_millis(400);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
 /// A request or reply, with its sender's boot.
@@ -98,12 +96,15 @@ pub enum PeerReply {
     /// The entries asked for are purged or would not fit, so the state follows, in pages.
     Snapshot {
         source: DiskReport,
+        /// As in its [`StateSize`](super::disk_space::StateSize).
+        freed_at: u64,
     },
     /// With the room that is left on the follower's disk.
     Appended(Option<LogId>, Option<FollowerRoom>),
     Conflict {
         at: LogId,
         hint: Option<Vec<LogId>>,
+        room: Option<FollowerRoom>,
     },
     HigherVote(Vote),
     Voted(VoteResponse),
@@ -190,8 +191,8 @@ struct Peer {
     slack: Mutex<Duration>,
     /// The room on its disk when it last accepted entries or a heartbeat, and when that was.
     room: Mutex<Option<(FollowerRoom, Instant)>>,
-    /// When something was last withheld from it.
-    withheld_at: Mutex<Option<Instant>>,
+    /// Whether the latest entries or state that it was due were withheld.
+    is_withheld: AtomicBool,
     /// How often an append to it has got nowhere, since that was last [forgotten](Peers::forget_stalls).
     stalls: AtomicU64,
     /// Whether it answered the latest request for its vote.
@@ -254,6 +255,11 @@ impl Peers {
         self.peers.values().filter_map(of).fold(self.pace.slack(), Duration::max)
     }
 
+    /// Whether the peer's latest reply said that its disk is slow.
+    pub fn is_slow(&self, id: CoordinatorId) -> bool {
+        !self.peers[&id].slack.lock().unwrap().is_zero()
+    }
+
     /// Times calls that need no disk, unless no majority answers.
     pub async fn time_the_peers(&self) -> Option<RoundTrips> {
         let silent = self.silent_for(TRANSFER_LIMIT);
@@ -302,24 +308,28 @@ impl Peers {
         spaces.into_iter().rev().take(self.peers.len() / 2).next_back()
     }
 
-    /// Fails if something is to be withheld from a follower, since it `fits` a majority's disks and not that one's.
-    pub fn require_room(
+    /// Fails if something is to be withheld from a follower, since it `fits` a majority's disks and not that one's. If it
+    /// fits no majority's, it is sent to one that `could_catch_up`.
+    pub async fn require_room<F: Future<Output = Result<bool, StoreError>>>(
         &self,
         id: CoordinatorId,
         fits: impl Fn(&FollowerRoom) -> bool,
+        could_catch_up: impl FnOnce(FollowerRoom) -> F,
     ) -> Result<(), PeerError> {
         let roomy = || self.peers.values().filter_map(Peer::recent_room).filter(&fits).count();
-        if self.peers[&id].recent_room().is_some_and(|room| !fits(&room)) && roomy() >= self.peers.len() / 2 {
-            *self.peers[&id].withheld_at.lock().unwrap() = Some(Instant::now());
-            return Err(PeerError::NoRoom);
-        }
-        Ok(())
+        let is_withheld = match self.peers[&id].recent_room().filter(|room| !fits(room)) {
+            Some(room) => roomy() >= self.peers.len() / 2 || !could_catch_up(room).await?,
+            None => false,
+        };
+        self.peers[&id].is_withheld.store(is_withheld, Ordering::Relaxed);
+        if is_withheld { Err(PeerError::NoRoom) } else { Ok(()) }
     }
 
     /// The followers from which something is being withheld.
     pub fn withheld(&self) -> Vec<CoordinatorId> {
-        let withheld_at = |id: &_| *self.peers[id].withheld_at.lock().unwrap();
-        self.ids().filter(|id| withheld_at(id).is_some_and(|at| at.elapsed() < WITHHELD_FOR)).collect()
+        let is_withheld =
+            |peer: &Peer| peer.is_withheld.load(Ordering::Relaxed) && peer.recent_room().is_some();
+        self.ids().filter(|id| is_withheld(&self.peers[id])).collect()
     }
 
     /// Counts an append that has ended in `error`, if that is because nothing of it moved.
@@ -332,10 +342,14 @@ impl Peers {
         self.peers.values().for_each(|peer| peer.stalls.store(0, Ordering::Relaxed));
     }
 
-    /// Whether appends have stalled again and again to so many peers that the rest are no majority.
+    /// Whether appends have stalled again and again to some peers, and those that take entries are no majority.
     pub fn do_appends_keep_stalling(&self) -> bool {
-        self.peers.values().filter(|peer| peer.stalls.load(Ordering::Relaxed) > 1).count()
-            > self.peers.len() / 2
+        let stalls = |peer: &Peer| peer.stalls.load(Ordering::Relaxed) > 1;
+        let takes_entries = |peer: &&Peer| {
+            !stalls(peer) && peer.recent_room().is_some() && !peer.is_withheld.load(Ordering::Relaxed)
+        };
+        self.peers.values().any(stalls)
+            && self.peers.values().filter(takes_entries).count() < self.peers.len() / 2
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {

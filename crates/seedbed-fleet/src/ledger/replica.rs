@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::command::{Command, CommandResult, Refusal, WRITE_BYTES_MAX};
 use super::config::LedgerConfig;
 use super::disk_space::DiskSpace;
+use super::fit::LatestCopy;
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
@@ -34,6 +35,7 @@ pub struct Replica {
     /// Wakes garbage collection, when a write may have left something to free.
     pub garbage_due: Notify,
     pub uploads: Uploads,
+    pub latest_copy: LatestCopy,
     /// Bounds the bytes proposed and not yet applied, so that no sync is long enough to cause an election.
     pub bytes_in_flight: Semaphore,
     pub shut_down: CancellationToken,
@@ -50,6 +52,7 @@ impl Replica {
             changes: watch::Sender::default(),
             garbage_due: Notify::new(),
             uploads: Uploads::default(),
+            latest_copy: LatestCopy::default(),
             bytes_in_flight: Semaphore::new(WRITE_BYTES_MAX),
             shut_down: CancellationToken::new(),
             incarnation: Mutex::new(None),
@@ -69,6 +72,7 @@ impl Replica {
             silent: self.peers.silent_for(self.config.settings.retire_after()),
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
+            is_full: matches!(*self.phase.borrow(), LedgerPhase::DiskFailed { .. }),
             withheld,
             revoked: self.peers.endpoint.revoked(),
             revocations: self.peers.endpoint.revocations(),
@@ -78,9 +82,11 @@ impl Replica {
 
     async fn withheld(&self) -> Option<Withheld> {
         let from = Some(self.peers.withheld()).filter(|from| !from.is_empty())?;
-        let state_bytes =
-            self.incarnation()?.store.run(|store| Ok(store.state().stored_bytes())).await.ok()?;
-        Some(Withheld { from, state_bytes })
+        let measure = |store: &Store| {
+            let state = store.state();
+            Ok(Withheld { from, state_bytes: state.stored_bytes(), state: state.size() })
+        };
+        self.incarnation()?.store.run(measure).await.ok()
     }
 
     /// The fullest disk that a write must fit: that of this coordinator's `store`, or one that a majority needs.

@@ -50,8 +50,13 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
         } else if !replica.peers.is_current(from, request.boot).await? {
             caller.reply(PeerReply::Fenced).await?;
         } else if let Some(incarnation) = replica.incarnation().filter(|it| !it.disk_hangs()) {
-            let answer = caller.answer(&incarnation, request.boot, request.message);
-            let answered = incarnation.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)?;
+            // A copy needs no Raft, and may take longer than an instance lasts.
+            let end = match request.message {
+                PeerRequest::Copy { .. } => incarnation.store.closing.clone(),
+                _ => incarnation.ended.clone(),
+            };
+            let answer = caller.answer(incarnation, request.boot, request.message);
+            let answered = end.run_until_cancelled(answer).await.ok_or(WireError::Closed)?;
             if let Err(PeerError::Forked) = answered {
                 tracing::warn!("coordinator {from} leads without writes that this one has saved");
                 replica.peers.doubt();
@@ -72,7 +77,7 @@ struct Caller<'a> {
 impl Caller<'_> {
     async fn answer(
         &mut self,
-        incarnation: &Incarnation,
+        incarnation: Arc<Incarnation>,
         boot: u64,
         request: PeerRequest,
     ) -> Result<(), PeerError> {
@@ -90,7 +95,11 @@ impl Caller<'_> {
                 )
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
-            PeerRequest::Copy { after, room } => return self.copy(&incarnation.store, after, room).await,
+            PeerRequest::Copy { after, room } => {
+                let store = incarnation.store.clone();
+                drop(incarnation);
+                return self.copy(&store, after, room).await;
+            }
             PeerRequest::Append(request, lineage) => {
                 check_terms(raft().await?, &request)?;
                 match incarnation.leader_check.judge(&incarnation.store, boot, &request, lineage).await? {
@@ -102,11 +111,12 @@ impl Caller<'_> {
                 if !matches!(appended, Err(AppendError::HigherVote(_))) {
                     *incarnation.led_at.lock().unwrap() = Some(Instant::now());
                 }
+                let room = room_of(&incarnation.store, raft().await?);
                 match appended {
-                    Ok(last) => PeerReply::Appended(last, room_of(&incarnation.store, raft().await?)),
+                    Ok(last) => PeerReply::Appended(last, room),
                     Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
                     Err(AppendError::Conflict { log_id, hint }) => {
-                        PeerReply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+                        PeerReply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids), room }
                     }
                 }
             }
@@ -159,7 +169,8 @@ impl Caller<'_> {
                 return Ok((PeerReply::Unavailable, None));
             }
             let is_no_further = has_entries && store.applied()? <= after;
-            if is_no_further || room.is_some_and(|room| room.bytes < store.state().copy_bytes()) {
+            let size = store.state().size();
+            if is_no_further || room.is_some_and(|room| !room.fits_state(size)) {
                 return Ok((PeerReply::NoRoom, None));
             }
             store.note_copy();
@@ -167,7 +178,7 @@ impl Caller<'_> {
             let snapshot = Snapshot::of(store.state());
             let source = store.report(&store.log.view()?)?;
             Ok(match source.roster.voters.includes(from) {
-                true => (PeerReply::Snapshot { source }, Some(snapshot)),
+                true => (PeerReply::Snapshot { source, freed_at: size.freed_at }, Some(snapshot)),
                 false => (PeerReply::Retired, None),
             })
         };
@@ -183,7 +194,8 @@ impl Caller<'_> {
         self.reply(PeerReply::Ready).await?;
         let Connection { sender, receiver } = &mut self.connection;
         // The survey of a restarted leader waits for this request, which must therefore end soon after its sender.
-        let state = snapshot::while_awaited(sender, store, snapshot::receive(receiver, store)).await??;
+        let state =
+            snapshot::while_awaited(sender, store, snapshot::receive(receiver, store, drop)).await??;
         let snapshot = Snapshot::of(state);
         let snapshot = SnapshotOf::<Types, _> { meta: snapshot.view.meta()?, snapshot };
         let installed = snapshot::to_the_end(sender, store, raft.install_full_snapshot(vote, snapshot)).await;
@@ -197,7 +209,8 @@ impl Caller<'_> {
 
 fn room_of(store: &Store, raft: &Raft) -> Option<FollowerRoom> {
     let log_end = raft.metrics().borrow_watched().last_log_index.map_or(0, |last| last + 1);
-    Some(FollowerRoom { space: store.last_space()?, unflushed_bytes: store.unflushed_bytes(), log_end })
+    let (space, all_bytes) = (store.last_space()?, store.last_room_for_a_copy()?);
+    Some(FollowerRoom { space, unflushed_bytes: store.unflushed_bytes(), all_bytes, log_end })
 }
 
 /// Fails if the leader's log cannot have the last entry applied here, even if that is no write. Raft would skip the

@@ -92,14 +92,22 @@ pub async fn receive_rows(receiver: &mut Receiver) -> Result<Option<Vec<(Bytes, 
 }
 
 /// Receives a whole state into a new generation of `store`, synced but not installed. It fails if that is of another history
-/// than the current one.
-pub async fn receive(receiver: &mut Receiver, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
+/// than the current one. `on_end` is told how much it has taken, whole or not.
+pub async fn receive(
+    receiver: &mut Receiver,
+    store: &Arc<Store>,
+    on_end: impl FnOnce(u64) + Send + 'static,
+) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
     let (filling, filled) = tokio::sync::oneshot::channel::<()>();
     let fill = store.run(move |store| {
-        let _filling = filling;
+        let (_filling, _loan) = (filling, store.lend_spare_room());
         let rows = std::iter::from_fn(|| queue.blocking_recv()).flatten();
-        let filled = store.new_generation().and_then(|state| Ok(state.fill(rows)?.then_some(state)));
+        let filled = store.new_generation().and_then(|state| {
+            let is_whole = state.fill(rows);
+            on_end(state.taken_bytes());
+            Ok(is_whole?.then_some(state))
+        });
         // Whatever went wrong with the new generation, the current one is not damaged.
         filled.map_err(|error| StoreError::Failed(format!("cannot store a snapshot: {error}")))
     });

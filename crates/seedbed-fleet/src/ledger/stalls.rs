@@ -46,7 +46,12 @@ impl DiskPace {
         !self.slack().is_zero() || self.0.lock().unwrap()[0] >= STALL
     }
 
-    fn note(&self, took: Duration) {
+    /// Whether at least half of those writes were slow.
+    pub fn is_mostly_slow(&self) -> bool {
+        self.0.lock().unwrap().iter().filter(|&&took| took >= STALL).count() >= SYNCS_REMEMBERED / 2
+    }
+
+    pub fn note(&self, took: Duration) {
         let mut times = self.0.lock().unwrap();
         times.rotate_right(1);
         times[0] = took;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::disk_space::StateSize;
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId};
 use super::roster::Roster;
@@ -57,6 +58,8 @@ pub struct Attendance {
     pub is_copying: bool,
     /// Whether it follows a leader, and its disk has room for new sweeps.
     pub could_lead: bool,
+    /// Whether it waits for room to rejoin in.
+    pub is_full: bool,
     pub withheld: Option<Withheld>,
     /// The keys that it refuses.
     pub revoked: Vec<KeyId>,
@@ -67,6 +70,7 @@ pub struct Attendance {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Withheld {
     pub from: Vec<CoordinatorId>,
-    /// The size of its own state.
+    /// All that its own state takes, with what has been removed and has yet to go.
     pub state_bytes: u64,
+    pub state: StateSize,
 }

@@ -12,12 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
-use super::raft::timing::{ELECTION_MS_MAX, stretched};
 use super::raft_types::Proposal;
 use super::replica::{Replica, propose};
 use super::store::Store;
 use super::stored::Storable;
-use super::{Command, CommandEffect, Leadership, LedgerView, Retention, StoreError};
+use super::{Command, CommandEffect, Leadership, LedgerView, StoreError};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
@@ -35,9 +34,6 @@ const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// While there is no room for new sweeps, garbage is collected this often, and an upload waits only this long to be used.
 const URGENT_INTERVAL: Duration = Duration::from_secs(5);
 const URGENT_GRACE: Duration = Duration::from_secs(15);
-const DISTANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// This many in a row are more than passing congestion.
-const DISTANCE_FINDINGS: u32 = 3;
 /// Longer than a sync that is only slow.
 const STALLED_APPENDS_MAX: Duration = Duration::from_secs(6);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -145,22 +141,6 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     }
 }
 
-/// Returns the round trip to the furthest peer that answers, once the timeouts with which Raft started no longer suit. They are
-/// too short if a majority has become distant, and too long if every peer is much nearer.
-pub async fn watch_distance(peers: &Peers) -> Duration {
-    let (lease, mut findings) = (stretched(ELECTION_MS_MAX, peers.round_trip()), 0);
-    loop {
-        sleep(DISTANCE_INTERVAL).await;
-        let unsuited = peers.time_the_peers().await.filter(|trips| {
-            trips.majority >= lease * 5 / 6 || stretched(ELECTION_MS_MAX, trips.furthest) <= lease * 2 / 3
-        });
-        findings = if unsuited.is_some() { findings + 1 } else { 0 };
-        if let Some(trips) = unsuited.filter(|_| findings == DISTANCE_FINDINGS) {
-            return trips.furthest;
-        }
-    }
-}
-
 /// Returns once this coordinator has long led and saved nothing, because a majority takes its heartbeats and none of its entries.
 /// Its links may lose every large packet. Entries that move, however slowly, are waited for.
 pub async fn watch_appends(replica: &Replica, incarnation: &Incarnation) {
@@ -231,9 +211,7 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
         let wanted = Some(replica.uploads.parts()).filter(|_| !is_urgent).unwrap_or_default();
         // Just past this collection, so that the next takes the parts of an upload that has been given up.
         let keep = Command::KeepFiles(wanted, elapsed + Duration::from_nanos(1));
-        let Retention { max_ended_sweeps, keep_for } = replica.config.settings.retention();
-        let keep_sweeps = max_ended_sweeps.map_or(usize::MAX, usize::from);
-        let mut commands = vec![keep, Command::CollectGarbage { elapsed, keep_for, keep_sweeps }];
+        let mut commands = vec![keep, Command::collection(elapsed, replica.config.settings.retention())];
         // A deletion asks for hundreds of collections in a row, and this reads a row for every file.
         if is_urgent && hastened_at.elapsed() >= URGENT_INTERVAL {
             hastened_at = Instant::now();

@@ -10,7 +10,7 @@ use std::path::Path;
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 
-use crate::abandoned::remove_abandoned;
+use crate::abandoned::{remove_abandoned, temporary_name};
 use crate::durable::sync_directory;
 use crate::ledger::stored::FORMAT;
 
@@ -31,7 +31,10 @@ pub struct BackupWriter(zstd::Encoder<'static, NamedTempFile>);
 impl BackupWriter {
     pub fn beside(path: &Path) -> io::Result<BackupWriter> {
         remove_abandoned(parent_of(path), TEMPORARY_PREFIX);
-        let mut file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, parent_of(path))?;
+        let mut file = tempfile::Builder::new()
+            .prefix(&temporary_name(TEMPORARY_PREFIX))
+            .rand_bytes(0)
+            .tempfile_in(parent_of(path))?;
         // Where files cannot be locked, none is taken for abandoned.
         let _ = file.as_file().lock();
         file.write_all(FIRST_LINE)?;

@@ -29,7 +29,7 @@ use super::snapshot::receive_rows;
 use super::store::Store;
 use super::store::state::StateStore;
 use super::stored::storable::Storable;
-use crate::abandoned::remove_abandoned;
+use crate::abandoned::{remove_abandoned, temporary_directory};
 use crate::config;
 use crate::config::cluster_files::ClusterFiles;
 use crate::config::error::ConfigError;
@@ -149,10 +149,7 @@ pub fn restore(
     // One that exists may be a mount point, a link or the working directory, so it is filled and not replaced.
     let (directory, exists) = (&std::path::absolute(directory)?, directory.exists());
     create_directory(parent_of(directory))?;
-    let staging = tempfile::TempDir::with_prefix_in(
-        STAGING_PREFIX,
-        if exists { directory } else { parent_of(directory) },
-    )?;
+    let staging = temporary_directory(if exists { directory } else { parent_of(directory) }, STAGING_PREFIX)?;
     let in_use = fs::File::open(&staging)?;
     in_use.lock()?;
     let files = config::init(staging.path(), layout)?;

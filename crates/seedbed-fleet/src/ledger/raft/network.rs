@@ -9,11 +9,12 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendError, AppendResult, ConflictHint, SnapshotResponse};
 use openraft::type_config::alias::SnapshotOf;
-use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::sleep;
 
 use super::pipeline::Pipeline;
 use super::reachability::Reachability;
+use crate::ledger::fit::{FollowerRoom, does_backlog_fit};
 use crate::ledger::history::Lineage;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{
@@ -87,8 +88,20 @@ impl PeerClient {
 
     /// Fails unless the peer may be sent entries or a heartbeat now.
     async fn begin_append(&self, request: AppendRequest) -> Result<PeerRequest, RPCError<Types>> {
-        let PeerNetwork { peers, reachability, .. } = &self.network;
-        peers.require_room(self.to, |room| room.fits_entries(&request.entries))?;
+        let PeerNetwork { peers, store, reachability, .. } = &self.network;
+        if !request.entries.is_empty() {
+            // What is not yet applied was let in while a majority had room for it, and a deletion may wait behind it.
+            let could_catch_up = |room: FollowerRoom| {
+                store.run(move |store| {
+                    does_backlog_fit(
+                        &store.log.view()?,
+                        room.log_end..store.applied()?.next_index(),
+                        room.all_bytes,
+                    )
+                })
+            };
+            peers.require_room(self.to, |room| room.fits_entries(&request.entries), could_catch_up).await?;
+        }
         if !reachability.begin_call(self.to, self.require_voters().await?, peers.slack() + peers.round_trip())
         {
             return Err(Unreachable::from_string("no majority answers this leader").into());
@@ -127,7 +140,8 @@ impl PeerClient {
                 self.network.peers.note_room(self.to, room);
                 Ok(last)
             }
-            PeerReply::Conflict { at, hint } => {
+            PeerReply::Conflict { at, hint, room } => {
+                self.network.peers.note_room(self.to, room);
                 Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
             }
             PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(self.check_vote(vote).await?)),
@@ -152,8 +166,9 @@ impl PeerClient {
 
     async fn install(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, PeerError> {
         self.require_voters().await?;
-        let bytes = self.network.store.run(|store| Ok(store.state().copy_bytes())).await?;
-        self.network.peers.require_room(self.to, |room| room.fits(bytes))?;
+        let bytes = self.network.store.run(|store| Ok(store.state().size().copy_bytes)).await?;
+        let could_catch_up = |room: FollowerRoom| std::future::ready(Ok(room.all_bytes >= bytes));
+        self.network.peers.require_room(self.to, |room| room.fits(bytes), could_catch_up).await?;
         // Streaming a whole state to a peer that is still rejoining would be in vain.
         let mut exchange = self.network.peers.open(self.to).await?;
         let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use self::gate::{RejoinGate, RejoinStep};
 
-use super::fit::CopyRoom;
+use super::fit::{CopyRoom, LatestCopy, TriedCopy};
 use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, position_of};
@@ -37,6 +37,7 @@ const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 pub async fn rejoin(
     incarnation: &Incarnation,
     peers: &Peers,
+    latest_copy: &LatestCopy,
     accept_loss: bool,
     set_phase: &(dyn Fn(LedgerPhase) + Sync),
 ) {
@@ -50,6 +51,7 @@ pub async fn rejoin(
                 trusted_by,
                 turns_before,
                 do_entries_fit: false,
+                latest_copy,
                 store,
                 peers,
                 set_phase,
@@ -91,6 +93,7 @@ struct RejoinAttempt<'a> {
     turns_before: BTreeMap<CoordinatorId, Turns>,
     /// Whether the source has found room here for all the entries that are being copied.
     do_entries_fit: bool,
+    latest_copy: &'a LatestCopy,
     store: &'a Arc<Store>,
     peers: &'a Peers,
     set_phase: &'a (dyn Fn(LedgerPhase) + Sync),
@@ -211,7 +214,9 @@ impl RejoinAttempt<'_> {
         own: DiskReport,
     ) -> Result<Option<LogId>, PeerError> {
         let bytes = self.store.run(|store| Ok(store.room_for_a_copy())).await?;
-        let room = bytes.filter(|_| !self.do_entries_fit).map(|bytes| CopyRoom { bytes, last: own.last });
+        let tried = *self.latest_copy.lock().unwrap();
+        let room =
+            bytes.filter(|_| !self.do_entries_fit).map(|bytes| CopyRoom { bytes, last: own.last, tried });
         let mut exchange = self.peers.open(from).await?;
         let reply = match exchange.ask(PeerRequest::Copy { after: agreed, room }).await? {
             PeerReply::Retired => return Err(PeerError::Retired),
@@ -227,10 +232,13 @@ impl RejoinAttempt<'_> {
                 self.store.run(move |store| store_new(store, &entries)).await?;
                 end
             }
-            PeerReply::Snapshot { source } => {
+            PeerReply::Snapshot { source, freed_at } => {
                 self.accept_source(source, own).await?;
                 let Connection { sender, receiver } = &mut exchange.connection;
-                let receive = snapshot::receive(receiver, self.store);
+                let latest = self.latest_copy.clone();
+                let remember =
+                    move |taken_bytes| *latest.lock().unwrap() = Some(TriedCopy { taken_bytes, freed_at });
+                let receive = snapshot::receive(receiver, self.store, remember);
                 let state = snapshot::to_the_end(sender, self.store, receive).await?;
                 let install = |store: &Store| {
                     store.install(state)?;

@@ -9,17 +9,20 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
-use openraft::{EntryPayload, ServerState};
+use openraft::{EntryPayload, LogIdOptionExt, ServerState};
 use tokio::time::{Instant, sleep};
 
 pub use self::rule::RollCall;
+use super::fit::CopyRoom;
 use super::incarnation::Incarnation;
 use super::peers::{PeerReply, PeerRequest, Peers};
 use super::raft::Raft;
 use super::raft_types::Ballot;
 use super::replica::{Replica, while_leading};
 use super::roster::{Roster, Voters};
-use super::survey::Attendance;
+use super::store::Store;
+use super::succession::{Candidate, Succession};
+use super::survey::{Attendance, Withheld};
 use crate::wire::CoordinatorId;
 
 /// How many roll calls fit into the silence after which a coordinator is retired.
@@ -30,7 +33,7 @@ const INTERVAL_MAX: Duration = Duration::from_millis(500);
 const RECALLS_PER_SILENCE: u32 = 4;
 
 /// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
-/// too, so that they can tell the leader whom they hear. A leader whose disk is low makes way for one that has room,
+/// too, so that they can tell the leader whom they hear. A leader whose disk is low or slow [makes way](super::succession),
 /// and a follower whose disk is [outgrown](super::fit) hears when the ledger has shrunk.
 pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) -> Infallible {
     let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
@@ -47,30 +50,35 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         if answers.len() == peers.ids().count()
             && let Some(withheld) = answers.values().find_map(|answer| answer.withheld.as_ref())
             && withheld.from.contains(&peers.own_id)
-            && let Ok(own_bytes) = incarnation.store.run(|store| Ok(store.state().disk_bytes())).await
-            && withheld.state_bytes < own_bytes
+            && has_shrunk_enough(replica, incarnation, withheld.clone()).await
         {
             tracing::info!(
                 "the ledger has shrunk; rejoining, to catch up within the room that this disk has"
             );
             peers.doubt();
         }
-        let Some(LeaderState { ballot, roster, holders }) = leading else { continue };
+        let Some(LeaderState { ballot, roster, holders, log_ends, applied_end }) = leading else { continue };
         if std::mem::replace(&mut latest, roster) != roster {
             latest_since = Instant::now();
         }
-        // One from which entries are withheld could not win.
-        let may_succeed = |id| roster.voters.includes(id) && !peers.withheld().contains(&id);
-        if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && may_succeed(**id))
-            && incarnation.store.ask_for_space().await.is_some_and(|space| !space.has_room_for_files())
-        {
-            tracing::warn!("this disk has too little space left to lead; making way for coordinator {to}");
+        let candidates = answers.iter().filter(|&(&id, it)| it.could_lead && roster.voters.includes(id));
+        let candidates = candidates.map(|(&id, _)| Candidate {
+            id,
+            log_end: log_ends.get(&id).copied().unwrap_or_default(),
+            is_withheld: peers.withheld().contains(&id),
+            is_slow: peers.is_slow(id),
+        });
+        let (coordinators, candidates) = (peers.ids().count() + 1, Vec::from_iter(candidates));
+        let space = incarnation.store.ask_for_space().await;
+        let succession =
+            Succession { coordinators, applied_end, is_slow: peers.pace.is_mostly_slow(), space, candidates };
+        if let Some((to, why)) = succession.successor() {
+            tracing::warn!("this disk {why} to lead; making way for coordinator {to}");
             // This fails only when Raft has stopped, which ends this task too.
             let _ = raft.trigger().transfer_leader(to).await;
             continue;
         }
         answers.insert(peers.own_id, replica.attendance().await);
-        let coordinators = peers.ids().count() + 1;
         // Every voter must store the recall, even the slowest.
         let is_overdue = latest_since.elapsed() > silence / RECALLS_PER_SILENCE + peers.slack();
         let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };
@@ -98,11 +106,27 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
     }
 }
 
+/// Whether this follower should give up its vote to catch up. One whose disk is merely low must not do so for every write.
+async fn has_shrunk_enough(replica: &Replica, incarnation: &Incarnation, leader: Withheld) -> bool {
+    let tried = *replica.latest_copy.lock().unwrap();
+    let judge = move |store: &Store| {
+        let last = store.applied()?;
+        let fits = |bytes| CopyRoom { bytes, last, tried }.fits_state(leader.state);
+        let has_missed_a_deletion = leader.state.freed_at >= last.next_index();
+        Ok(leader.state_bytes < store.state().disk_bytes()
+            || has_missed_a_deletion && store.room_for_a_copy().is_some_and(fits))
+    };
+    incarnation.store.run(judge).await == Ok(true)
+}
+
 /// What a leader's Raft knows at one instant.
 struct LeaderState {
     ballot: Ballot,
     roster: Roster,
     holders: BTreeSet<CoordinatorId>,
+    /// The index after the last entry that each is known to hold, and after the last that the leader has applied.
+    log_ends: BTreeMap<CoordinatorId, u64>,
+    applied_end: u64,
 }
 
 impl LeaderState {
@@ -113,6 +137,8 @@ impl LeaderState {
         let roster = Roster::of_stored(&metrics.membership_config);
         let holders = matched.iter().filter(|&(_, &last)| last >= roster.entry).map(|(&id, _)| id);
         Some(LeaderState {
+            log_ends: matched.iter().map(|(&id, last)| (id, last.next_index())).collect(),
+            applied_end: metrics.last_applied.next_index(),
             ballot: metrics.vote.leader_id,
             roster,
             holders: holders.chain([own_id]).collect(),

@@ -10,6 +10,8 @@
 //! 4. **Promote** it once every voter holds the recall and has surveyed it, and all trust the same processes. Only then
 //!    does it catch up.
 //!
+//! A voter that has no room could not store a recall, so nobody is retired or recalled meanwhile.
+//!
 //! The model in `rejoin::model` runs this code, and has a story for each step that loses a verdict without it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +40,9 @@ impl RollCall {
         let missing: Vec<_> = ids().filter(|id| !self.answers.contains_key(id)).collect();
         let is_back = |id| missing.is_empty() && self.all_trust_one_process_as(id) && self.all_agree();
         let all_voters_hold = ids().all(|id| self.holders.contains(&id) || !self.voters.includes(id));
+        let is_any_full = self.answers.values().any(|answer| answer.is_full || answer.withheld.is_some());
         match (self.voters, &missing[..]) {
+            (Voters::Everyone | Voters::Retired(_), _) if is_any_full => None,
             (Voters::Everyone, &[id]) if self.answers.values().all(|answer| answer.silent.contains(&id)) => {
                 Some(Voters::Retired(id))
             }
@@ -94,6 +98,18 @@ mod tests {
         assert_eq!(call.next_voters(), None);
         call.answers.get_mut(&5).unwrap().trusted.insert(1, 7);
         assert_eq!(call.next_voters(), Some(Voters::Everyone));
+    }
+
+    #[test]
+    fn nobody_is_retired_or_recalled_beside_a_voter_that_could_not_store_the_recall() {
+        for (voters, present) in
+            [(Voters::Everyone, &[1, 2, 3, 4][..]), (Voters::Retired(5), &[1, 2, 3, 4, 5])]
+        {
+            let mut call = roll_call(voters, present);
+            assert!(call.next_voters().is_some());
+            call.answers.get_mut(&2).unwrap().is_full = true;
+            assert_eq!(call.next_voters(), None);
+        }
     }
 
     #[test]

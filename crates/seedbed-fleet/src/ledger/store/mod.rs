@@ -33,6 +33,7 @@ use std::time::{Duration, Instant};
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{SetOnce, watch};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::layout::set_aside;
@@ -70,6 +71,8 @@ pub struct Store {
     room: Room,
     /// What [`space`](Self::space) last found.
     last_space: Mutex<Option<DiskSpace>>,
+    /// What [`room_for_a_copy`](Self::room_for_a_copy) last found.
+    last_room_for_a_copy: Mutex<Option<u64>>,
     pub log: LogStore,
     state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
@@ -78,6 +81,8 @@ pub struct Store {
     pub purge_goal: AtomicU64,
     /// The first error, after which the store must be closed.
     pub failure: SetOnce<StoreError>,
+    /// Every holder must drop the store once this is cancelled.
+    pub closing: CancellationToken,
     pub hangs: Hangs,
     /// When history was last sent to a peer that is catching up.
     copied_at: Mutex<Option<Instant>>,
@@ -129,11 +134,13 @@ impl Store {
         let store = Store {
             room,
             last_space: Mutex::default(),
+            last_room_for_a_copy: Mutex::default(),
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
             purge_goal: AtomicU64::default(),
             failure: SetOnce::new(),
+            closing: CancellationToken::new(),
             hangs: Hangs::default(),
             copied_at: Mutex::new(None),
             data: data.to_owned(),
@@ -317,7 +324,19 @@ impl Store {
 
     /// The free bytes that a copy from a peer may use, with the spare room.
     pub fn room_for_a_copy(&self) -> Option<u64> {
-        Some(DiskSpace::at(&self.data)?.free_bytes + self.room.spare_bytes())
+        let bytes = DiskSpace::at(&self.data).map(|space| space.free_bytes + self.room.spare_bytes());
+        *self.last_room_for_a_copy.lock().unwrap() = bytes;
+        bytes
+    }
+
+    /// The same, when the spare room was last adjusted, or later.
+    pub fn last_room_for_a_copy(&self) -> Option<u64> {
+        *self.last_room_for_a_copy.lock().unwrap()
+    }
+
+    /// Frees the spare room for a copy, until the result is dropped.
+    pub fn lend_spare_room(&self) -> impl Sized {
+        self.room.lend_spare()
     }
 
     /// What has been let in, and has yet to be written to tables.
@@ -342,6 +361,7 @@ impl Store {
     /// Holds room back for deletions.
     pub fn keep_spare_room(&self) {
         self.room.keep_spare(self.log.0.stored_bytes() + self.state().stored_bytes());
+        self.room_for_a_copy();
         self.space();
     }
 

@@ -2,7 +2,7 @@
 //! would fail again at every opening.
 
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, RwLock};
 
 use super::spare::SpareRoom;
 use crate::ledger::disk_space::DiskSpace;
@@ -15,6 +15,8 @@ pub struct Room {
     spare: SpareRoom,
     /// What the compactions under way may write.
     claimed_bytes: Mutex<u64>,
+    /// Held for reading while the spare room is lent.
+    loans: RwLock<()>,
 }
 
 /// Room for one compaction, until this is dropped.
@@ -28,7 +30,12 @@ impl Drop for Claim<'_> {
 
 impl Room {
     pub fn new(data: &Path) -> Room {
-        Room { data: data.into(), spare: SpareRoom::new(data), claimed_bytes: Mutex::default() }
+        Room {
+            data: data.into(),
+            spare: SpareRoom::new(data),
+            claimed_bytes: Mutex::default(),
+            loans: RwLock::default(),
+        }
     }
 
     /// The disk's space, without what is claimed, or kept for deletions.
@@ -55,8 +62,16 @@ impl Room {
         Some(Claim(self, bytes))
     }
 
+    /// Gives up the spare room until the result is dropped.
+    pub fn lend_spare(&self) -> impl Sized {
+        let loan = self.loans.read().unwrap();
+        self.spare.give_up(1);
+        loan
+    }
+
     /// Holds room back for deleting some of the `stored` bytes.
     pub fn keep_spare(&self, stored: u64) {
+        let Ok(_not_lent) = self.loans.try_write() else { return };
         let Some(space) = DiskSpace::at(&self.data) else { return };
         let claimed = self.claimed_bytes.lock().unwrap();
         if let Err(error) = self.spare.adjust(stored, &space.without(*claimed)) {

@@ -26,6 +26,7 @@ use super::durability::Durability;
 use super::room::Room;
 use super::settings::Values;
 use crate::ledger::command::CommandResult;
+use crate::ledger::disk_space::{StateSize, space_taken_by};
 use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Key, Rows, Scan};
 use crate::ledger::machine::schema::tag;
@@ -57,6 +58,12 @@ struct StateHead {
 
 impl Storable for StateHead {}
 
+impl StateHead {
+    fn index(&self) -> u64 {
+        self.meta.last_log_id.map_or(0, |id| id.index)
+    }
+}
+
 fn head_key() -> Key<StateHead> {
     Key::new(0)
 }
@@ -72,6 +79,8 @@ pub struct StateStore {
     pub generation: u64,
     /// For each tree, the size of the rows removed since it was compacted.
     removed_bytes: [AtomicU64; TREES.len()],
+    /// As in [`StateSize`].
+    freed_at: AtomicU64,
     /// For each tree, what the last attempt to compact it has found. There is none before the first.
     findings: Mutex<[Option<Finding>; TREES.len()]>,
     /// Each snapshot has a clone.
@@ -115,7 +124,17 @@ impl StateStore {
         let database = Database::open(&path, &TREES, Durability::Later, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
         let (removed_bytes, findings, snapshots, synced_leader) = Default::default();
-        Ok(StateStore { database, generation, removed_bytes, findings, snapshots, synced_leader, directory })
+        let freed_at = StateView(database.view()).head()?.index().into();
+        Ok(StateStore {
+            database,
+            generation,
+            removed_bytes,
+            freed_at,
+            findings,
+            snapshots,
+            synced_leader,
+            directory,
+        })
     }
 
     /// Decides whether this generation stays on disk after it is dropped.
@@ -166,9 +185,24 @@ impl StateStore {
         self.database.unflushed_bytes()
     }
 
-    /// The least that a copy of it is likely to take. Its files also hold rows that have been replaced.
-    pub fn copy_bytes(&self) -> u64 {
-        self.disk_bytes().saturating_sub(self.removed_bytes()) / 4 * 3
+    /// Tables also hold rows that have been replaced, and rows in memory have yet to be compressed. Neither is so of chunks.
+    pub fn size(&self) -> StateSize {
+        let of_tree = |tree: usize| {
+            let removed = self.removed_bytes[tree].load(Ordering::Relaxed);
+            match tree == tree_of(tag::CHUNK) {
+                true => self.database.large_value_bytes(tree).saturating_sub(removed),
+                false => self.database.disk_bytes(tree).saturating_sub(removed) / 4 * 3,
+            }
+        };
+        StateSize {
+            freed_at: self.freed_at.load(Ordering::Relaxed),
+            copy_bytes: (0..TREES.len()).map(of_tree).sum(),
+        }
+    }
+
+    /// All that its directory takes, even in files that are unfinished.
+    pub fn taken_bytes(&self) -> u64 {
+        space_taken_by(&self.directory.path)
     }
 
     pub fn removed_bytes(&self) -> u64 {
@@ -298,6 +332,8 @@ impl StateStore {
             head.sum = head.sum.wrapping_sub(old.checksum).wrapping_add(RowSummary::of(key, new).checksum);
             if new.is_none() {
                 self.removed_bytes[tree_of(key[0])].fetch_add(old.bytes, Ordering::Relaxed);
+                self.freed_at
+                    .fetch_max(if key[0] >= tag::VERDICT { head.index() } else { 0 }, Ordering::Relaxed);
             }
         }
         writes.insert(head_key().bytes, Some(head.encode()));
@@ -316,6 +352,7 @@ impl StateStore {
         let mut sum = ChecksumTotal::default();
         self.database.fill(rows.inspect(|(key, value)| sum.add(key, value)).peekable())?;
         let head = self.view().head()?;
+        self.freed_at.store(head.index(), Ordering::Relaxed);
         Ok(head.meta.last_log_id.is_some() && head.sum == sum.0)
     }
 }

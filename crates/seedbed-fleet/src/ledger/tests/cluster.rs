@@ -15,8 +15,9 @@ use tokio::task::JoinSet;
 
 use super::{SWEEP, begin, pass, trace_of};
 use crate::config::{self, CoordinatorConfig, Layout, Membership};
+use crate::ledger::backup_offer::BackupOffer;
 use crate::ledger::*;
-use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Listener, Reloader, Role};
+use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint, Listener, Reloader, Role, Service};
 
 pub const RUNS: u64 = 1_000_000;
 /// Turns a hang into a failure. No test is meant to come near it.
@@ -239,6 +240,32 @@ impl Cluster {
 
     pub async fn write(&self, commands: Vec<Command>) -> (Vec<CommandResult>, Position) {
         self.ask(async |leader| leader.write(commands.clone()).await).await.unwrap()
+    }
+
+    /// The leader, and a connection on which it is about to send the pages of a backup.
+    pub async fn begin_a_backup(&self) -> (CoordinatorId, Connection) {
+        let endpoint = Endpoint::new(&self.membership(1)).unwrap();
+        let (mut listener, mut file) =
+            (endpoint.listen("127.0.0.1:0".parse().unwrap()).unwrap(), self.membership(2));
+        file.coordinators[0] = listener.address().to_string();
+        let caller = Endpoint::new(&file).unwrap();
+        loop {
+            let (connection, accepted) = tokio::join!(caller.connect(1, Service::Backup), listener.accept());
+            let (leader, mut connection) = (self.leader().await, connection.unwrap());
+            let id = leader.status().id;
+            tokio::spawn(async move { leader.serve_backup(accepted.connection).await });
+            if connection.recv::<BackupOffer>().await.unwrap().is_ok() {
+                return (id, connection);
+            }
+        }
+    }
+
+    /// Returns once the leader has had a new answer from `id`. It has that to one write by the time that `id` applies the next.
+    pub async fn until_heard(&self, id: CoordinatorId) {
+        for _ in 0..2 {
+            let (_, position) = self.write(Vec::new()).await;
+            soon("a write", self.ledger(id).changes().wait_for(|at| *at >= position)).await.unwrap();
+        }
     }
 
     /// Saves a pass for each of `runs`.

@@ -276,3 +276,20 @@ async fn coordinators_that_are_further_apart_than_the_usual_election_timeout_ser
 
     cluster.assert_saved(2, 8).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_alone_is_slow_makes_way() {
+    let cluster = Cluster::new(3).await;
+    let slow = cluster.leader().await;
+    let keep_writing = async {
+        while cluster.leader().await.status().id == slow.status().id {
+            (0..16).for_each(|_| slow.peers().pace.note(std::time::Duration::from_millis(800)));
+            cluster.write(Vec::new()).await;
+        }
+    };
+
+    soon("another leader", keep_writing).await;
+
+    cluster.save(0..1).await;
+    cluster.assert_saved(slow.status().id, 1).await;
+}

@@ -266,3 +266,33 @@ async fn a_leader_whose_links_lose_every_large_packet_is_replaced() {
     is_broken.send_replace(false);
     cluster.assert_saved(1, 10).await;
 }
+
+/// The leader of five has a sound link to one follower, and two that lose every large packet. The last takes nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_entries_stall_is_replaced_whatever_keeps_another_peer_from_taking_them() {
+    let rows = ["dead", "cut off", "rejoining"].map(async |last| {
+        let (cluster, is_broken) = (Cluster::new(5).await, tokio::sync::watch::Sender::new(false));
+        let mut file = cluster.membership(1);
+        for address in &mut file.coordinators[2..4] {
+            *address = way_for_small_packets_to(address.clone(), is_broken.subscribe()).await;
+        }
+        cluster.stop(1).await;
+        cluster.start_with(1, cluster.data(1), &file);
+        cluster.assert_saved(1, 0).await;
+        while cluster.leader().await.status().id != 1 {
+            cluster.leader().await.make_way_for(1).await;
+            cluster.write(Vec::new()).await;
+        }
+        cluster.stop(5).await;
+        if last != "dead" {
+            cluster.cut_links(if last == "rejoining" { &[(5, 2)] } else { &[(5, 1)] });
+            cluster.start(5);
+        }
+
+        is_broken.send_replace(true);
+
+        cluster.write(Command::upload(noise(0, 20_000)).collect()).await;
+        cluster.save(0..10).await;
+    });
+    futures_util::future::join_all(rows).await;
+}

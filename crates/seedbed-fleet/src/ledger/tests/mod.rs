@@ -12,6 +12,7 @@ mod outgrown;
 mod owners;
 mod races;
 mod released;
+mod restarts;
 mod retirement;
 mod room;
 mod samples;

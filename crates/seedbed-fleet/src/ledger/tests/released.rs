@@ -111,7 +111,8 @@ async fn no_number_of_sweeps_expires_one_of_a_released_cluster_or_its_backup() {
 #[test]
 fn a_restore_removes_what_a_killed_one_has_left_but_not_what_one_is_using() {
     let parent = TempDir::new().unwrap();
-    let staged = ["new/.seedbed-restore-a", ".seedbed-restore-b", ".seedbed-restore-c"]
+    let staged = ["new/", "", ""]
+        .map(|place| place.to_owned() + &crate::abandoned::temporary_name(".seedbed-restore-"))
         .map(|it| parent.path().join(it));
     staged.iter().for_each(|it| fs::create_dir_all(it.join("coordinator-1")).unwrap());
     let in_use = fs::File::open(&staged[2]).unwrap();

@@ -9,8 +9,9 @@ use seedbed_format::{Digest, RunOutcome};
 
 use super::cluster::{Cluster, RUNS, identity, soon};
 use super::{BUILD, HUNG_DISKS, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
+use crate::ledger::backup::settings_for;
 use crate::ledger::disk_space::DiskSpace;
-use crate::ledger::snapshot::Snapshot;
+use crate::ledger::snapshot::{Snapshot, receive_rows};
 use crate::ledger::store::Store;
 use crate::ledger::*;
 
@@ -257,6 +258,20 @@ async fn a_leader_whose_disk_is_low_makes_way_for_one_that_has_room() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_alone_has_no_room_for_sweeps_makes_way_although_it_has_room_for_files() {
+    let cluster = Cluster::new(3).await;
+    let [leader, ..] = cluster.roles().await;
+
+    LOW_DISKS.lock().unwrap().insert(cluster.data(leader), 900 << 20);
+
+    cluster.until(leader, |phase| matches!(phase, LedgerPhase::Following { .. })).await;
+    for id in cluster.ids() {
+        cluster.until_heard(id).await;
+    }
+    assert_eq!(cluster.write(vec![submit(SweepId(8), spec(), 1)]).await.0, [Ok(CommandEffect::New)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_peer_that_asks_for_copies_for_ever_does_not_stop_the_purging() {
     let cluster = Cluster::with_log_kib(1, 1024).await;
     let store = cluster.ledger(1).store();
@@ -331,4 +346,22 @@ async fn a_leader_whose_file_system_does_not_answer_says_so_and_is_replaced() {
     cluster.assert_saved(other, 10).await;
     drop(mend);
     cluster.assert_saved(hung, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_the_retention_that_an_edit_has_just_raised() {
+    let cluster = Cluster::new(3).await;
+    for keep_days in [30, 90, 365] {
+        cluster.settings.take_edits(&LedgerSettings { keep_days, ..LedgerSettings::default() });
+
+        let (_, mut connection) = cluster.begin_a_backup().await;
+
+        let (data, mut rows) = (tempfile::tempdir().unwrap(), Vec::new());
+        while let Some(page) = receive_rows(&mut connection.receiver).await.unwrap() {
+            rows.extend(page);
+        }
+        let state = open_store(data.path()).unwrap().new_generation().unwrap();
+        assert!(state.fill(rows.into_iter()).unwrap());
+        assert_eq!(settings_for(&LedgerView::new(state.view().rows())).unwrap().keep_days, keep_days);
+    }
 }

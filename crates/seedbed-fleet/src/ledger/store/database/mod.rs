@@ -286,6 +286,12 @@ impl Database {
         self.shared.trees[tree].1.disk_space()
     }
 
+    /// The size of one tree of large values, in files and in memory, without those that are known to be dead.
+    pub fn large_value_bytes(&self, tree: usize) -> u64 {
+        let tree = &self.shared.trees[tree].1;
+        (tree.disk_space() + tree.tree.active_memtable().size()).saturating_sub(tree.fragmented_blob_bytes())
+    }
+
     /// The size of all its trees, in files and in memory.
     pub fn stored_bytes(&self) -> u64 {
         self.unflushed_bytes() + self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum::<u64>()

@@ -11,7 +11,8 @@ use seedbed_image::Image;
 fn main() {
     println!("cargo::rerun-if-changed=programs");
     let mut images = vec![
-        compile("c", &["cc", "-O2", "-pthread"], "programs/cases.c"),
+        compile("c", &["cc", "-O2", "-pthread"], "programs/cases.c")
+            .file("/bin/node.py", "programs/messages.py"),
         compile("static-c", &["cc", "-O2", "-pthread", "-static", "-DSTATIC", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
         compile("rust", &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=debuginfo"], "programs/locks.rs"),

@@ -1,4 +1,4 @@
-# AA17. An executable's deadlock among Go's or `parking_lot`'s locks passes if another thread can wake
+# AA17. A deadlock among Go's or `parking_lot`'s locks passes if the executable is stripped, or goes on to exit
 
 Status: open
 
@@ -12,8 +12,12 @@ A process that holds more than the scenario's bound is inconclusive, however low
 
 The tests are `deadlocks` and `limits::a_lower_bound_holds_for_a_process_too` in `examples/executables`, which failed before the fix. The case of a reader that waits to write was run again, and is right.
 
-**What is left.** Beside a thread that can wake, a deadlock of Go's mutexes passes, since those make no call at all. So does one of `parking_lot`'s locks, or of Rust's lock for readers in a stripped program.
+**Fixed later.** Go's table of goroutines is read, and `parking_lot`'s waits are told by their functions. Their holders cannot be found, so the run is inconclusive if one and the same wait lasts from the stop until the boot has run on for 12 s.
+The cost is that a correct program needs `may_wait_for_good` if it keeps such a lock while it waits for input, and another goroutine wants it. Rust's lock for readers is followed in a stripped program too.
+The tests are `a_goroutines_wait_for_a_mutex_must_end` and `a_wait_for_a_lock_of_parking_lot_must_end`, which failed before the fix. The second has a stand-in for the library, and the real one was tried once. The case of Go's crossed mutexes was run again, and is right. Only Go 1.19 was tried.
 
-**Case.** `tests/open-bugs/programs/crossed-locks-of-go.sh`.
+**What is left.** Without symbols, neither the table nor those functions can be found. After an exit nothing is run on to show that a wait ends, so none is blamed. A lock of the program's own is followed only if its word is 2 while it is wanted. There was no time to try a fix.
+
+**Case.** `tests/open-bugs/programs/crossed-locks-of-go.sh`, whose program is now stripped.
 
 **Found since:** BT3 to BT6.

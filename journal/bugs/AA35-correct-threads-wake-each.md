@@ -9,3 +9,5 @@ Status: open
 
 **What is left.** A timeout of `epoll_wait` still does not count, since a runtime's timers go on beside a task that never ends. And a bounded loop around `spin_loop` of 100,000 rounds takes 65 ms, where Linux needs 4
 ([TO6](TO6-counting-spin-takes-minutes.md)). No fix was tried for either. `tests/open-bugs/scenarios/bounded-spin.sh` shows the second.
+
+The second is the price of TO6's fix. Each round costs a trap, so true time makes a counting wait take 25 times as many, and a later start of the longer pauses would only move the limit. There was no time to try anything else.

@@ -9,3 +9,5 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a mo
 **What is left.** Every silent return from `main` has one stack, so a site would let one listed exit hide another. Go's stacks, and those of stripped interpreters, are not followed. Their last words alone have not been tried, and BQ5 and BQ6 show how such an id lets one exit hide another.
 
 **Case.** `tests/open-bugs/programs/exits-are-one-group.sh`.
+
+The silent stack alone was weighed again, and not built. With `-O2`, GCC gives two silent calls of `exit(1)` in one function one instruction, so listing one would hide the other. There was no time to follow Go's stacks.

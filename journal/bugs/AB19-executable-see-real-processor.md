@@ -16,3 +16,5 @@ Shrinking's trials boot from snapshots. CI compares three searches of one seed w
 The test is `an_approximation_is_the_exact_result_and_not_the_machines` in `examples/executables`, which failed before the fix. Its case was run again, and is right.
 
 **What is left.** Undefined flags and `xsave` cannot be trapped at a bearable cost, and no fix has been tried. `tests/open-bugs/programs/real-saved-state.sh` shows that `xsave` names the real processor's kinds of state.
+
+There was no time for it in the last work on 0.5.0 either.

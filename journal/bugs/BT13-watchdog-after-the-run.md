@@ -1,6 +1,6 @@
 # BT13. A healthy node that never exits in the run is now inconclusive if it has a watchdog, and a thread waited busily at its start
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). The boot is run on for 12 s with no datagram, so its watchdog fires. That end goes to `fate_of_ended`, whose trials cannot acquit it: the first lacks `main`, and the second meets the same watchdog, where `any_acquits` is false within a trial. BT10 has the same root.
 
-**Fix.** None has been built. The run is inconclusive, and `allow_busy_nodes` lets it pass. Trying the boot without the exiting thread from where the work came to wait is left to try.
+**Fix.** That of [BT10](BT10-wait-that-ends-before-the-exit.md). The first form still refused the tester's node, whose exit is not allowed and so left it beyond judging. Apart from the run, an exit or an abort no longer does that.
 
-**Test.** Expected to fail: `tests/open-bugs/BT13/watchdog-after-the-run.sh`.
+**Test.** The rows of `work_at_an_exit::an_exit_is_blamed_only_for_work_that_it_may_have_held_up` that end after 3 s, which failed before the fix. The tester's case was run again, and is right.

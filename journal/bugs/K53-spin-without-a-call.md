@@ -49,3 +49,5 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
 - **Fix tried, or shown impossible:** A timer was tried
 - **Left to try:** Retry with points at every block
 - **Evidence:** Read
+
+There was no time to try that for 0.5.0.

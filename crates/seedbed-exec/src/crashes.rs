@@ -1,6 +1,6 @@
 //! Telling a crash from an exit, when the program's own handler or runtime ends the process for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use seedbed_format::Exit;
@@ -19,11 +19,13 @@ pub(crate) struct Crashes {
     meant: Vec<u8>,
     /// For each thread, the fault whose handler it has entered and not left.
     handled: RefCell<BTreeMap<u64, Fault>>,
+    /// Whether the boot was stopped with a thread in such a handler.
+    is_suspected: Cell<bool>,
 }
 
 impl Crashes {
     pub fn new(meant: Vec<u8>) -> Self {
-        Self { meant, handled: RefCell::default() }
+        Self { meant, handled: RefCell::default(), is_suspected: Cell::new(false) }
     }
 
     pub fn enter_handler(&self, thread: u64, fault: Fault) {
@@ -37,6 +39,15 @@ impl Crashes {
     /// The fault whose handler some thread is in.
     pub fn handled_fault(&self) -> Option<Fault> {
         self.handled.borrow().values().next().copied()
+    }
+
+    /// The same for a boot that has been stopped. If it goes on to crash, that has begun in the run.
+    pub fn suspect_handled_fault(&self) -> Option<Fault> {
+        self.handled_fault().inspect(|_| self.is_suspected.set(true))
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected.get()
     }
 
     /// Whether a crash ends a process in this way, and the scenario has not said that this program means it.

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use seedbed_format::Digest;
 use seedbed_host::foreign::{self, Examiner};
 use seedbed_kernel::{Kernel, Stream, ThreadId};
 
 use crate::futex_waits::{Awaited, ENDED, Waiter};
 use crate::process::Process;
-use crate::stack;
+use crate::{goroutines, stack};
 
 /// The threads that wait with no time limit, and what each waits for.
 struct Waits<'a> {
@@ -33,7 +34,7 @@ impl<'a> Waits<'a> {
             Awaited::Perhaps(others) | Awaited::PerhapsEnds(others) => {
                 takes_guesses.then_some((waiter.id, others))
             }
-            Awaited::Nobody | Awaited::Unknown => None,
+            Awaited::SomeHolder | Awaited::Nobody | Awaited::Unknown => None,
         });
         let living = self.process.exit_words.borrow();
         let or_ended = |&id: &u64| if living.contains_key(&id) && !gone.contains(&id) { id } else { ENDED };
@@ -56,13 +57,34 @@ impl<'a> Waits<'a> {
         }))
     }
 
+    /// Where a lock is wanted whose holder cannot be found, if that wait has gone on since the boot left the run.
+    /// After an exit nothing could show that it ends.
+    fn lasting_wait(&self) -> Option<String> {
+        let Self { process, kernel, all } = self;
+        if process.has_ended.get() {
+            return None;
+        }
+        let of_threads = all.iter().filter(|(_, awaited)| matches!(awaited, Awaited::SomeHolder));
+        let of_threads =
+            of_threads.map(|(it, _)| (Digest::of(bytemuck::bytes_of(&[it.id, it.calls])), it.registers.rip));
+        let mut waits = BTreeMap::from_iter(of_threads.chain(goroutines::waits_for_mutexes(process)));
+        let lasting = &mut *process.lasting_waits.borrow_mut();
+        waits.retain(|wait, _| lasting.as_ref().is_none_or(|all| all.contains(wait)));
+        *lasting = kernel.has_left_run().then(|| waits.keys().copied().collect());
+        waits.into_values().min().map(|address| process.describe(address))
+    }
+
     /// Why there may be a deadlock, although none is certain.
     fn doubt(&self) -> Option<String> {
+        if let Some(place) = self.lasting_wait() {
+            return Some(format!(": it waits for a lock that nothing frees within 10 s, {place}"));
+        }
         let guessed = self.lines(true);
         if !guessed.is_empty() {
             return Some(format!(", if these are locks: {}", guessed.join("; ")));
         }
-        let (waiter, _) = self.all.iter().find(|(_, awaited)| matches!(awaited, Awaited::Unknown))?;
+        let (waiter, _) =
+            self.all.iter().find(|(_, awaited)| matches!(awaited, Awaited::Unknown | Awaited::SomeHolder))?;
         (self.all.len() == self.process.exit_words.borrow().len()).then(|| {
             let place = stack::describe_caller(self.process, waiter.registers);
             format!(
@@ -75,6 +97,12 @@ impl<'a> Waits<'a> {
 
 impl Examiner for Process {
     fn deadlocked(&self, kernel: &Kernel) -> Result<Vec<String>, String> {
+        if let Some((_, at)) = self.crashes.suspect_handled_fault().filter(|_| !self.may_wait_for_good) {
+            return Err(format!(
+                "was stopped in the handler of a fault, which does not end, {}",
+                self.describe(at.rip)
+            ));
+        }
         let Some(waits) = Waits::of(self, kernel) else { return Ok(Vec::new()) };
         let certain = waits.lines(false);
         match (certain.is_empty() && !self.may_wait_for_good).then(|| waits.doubt()).flatten() {

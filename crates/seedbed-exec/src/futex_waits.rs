@@ -58,6 +58,20 @@ mod rust {
     pub const READERS_WAIT: u32 = 1 << 30;
     pub const WRITERS_WAIT: u32 = 1 << 31;
     pub const CHANNELS: [&str; 3] = ["4mpmc", "4mpsc", "crossbeam_channel"];
+
+    /// Whether this is a function in which a lock of `parking_lot` or `dashmap` waits.
+    pub fn is_parking_lock(name: &str) -> bool {
+        let waits = [
+            "lock_slow",
+            "lock_shared_slow",
+            "lock_exclusive_slow",
+            "lock_upgradable_slow",
+            "upgrade_slow",
+            "wait_for_readers",
+        ];
+        ["11parking_lot", "7dashmap"].iter().any(|it| name.contains(it))
+            && waits.iter().any(|it| name.contains(it))
+    }
 }
 
 pub(crate) enum Awaited {
@@ -67,6 +81,8 @@ pub(crate) enum Awaited {
     Perhaps(Vec<u64>),
     /// It is parked, perhaps until these threads of a scope have ended.
     PerhapsEnds(Vec<u64>),
+    /// A lock whose holder cannot be found.
+    SomeHolder,
     /// A condition, or a lock that it is about to get.
     Nobody,
     Unknown,
@@ -86,6 +102,8 @@ pub(crate) struct Waiter<'a> {
     pub id: u64,
     pub name: &'a str,
     pub registers: Registers,
+    /// How often it had called `futex` before.
+    pub calls: u64,
     address: u64,
     word: u32,
     /// The innermost ones.
@@ -99,7 +117,7 @@ impl<'a> Waiter<'a> {
                 return None;
             };
             let (thread, id, name) = (state.id, kernel.thread_number(state.id), state.name);
-            let registers = *process.futex_calls.borrow().get(&id)?;
+            let (calls, registers) = *process.futex_calls.borrow().get(&id)?;
             let places = stack::places(process, registers).take(4).flatten().collect();
             Some(Self {
                 process,
@@ -108,6 +126,7 @@ impl<'a> Waiter<'a> {
                 id,
                 name,
                 registers,
+                calls,
                 address,
                 word: process.word_at(address),
                 places,
@@ -168,6 +187,9 @@ impl<'a> Waiter<'a> {
             }
             _ if self.is_in("__cxa_guard_acquire") => {
                 Awaited::Threads(self.holders(LockKind::ForeignOnce, address)?)
+            }
+            _ if self.places.iter().filter_map(|it| it.function).any(rust::is_parking_lock) => {
+                Awaited::SomeHolder
             }
             _ if word == rust::PARKED || self.is_in_condition() => Awaited::Nobody,
             glibc::ONCE_RUNS if is_in_glibc => {

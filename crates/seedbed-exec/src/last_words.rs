@@ -1,4 +1,5 @@
-//! What a thread has printed since it last looked for input or slept.
+//! What a thread has printed since it last looked for input or slept. A complaint before its latest sleeps is kept too, since a
+//! program may take time to shut down after its error.
 //!
 //! A compiler merges the calls of `abort` or `exit` in a function, and a runtime has one for all errors. So their site is more than their stack.
 //! Values are left out of it, since they differ between runs. What looks like one is kept if it is part of the program's own text.
@@ -17,13 +18,29 @@ const CONSTANT_MIN: usize = 4;
 const SEARCHES_MAX: usize = 100;
 const OPERATORS: &[u8] = b"<>=!&|*%^~+";
 /// What comes before the number of a line of source.
-const BEFORE_LINES: [&str; 11] =
-    [".c:", ".cc:", ".cpp:", ".cxx:", ".h:", ".hpp:", ".rs:", ".go:", "js:", ".ts:", "\", line "];
+const BEFORE_LINES: [&str; 14] = [
+    ".c:",
+    ".cc:",
+    ".cpp:",
+    ".cxx:",
+    ".h:",
+    ".hpp:",
+    ".rs:",
+    ".go:",
+    "js:",
+    ".ts:",
+    ".py:",
+    ".rb:",
+    ".lua:",
+    "\", line ",
+];
 
 #[derive(Default)]
 pub(crate) struct LastWords {
     text: RefCell<Vec<u8>>,
     has_complaint: Cell<bool>,
+    /// The latest words with a complaint that nothing but a sleep has ended, unless it has looked for input since.
+    before_sleep: RefCell<Vec<u8>>,
 }
 
 fn is_in_word(byte: &u8) -> bool {
@@ -48,17 +65,19 @@ impl LastWords {
     /// Reading a file is no look for input. An interpreter does that in the middle of a traceback, to quote its lines.
     pub fn note_call(&self, number: Sysno, is_on_a_file: impl FnOnce() -> bool) {
         use Sysno::*;
-        if matches!(number, read | readv) && !is_on_a_file()
-            || matches!(
-                number,
-                recvfrom | recvmsg | recvmmsg | accept | accept4 | nanosleep | clock_nanosleep
-            )
+        if matches!(number, nanosleep | clock_nanosleep) {
+            let text = self.text.take();
+            if self.has_complaint.take() {
+                self.before_sleep.replace(text);
+            }
+        } else if matches!(number, read | readv) && !is_on_a_file()
+            || matches!(number, recvfrom | recvmsg | recvmmsg | accept | accept4)
             || matches!(
                 number,
                 poll | ppoll | select | pselect6 | epoll_wait | epoll_pwait | epoll_pwait2 | pause
             )
         {
-            self.text.borrow_mut().clear();
+            [&self.text, &self.before_sleep].iter().for_each(|part| part.borrow_mut().clear());
             self.has_complaint.set(false);
         }
     }
@@ -68,9 +87,10 @@ impl LastWords {
         self.has_complaint.get()
     }
 
-    /// The site that these words make of a stack's. `constants` are the read-only data of the files on that stack.
+    /// The site that these words make of a stack's. `constants` are the program's own text.
     pub fn narrow(&self, site: &str, constants: &[&[u8]]) -> String {
-        let (text, mut searches) = (self.text.borrow(), 0..SEARCHES_MAX);
+        let text = [&self.before_sleep, &self.text].map(|part| part.borrow().clone()).concat();
+        let mut searches = 0..SEARCHES_MAX;
         let mut is_constant = |part: &[u8]| {
             part.len() >= CONSTANT_MIN
                 && part.iter().any(u8::is_ascii_alphabetic)

@@ -26,6 +26,7 @@ mod deadlocks;
 pub mod discv5;
 mod executable;
 mod futex_waits;
+mod goroutines;
 mod images;
 mod instructions;
 mod last_words;

@@ -1,11 +1,12 @@
 //! What the threads of one boot share.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::offset_of;
 use std::time::Duration;
 
 use bytemuck::pod_read_unaligned;
+use seedbed_format::Digest;
 use seedbed_host::foreign::{Proxy, give_up};
 use seedbed_kernel::{Stream, Sysno};
 use seedbed_sim::LineStep;
@@ -40,8 +41,12 @@ pub(crate) struct Process {
     pub started_at: Duration,
     /// The ids of the program's threads that have not ended, each with the address that is cleared when it does.
     pub exit_words: RefCell<BTreeMap<u64, u64>>,
-    /// The registers with which each last called `futex`.
-    pub futex_calls: RefCell<BTreeMap<u64, Registers>>,
+    /// How often each has called `futex`, and the registers with which it last did.
+    pub futex_calls: RefCell<BTreeMap<u64, (u64, Registers)>>,
+    /// The waits for locks with no known holder that have been found at every look since the boot left the run.
+    pub lasting_waits: RefCell<Option<BTreeSet<Digest>>>,
+    /// Whether a thread has ended it.
+    pub has_ended: Cell<bool>,
     /// What each futex held when it was last woken.
     pub words_at_wakes: RefCell<BTreeMap<u64, u32>>,
     /// The thread that started each of the others.
@@ -78,6 +83,8 @@ impl Process {
             on_listening: Cell::default(),
             exit_words: RefCell::default(),
             futex_calls: RefCell::default(),
+            lasting_waits: RefCell::default(),
+            has_ended: Cell::default(),
             words_at_wakes: RefCell::default(),
             parents: RefCell::default(),
             may_wait_for_good,

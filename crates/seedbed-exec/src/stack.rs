@@ -23,6 +23,9 @@ const INSTRUCTION: usize = X86_64::RA.0 as usize;
 /// The functions through which a static program asks its C library to end it.
 const WAYS_OUT: [&str; 6] = ["exit", "Exit", "run_exit_handlers", "quick_exit", "abort", "raise"];
 
+const SCRIPTS: [&str; 6] = [".py", ".js", ".mjs", ".cjs", ".rb", ".lua"];
+const LIBRARIES: [&str; 3] = ["/lib/python", "/lib/ruby", "/node_modules/"];
+
 /// Where each frame is, from the innermost. The last is `None` if the stack cannot be followed to its end.
 pub(crate) fn places(process: &Process, registers: Registers) -> impl Iterator<Item = Option<Place>> {
     let Registers {
@@ -84,14 +87,20 @@ pub(crate) fn site(process: &Process, registers: Registers) -> Option<String> {
     (!calls.is_empty()).then(|| format!("{:.8}", Digest::of(calls.as_bytes())))
 }
 
-/// The read-only data of each file that has a frame on the stack, apart from the C library.
+/// The read-only data of each file that has a frame on the stack, apart from the C library, and the scripts of the image
+/// that are no part of an interpreter's library.
 pub(crate) fn constants(process: &Process, registers: Registers) -> Vec<&'static [u8]> {
     let own = places(process, registers).flatten().filter(|place| !is_in_c_library(place));
     let files = BTreeMap::from_iter(own.map(|place| (place.path, place.file)));
     let data = files
         .values()
         .map(|file| Some(file.section_data(&file.section_header_by_name(".rodata").ok()??).ok()?.0));
-    data.flatten().collect()
+    let is_script = |path: &str| {
+        SCRIPTS.iter().any(|ending| path.ends_with(ending))
+            && !LIBRARIES.iter().any(|part| path.contains(part))
+    };
+    let scripts = process.image.files().filter(|(path, _)| is_script(path)).map(|(_, bytes)| bytes);
+    data.flatten().chain(scripts).collect()
 }
 
 /// The next frame outwards. Beyond the last one, the instruction pointer is 0.

@@ -226,7 +226,11 @@ impl Thread {
         self.last_words
             .note_call(number, || self.proxy.with_kernel(|kernel, _| kernel.is_file(arguments[0])));
         if number == Sysno::futex {
-            self.process.futex_calls.borrow_mut().insert(self.id, self.context.registers);
+            let calls = &mut *self.process.futex_calls.borrow_mut();
+            calls.insert(
+                self.id,
+                (calls.get(&self.id).map_or(0, |(count, _)| count + 1), self.context.registers),
+            );
             if arguments[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAKE
                 && let Ok(word) = self.process.space.get(arguments[0])
             {
@@ -449,6 +453,7 @@ impl Thread {
             self.crash_of(fault);
         }
         self.process.end_lines(&self.proxy);
+        self.process.has_ended.set(true);
         self.proxy.exit(exit, !is_from_outside && crashes.may_be_one(exit), || {
             // Every return from `main` has one stack, so an exit without a word has no site.
             let site =
@@ -476,6 +481,14 @@ impl Thread {
     }
 
     fn crash_of(&self, (stop, at): Fault) -> ! {
+        // What a boot does apart from the run is no failure, but this has begun in the run.
+        if self.process.crashes.is_suspected() {
+            let node = self.proxy.with_kernel(|kernel, _| kernel.host_name());
+            give_up(&format!(
+                "{node} was stopped while it was crashing, {}; let it run for longer",
+                self.process.describe(at.rip)
+            ));
+        }
         match stop.signal {
             libc::SIGFPE => self.crash_at(at, "raised an arithmetic fault", ""),
             libc::SIGILL | libc::SIGTRAP => self.crash_at(at, "ran an illegal instruction", ""),

@@ -341,6 +341,8 @@ static void *crash_there(void *none) { return reported_crash(), none; }
 static void crash_in_thread(void) { pthread_join(start(crash_there, 0), 0); }
 static void wait_in_handler(int number, siginfo_t *info, void *context) { for (puts("done");;) pause(); }
 static void crash_and_wait(void) { handle(SIGSEGV, wait_in_handler, 0), crash(); }
+static void linger(int number, siginfo_t *info, void *context) { puts("done"), sleep(2), *argument == 'x' ? _exit(0) : siglongjmp(before_probe, 1); }
+static void crash_slowly(void) { if (handle(SIGSEGV, linger, 0), !sigsetjmp(before_probe, 1)) crash(); }
 static void pass_signal_on(void) { handle(SIGQUIT, report, 0); }
 static void hear_hangup(void) { handle(SIGHUP, on_interruption, SA_RESTART | SA_RESETHAND); }
 static void raise_own(void) { raise(atoi(argument)); }
@@ -497,6 +499,10 @@ static void explain(void) {
   int which = *argument - '0', value = atoi(argument + 1);
   if (*argument == 'o') puts(argument + 1);
   else if (*argument == 'f') fputs(argument + 1, stderr), (void)!read(open("/bin/program", O_RDONLY), &value, 1);
+  else if (*argument == 's') fputs(argument + 1, stderr), usleep(1000), usleep(1000);
+  else if (*argument == 'p') fprintf(stderr, "node.py:%d", value);
+  else if (*argument == 'v') fprintf(stderr, "TLS%d", value);
+  else if (*argument == 't') while (value--) fputs("tick\n", stderr), usleep(1000);
   else fprintf(stderr, reasons[which], value);
   fputs("\nshutting down\n", stderr), abort();
 }
@@ -571,7 +577,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(through_descriptors), CASE(pipe_sizes), CASE(odd_locks), CASE(file_size_limit), CASE(scheduling), CASE(uptime),
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
   CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(hear_hangup), CASE(main_steps), CASE(reserve), CASE(fill),
-  CASE(read_after_line), CASE(crash_in_thread), CASE(crash_and_wait),
+  CASE(read_after_line), CASE(crash_in_thread), CASE(crash_and_wait), CASE(crash_slowly),
 };
 
 int main(void) {

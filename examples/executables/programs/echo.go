@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,12 +43,63 @@ func main() {
 			for atomic.LoadInt32(&isDone) == 0 {
 			}
 			fmt.Println("done")
+		case "lock_steps":
+			for _, steps := range strings.Split(ip, "/") {
+				go follow(steps)
+			}
+			fmt.Println("done")
+		case "main_steps":
+			follow(ip)
 		case "nil":
 			func() {
 				defer func() { fmt.Println("done", recover()) }()
 				fmt.Println(*(*int)(nil))
 			}()
 		}
+	}
+}
+
+var locks [2]sync.Mutex
+var table sync.RWMutex
+
+// Follows steps as `locks.c` does.
+func follow(steps string) {
+	for _, step := range steps {
+		switch step {
+		case 'a', 'b':
+			locks[step-'a'].Lock()
+		case 'A', 'B':
+			locks[step-'A'].Unlock()
+		case 'r':
+			table.RLock()
+		case 'w':
+			table.Lock()
+		case 'c':
+			locks[1].Lock()
+			sync.NewCond(&locks[1]).Wait()
+		case 'j':
+			var group sync.WaitGroup
+			group.Add(1)
+			group.Wait()
+		case 'z':
+			time.Sleep(5 * time.Second)
+		case 'g':
+			for range time.Tick(time.Second) {
+				runtime.GC()
+			}
+		case 'q':
+			for count := 0; count < 30; count++ {
+				go func() {
+					for ; ; locks[0].Unlock() {
+						locks[0].Lock()
+						time.Sleep(50 * time.Millisecond)
+					}
+				}()
+			}
+		case 'x':
+			os.Exit(0)
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -39,6 +39,7 @@ static void *follow(void *steps) {
     case 'Z': while (!flag) sched_yield(); pthread_mutex_lock(&locks[1]), pthread_cond_wait(&never_signalled, &locks[1]); break;
     case 'F': flag = 1; break;
     case 'x': _exit(0);
+    case 'X': sleep(3), exit(1);
     case '0' ... '7': pthread_join(followers[*step - '0'], 0);
   }
   return 0;

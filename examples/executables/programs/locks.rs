@@ -20,6 +20,9 @@ fn follow(steps: &str) {
             b'c' => drop(SIGNALLED.wait(LOCKS[1].lock().unwrap())),
             b'p' => thread::park(),
             b'e' => drop(Box::leak(Box::new(mpsc::channel::<()>())).1.recv()),
+            b'l' => parking_lot::lock_slow(),
+            b'L' => parking_lot::unlock(),
+            b'z' => thread::sleep(Duration::from_secs(5)),
             b'B' => drop(Barrier::new(2).wait()),
             b'i' => ONCE.call_once(|| follow("..a")),
             // The rest are followed in a scope, by its only thread or by one of two.
@@ -28,6 +31,29 @@ fn follow(steps: &str) {
             _ => {}
         }
         thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Waits as that library does, in a function of its name. This program is compiled without cargo.
+mod parking_lot {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+    static IS_PARKED: AtomicU32 = AtomicU32::new(1);
+
+    extern "C" {
+        fn syscall(number: i64, ...) -> i64;
+    }
+
+    #[inline(never)]
+    pub fn lock_slow() {
+        while IS_PARKED.load(SeqCst) == 1 {
+            unsafe { syscall(202, &IS_PARKED, 128, 1, 0usize) };
+        }
+    }
+
+    pub fn unlock() {
+        IS_PARKED.store(0, SeqCst);
+        unsafe { syscall(202, &IS_PARKED, 129, 1) };
     }
 }
 

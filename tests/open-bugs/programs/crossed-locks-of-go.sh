@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# AA17. Two goroutines that cross two mutexes are in a deadlock, although a third can wake.
+# AA17. Two goroutines that cross two mutexes are in a deadlock, although a third can wake and the program is stripped.
 source "$(dirname "$0")/common.sh"
 cat >node.go <<'GO'
 package main
@@ -33,7 +33,7 @@ func main() {
 	}
 }
 GO
-CGO_ENABLED=0 go build -o app/node node.go || broken "cannot compile"
+CGO_ENABLED=0 go build -ldflags=-s -o app/node node.go || broken "cannot compile"
 build
 [ "$(run "start node ordered;wait done;run 5")" = 0 ] || broken "$(why)"
 [ "$(run "start node crossed;run 5")" != 0 ] || wrong "the deadlock passes"

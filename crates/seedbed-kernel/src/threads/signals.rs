@@ -215,6 +215,7 @@ impl Kernel {
 
     /// Takes the signal for a fault of the running thread. As on Linux, it finds no handler if it is blocked or ignored.
     pub fn take_fault(&mut self, signal: i32) -> Delivery {
+        self.threads.has_faulted = true;
         if self.threads.running().signal_mask & bit(signal) != 0 || self.signals.is_ignored(signal) {
             self.signals.actions.remove(&signal);
         }

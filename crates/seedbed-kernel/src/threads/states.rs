@@ -40,6 +40,11 @@ impl Kernel {
         self.threads.started
     }
 
+    /// Whether some thread may be in the handler of a fault.
+    pub fn has_faulted(&self) -> bool {
+        self.threads.has_faulted
+    }
+
     /// Whether some thread waits for another, with no time limit.
     pub fn has_blocked_thread(&self) -> bool {
         let is_blocked = |thread: &Thread| {

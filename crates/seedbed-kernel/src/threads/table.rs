@@ -178,6 +178,8 @@ pub(crate) struct Threads {
     /// When the last sleep ends that a thread was given for yielding.
     pub(super) yields_until: Option<VirtualTime>,
     pub(crate) turns: u64,
+    /// Whether any thread has been given the signal of a fault.
+    pub(super) has_faulted: bool,
     /// Whether any thread has ever had a span.
     pub(crate) has_paused: bool,
     /// When the first of the spans began that have kept the node busy up to now.
@@ -205,6 +207,7 @@ impl Default for Threads {
             is_halted: false,
             yields_until: None,
             turns: 0,
+            has_faulted: false,
             has_paused: false,
             busy_since: None,
             interrupted_after: None,

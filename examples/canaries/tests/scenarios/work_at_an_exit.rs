@@ -56,6 +56,9 @@ impl BlockingNode for Server {
         lock(&|| {
             thread::sleep(millis(idle));
             assert!(end != "panic", "as told");
+            if end == "abort" {
+                std::process::abort();
+            }
             std::process::exit(0)
         })
     }
@@ -63,8 +66,11 @@ impl BlockingNode for Server {
 
 #[seedbed::scenario(params(work = "", busy = 0, idle = 0, end = ""))]
 fn ends_by_itself(sim: &mut Sim<Blocking<Server>>) -> Outcome {
-    let config = (sim.param("work")?, sim.param("busy")?, sim.param("idle")?, sim.param("end")?);
-    sim.allow_exits(None);
+    let end: String = sim.param("end")?;
+    if end != "exit without leave" {
+        sim.allow_exits(None);
+    }
+    let config = (sim.param("work")?, sim.param("busy")?, sim.param("idle")?, end);
     sim.start("ada", config);
     sim.run_for(secs(1))
 }
@@ -78,6 +84,9 @@ fn an_exit_is_blamed_only_for_work_that_it_may_have_held_up() {
         ("wait", "300", "500", "exit", false),
         ("wait", "5", "3000", "exit", false),
         ("wait", "5", "3000", "panic", false),
+        ("wait", "5", "3000", "abort", false),
+        ("wait", "5", "3000", "exit without leave", false),
+        ("poll std", "5", "3000", "exit without leave", true),
         ("wait", "500", "3000", "exit twice", false),
         ("toil", "0", "0", "exit", false),
         ("toil", "0", "20", "exit", false),
@@ -89,7 +98,9 @@ fn an_exit_is_blamed_only_for_work_that_it_may_have_held_up() {
     let mut wrong = Vec::new();
     for case @ (work, busy, idle, end, is_endless) in cases {
         let run = run("ends_by_itself", &[("work", work), ("busy", busy), ("idle", idle), ("end", end)]);
-        let seeds = (0..2).filter(|&seed| is_suspected(Run { seed, ..run.clone() }) != is_endless);
+        // A loop takes seconds to judge.
+        let seeds = (u64::from(is_endless)..2)
+            .filter(|&seed| is_suspected(Run { seed, ..run.clone() }) != is_endless);
         wrong.extend(seeds.map(|seed| (case, seed)));
     }
     assert!(wrong.is_empty(), "{wrong:?}");

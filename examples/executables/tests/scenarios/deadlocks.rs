@@ -179,7 +179,30 @@ fn a_busy_wait_that_is_over_is_not_blamed_at_an_exit() {
         ("c", "Z", ".....F.....x", PASS),
         ("c", "Y/Z", ".....Fx", PASS),
         ("static-c", "Y", ".....F..x", PASS),
+        ("c", "Y", ".....FX", PASS),
         ("c", "y", ".....a..x", LOOP),
+        ("c", "y", ".....aX", LOOP),
+    ]);
+}
+
+#[test]
+fn a_wait_for_a_lock_of_parking_lot_must_end() {
+    expect(&[("rust", "l", ".", DOUBT), ("rust", "l/zL", ".", PASS), ("trusted rust", "l", ".", PASS)]);
+}
+
+#[test]
+#[cfg_attr(not(has_go), ignore = "Go is not installed")]
+fn a_goroutines_wait_for_a_mutex_must_end() {
+    expect(&[
+        ("go", "ab/ba", ".", DOUBT),
+        ("go", "aa/g", ".", DOUBT),
+        ("go", "rw", ".", DOUBT),
+        ("go", "wa/ar", ".", DOUBT),
+        ("go", "azA/.a", ".", PASS),
+        ("go", "c/j", ".", PASS),
+        ("go", "q", ".", PASS),
+        ("go", "azA/.a", "...x", PASS),
+        ("trusted go", "a/.a", ".", PASS),
     ]);
 }
 

@@ -313,3 +313,18 @@ fn a_pause_at_a_line_shows_on_the_clock(sim: &mut Sim<Lines>) -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn a_program_that_is_stopped_in_the_handler_of_a_fault_passes_only_if_it_recovers() {
+    let mut runner = runner();
+    for (before, signal, expected) in [
+        ("crash_and_wait", "terminate", "was stopped in the handler of a fault"),
+        ("crash_slowly x", "terminate", "was stopped while it was crashing"),
+        ("crash_slowly recovers", "terminate", "Passed"),
+        ("signals", "terminate", "Passed"),
+    ] {
+        let run = run("is_signalled", &[("before", before), ("signal", signal), ("after", "date")]);
+        let found = format!("{:?}", attempt(&mut runner, &run).map(|(ending, _)| ending.conclusion));
+        assert!(found.contains(expected), "{before}: {found}");
+    }
+}

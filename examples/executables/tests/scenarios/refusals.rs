@@ -79,12 +79,15 @@ fn last_words_differ_by_all_that_is_the_programs_own_text_and_by_no_value() {
         let verdict = runner.run(&lines("c", &format!("explain {case}"))).unwrap().verdict;
         verdict.failures[0].covering_groups()[0]
     };
-    let distinct =
-        ["0", "1", "2", "3", "4", "5", "6", "712", "713", "81", "owrong", "ocorrupt", "fping", "fpong"];
+    let distinct = [
+        "0", "1", "2", "3", "4", "5", "6", "712", "713", "81", "owrong", "ocorrupt", "fping", "fpong", "sup",
+        "sdown", "p21", "p22", "v12", "v13",
+    ];
     let ids = distinct.map(&mut id);
     let shared = distinct.iter().zip(ids).filter(|(_, own)| ids.iter().filter(|it| *it == own).count() > 1);
     assert_eq!(Vec::from_iter(shared.map(|(case, _)| *case)), [""; 0]);
     assert_eq!([id("82"), id("8250")], [id("81"); 2]);
+    assert_eq!([id("t2"), id("v7")], [id("t5"), id("v8")]);
 }
 
 #[test]

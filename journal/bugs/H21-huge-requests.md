@@ -13,6 +13,6 @@ Inline system calls now take the same way as `mmap`, so their memory is the node
 counts, as the manual says.
 
 The first form made `vec![1; 1 << 40]` an abort, and so a failure, where four tests of the command expect the memory limit. A node that
-aborts at the instant of a refusal now ends the attempt for want of memory, as before.
+aborts at the instant of a refusal then ended the attempt for want of memory, which [BX12](BX12-refused-allocation-has-no-verdict.md) undid.
 
 **Test.** `on_linux::`, which also runs on the real kernel, has `huge-request` and `reserved-room`.

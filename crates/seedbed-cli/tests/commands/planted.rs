@@ -51,7 +51,7 @@ impl Node for Asker {
 
     fn on_datagram(&mut self, cx: &mut Context<u32>, from: SocketAddr, payload: &[u8]) {
         match (payload, self.flaw) {
-            (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
+            (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![0u8; 8 << 30])),
             (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
             (b"?", Flaw::LeaksOpenly) => {
                 let mut bits = 0;

@@ -32,7 +32,7 @@ impl Node for Counter {
 
     fn on_command(&mut self, cx: &mut Context<u32>, peer: SocketAddr) {
         if self.on_duplicate == "hoard" && self.answers > 1 {
-            drop(std::hint::black_box(vec![1u8; 1 << 40]));
+            drop(std::hint::black_box(vec![0u8; 8 << 30]));
         }
         while self.on_duplicate == "hang" && std::hint::black_box(self.answers) > 1 {}
         if self.on_duplicate == "toil" && self.answers > 0 {

@@ -82,8 +82,8 @@ pub(crate) struct Coroutines {
     pub(crate) early_wait: Option<fn() -> bool>,
     /// Whether the main thread has ended, and only keeps the boot going.
     pub(crate) has_main_thread_ended: bool,
-    /// Whether a tokio node's `run` has returned. Its main thread then only idles in the runtime.
-    pub(crate) has_run_returned: bool,
+    /// The thread that only idles in a tokio node's runtime, once `run` has returned.
+    pub(crate) runtime_keeper: Option<ThreadId>,
     /// Whether the node's `main` has returned, which on Linux ends the process.
     pub(crate) has_returned: bool,
     /// Whether what it left running has been allowed to run since.

@@ -32,9 +32,13 @@ pub(crate) fn is_allowed() -> bool {
 
 /// Does what the C library's `exit` does before the process ends, if it may end.
 pub(crate) fn prepare() {
-    if !is_allowed() {
-        return;
+    if is_allowed() {
+        clean_up();
     }
+}
+
+/// Does that in any case, as the return of `main` does.
+pub(crate) fn clean_up() {
     locals::destroy_thread_locals();
     // SAFETY: the node registered each handler for its argument. A null pointer stands for all of the node's streams.
     unsafe {

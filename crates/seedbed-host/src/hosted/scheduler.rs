@@ -144,7 +144,10 @@ impl Process for Scheduler {
 
 /// On Linux the other threads race with the exit. Here they take no time, so the seed says whether they finish the turn.
 fn return_from_main() {
-    entry::exit::prepare();
+    if with_threads(|all| all.has_returned) {
+        return;
+    }
+    entry::exit::clean_up();
     match (
         with_kernel(|kernel, _| kernel.threads_started() > 1 || kernel.has_tcp_peers()),
         entry::exit::is_allowed(),

@@ -2,7 +2,11 @@
 
 use std::marker::PhantomData;
 use std::pin::Pin;
+use std::sync::{Arc, Barrier};
+use std::thread;
+use std::time::Duration;
 
+use seedbed_kernel::{ThreadId, Wait};
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program, decode};
 use serde::Serialize;
@@ -10,8 +14,8 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::{Handle, Runtime};
 
 use super::link::{Link, Linked};
-use super::pool_jobs;
 use super::scheduler::{self, Main, PROCESSORS, with_threads};
+use super::{pool_jobs, pthread};
 use crate::entry::{exit, with_kernel};
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
@@ -90,17 +94,60 @@ fn main<T: TokioNode>(config: &[u8]) {
         Box::new(runtime.expect("the seal answers every call that a runtime needs"))
     }
     #[inline(never)]
-    fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
+    fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = bool> + '_>> {
         Box::pin(async move {
             T::run(decode(config), Link::new()).await;
-            with_threads(|all| all.has_run_returned = true);
-            if keeps_runtime().await {
-                scheduler::outlive_main();
-                std::future::pending().await
-            }
+            become_keeper();
+            keeps_runtime().await
         })
     }
-    runtime().block_on(task::<T>(config))
+    let runtime = runtime();
+    if runtime.block_on(task::<T>(config)) {
+        return_and_keep(*runtime);
+    }
+}
+
+fn become_keeper() {
+    let thread = with_kernel(|kernel, _| kernel.running_thread());
+    with_threads(|all| all.runtime_keeper = Some(thread));
+}
+
+/// Ends `main` as an exit would. That destroys its thread-locals, so the runtime goes on in another thread.
+#[inline(never)]
+fn return_and_keep(runtime: Runtime) {
+    let gate = Arc::new(Barrier::new(2));
+    let keepers_gate = gate.clone();
+    let keeper =
+        thread::Builder::new().name("main".into()).stack_size(pthread::STACK_SIZE).spawn(move || {
+            keepers_gate.wait();
+            become_keeper();
+            runtime.block_on(std::future::pending::<()>())
+        });
+    keeper.expect("a node that leaves tasks or threads has room for another thread");
+    exit::clean_up();
+    scheduler::outlive_main();
+    gate.wait();
+}
+
+/// Holds the tasks back while a job is at work or at the disk, for up to a second. tokio counts an aborted task until it has
+/// polled it, and polling one that is not aborted would let it act before the return.
+#[inline(never)]
+fn let_busy_jobs_finish() {
+    let has_thread = |is_sought: fn(Option<Wait>) -> bool| {
+        with_kernel(|kernel, _| kernel.threads().any(|it| it.id != ThreadId::MAIN && is_sought(it.wait)))
+    };
+    let (mut pause, mut waited) = (Duration::from_nanos(1), Duration::ZERO);
+    while pool_jobs::any() && waited < Duration::from_secs(1) {
+        // Every stall ends, so its time does not count.
+        if !has_thread(|wait| wait == Some(Wait::Stall)) {
+            if !has_thread(|wait| matches!(wait, None | Some(Wait::Sync))) {
+                return;
+            }
+            waited += pause;
+        }
+        thread::sleep(pause);
+        pause = (pause * 4).min(Duration::from_millis(1));
+    }
 }
 
 /// Dropping the runtime would end in silence the tasks that `run` has left, and any that a job or a thread spawns later.
@@ -110,6 +157,9 @@ fn main<T: TokioNode>(config: &[u8]) {
 /// it shut down.
 async fn keeps_runtime() -> bool {
     let has_tasks = || Handle::current().metrics().num_alive_tasks() > 0;
+    if !exit::is_allowed() && has_tasks() {
+        let_busy_jobs_finish();
+    }
     if !exit::is_allowed() && !has_tasks() && pool_jobs::any() {
         // This takes any wake that is left from `run`.
         tokio::task::yield_now().await;

@@ -173,7 +173,7 @@ impl<'a> Waiter<'a> {
             let meaning = match state.wait {
                 _ if is_main && coroutines.has_main_thread_ended => Meaning::Finished,
                 // This is how the runtime idles. Any other wait is that of a task which blocks the thread.
-                Some(Wait::Descriptors) if is_main && coroutines.has_run_returned => Meaning::Finished,
+                Some(Wait::Descriptors) if coroutines.runtime_keeper == Some(state.id) => Meaning::Finished,
                 Some(Wait::End(other)) => Meaning::End(vec![other]),
                 Some(Wait::Futex { address, plain, .. }) => {
                     Self::meaning_of_futex(address, plain, records[&state.id], &backtrace)

@@ -13,6 +13,7 @@ mod halts;
 mod heap;
 mod held_up_loops;
 mod isolation;
+mod last_acts;
 mod logging;
 mod machine;
 mod memory;

@@ -7,11 +7,11 @@ use syscalls::Sysno;
 use super::buffers::writable;
 use super::interpose::interpose;
 use crate::entry;
+use crate::seal::current;
 use crate::seal::memory::malloc;
 use crate::seal::state::is_sealed;
 use crate::seal::traps::fault::refuse;
 use crate::seal::traps::profile;
-use crate::seal::{current, stop};
 
 /// The base for which `timespec_get` reads the calendar.
 const TIME_UTC: c_int = 1;
@@ -63,9 +63,7 @@ interpose! {
     }
 
     fn abort() -> () {
-        if malloc::has_just_refused() {
-            stop::out_of_memory();
-        }
-        refuse("aborted the process", String::new)
+        let detail = if malloc::has_just_refused() { "an allocation of over 12 GiB had failed" } else { "" };
+        refuse("aborted the process", || detail.into())
     }
 }

@@ -43,7 +43,7 @@ seal_state! {
     static REFUSED_AT: Cell<Option<(Boot, VirtualTime)>> = Cell::new(None);
 }
 
-/// Whether the running node has just been refused a request. If it aborts now, it needed that memory.
+/// Whether the running node has just been refused a request.
 pub(crate) fn has_just_refused() -> bool {
     REFUSED_AT.get() == Some((current::NODE.get(), current::NOW.get()))
 }

@@ -56,7 +56,7 @@ pub(crate) fn read(scenario: &ItemFn) -> Reading {
 impl Crate {
     fn read(&self, scenario: &ItemFn, file: &Path) -> Reading {
         let (code, parameters) = function(&scenario.sig, &scenario.block);
-        let (body, name) = (Scan::of(code, &parameters), scenario.sig.ident.to_string());
+        let (body, name) = (Scan::of(quote!({ #code }), &parameters), scenario.sig.ident.to_string());
         let unknown = vec![Default::default()];
         let all = self.modules.get(file).unwrap_or(&unknown);
         // One that a macro writes may be in any module of its file.
@@ -259,6 +259,48 @@ mod tests {
         assert_eq!(demanded("let one = 1; f(one)", &["", helpers]), "");
         let nested = r#"fn inner(sim: S, name: &str) { sim.after_each(name, a, b) } inner(sim, "a")"#;
         assert!(demanded(nested, &[""]).ends_with("COMPUTED_TRIGGER"));
+    }
+
+    #[test]
+    fn a_name_that_reaches_a_helper_is_demanded_by_its_text_or_as_computed() {
+        let chain = String::from_iter(
+            (1..9).map(|n| format!("pub fn h{n}(sim: S, it: &str) {{ h{}(sim, it) }}", n - 1)),
+        );
+        let helpers = chain
+            + "pub fn h0<T>(sim: S, it: &str) { sim.sometimes(it, x) }
+            pub fn pair(sim: S, it: &str, (a, b): (u8, u8), _: u8) { h0(sim, it) }
+            pub fn swaps(sim: S, a: &str, b: &str) { h0(sim, a); swaps(sim, b, a) }
+            pub fn silent(sim: S, it: &str) { silent(sim, it) }
+            pub const STEP: fn(S, &str) = h0;
+            pub const STEPS: [fn(S, &str); 1] = [h0];
+            pub struct A; impl A { pub fn note(&self, sim: S, it: &str, other: &str) { h0(sim, it) } }
+            pub struct B; impl B { pub fn note(&self, sim: S, other: &str, it: &str) { h0(sim, it) } }";
+        let mut wrong = Vec::new();
+        for (imports, body, expected) in [
+            ("", r#"h8(sim, "a")"#, "a"),
+            ("", r#"pair(sim, "a", (1, 2), 3)"#, "a"),
+            ("", r#"swaps(sim, "a", "b")"#, "a b"),
+            ("", r#"silent(sim, "a")"#, ""),
+            ("", r#"h0(sim, "a"); h0::<Vec<fn() -> u8>>(sim, "b")"#, "a b"),
+            ("", r#"sim.after_each::<T, R>("a", t, r)"#, "the trigger of `a`"),
+            ("", r#"if x < y && z > (1) { h0(sim, "a") }"#, "a"),
+            ("", r#"A.note(sim, "a", "b"); B.note(sim, "a", "b")"#, "a b"),
+            ("", r#"STEP(sim, "a")"#, "a"),
+            ("use other::h0;", r#"h0(sim, "a")"#, "a"),
+            ("use other::h0 as renamed;", r#"renamed(sim, "a")"#, "a"),
+            ("", r#"use other::{h0, more::{h1}}; h0(sim, "a"); h1(sim, "b")"#, "a b"),
+            ("", r#"h0(sim, "a"); for step in [h0] { step(sim, "b") }"#, "COMPUTED_SOMETIMES a"),
+            ("", r#"use other::{h0 as renamed}; h0(sim, "a"); renamed(sim, "b")"#, "COMPUTED_SOMETIMES a"),
+            ("use other::h0 as renamed;", "each(renamed)", "COMPUTED_SOMETIMES"),
+            ("", r#"STEPS[0](sim, "a")"#, "COMPUTED_SOMETIMES"),
+            ("", "each(Sim::sometimes)", "COMPUTED_SOMETIMES"),
+            ("", "let outcome = each(h0); outcome", "COMPUTED_SOMETIMES"),
+        ] {
+            let found = demanded(body, &[imports, &helpers]).replace(":: seedbed :: backend :: ", "");
+            let found = found.replace('"', "").replace(" ,", "");
+            wrong.extend((found != expected).then_some((body, found)));
+        }
+        assert!(wrong.is_empty(), "{wrong:#?}");
     }
 
     #[test]

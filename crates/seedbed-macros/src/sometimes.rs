@@ -88,6 +88,8 @@ pub(crate) struct Scan {
     pub mentions: BTreeSet<(String, Form, Conditions)>,
     /// Those that come before arguments, a `!` or a `::` somewhere, and so are no mere variables.
     pub called: BTreeSet<String>,
+    /// Each mention that is neither one of the calls nor a plain import.
+    pub passed_on: Vec<(String, Form, Conditions)>,
 }
 
 impl Scan {
@@ -136,7 +138,11 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
                     || next.is_some_and(|it| is(it, "!"))
                     || !hidden.iter().any(|it| name == it))
             {
-                found.mentions.insert((name.to_string(), form, texts(&conditions)));
+                let mention = (name.to_string(), form, texts(&conditions));
+                if !is_callee(after) && (!is_import(before) || next.is_some_and(|it| is(it, "as"))) {
+                    found.passed_on.push(mention.clone());
+                }
+                found.mentions.insert(mention);
                 if is_call(after)
                     || next.is_some_and(|it| is(it, "!")) && !after.get(1).is_some_and(|it| is(it, "="))
                 {
@@ -153,7 +159,7 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             continue;
         }
         let head = before.split_last().filter(|(last, _)| is(last, "!")).map_or(before, |(_, head)| head);
-        if let [path @ .., TokenTree::Ident(name)] = head
+        if let [path @ .., TokenTree::Ident(name)] = without_turbofish(head)
             && (head.len() < before.len() || group.delimiter() == Delimiter::Parenthesis)
             && let Some(form) = form(path, &tokens[index..])
         {
@@ -171,7 +177,11 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
         let is_block = group.delimiter() == Delimiter::Brace;
         let terms = if is_block { terms_of_if(before) } else { Vec::new() };
         let branch = terms.iter().flatten().cloned();
+        let passed_before = found.passed_on.len();
         scan(group.stream(), &Vec::from_iter(conditions.iter().cloned().chain(branch)), hidden, found);
+        if is_import(before) && !group.to_string().contains(" as ") {
+            found.passed_on.truncate(passed_before);
+        }
         if is_block && next.is_some_and(|next| is(next, "else")) {
             if let [Some(predicate)] = &terms[..] {
                 conditions.push(quote!(not(#predicate)));
@@ -210,6 +220,37 @@ fn form(before: &[TokenTree], after: &[TokenTree]) -> Option<Form> {
 fn is_call(after: &[TokenTree]) -> bool {
     starts_with_colons(after)
         || matches!(after, [TokenTree::Group(it), ..] if it.delimiter() == Delimiter::Parenthesis)
+}
+
+/// Whether the identifier before these tokens is called, or only begins a path.
+fn is_callee(after: &[TokenTree]) -> bool {
+    let is_arguments =
+        |token: &TokenTree| matches!(token, TokenTree::Group(it) if it.delimiter() == Delimiter::Parenthesis);
+    match after {
+        [bang, TokenTree::Group(_), ..] if is(bang, "!") => true,
+        [_, _, open, ..] if starts_with_colons(after) && is(open, "<") => (0..after.len())
+            .any(|end| is_arguments(&after[end]) && without_turbofish(&after[..end]).is_empty()),
+        _ => is_call(after),
+    }
+}
+
+/// The tokens before the `::<…>` that these end with, or all of them.
+fn without_turbofish(tokens: &[TokenTree]) -> &[TokenTree] {
+    let mut depth = 0;
+    for (index, token) in tokens.iter().enumerate().rev() {
+        let before = &tokens[..index];
+        depth += i32::from(is(token, ">") && !before.last().is_some_and(|it| is(it, "-")));
+        depth -= i32::from(is(token, "<"));
+        if depth <= 0 {
+            let (rest, colons) = before.split_at(index.saturating_sub(2));
+            return if depth == 0 && is(token, "<") && starts_with_colons(colons) { rest } else { tokens };
+        }
+    }
+    tokens
+}
+
+fn is_import(before: &[TokenTree]) -> bool {
+    present_statement(before).first().is_some_and(|it| is(it, "use"))
 }
 
 fn starts_with_colons(tokens: &[TokenTree]) -> bool {

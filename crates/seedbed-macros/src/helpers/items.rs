@@ -214,7 +214,8 @@ pub(super) fn function(Signature { generics, inputs, output, .. }: &Signature, b
     let parameters = inputs.iter().filter_map(|input| match input {
         FnArg::Typed(it) => match &*it.pat {
             Pat::Ident(it) => Some(it.ident.to_string()),
-            _ => None,
+            // It has no name, but it has a place.
+            _ => Some(String::new()),
         },
         FnArg::Receiver(_) => None,
     });

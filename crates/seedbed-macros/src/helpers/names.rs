@@ -1,11 +1,11 @@
 //! Following the name of a `sometimes` through constants, variables and the arguments of helpers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::items::{Crate, Helper, Kind};
 use crate::sometimes::{Call, Conditions, Form, Scan, Value};
 
-/// Through how many items a name is followed.
+/// Through how many items the text of a name is followed.
 const DEPTH_MAX: u32 = 4;
 
 /// What some run must meet.
@@ -40,57 +40,16 @@ impl Crate {
     }
 
     fn names_given_to(&self, method: &str, site: Site<'_>) -> Vec<(Option<String>, Conditions)> {
-        let Scan { calls, mentions, .. } = site.scan;
-        let names = calls
-            .iter()
-            .flat_map(|call| self.names_given(method, call, site, 0).into_iter().map(move |it| (it, call)));
-        // Whoever calls this code names the others.
-        let own = names.filter(|(name, _)| !is_given(name, site.scan));
-        // A helper that is passed on is called with names that cannot be read here.
-        let passed_on = mentions.iter().filter(|(name, form, _)| {
-            let takes_names = |helper: &&Helper| !self.names_taken(method, helper, site, 0).is_empty();
-            calls.iter().all(|call| call.name != *name)
-                && self.meanings(name, form, site.module, site.types).iter().any(takes_names)
-        });
-        let own = own.map(|(name, call)| (self.text_of(name, site, 0), call.conditions.clone()));
-        own.chain(passed_on.map(|(.., conditions)| (None, conditions.clone()))).collect()
-    }
-
-    /// The arguments that become the names of checks.
-    fn names_given<'a>(&self, method: &str, call: &'a Call, site: Site<'_>, depth: u32) -> Vec<&'a Value> {
-        if call.name == method || depth == DEPTH_MAX {
-            return Vec::from_iter(call.check_name(method));
-        }
-        let helpers = self.meanings(&call.name, &call.form, site.module, site.types).into_iter();
-        let mut places = helpers.map(|helper| self.names_taken(method, helper, site, depth));
-        let argument = |place| {
-            // Counting from the end leaves out a receiver. A macro's pattern is not read, so it must be given one text.
-            let texts =
-                Vec::from_iter(call.arguments.iter().filter(|it| self.text_of(it, site, 0).is_some()));
-            match (place, &texts[..]) {
-                (Some(from_end), _) => call.arguments.iter().rev().nth(from_end),
-                (None, [only]) => Some(*only),
-                (None, _) => Some(&Value::Computed),
+        let mut search =
+            Search { all: self, method, places: BTreeMap::new(), visited: BTreeSet::new(), has_grown: false };
+        // A helper that calls itself may take more names in each pass.
+        loop {
+            let names = search.names_in(site);
+            if !std::mem::take(&mut search.has_grown) {
+                return names;
             }
-        };
-        let given = |places: BTreeSet<_>| Some(Vec::from_iter(places.into_iter().filter_map(argument)));
-        places.find_map(|places| given(places).filter(|it| !it.is_empty())).unwrap_or_default()
-    }
-
-    /// The [parameters](parameter) that a helper makes the names of checks. `None` stands for any of a macro's.
-    fn names_taken(
-        &self,
-        method: &str,
-        helper: &Helper,
-        site: Site<'_>,
-        depth: u32,
-    ) -> BTreeSet<Option<usize>> {
-        let (scan, module) =
-            (&helper.scan, if helper.kind == Kind::Macro { site.module } else { &helper.module });
-        let calls = scan.calls.iter().filter(|call| call.arguments.iter().any(|it| is_given(it, scan)));
-        let names =
-            calls.flat_map(|call| self.names_given(method, call, Site { scan, module, ..site }, depth + 1));
-        names.filter(|name| is_given(name, scan)).map(|name| parameter(name, scan)).collect()
+            search.visited.clear();
+        }
     }
 
     /// The text of a value, if it can have only one.
@@ -111,6 +70,88 @@ impl Crate {
             texts.extend(others.map(|it| self.text_of(&it.scan.value, it, depth + 1)));
         }
         texts.pop_first().flatten().filter(|_| texts.is_empty())
+    }
+}
+
+/// The [parameters](parameter) that a helper makes the names of checks. `None` stands for any of a macro's.
+type Places = BTreeSet<Option<usize>>;
+
+/// A helper, and the module in which its names have their meanings.
+type Key<'a> = (*const Helper, &'a [String]);
+
+/// A search for the names that one method is given.
+struct Search<'a> {
+    all: &'a Crate,
+    method: &'a str,
+    places: BTreeMap<Key<'a>, Places>,
+    /// The helpers that this pass has come to, and whether it has found a new place.
+    visited: BTreeSet<Key<'a>>,
+    has_grown: bool,
+}
+
+impl<'a> Search<'a> {
+    /// Whoever calls some code names the checks that take its parameters. So each use of a helper must account for those: a call
+    /// by its arguments, and any other use as computed.
+    fn names_in(&mut self, site: Site<'a>) -> Vec<(Option<String>, Conditions)> {
+        let mut names = Vec::new();
+        for call in &site.scan.calls {
+            let own = self.names_given(call, site).into_iter().filter(|name| !is_given(name, site.scan));
+            names.extend(own.map(|name| (self.all.text_of(name, site, 0), call.conditions.clone())));
+        }
+        // An import or a constant that only stands for a helper is followed from its own uses.
+        if !matches!(site.scan.value, Value::Name(..)) {
+            for (name, form, conditions) in &site.scan.passed_on {
+                let is_method = name == self.method && *form == Form::Path(Some("Sim".into()));
+                if is_method || !self.places_of(name, form, site).is_empty() {
+                    names.push((None, conditions.clone()));
+                }
+            }
+        }
+        names
+    }
+
+    /// The arguments that become the names of checks.
+    fn names_given(&mut self, call: &'a Call, site: Site<'a>) -> Vec<&'a Value> {
+        if call.name == self.method {
+            return Vec::from_iter(call.check_name(self.method));
+        }
+        let places = self.places_of(&call.name, &call.form, site);
+        let argument = |place| {
+            // Counting from the end leaves out a receiver. A macro's pattern is not read, so it must be given one text.
+            let texts =
+                Vec::from_iter(call.arguments.iter().filter(|it| self.all.text_of(it, site, 0).is_some()));
+            match (place, &texts[..]) {
+                (Some(from_end), _) => call.arguments.iter().rev().nth(from_end),
+                (None, [only]) => Some(*only),
+                (None, _) => Some(&Value::Computed),
+            }
+        };
+        places.into_iter().filter_map(argument).collect()
+    }
+
+    /// Those of every helper that a name can mean.
+    fn places_of(&mut self, name: &str, form: &Form, site: Site<'a>) -> Places {
+        let helpers = self.all.meanings(name, form, site.module, site.types);
+        helpers.into_iter().flat_map(|helper| self.places_in(helper, site)).collect()
+    }
+
+    fn places_in(&mut self, helper: &'a Helper, site: Site<'a>) -> Places {
+        let module = if helper.kind == Kind::Macro { site.module } else { &helper.module };
+        let (key, scan) = ((std::ptr::from_ref(helper), module), &helper.scan);
+        if self.visited.insert(key) {
+            let site = Site { scan, module, ..site };
+            let mut places = match &scan.value {
+                Value::Name(name, form) => self.places_of(name, form, site),
+                _ => Places::new(),
+            };
+            for call in scan.calls.iter().filter(|call| call.arguments.iter().any(|it| is_given(it, scan))) {
+                let names = self.names_given(call, site).into_iter().filter(|name| is_given(name, scan));
+                places.extend(names.map(|name| parameter(name, scan)));
+            }
+            let known = self.places.entry(key).or_default();
+            places.into_iter().for_each(|place| self.has_grown |= known.insert(place));
+        }
+        self.places.get(&key).cloned().unwrap_or_default()
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) struct InetSocket {
     pub(super) multicast: Multicast,
     /// The MTU of the route to its peer.
     pub(super) path_mtu: Option<i32>,
+    /// Whether Linux would have kept the route to its peer.
+    pub(super) has_route: bool,
     pub(super) career: Career,
     /// The port that TCP chose and has given up again. Linux goes on showing it in the socket's name.
     pub(super) former_port: u16,
@@ -101,6 +103,7 @@ impl InetSocket {
             returned: VecDeque::new(),
             multicast: Multicast::default(),
             path_mtu: None,
+            has_route: false,
             career: Career::Unused,
             former_port: 0,
             connection: None,

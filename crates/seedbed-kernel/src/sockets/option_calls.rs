@@ -108,6 +108,7 @@ fn set_for_ip(kernel: &mut Kernel, id: ObjectId, given: &Given<'_>) -> Outcome<(
             const PRIORITIES: [i32; 4] = [0, 2, 6, 4];
             options.store(level, name, value & class_bits & 0xff)?;
             options.store(SOL_SOCKET, SO_PRIORITY, PRIORITIES[value as usize >> 3 & 3])?;
+            socket.has_route = false;
         }
         (SOL_IPV6, IPV6_TCLASS, 0..=255) => options.store(level, name, value & class_bits)?,
         (SOL_IP, IP_RECVERR, 0) | (SOL_IPV6, IPV6_RECVERR, 0) => {

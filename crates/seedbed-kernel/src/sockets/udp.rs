@@ -91,11 +91,12 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     socket.check_device(peer.ip, name.scope_for(peer.ip))?;
     socket.take_scope(name, peer.ip, socket.device_for(peer.ip), Errno::ENETUNREACH)?;
     let (bound, device) = (socket.source_for(None, peer.ip, network), socket.device_for(peer.ip));
+    socket.has_route &= !peer.ip.is_v4();
     let route = network.route(bound, peer.ip, device)?;
     let Route { source, destination: ip, .. } = route;
     socket.check_broadcast(ip, network)?;
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
-    socket.path_mtu = Some(network.mtu(&route) as i32);
+    (socket.path_mtu, socket.has_route) = (Some(network.mtu(&route) as i32), true);
     socket.take_source(source);
     kernel.report_if_misplaced(peer);
     Ok(())
@@ -140,7 +141,12 @@ pub(super) fn send(
     }
     let route = find_route(kernel, id, to, scope, &settings)?;
     let (to, mtu) = (Endpoint { ip: route.destination, ..to }, kernel.network.mtu(&route));
-    kernel.inet(id).check_broadcast(to.ip, &kernel.network)?;
+    // Linux asks for the permission only when it looks for a route, and a socket keeps the one to its peer.
+    let is_plain = envelope.name.is_none() && envelope.control.is_empty();
+    if !is_plain || !kernel.inet(id).has_route {
+        kernel.inet(id).check_broadcast(to.ip, &kernel.network)?;
+        kernel.inet_mut(id).has_route |= is_plain;
+    }
     check_sendable(kernel, id, to, length, mtu, &settings)?;
 
     if !kernel.network.is_local(to.ip)

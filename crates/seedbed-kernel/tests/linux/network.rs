@@ -160,6 +160,19 @@ fn broadcasts_and_multicasts_reach_the_nodes_own_sockets_and_leave() {
 }
 
 #[test]
+fn a_connected_socket_needs_so_broadcast_only_when_it_looks_for_a_route() {
+    let mut node = Machine::model(0);
+    let (socket, name) = (node.udp(AF_INET), socket2::SockAddr::from(address("10.255.255.255:9")));
+    let connect = |node: &mut Machine| call!(node, connect, socket, name.as_ptr(), name.len());
+    let write = |node: &mut Machine| call!(node, write, socket, b"x".as_ptr(), 1);
+    node.set_option(socket, (SOL_SOCKET, SO_BROADCAST), 1).unwrap();
+    connect(&mut node).unwrap();
+    node.set_option(socket, (SOL_SOCKET, SO_BROADCAST), 0).unwrap();
+    assert_eq!(write(&mut node), Ok(1));
+    assert_eq!([connect(&mut node), write(&mut node)], [Err(Errno::EACCES); 2]);
+}
+
+#[test]
 fn a_group_reaches_a_socket_on_its_port_once_the_machine_has_joined() {
     let mut node = Machine::model(0);
     let would_receive = |node: &mut Machine| {

@@ -1,6 +1,6 @@
 # AB13. A leader that is far behind may lose its workers' sessions, and fall further behind
 
-Status: fixed
+Status: open
 
 **Found by** a reader of the commits and the design journal, a model, in 0.4.0.
 
@@ -9,7 +9,7 @@ Status: fixed
 **Fixed.** A leader that is a second behind in reading reports stops no attempt, until 2 s after it has caught up. Small sweeps wait meanwhile. The test is
 `a_leader_stops_no_attempt_until_it_has_caught_up`. It was written with the fix, and seen to fail with that switched off.
 
-**The lost sessions no longer repeat.** They had been seen only with a benchmark's 1,000 stand-ins, when handshakes used P-384 and the stand-ins had no window. [Both have changed since](../ledger-at-scale.md).
+**What remains.** The lost sessions did not repeat, but nothing was built against them: a late leader still makes its workers call again, and only the handshakes have become cheaper. They had been seen only with a benchmark's 1,000 stand-ins, when handshakes used P-384 and the stand-ins had no window. [Both have changed since](../ledger-at-scale.md).
 The same benchmark, `crowd`, offered 32,000 verdicts a second from twenty sweeps for 80 s, to a leader that shared one core with busy loops:
 
 | Its share of the core | Saved | Longest wait for a confirmation | Sessions lost | Forwarded | Attempts stopped | Elections |
@@ -18,3 +18,5 @@ The same benchmark, `crowd`, offered 32,000 verdicts a second from twenty sweeps
 | Against 20 loops | 93,000 | 53 s | 0 | 1 | 0 | 0 |
 
 Each was one trial, over loopback, on a busy machine.
+
+**Test.** There is no expected failure, since no load is known that makes it fail now. There was no time for a further attempt.

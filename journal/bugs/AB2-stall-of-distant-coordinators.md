@@ -9,6 +9,11 @@ machine, 32 deaths of the leader left gaps of 2.3 to 3.9 s. Each of the two reco
 that was read, every run had its verdict by then, and only audits remained. A later attempt also narrowed each connection to 2 MiB/s, at a load of about 100 on 32 cores. Its 20 deaths left gaps of 2.1 to 2.8 s, and
 the longest gap in 30,030 verdicts was 4.9 s.
 
+Two more recordings had 80 deaths and pauses of the leader, with gaps of 2.2 to 2.9 s. Each again had long gaps, of up to 28 s. The one whose logs were read began as the open sweeps ran out of runs, and ended
+when the submitters, who wait for the audits, sent new ones. Such a gap is no stall, but nothing shows that the 91 s were one of these.
+
+It stays open because nothing was fixed, and nothing shows that the measurement was wrong.
+
 **Cause.** Unknown. [AI2](AI2-narrow-link-stops-all-writes.md) could stall such a cluster, and so could [BR8](BR8-leader-loses-large-packets.md) behind relays, but nothing shows that either did.
 
 **Fix.** None of its own.

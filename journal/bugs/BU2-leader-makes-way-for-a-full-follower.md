@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It passes over those.
 
-**Test.** `a_leader_makes_way_only_for_one_that_can_win_and_would_do_better`. It came later. A test with a real cluster passed without the fix too, since the other follower can win by luck, so this one has the decision alone. The tester's case is right now.
+**Test.** `a_leader_makes_way_only_for_one_that_can_win_and_would_do_better`. It came later. A test with a real cluster passed without the fix too, since the other follower can win by luck, so this one has the decision alone. It was seen to fail with the fix switched off. The tester's case is right now.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A successor must hold every entry that the leader has applied.
 
-**Test.** `a_leader_makes_way_only_for_one_that_can_win_and_would_do_better`. The tester's case is right now.
+**Test.** `a_leader_makes_way_only_for_one_that_can_win_and_would_do_better`. It was written with the fix, and failed with that and BU2's switched off together. The tester's case is right now.

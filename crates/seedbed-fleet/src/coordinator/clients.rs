@@ -18,8 +18,8 @@ use super::leader::LeaderEvent;
 use super::term::Term;
 use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::{
-    Audit, AuditFinding, CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal,
-    SweepId, SweepSpec, Upload,
+    Audit, AuditFinding, CHUNK_BYTES, Command, CommandResult, LedgerError, LedgerView, Position, QueryError,
+    Refusal, SweepId, SweepSpec, Upload,
 };
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response, TooLittleMemory,
@@ -103,9 +103,7 @@ impl Session<'_> {
                 *self.upload.lock().unwrap() = Some(self.term.ledger.begin_upload(files.clone()));
                 self.read(move |view| missing(view, files)).await
             }
-            ClientRequest::PutFiles(files) => {
-                self.write(files.into_iter().flat_map(Command::upload).collect()).await
-            }
+            ClientRequest::PutFiles(files) => done(self.term.ledger.write_files(files).await?),
             ClientRequest::GetChunks { file, first } => {
                 self.read(move |view| chunks(view, file, first)).await
             }
@@ -210,9 +208,7 @@ impl Session<'_> {
     }
 
     async fn write(&self, commands: Vec<Command>) -> ReplyResult {
-        let (answers, position) = self.term.ledger.write(commands).await?;
-        answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Rejection::from)?;
-        Ok((ClientReply::Done, position))
+        done(self.term.ledger.write(commands).await?)
     }
 
     async fn read(
@@ -221,6 +217,11 @@ impl Session<'_> {
     ) -> ReplyResult {
         Ok(self.term.ledger.read(self.seen, read).await?)
     }
+}
+
+fn done((answers, position): (Vec<CommandResult>, Position)) -> ReplyResult {
+    answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Rejection::from)?;
+    Ok((ClientReply::Done, position))
 }
 
 fn missing(view: &LedgerView, files: Vec<Digest>) -> Result<ClientReply, QueryError> {

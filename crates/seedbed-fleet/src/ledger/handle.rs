@@ -1,5 +1,6 @@
 //! The ledger as the rest of a coordinator sees it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -112,6 +113,35 @@ impl Ledger {
             self.0.garbage_due.notify_one();
         }
         Ok(written)
+    }
+
+    /// Like a [`write`](Self::write) that uploads `files`. Clients that submit one build at the same time all send it, and
+    /// only the first copy of each file goes through the log.
+    pub async fn write_files(
+        &self,
+        files: Vec<bytes::Bytes>,
+    ) -> Result<(Vec<CommandResult>, Position), LedgerError> {
+        let whole = Vec::from_iter(files.into_iter().flat_map(Command::upload));
+        let file_of = |command: &Command| match *command {
+            Command::PutChunk { file, .. } => Some(file),
+            _ => None,
+        };
+        let names = BTreeSet::from_iter(whole.iter().filter_map(file_of));
+        let _turns = self.0.uploads.take_turns(&names).await;
+        let find_stored = move |view: &LedgerView| {
+            let if_stored = |file| view.file_len(file).map(|length| length.map(|_| file)).transpose();
+            names.into_iter().filter_map(if_stored).collect::<Result<BTreeSet<_>, _>>()
+        };
+        let stored = self.read_local(find_stored).await?;
+        // Sealing a file again confirms it and keeps it, unless it has expired since that look.
+        let needed =
+            whole.iter().filter(|command| file_of(command).is_none_or(|file| !stored.contains(&file)));
+        let written = self.write(needed.cloned().collect()).await?;
+        if stored.is_empty() || written.0.iter().all(Result::is_ok) {
+            Ok(written)
+        } else {
+            self.write(whole).await
+        }
     }
 
     /// While this coordinator leads and has room for sweeps, none of these files expires until the result is dropped.

@@ -1,8 +1,9 @@
 //! The machines that have worked for a sweep.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use super::effects::REASONS_MAX;
+use crate::dispatch::WorkerLocation;
 use crate::ledger::{LedgerView, QueryError, Witnesses};
 use crate::protocol::work::Job;
 
@@ -14,10 +15,10 @@ const RECALLED_VERDICTS: u64 = 1024;
 pub(super) struct Machines {
     pub(super) seen: Witnesses,
     has_recalled: bool,
-    /// The runs whose audits have been queued again for another machine.
-    pub(super) requeued: HashSet<u64>,
+    /// The runs whose audits have been queued again for another machine, and where each had matched.
+    pub(super) requeued: HashMap<u64, WorkerLocation>,
     /// Those that have been queued again although the sweep seemed to have only one.
-    pub(super) requeued_for_a_worker: HashSet<u64>,
+    pub(super) requeued_for_a_worker: HashMap<u64, WorkerLocation>,
 }
 
 impl Machines {

@@ -17,11 +17,15 @@ const REASON: &str = "it matched only on its run's own machine, though the sweep
 
 impl Leader {
     /// Once an audit has been queued again, a match that is resent, or that beat its cancellation, is not that repeat's.
-    pub(super) fn discount_matches(&mut self, jobs: &[Job]) {
+    /// Only a worker on the run's own machine could send one that would be taken for it.
+    pub(super) fn discount_matches(&mut self, jobs: &[Job], from: WorkerLocation) {
         for job in jobs.iter().filter(|job| job.is_audit()) {
             if let Some(machines) = self.machines.get_mut(&job.sweep) {
-                machines.requeued.remove(&job.run);
-                machines.requeued_for_a_worker.remove(&job.run);
+                for requeued in [&mut machines.requeued, &mut machines.requeued_for_a_worker] {
+                    if requeued.get(&job.run).is_some_and(|own| own.shares_machine_with(from)) {
+                        requeued.remove(&job.run);
+                    }
+                }
             }
         }
     }
@@ -62,8 +66,8 @@ impl Leader {
             || author == Some(here) && self.sessions.locations().any(|other| other != here);
         let machines = self.machines.entry(sweep).or_default();
         let is_requeued = match has_had_another {
-            true => may_get_another && machines.requeued.insert(run),
-            false => may_get_further && machines.requeued_for_a_worker.insert(run),
+            true => may_get_another && machines.requeued.insert(run, here).is_none(),
+            false => may_get_further && machines.requeued_for_a_worker.insert(run, here).is_none(),
         };
         if is_requeued {
             // The other may have joined, or got well, since this attempt began, or may yet come back.

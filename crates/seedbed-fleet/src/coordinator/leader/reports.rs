@@ -132,7 +132,7 @@ impl Leader {
             // Validation lets no other finding than a match through.
             (_, JobResult::Audited(..)) => {
                 if !self.dispatcher.holds(worker, job) {
-                    self.discount_matches(&[job]);
+                    self.discount_matches(&[job], report.worker.location);
                 }
                 self.dispatcher.finished(worker, job, None, now);
                 self.take_match(report, context)?;

@@ -28,10 +28,11 @@ impl Leader {
             self.dispatcher.leave(worker.location.worker, now);
         }
         self.witness_joining(&worker.name);
+        let location = worker.location;
         self.sessions.by_id.insert(id, Session { worker, unsaved_alarms: 0, deferred: Vec::new() });
         self.dispatcher.join(join, now);
         self.record_expected(now);
-        self.discount_matches(join.started());
+        self.discount_matches(join.started(), location);
     }
 
     pub(super) fn drain(&mut self, id: SessionId, kept: &[Job], now: Instant) {

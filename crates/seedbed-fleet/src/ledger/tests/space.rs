@@ -365,3 +365,24 @@ async fn a_backup_has_the_retention_that_an_edit_has_just_raised() {
         assert_eq!(settings_for(&LedgerView::new(state.view().rows())).unwrap().keep_days, keep_days);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_that_several_clients_send_at_once_go_through_the_log_once() {
+    const PART_BYTES: usize = 300_000;
+    let cluster = Cluster::new(1).await;
+    let (ledger, parts) = (cluster.ledger(1), Vec::from_iter((0..6).map(|seed| noise(seed, PART_BYTES))));
+    let batches = [&[0, 1, 2, 3][..], &[3, 2, 1, 0], &[2, 3, 4], &[5, 0], &[0, 1, 2, 3], &[]];
+
+    let writes = batches.map(|batch| ledger.write_files(batch.iter().map(|&it| parts[it].clone()).collect()));
+    let written = soon("the writes", futures_util::future::join_all(writes)).await;
+
+    assert!(written.into_iter().all(|it| it.unwrap().0.iter().all(Result::is_ok)));
+    assert_eq!(
+        ledger.store().applied_bytes.load(std::sync::atomic::Ordering::Relaxed) as usize / PART_BYTES,
+        parts.len()
+    );
+    for part in parts {
+        let file = Digest::of(&part);
+        assert_eq!(ledger.read_local(move |view| view.file(file)).await.unwrap(), part);
+    }
+}

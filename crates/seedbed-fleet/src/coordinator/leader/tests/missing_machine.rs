@@ -296,3 +296,41 @@ fn a_worker_that_keeps_joining_with_an_audit_that_it_cannot_start_does_not_keep_
         assert_eq!(it.audit_matches(), matches);
     }
 }
+
+#[test]
+fn an_audit_ends_beside_another_machine_that_keeps_joining_with_it_and_delivers_nothing() {
+    let (mut it, [run, audit]) = Fixture::with_early_audit();
+    it.report(run.job, ended_like(PASS, &run));
+    it.commit_all();
+    let (author, began) = (it.leader.sessions.get_mut(SESSION).unwrap().worker.location.worker, it.now);
+
+    for session in 3.. {
+        let join = Join {
+            machine: "b".into(),
+            process: OTHER.0 as u32,
+            port: 0,
+            slots: 1,
+            memory: u64::MAX,
+            glibc: None,
+            held: vec![audit.job],
+            ages: Vec::new(),
+            not_started: 0,
+        };
+        it.handle(LeaderEvent::Joined(SessionId(session), join));
+        if it.leader.dispatcher.holds(author, audit.job) {
+            it.report(audit.job, JobResult::matched());
+        }
+        it.commit_all();
+        if it.ledger.view().sweep(SWEEP).unwrap().state != SweepState::Open {
+            break;
+        }
+        assert!(it.now - began < Duration::from_secs(3600), "the audit is still pending");
+        for _ in 0..5 {
+            it.now += TICK;
+            it.handle(LeaderEvent::Tick);
+        }
+    }
+
+    let totals = it.ledger.view().sweep(SWEEP).unwrap().totals;
+    assert_eq!((totals.audit_matches, totals.audits_abandoned), (0, 1));
+}

@@ -18,6 +18,8 @@ The coordinators do not stall. These are 300,000 verdicts, copied from 4,000 run
 | 0.4.0 | | 17.2 s | 42.4 s |
 | 0.5.0 | | 17.6 s | 43.0 s |
 
+A million such verdicts were also saved at an even rate, in 98 s, and read back in 129 s.
+
 **Fix.** It says what it is executing, and every ten seconds how long that will take. Its header gives the cost, and the quick way.
 
-**Test.** None, since CI runs no benchmark. It was run by hand.
+**Test.** None, since CI runs no benchmark. It was run by hand, on a suite that was too short to show the estimates.

@@ -16,3 +16,6 @@ On a2cb95d7, the first four fiftieths of each table of the night passed on a loc
 
 With the fixes of BN4, FR2, FR3 and BQ2 to BQ4, these fresh runs passed: 8,000 of the default mix, 400 of 50 to 90 nodes, and 200 hostile ones of 50 to 149. Those fixes change what each seed gives,
 so a night of an earlier commit says nothing of them.
+
+Just before the fix of BU5, three fiftieths passed, which is 3,600 runs. That night was then stopped, so no whole one has run. [BU5](BU5-lists-of-five-forms.md) has since changed what most seeds give.
+After it, 1,100 fresh runs of the default mix passed, and the 3,150 of [K36](K36-too-few-runs.md).

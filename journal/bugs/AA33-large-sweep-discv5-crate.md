@@ -26,3 +26,6 @@ Both tests failed without their fixes. The first run was not made again, since i
 **Test.** Expected to fail: `tests/open-bugs/kit/AA33`, for the first.
 
 Class: wrong failure.
+
+No fix was built for what is left, since the crate's log does not say which of two equal pings has which id. In 1,400 more runs of `network`, `lighthouse`, `reth` and `mixed` with the list, it did not show.
+The one unlisted group was [HK2](HK2-full-socket-is-blamed.md), which is no defect of the crate.

@@ -40,3 +40,5 @@ Runs reach all nine. The second column says how many of 100 default runs each ed
 
 **What is left.** The other six break no promise that a profile can make, and a correct node of another design may do the same. Each needs a new field of the profile, and a rule. None was added.
 The three that are caught need runs of minutes, or of many nodes, which a default sweep seldom has. Expected to fail: `tests/open-bugs/kit/AB3`, for `handshake-request-sent-twice`.
+
+No rule for those six has been built or tried. Each would be a new promise of the profile.

@@ -34,3 +34,6 @@ The fourth changed the declared workload, which made every kept regression of th
 
 **What is left.** A node that never adopts a repeated challenge fails at run 242. A lookup that asks past its deadline passes 3,000 default runs, since it needs some forty dead peers in one lookup.
 Both need more of the large, long runs than the mix has. Expected to fail: `tests/open-bugs/kit/AB4`, for the second.
+
+That lookup was first caught at run 13 with 50 nodes for a minute, at run 31 with 40 nodes, and in none of 32 with 50 nodes for ten seconds. The mix has one run of 15 to 50 nodes for a minute in about 250.
+So no share of it would do within 100 runs at today's cost. Prompts that invent dead peers might, and there was no time to build those.

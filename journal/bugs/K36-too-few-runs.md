@@ -60,3 +60,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
 
 A further look found six false alarms, which are now fixed: [GK1](GK1-late-tapped-node-blamed.md), [GK2](GK2-unread-reply-stores-a-peer.md) and [GK3](GK3-damaged-challenge-in-a-batch.md). All needed a tap. After them the `discv5` crate passed 1,010 default runs and
 300 with Lighthouse's settings. JD3's two groups did not show in 745 more runs with two workers and `preempt`.
+
+With the faults that are off by default all added, the reference node then passed 3,000 runs of the default mix and 150 of 50 to 90 nodes. The `discv5` crate had 600 such runs, with two workers and `preempt`.
+Neither of JD3's groups showed, so they cannot be traced. One other false alarm did, [HK3](HK3-peer-stored-during-the-start.md), which is fixed. [HK2](HK2-full-socket-is-blamed.md) is open.

@@ -130,6 +130,10 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
             let others = R::peers(&node.service).into_iter().filter(is_new);
             reported.iter().copied().chain(others).for_each(look_at);
         };
+        // Workers may have stored peers before there was a stream for their events.
+        if setup.workers > 0 {
+            look_at_all();
+        }
         if !C::BOOTNODES_BY_MULTIADDR {
             learn(&setup.bootnodes);
         }

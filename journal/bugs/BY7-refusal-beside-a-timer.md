@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The families were not at fault. `delivery-handled/timeout` put a request's end down to any timer of that node at that instant, even one that had fired before the request began. Strategies aim their prompts at timers.
 
-**Fix.** The timer must come after the request's start. That covers any reason for a refusal, and a timeout of zero still fails.
+**Fix.** The timer must come after the request's start. That covers any reason for a refusal. A timer of zero length still fails, but an end in the turn that began the request does not, which is [EB6](EB6-request-given-up-in-its-own-turn.md).
 
 **Test.** `a_request_that_is_refused_at_once_was_not_ended_by_a_timer_that_came_before_it` failed without the fix. [BU5](BU5-lists-of-five-forms.md) has changed what the tester's seed gives,
 so its shrunk schedule was adapted instead. That fails without the fix, and not with it.

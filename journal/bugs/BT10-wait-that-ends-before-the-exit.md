@@ -19,3 +19,5 @@ Executables are hit too (not in the script; both pass at a2b645f4): a C program 
 **Fix.** After an exit the other threads are run on without the one that exited, and work that then waits is acquitted unless that thread has its lock: see [judging work that waits](../stuck-nodes.md#work-at-an-exit). Where neither a known lock nor the length of the work tells, no answer is right for both programs. That is [HT1](HT1-wait-or-loop-at-an-exit.md).
 
 **Test.** `work_at_an_exit::an_exit_is_blamed_only_for_work_that_it_may_have_held_up` in the canaries, of whose 12 programs 6 were wrongly inconclusive before the fix. `a_busy_wait_that_is_over_is_not_blamed_at_an_exit` in `examples/executables` has the same for C, and was not run without this fix in its present form. The tester's case was run again, and is right.
+
+**Found since:** EB1 and EB2, which this fix caused, and EB5.

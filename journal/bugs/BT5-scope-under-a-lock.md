@@ -20,3 +20,5 @@ Status: fixed
 So a stripped program is inconclusive too if a thread waits for good on a channel, with a lock that its own child wants. `may_wait_for_good` lets it pass. Rust's `Once`, glibc's `pthread_once` and the guards of C++ are watched like mutexes.
 
 **Test.** `readers_scopes_and_initialisers_are_followed` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.
+
+**Found since:** EB3, which this fix caused.

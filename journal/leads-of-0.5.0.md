@@ -15,11 +15,6 @@ The fixes of BA8, AK1, AK2, AK5 to AK7, BH7, BJ8, BJ9 and ER3 held, as did TCP's
 
 These were seen, and have no case or entry yet:
 
-- `run --known` drops an entry with a misspelt scenario in silence.
-- A `.seedbed-files` that is not UTF-8 gives an error that does not name it.
-- A file `._x.seedbed` among kept regressions turns the tests red.
-- A newline in `--out` gives a wrong path in the line `replay`.
-- A node passes with 1,500 MiB from `MAP_POPULATE`.
 - A kill while `damaged/` is being removed can leave a folder `unidentified-*`.
 
 ## The cases of 0.4.0's testers, run again
@@ -34,7 +29,7 @@ On a2b645f4, 103 of their 107 scripts and sets of rows that were reached were ri
 
 ## Leads of the testers of fixes
 
-Each was seen once. Memory that is allocated after the run can make it inconclusive. `/var/run` is absent. `mallinfo` may miss `pvalloc`. A library's constructor that waits for a file hangs the command.
-Listing a build's scenarios runs its constructors outside the seal. The child of a script that is given as `--build` outlives the command. One start of five coordinators timed out under load.
+Each was seen once. Memory that is allocated after the run can make it inconclusive. `/var/run` is absent. `mallinfo` may miss `pvalloc`.
+The child of a script that is given as `--build` outlives the command. One start of five coordinators timed out under load.
 
 No tester has tried the fixes of BS1 to BS5, BS7, BT9, BT11, BU2, BQ5, BQ6, BR3, BR5, BR6, BV1, BV4 or BW1.

@@ -1,5 +1,7 @@
 # Rehearsing shared calls
 
+Rehearsals have since been [removed](no-sharing-on-trust.md), with the sharing that they guarded.
+
 ## The problem
 
 A shared function may fill a lazy table or a memo. A node that is spared the call has not filled it, and pays for that later with its own addresses and map keys, so sharing changes the log and correct code is `diverged`.

@@ -40,13 +40,14 @@ fn main() {
         images.push(Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js"));
     }
     seedbed_image::pack(images);
-    // `tests/libraries.rs` calls these. The second needs the first.
+    // `tests/libraries.rs` calls these, and `tests/waiting_library.rs` the last. The second needs the first.
     for (compiler, name, needed) in [
         ("cc", "first.c", None),
         ("cc", "counter.c", Some(compiled("first.c.so"))),
         ("c++", "worker.cpp", None),
         ("cc", "needy.c", None),
         ("c++", "habits.cpp", None),
+        ("cc", "patient.c", None),
     ] {
         let (library, mut command) = (compiled(&format!("{name}.so")), Command::new(compiler));
         command

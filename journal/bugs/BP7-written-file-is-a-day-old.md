@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Every installation had the time that suits a `Setup` before the first boot.
 
-**Fix.** `write_file` and `set_up` stamp the file and the directories that they change with the node's calendar. A replaced file is always newer than it was, in whole seconds too. The first form added only a nanosecond, and failed an older test of executables.
+**Fix.** `write_file` and `set_up` stamp the file and the directories that they change with the node's calendar. Making a replaced file newer in whole seconds too caused [BX1](BX1-replaced-file-is-dated-ahead.md).
 
 **Test.** `crashes::a_file_that_the_scenario_writes_has_the_time_of_that`. It failed without the fix. The first case now passes.

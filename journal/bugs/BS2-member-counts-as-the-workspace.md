@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A request without a flag is one package's alone only if that is the only member, or is the root and has no `default-members`.
 
-**Test.** The suite has none yet. The tester's case was run again, and passes.
+**Test.** `recipes::a_member_does_not_stand_for_the_root_of_its_workspace`, which was added later. It failed with the fix undone. The tester's case was run again, and passes.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** If that build differs, the root's default is compiled too, and is taken if it is seen to be alike. That can cost a second build.
 
-**Test.** The suite has none yet. The tester's case was run again, and passes.
+**Test.** `recipes::a_file_without_a_recipe_is_tried_as_the_root_compiles_it_if_its_package_alone_differs`, which was added later. It failed with the fix undone. The tester's case was run again, and passes.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The directory was compared without resolving `..`, and any `Cargo.lock` made a package a root.
 
-**Fix.** The directory is resolved, and a root must have a `[workspace]`. Equal requests still outweigh digests that differ, so a request that is misread in another way would do the same.
+**Fix.** The directory is resolved, and a root must have a `[workspace]`. Equal requests still outweigh digests that differ, which [BY1](BY1-request-in-a-member.md) met again.
 
-**Test.** The suite has none yet. The tester's case was run again, and passes.
+**Test.** `recipes::the_manifest_that_cargo_was_given_decides_which_packages_it_chose`, which was added later. It failed with the fix undone. The tester's case was run again, and passes.

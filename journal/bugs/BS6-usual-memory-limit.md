@@ -1,6 +1,6 @@
 # BS6. `replay --memory-limit 2048` is ignored for a run that a lower limit left inconclusive
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to verdicts, a model. FR4's fix brought it to files of 0.4.0. Class: small.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Runner::memory_limit` takes an option that equals the default for one that was not given.
 
-**Fix.** None has been tried.
+**Fix.** `Options` says whether a user has chosen the limit.
 
-**Test.** Expected to fail: `tests/open-bugs/BS6/usual-memory-limit.sh`.
+**Test.** `run::a_limit_on_memory_that_is_given_counts_even_if_it_is_the_usual_one`. Its first form failed without the fix, and its present one was not run so. The case was run again, and passes.

@@ -1,6 +1,6 @@
 # BT8. An unfinished line is still lost in silence if the adapter hands its lines to another thread
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong pass.
 
@@ -14,6 +14,13 @@ Status: open
 
 **Cause** (by reading). `hear_last_line` runs the callback alone, and no thread that it wakes.
 
-**Fix.** None has been tried.
+**Fix.** After the callback, the adapter's threads run until all wait, while the program's stand still (`hosted/last_lines.rs`). If that brings no event, they get another second, for an adapter that polls or sleeps.
+Such an event may be one of a timer that the run would never have reached. So it counts only if it holds the line's text, and otherwise the run is `inconclusive`.
 
-**Test.** Expected to fail: `tests/open-bugs/BT8/relayed-last-line.sh`.
+An adapter that takes longer loses the line, as it would a whole one that was printed at the node's last instant.
+
+The test also showed that the callback crashed the kernel if the thread that had run last had ended, which made correct runs `inconclusive`. That is mended too.
+
+**Cost.** An adapter that ignores an unfinished line, and emits by a timer within that second, is `inconclusive`.
+
+**Test.** `last_lines::an_unfinished_line_goes_through_the_adapters_own_threads` has five kinds of adapter, each with a complaint, a harmless line and an ignored one. It failed without the fix. The case was run again, and passes.

@@ -1,6 +1,6 @@
 # BV6. A shared function still gives the old answer after a node sets a `OnceLock` to `false` or 0, or changes a `Cell` that the function takes and puts back
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong pass.
 
@@ -17,6 +17,6 @@ Status: open
 
 **Cause.** `sharing/reads.rs`. `are_alike` accepts the pristine or the rehearsed value for *each byte apart*, and Bob's `OnceLock` has the rehearsal's state with the pristine 0 as its value. `add` ignores every byte that the call also wrote, and written thread-locals are left out of `locks` too, so nothing watches them.
 
-**Fix.** None has been tried yet.
+**Fix.** A function that `share!` names runs at every call. [The decision](../no-sharing-on-trust.md) has the cost.
 
-**Case.** `tests/open-bugs/BV6/changed-static-is-missed.sh`.
+**Test.** `sharing::a_function_that_is_declared_pure_gives_each_node_its_own_answer` has eight impure functions and three pure ones. Five gave wrong answers without the fix. The case was run again, and passes.

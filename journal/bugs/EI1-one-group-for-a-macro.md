@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The compiler gives both the location of the macro's outermost call. Only line tables could tell them apart, and the optimiser merges such calls.
 
+**Fix.** None has been built, for want of time. Refusing to list any panic at a call of such a macro would end the hiding, but would leave no way to list one in `select!` or `ensure!`.
+
 **Test.** Expected to fail: `tests/open-bugs/ids/panics-in-a-macro.sh`.

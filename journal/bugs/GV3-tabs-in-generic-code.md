@@ -1,4 +1,4 @@
-# GV3. In generic code that is indented with tabs, indenting can change a panic's id
+# GV3. In generic code that is indented with tabs and has no line tables, indenting can change a panic's id
 
 Status: open
 
@@ -10,6 +10,10 @@ Status: open
 
 **Fix.** If no token begins at the column by the usual count, and one does by the other, that token names the site, with a mark. Without the mark, two panics of one line could get one id.
 
-**What is left.** If a token happens to begin there by the usual count too, it is taken, and the id changes with the indentation. An id can also differ between profiles that inline differently. AC5's case is such a coincidence, and is still wrong. Both make a listed panic red, and neither hides one. Line tables could decide where a build has them, which has not been tried.
+If a token begins there by both counts, the stack decides, since line tables always count in bytes.
 
-**Test.** `a_place_whose_tabs_were_counted_as_one_column_has_a_name…`, which was not run without the fix. Expected to fail: `tests/open-bugs/ids/tabs-in-generic-code.sh`.
+**What is left.** Without line tables, or where the optimiser has merged two calls, the usual count is taken, and the id changes with the indentation. An id can also differ between profiles that inline differently, because of the mark.
+Both make a listed panic red. Dropping the mark was rejected by argument: a panic that was misread and one that was not could then share an id.
+
+**Test.** `a_place_whose_tabs_were_counted_as_one_column_has_a_name…`, which was not run without the fix, and `tabs_do_not_move_a_panic_in_another_crates_generic_code`, which failed without the stack's part. The first case now passes, and so does AC5's.
+Expected to fail: `tests/open-bugs/ids/tabs-in-generic-code.sh`, which now takes the line tables away.

@@ -12,3 +12,5 @@ Status: open
 After the last trims, a plain `seedbed run` beside other benchmarks takes 63.5 s (59.3–73.2). Each is [the median of three, with its range](../figures-of-0.4.0.md).
 
 **Test.** `tests/open-bugs/storm/takes-a-minute`.
+
+**Since then** the reference node [no longer shares its own checks](../no-sharing-on-trust.md), which made the storm about two fifths slower.

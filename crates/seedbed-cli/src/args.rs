@@ -186,6 +186,7 @@ impl LimitArgs {
         let mut options = Options { wall_limit: self.wall_limit, ..Options::from_environment() };
         if let Some(mebibytes) = self.memory_limit {
             options.memory_limit = u64::from(mebibytes) << 20;
+            options.is_memory_limit_chosen = true;
         }
         options
     }

@@ -129,7 +129,9 @@ impl OutFolder {
             return Ok(());
         }
         let mut kept = String::new();
-        for name in fs::read_to_string(&list)?.lines() {
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", list.display()));
+        // A damaged line names no file.
+        for name in String::from_utf8_lossy(&fs::read(&list).map_err(named)?).lines() {
             let file = self.path.join(name);
             let is_inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
             if is_inside && file.is_file() {

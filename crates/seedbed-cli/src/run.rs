@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use futures_util::FutureExt;
 use seedbed_format::{KnownFailures, Plan, RaisedLimits, RunOutcome, Seeds, Series, Strategy};
-use seedbed_report::{Output, Reporter, Saved, Subject, Tally};
+use seedbed_report::{Output, Reporter, Saved, Subject, Tally, say};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 use tokio::sync::mpsc;
 
@@ -87,8 +87,7 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let folder = OutFolder::prepare(self.out.as_deref())?;
-        let known = self.known.as_deref().map(KnownFailures::read).transpose()?;
-        let known = known.unwrap_or_default().of_scenario(&self.scenario);
+        let known = self.known.as_deref().map(KnownFailures::read).transpose()?.unwrap_or_default();
         let (seeds, settings) = (self.seeds(), self.set.settings());
         let series = Series { scenario: self.scenario.clone(), seeds, strategy: self.strategy, settings };
         let plan = Plan::new(vec![series.clone()])?;
@@ -96,6 +95,12 @@ impl Args {
         let runner = self.limits.start(&build)?;
         runner.check_names(&series.scenario, series.settings.keys())?;
         runner.check_strategy(&series.scenario, series.strategy)?;
+        for entry in &known.0 {
+            if let Some(Err(error)) = entry.scenario.as_deref().map(|name| runner.scenario(name)) {
+                say(&format!("warning: the known failure {} matches nothing: {error}", entry.group));
+            }
+        }
+        let known = known.of_scenario(&self.scenario);
         drop(runner);
         folder.check_room_for_reports()?;
         folder.remove_other_builds(build.digest())?;

@@ -65,9 +65,6 @@ pub fn signer(key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> Opti
 }
 
 /// The id of the holder of `key`, unless that is not on the curve.
-///
-/// It is never inlined, so that a test can pass it to `seedbed::share!`.
-#[inline(never)]
 pub fn id_of(key: &PublicKey) -> Option<Id> {
     Some(id_of_point(&decompress(key)?))
 }

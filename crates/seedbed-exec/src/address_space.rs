@@ -97,6 +97,12 @@ pub(crate) struct AddressSpace {
     /// Nothing is ever swapped out, but a locked page cannot be discarded.
     locked: RefCell<RangeSet<u64>>,
     locks_new_pages: Cell<bool>,
+    /// Whether the latest lock that was asked for waits until a page is touched.
+    locks_on_fault: Cell<bool>,
+    /// The pages that Linux would have given memory at a call. Here they get none until they are touched.
+    populated: RefCell<RangeSet<u64>>,
+    /// How many such pages there have been since the memory was last measured.
+    pub newly_populated: Cell<u64>,
     heap_end: Cell<u64>,
 }
 
@@ -104,6 +110,10 @@ pub(crate) struct AddressSpace {
 fn pages(start: u64, length: u64) -> Result<Range<u64>, Errno> {
     let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
     end.filter(|_| start.is_multiple_of(PAGE)).map(|end| start..end).ok_or(Errno::EINVAL)
+}
+
+fn common(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
 }
 
 pub(crate) fn is_usable(range: &Range<u64>) -> bool {
@@ -138,6 +148,9 @@ impl AddressSpace {
             ever_writable: RefCell::default(),
             locked: RefCell::default(),
             locks_new_pages: Cell::default(),
+            locks_on_fault: Cell::default(),
+            populated: RefCell::default(),
+            newly_populated: Cell::default(),
             heap_end: HEAP_START.into(),
         }
     }
@@ -187,8 +200,11 @@ impl AddressSpace {
 
     /// The mapped parts of a range.
     fn parts(&self, range: &Range<u64>) -> Vec<(Range<u64>, Region)> {
-        let within = |part: &Range<u64>| part.start.max(range.start)..part.end.min(range.end);
-        self.regions.borrow().overlapping(range).map(|(part, region)| (within(part), *region)).collect()
+        self.regions
+            .borrow()
+            .overlapping(range)
+            .map(|(part, region)| (common(part, range), *region))
+            .collect()
     }
 
     /// Whether all of a range is mapped, in regions that pass a test.
@@ -229,8 +245,8 @@ impl AddressSpace {
             let (length, access) = (range.end - range.start, real_access(region.allows()));
             self.order(Sysno::mmap, [range.start, length, access, flags, IMAGES_DESCRIPTOR, offset]);
             self.forget(range.clone());
-            self.set_locked(range.clone(), self.locks_new_pages.get());
-            self.note(range, region);
+            self.note(range.clone(), region);
+            self.set_locked(range, self.locks_new_pages.get());
         }
     }
 
@@ -245,6 +261,7 @@ impl AddressSpace {
         self.files.borrow_mut().remove(range.clone());
         self.set_locked(range.clone(), false);
         self.ever_writable.borrow_mut().remove(range.clone());
+        self.populated.borrow_mut().remove(range.clone());
         self.regions.borrow_mut().remove(range);
     }
 
@@ -324,7 +341,10 @@ impl AddressSpace {
     /// Changes the access to the mapped parts of a range.
     pub fn protect(&self, range: Range<u64>, access: i32) {
         for (part, region) in self.parts(&range).into_iter().filter(|(_, region)| region.access != access) {
-            self.change(part, Region { access, ..region });
+            self.change(part.clone(), Region { access, ..region });
+            if !self.locks_on_fault.get() {
+                self.locked.borrow().overlapping(&part).for_each(|it| self.populate(&common(it, &part)));
+            }
         }
     }
 
@@ -382,6 +402,9 @@ impl AddressSpace {
         }
         if has(libc::MAP_LOCKED) {
             self.set_locked(range.clone(), true);
+        }
+        if has(libc::MAP_POPULATE) && !has(libc::MAP_NONBLOCK) {
+            self.populate(&range);
         }
         Ok(range.start)
     }
@@ -449,7 +472,11 @@ impl AddressSpace {
             // Freeing lazily would show how short of memory the real machine is.
             libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED | libc::MADV_FREE => {}
             libc::MADV_REMOVE => return Err(Failed::Refused("with MADV_REMOVE")),
-            libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=libc::MADV_POPULATE_WRITE => {
+            libc::MADV_POPULATE_WRITE => {
+                self.populate(&range);
+                return answer;
+            }
+            libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=libc::MADV_POPULATE_READ => {
                 return answer;
             }
             _ => return Err(Errno::EINVAL.into()),
@@ -460,8 +487,13 @@ impl AddressSpace {
                 Backing::Copy { .. } => {
                     return Err(Failed::Refused("that discards a mapping of an executable's own file"));
                 }
-                _ => self
-                    .order(Sysno::madvise, [part.start, part.end - part.start, libc::MADV_DONTNEED as u64]),
+                _ => {
+                    self.order(
+                        Sysno::madvise,
+                        [part.start, part.end - part.start, libc::MADV_DONTNEED as u64],
+                    );
+                    self.populated.borrow_mut().remove(part);
+                }
             }
         }
         answer
@@ -506,8 +538,10 @@ impl AddressSpace {
         let new = self.find_room(length)?;
         let moving = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
         self.order(Sysno::mremap, [at, old_length, length, moving, new.start]);
+        let populated = Vec::from_iter(self.populated.borrow().overlapping(&old).map(|it| common(it, &old)));
         self.forget(old);
         self.note(new.clone(), region);
+        populated.iter().for_each(|it| self.populate(&(it.start - at + new.start..it.end - at + new.start)));
         self.set_locked(new.clone(), is_locked);
         Ok(new.start)
     }
@@ -551,6 +585,24 @@ impl AddressSpace {
         }
         // Linux does not say which of a file's pages have been copied, but each copy takes a fault.
         (own + of_image.min(faults as usize)) * PAGE as usize
+    }
+
+    /// Notes that Linux gives these pages memory now, as far as they can be written. It grows the first stack only as that is used.
+    fn populate(&self, range: &Range<u64>) {
+        let takes_memory = |it: &Region| it.allows() & PROT_WRITE != 0 && it.backing != Backing::Stack;
+        for (part, _) in
+            self.parts(range).into_iter().filter(|(part, it)| !part.is_empty() && takes_memory(it))
+        {
+            self.newly_populated.update(|count| count + (part.end - part.start) / PAGE);
+            self.populated.borrow_mut().insert(part);
+        }
+    }
+
+    /// How much more memory the process would take on Linux, in such pages that it has not touched.
+    pub fn untouched_bytes(&self) -> usize {
+        let untouched =
+            |it: &Range<u64>| (it.end - it.start) as usize - self.resident_pages(it.clone()) * PAGE as usize;
+        self.populated.borrow().iter().map(untouched).sum()
     }
 
     fn resident_pages(&self, range: Range<u64>) -> usize {

@@ -125,6 +125,10 @@ impl Examiner for Process {
         self.space.get(address).unwrap_or(0)
     }
 
+    fn has_thread(&self, number: u64) -> bool {
+        self.exit_words.borrow().contains_key(&number)
+    }
+
     fn hear_last_line(&self, stream: u8, line: &[u8]) {
         self.hear([Stream::Output, Stream::Error][usize::from(stream)], line);
     }

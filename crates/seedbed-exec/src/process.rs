@@ -181,13 +181,19 @@ impl Process {
         let [faults, peak_kib]: [u64; 2] = stub
             .with_mailbox(|mailbox| [FAULTS, PEAK].map(|at| pod_read_unaligned(&mailbox.scratch[at..][..8])));
         let before = self.faults_at_measurement.get();
-        (before == 0 || faults >= before + FAULTS_PER_MEASUREMENT).then(|| {
+        (before == 0 || faults >= before + FAULTS_PER_MEASUREMENT || self.has_populated_much()).then(|| {
+            self.space.newly_populated.set(0);
             self.faults_at_measurement.set(faults);
             // Both are upper bounds. The peak leaves out pages that were only read. A worker's sandbox hides the exact count in `/proc`.
             let bytes = self.space.resident_bytes(faults).min((peak_kib as usize) << 10);
             stub.child.count_memory(bytes);
-            bytes
+            bytes + self.space.untouched_bytes()
         })
+    }
+
+    /// Whether its memory is to be measured because of pages that Linux would have brought in without a fault.
+    pub fn has_populated_much(&self) -> bool {
+        self.space.newly_populated.get() >= FAULTS_PER_MEASUREMENT
     }
 }
 

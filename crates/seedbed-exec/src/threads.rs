@@ -249,6 +249,11 @@ impl Thread {
                 number as u64
             }),
         };
+        if self.process.has_populated_much() {
+            // Only a process that has really run can be measured.
+            self.process.space.transcript.abandon(&self.process.space.stub);
+            self.check_memory();
+        }
         if matches!(number, Sysno::setrlimit | Sysno::prlimit64) {
             self.process.space.grow_stack(self.proxy.with_kernel(|kernel, _| kernel.stack_limit()));
         }

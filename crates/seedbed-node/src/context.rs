@@ -118,25 +118,20 @@ impl<'a, E: Serialize> Context<'a, E> {
         self.driver.publish_checked(name, self.scratch, ValueType::of(value), &text, &unwritten);
     }
 
-    /// The result of a pure function, computed by whichever node of the run needs it first.
-    ///
-    /// `inputs` must hold every byte that the result depends on, so that a corrupt input is a
-    /// different key and meets the real computation.
+    /// Calls `compute`. No other node is given its result, since nothing can show that it depends only on the inputs.
+    #[doc(hidden)]
     pub fn shared<const N: usize>(
         &mut self,
-        function: &str,
-        inputs: &[&[u8]],
+        _: &str,
+        _: &[&[u8]],
         mut compute: impl FnMut() -> [u8; N],
     ) -> [u8; N] {
-        let mut result = [0; N];
-        self.driver.share(function, inputs, &mut result, &mut |result| result.copy_from_slice(&compute()));
-        result
+        compute()
     }
 
-    /// Offers a result that this node knows without computing it: a signature just made is valid.
-    pub fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
-        self.driver.supply(function, inputs, result);
-    }
+    /// Does nothing, for the same reason.
+    #[doc(hidden)]
+    pub fn supply(&mut self, _: &str, _: &[&[u8]], _: &[u8]) {}
 }
 
 /// Replaces the contents of `buffer`, and keeps its allocation.

@@ -81,34 +81,11 @@ pub trait Observer {
     }
 }
 
-/// Shares the results of pure functions among nodes. The provided methods share nothing.
-///
-/// A key is a function's name followed by the exact bytes of each input.
-pub trait Memo {
-    /// Copies a known result into `result`, and says whether there was one.
-    fn recall(&mut self, _function: &str, _inputs: &[&[u8]], _result: &mut [u8]) -> bool {
-        false
-    }
-
-    /// Makes a result known.
-    fn supply(&mut self, _function: &str, _inputs: &[&[u8]], _result: &[u8]) {}
-
-    /// Recalls a result, or else computes and supplies it.
-    fn share(
-        &mut self,
-        function: &str,
-        inputs: &[&[u8]],
-        result: &mut [u8],
-        compute: &mut dyn FnMut(&mut [u8]),
-    ) {
-        if !self.recall(function, inputs, result) {
-            compute(result);
-            self.supply(function, inputs, result);
-        }
-    }
-}
+/// A driver need not implement this. It has no methods, and is here so that those which do still compile.
+#[doc(hidden)]
+pub trait Memo {}
 
 /// Everything that a node needs.
-pub trait Driver: Transport + Clock + Entropy + Disk + Observer + Memo {}
+pub trait Driver: Transport + Clock + Entropy + Disk + Observer {}
 
-impl<T: Transport + Clock + Entropy + Disk + Observer + Memo + ?Sized> Driver for T {}
+impl<T: Transport + Clock + Entropy + Disk + Observer + ?Sized> Driver for T {}

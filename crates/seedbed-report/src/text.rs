@@ -34,11 +34,23 @@ pub fn shell_word(text: &str) -> String {
     shlex::Quoter::new().allow_nul(true).quote(text).expect("only a NUL can be refused").into_owned()
 }
 
+/// The same for a path. One that cannot be printed as it is, on one line, is spelled in octal for `printf`.
+fn shell_path(path: &[u8]) -> String {
+    if let Some(text) = str::from_utf8(path).ok().filter(|&text| printable(text) == text) {
+        return shell_word(text);
+    }
+    let spell = |&byte: &u8| match byte {
+        b' '..=b'~' if !br"\%'".contains(&byte) => char::from(byte).to_string(),
+        _ => format!("\\{byte:03o}"),
+    };
+    format!("\"$(printf '{}')\"", String::from_iter(path.iter().map(spell)))
+}
+
 /// The command that does `verb` to an artifact.
 pub(crate) fn command(verb: &str, artifact: &Path) -> String {
-    let path = artifact.to_string_lossy();
-    let guard = if path.starts_with('-') { "./" } else { "" };
-    format!("seedbed {verb} {}", shell_word(&format!("{guard}{path}")))
+    let path = artifact.as_os_str().as_encoded_bytes();
+    let guard: &[u8] = if path.starts_with(b"-") { b"./" } else { b"" };
+    format!("seedbed {verb} {}", shell_path(&[guard, path].concat()))
 }
 
 /// `file` as it is named from `folder`, if it is inside. A command that names it so works in any copy of the folder.

@@ -111,12 +111,12 @@ impl Runner {
 
     fn blame_sharing(&self, window: &Range<u64>) -> String {
         let hooked = self.shared_functions().iter().filter(|function| function.problem.is_none());
-        let hooked = String::from_iter(hooked.map(|function| format!("`{}`, ", function.name)));
-        let or = if hooked.is_empty() { "" } else { "or " };
+        let hooked = Vec::from_iter(hooked.map(|function| format!("`{}`", function.name)));
+        // A build of an earlier release may share without hooks.
+        let names = if hooked.is_empty() { String::new() } else { format!(": one of {}", hooked.join(", ")) };
         format!(
-            "{SHARING_SHOWS} between events {} and {}. A shared \
-             function is not pure, or leaves something behind: {hooked}{or}one that is given to `cx.shared`. Stop sharing \
-             it, or set `sharing=false`",
+            "{SHARING_SHOWS} between events {} and {}. A shared function is not pure, or leaves something behind{names}. \
+             Stop sharing it, or set `sharing=false`",
             window.start, window.end
         )
     }

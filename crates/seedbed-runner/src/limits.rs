@@ -67,7 +67,8 @@ impl Runner {
     }
 
     fn memory_limit(&self) -> u64 {
-        let own = Some(self.options.memory_limit).filter(|&own| own != Limits::default().memory);
+        let is_chosen = |&own: &u64| self.options.is_memory_limit_chosen || own != Limits::default().memory;
+        let own = Some(self.options.memory_limit).filter(is_chosen);
         own.max(self.stored_limits.memory).unwrap_or(self.options.memory_limit)
     }
 

@@ -21,6 +21,8 @@ pub struct Options {
     pub wall_limit: Option<Duration>,
     /// The bytes that an attempt may have allocated at once.
     pub memory_limit: u64,
+    /// Whether a user has chosen that. A stored run's lower limit then gives way, even to the usual one.
+    pub is_memory_limit_chosen: bool,
     // This shows what the nodes thought. It is off because it costs one more execution of each run, so set it while
     // reading one failure. The gain was not measured. See `journal/what-a-node-installs.md`.
     /// Which `tracing` events to print from a further replay of each run, written like `RUST_LOG`.
@@ -50,6 +52,7 @@ impl Default for Options {
         Self {
             wall_limit: None,
             memory_limit: Limits::default().memory,
+            is_memory_limit_chosen: false,
             log_filter: None,
             shrink_budget: 5_000_000,
             shortest_hang: Duration::from_secs(10),

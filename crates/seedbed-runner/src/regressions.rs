@@ -140,9 +140,17 @@ fn files_under(directory: &Path) -> Result<Vec<PathBuf>, Error> {
     for path in paths {
         if path.is_dir() {
             files.extend(files_under(&path)?);
-        } else if path.extension().is_some_and(|extension| extension == Trace::EXTENSION) {
+        } else if path.extension().is_some_and(|extension| extension == Trace::EXTENSION)
+            && !has_attributes(&path)
+        {
             files.push(path);
         }
     }
     Ok(files)
+}
+
+/// Whether this is where macOS has put another file's attributes, as it does in archives and on foreign disks.
+fn has_attributes(file: &Path) -> bool {
+    file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"._"))
+        && Trace::read(file).is_err()
 }

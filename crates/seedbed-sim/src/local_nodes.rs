@@ -6,7 +6,6 @@ use crate::dice::mix;
 use crate::disk::{Disk, DiskUpdate, is_in_memory};
 use crate::effects::Effects;
 use crate::host::{Activation, Host, HostedBoot};
-use crate::memo::Memo;
 use crate::port::Conditions;
 use crate::prefetch::{Depth, prefetch};
 use crate::process::{Input, Program};
@@ -15,7 +14,7 @@ use crate::streams::SharedStack;
 use crate::turn::{Fate, Nodes, Turn};
 use crate::turn_port::TurnPort;
 use seedbed_format::schedule::Stall;
-use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
+use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
 use std::time::Duration;
 
 struct LocalNode {
@@ -56,7 +55,6 @@ impl LocalNode {
 #[derive(Default)]
 pub(crate) struct LocalNodes {
     nodes: Vec<LocalNode>,
-    memo: Memo,
     effects: Effects,
     /// Those of the next turn.
     stalls: Option<Vec<Stall>>,
@@ -79,7 +77,7 @@ impl LocalNodes {
             halted,
         } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
-        let Self { memo, effects, .. } = self;
+        let effects = &mut self.effects;
         *latest_turn = now;
 
         let mut port = TurnPort {
@@ -93,7 +91,6 @@ impl LocalNodes {
             stalls: stalls.as_deref(),
             effects,
             disk,
-            memo,
             node,
             stack,
         };
@@ -194,7 +191,7 @@ impl Nodes for LocalNodes {
         stream: u8,
         line: &[u8],
         host: &mut dyn Host,
-    ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+    ) -> Result<Vec<Vec<u8>>, String> {
         self.events_of_last_line(node, stream, line, host)
     }
 
@@ -241,9 +238,5 @@ impl Nodes for LocalNodes {
 
     fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack> {
         &mut self.nodes[node.index()].stack
-    }
-
-    fn set_sharing(&mut self, sharing: bool) {
-        self.memo.disabled = !sharing;
     }
 }

@@ -90,6 +90,11 @@ pub trait Code {
     fn origin(&self, location: &Location) -> Option<Location> {
         Some(location.clone())
     }
+
+    /// The column, in bytes, of the stack's innermost frame on this line.
+    fn column_on_stack(&self, _line: &Location) -> Option<u32> {
+        None
+    }
 }
 
 /// Code of which nothing is known.

@@ -103,8 +103,7 @@ impl Stage<'_> {
             let (location, code) = sim.world.host.latest_panic().unzip();
             let location = reader.map(Location::from).or(location);
             let code = code.as_deref().unwrap_or(&panics::Unknown);
-            let origin = location.as_ref().and_then(|at| code.origin(at));
-            let words = panics::words(text, code);
+            let text = &text.to_owned();
             let mut failure = Failure {
                 check: "scenario-completes".into(),
                 cause: panics::of_scenario(text, location.as_ref(), code),
@@ -112,9 +111,9 @@ impl Stage<'_> {
                 subject: None,
                 message,
                 nodes: Vec::new(),
-                location: location.map(|at| code.own_line(at)),
+                location: location.clone().map(|at| code.own_line(at)),
             };
-            panics::sites::add_saying(&mut failure, origin.as_ref(), &words);
+            panics::sites::add_panic(&mut failure, location.as_ref(), text, code);
             let former = panics::former(&failure);
             sim.world.fail_for_good(failure, former);
         }

@@ -93,13 +93,14 @@ pub(crate) trait Nodes {
     fn examine(&mut self, node: NodeId, is_busy: bool, may_stay_busy: bool, host: &mut dyn Host) -> Fate;
 
     /// The events that the adapter of an executable makes of a line that lacks its end. The boot may only be examined afterwards.
+    /// An error says why they are not known, in words that follow the node's name.
     fn hear_last_line(
         &mut self,
         node: NodeId,
         stream: u8,
         line: &[u8],
         host: &mut dyn Host,
-    ) -> Result<Vec<Vec<u8>>, Box<Failure>>;
+    ) -> Result<Vec<Vec<u8>>, String>;
 
     /// Whether a thread of the node waits for another, with no time limit.
     fn may_be_deadlocked(&self, node: NodeId) -> bool;
@@ -127,9 +128,6 @@ pub(crate) trait Nodes {
 
     /// The TCP of the node's machine, once anything has used it.
     fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack>;
-
-    /// Says whether nodes share the results of pure functions.
-    fn set_sharing(&mut self, sharing: bool);
 }
 
 #[cfg(test)]
@@ -190,7 +188,7 @@ mod tests {
             stream: u8,
             line: &[u8],
             host: &mut dyn Host,
-        ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+        ) -> Result<Vec<Vec<u8>>, String> {
             self.0.hear_last_line(node, stream, line, host)
         }
 
@@ -224,10 +222,6 @@ mod tests {
 
         fn stack(&mut self, node: NodeId) -> &mut Option<SharedStack> {
             self.0.stack(node)
-        }
-
-        fn set_sharing(&mut self, sharing: bool) {
-            self.0.set_sharing(sharing);
         }
     }
 

@@ -11,7 +11,6 @@ use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport, ValueType
 use crate::dice::mix;
 use crate::disk::{Files, SyncScope};
 use crate::effects::{Effect, Effects, Reliance, Send, StallReport};
-use crate::memo::Memo;
 use crate::points::PointCounts;
 use crate::port::{Conditions, Port};
 use crate::streams::{SharedStack, Stack};
@@ -32,7 +31,6 @@ pub(crate) struct TurnPort<'a> {
     pub stalls: Option<&'a [Stall]>,
     pub effects: &'a mut Effects,
     pub disk: &'a mut crate::disk::Disk,
-    pub memo: &'a mut Memo,
     pub node: NodeId,
     pub stack: &'a mut Option<SharedStack>,
 }
@@ -282,16 +280,5 @@ impl Observer for TurnPort<'_> {
             value: bytes.store(value),
             value_type,
         });
-    }
-}
-
-impl seedbed_node::Memo for TurnPort<'_> {
-    fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool {
-        let known = self.memo.get(function, inputs).filter(|known| known.len() == result.len());
-        known.map(|known| result.copy_from_slice(known)).is_some()
-    }
-
-    fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
-        self.memo.insert(function, inputs, result);
     }
 }

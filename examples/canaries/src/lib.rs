@@ -6,3 +6,4 @@
 pub mod canary;
 pub mod cases;
 pub mod echo;
+pub mod tabs;

@@ -543,6 +543,23 @@ static void scan(void) {
 static void reserve(void) { flag = (long)malloc(200 << 20); }
 static void fill(void) { for (int count = atoi(argument); count--; usleep(1000)) counter = (long)memset(malloc(1 << 20), 1, 1 << 20); }
 
+// Maps 200 MiB in parts, and touches none of it. Linux brings the pages in for each way in capitals.
+static void populate(void) {
+  const size_t size = 20 << 20;
+  const int way = *argument, access = way == 'r' || way == 'W' ? PROT_READ : PROT_READ | PROT_WRITE;
+  const int flags = strchr("Prud", way) ? MAP_POPULATE : strchr("LW", way) ? MAP_LOCKED : 0;
+  if (way == 'F' || way == 'f') mlockall(MCL_FUTURE | (way == 'f' ? MCL_ONFAULT : 0));
+  for (int count = 0; count < 10; count++) {
+    void *part = mmap(0, size, access, ANONYMOUS | flags, -1, 0);
+    if (way == 'A') madvise(part, size, MADV_POPULATE_WRITE);
+    if (way == 'M' || way == 'o') syscall(SYS_mlock2, part, size, way == 'o' ? MLOCK_ONFAULT : 0);
+    if (way == 'W') mprotect(part, size, PROT_READ | PROT_WRITE);
+    if (way == 'u') munmap(part, size);
+    if (way == 'd') madvise(part, size, MADV_DONTNEED);
+  }
+  if (way == 'C') mlockall(MCL_CURRENT);
+}
+
 static void look_up(void) {
 #ifndef STATIC
   struct addrinfo *found;
@@ -578,6 +595,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
   CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(hear_hangup), CASE(main_steps), CASE(reserve), CASE(fill),
   CASE(read_after_line), CASE(crash_in_thread), CASE(crash_and_wait), CASE(crash_slowly),
+  CASE(populate),
 };
 
 int main(void) {

@@ -2,7 +2,6 @@
 
 use std::arch::x86_64::__cpuid_count;
 use std::ffi::{CStr, CString, c_char, c_void};
-use std::hint::black_box;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -126,19 +125,6 @@ fn habits() -> String {
     unsafe { CStr::from_ptr(failed_habits()) }.to_string_lossy().into()
 }
 
-#[inline(never)]
-fn square(number: u32) -> u32 {
-    number * number
-}
-
-#[inline(never)]
-fn is_hooked(_: u32) -> bool {
-    is_hooked_once()
-}
-
-seedbed::share!(square => fn(number: u32) -> u32);
-seedbed::share!(is_hooked => fn(number: u32) -> bool);
-
 const LEAKED: usize = 64_000;
 const WAYS: i32 = 7;
 
@@ -165,8 +151,6 @@ impl User {
             "mallinfo" => (0..WAYS).all(is_counted),
             // SAFETY: it is a C string.
             "leak" => !unsafe { allocate(0, CString::new([b'x'; LEAKED]).unwrap().as_ptr()) }.is_null(),
-            "square" => (0..4).all(|_| square(black_box(3)) == 9),
-            "is_hooked" => (0..4).all(|_| is_hooked(black_box(3))),
             _ => true,
         };
         habits() + if is_right { "" } else { deed }
@@ -228,19 +212,6 @@ fn a_process_may_not_use_what_its_constructors_could_only_seem_to_get() {
     assert!(why.contains("needy.c.so") && why.contains("aborted"), "{why}");
     let failure = after("send").failure().cloned().unwrap();
     assert_eq!((failure.cause.as_str(), failure.nodes), ("a node opened a real socket", vec![NodeId(1)]));
-}
-
-#[test]
-fn a_constructors_thread_stops_only_the_sharing_of_calls_into_its_library() {
-    for (deed, is_shared) in [("square", true), ("is_hooked", false)] {
-        let options = Options::default();
-        let uncalled = options.uncalled.clone();
-        assert_eq!(
-            conclusion(options, "constructors_work_in_every_process", ("deed", deed)),
-            Conclusion::Passed
-        );
-        assert_eq!(uncalled.warnings().iter().all(|it| !it.contains("was not shared")), is_shared, "{deed}");
-    }
 }
 
 #[test]

@@ -8,7 +8,13 @@ fn weight(bits: u32) -> u32 {
     black_box(bits).count_ones()
 }
 
-seedbed::share!(weight => fn(bits: u32) -> u32);
+seedbed_host::table!(static WEIGHTS: u32);
+seedbed_host::hook! {
+    static WEIGHT = weight => fn(bits: u32) -> u32 {
+        WEIGHT.remember(&WEIGHTS, || bits, || WEIGHT::real(bits))
+    }
+}
+seedbed_host::place_hooks!(&[&WEIGHT]);
 
 struct Works;
 impl BlockingNode for Works {

@@ -77,3 +77,21 @@ fn nothing_is_kept_for_a_target_whose_name_is_a_path() {
     project.sh(&format!("seedbed keep {file} --build ./liar")).exits(2).says("../stray");
     assert!(!project.path("stray").exists());
 }
+
+#[test]
+fn the_file_of_attributes_that_macos_puts_beside_a_regression_is_none() {
+    let project = Project::new();
+    for folder in ["commands", "other", "."] {
+        let folder = project.path("seedbed-regressions").join(folder);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("._x.seedbed"), b"\0\x05\x16\x07\0\x02\0\0Mac OS X").unwrap();
+    }
+    let test = || project.test("", "kept_regressions_of_red");
+    test().exits(0);
+    // A failure counts under any name, and so does a damaged one under its own.
+    project.sh(project.test("", "red").offered("keep")).exits(0);
+    project.sh("cd seedbed-regressions/commands && mv red* ._red.seedbed").exits(0);
+    test().exits(RED).says("is back");
+    project.sh("cd seedbed-regressions/commands && mv ._x.seedbed x.seedbed && rm ._red*").exits(0);
+    test().exits(RED).says("x.seedbed");
+}

@@ -162,3 +162,14 @@ fn a_group_that_is_known_in_another_scenario_is_shown_by_a_run_that_is_not_excus
 fn cut_short_too(sim: &mut seedbed::Sim<crate::pollers::Poller>) -> seedbed::Outcome {
     cut_short(sim)
 }
+
+#[test]
+fn an_entry_for_a_scenario_that_the_build_lacks_is_named() {
+    let project = Project::new();
+    for (scenario, is_named) in [("lukcy", true), ("lucky", false), ("polls", false)] {
+        let entry = format!("[[known]]\ngroup = '{UNSEEN}'\nreason = 'later'\nscenario = '{scenario}'");
+        fs::write(project.path("known.toml"), entry).unwrap();
+        let said = project.run("lucky --seed 0 --known known.toml").exits(0);
+        assert_eq!(said.stderr.contains(&format!("no scenario `{scenario}`")), is_named, "{said:?}");
+    }
+}

@@ -291,3 +291,23 @@ fn a_lack_of_descriptors_is_not_taken_for_a_build_that_does_not_compile() {
         assert_ne!(said.status, 101, "{files}: {}", said.stderr);
     }
 }
+
+#[test]
+fn a_damaged_line_in_the_list_of_files_loses_only_that_line() {
+    let project = Project::new();
+    let file = project.catch("--out out").1;
+    project.sh(r"printf '\377\376\n' >> out/.seedbed-files").exits(0);
+    project.run("duplicate --seeds 3 --set fixed=true --out out").exits(0);
+    assert!(!project.path(file).exists());
+    project.sh("rm out/.seedbed-files && mkdir out/.seedbed-files").exits(0);
+    assert!(project.run("duplicate --seeds 3 --out out").stderr.contains("out/.seedbed-files"));
+}
+
+#[test]
+fn the_command_to_replay_names_the_file_whatever_its_folder_is_called() {
+    let project = Project::new();
+    for name in [r"a\nb", r"a\tb\\n%%s \047", r"caf\351"] {
+        let run = format!("seedbed run duplicate --build ./build --fail-fast --out \"$(printf '{name}')\"");
+        project.sh(project.sh(&run).exits(100).offered("replay")).exits(100);
+    }
+}

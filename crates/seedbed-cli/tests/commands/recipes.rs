@@ -328,3 +328,100 @@ fn a_failure_that_another_build_has_too_is_kept_with_that_builds_rate() {
         assert_eq!(stored.artifacts()[0].rate.as_ref().unwrap().runs, kept);
     }
 }
+
+/// A workspace whose root is no package. The build's is in `sim`, where `test` stands in for cargo as `../bin/cargo`.
+fn workspace(test: &str) -> Project {
+    let project = project();
+    let moves =
+        "mkdir sim other bin && mv Cargo.toml lib.rs tests sim && ln build sim && ln -s /bin/sh bin/cargo";
+    project.sh(&format!("{moves} && sed -i '/^.workspace.$/d' sim/Cargo.toml")).exits(0);
+    for (name, text) in [
+        ("Cargo.toml", "workspace = { members = ['sim', 'other'], resolver = '3' }"),
+        ("other/Cargo.toml", "package.name = 'other'\nlib.path = '../sim/lib.rs'"),
+        ("sim/test", &format!("./build --include-ignored --nocapture --exact planted::{test}; exit")),
+    ] {
+        fs::write(project.path(name), text).unwrap();
+    }
+    project
+}
+
+const IN_MEMBER: &str = "cd sim && CARGO_MANIFEST_DIR=$PWD CARGO=$PWD/../cargo ../bin/cargo test";
+
+#[test]
+fn a_member_does_not_stand_for_the_root_of_its_workspace() {
+    let project = workspace("kept_regressions_of_duplicate");
+    let kept = project.sh(&format!("cd sim && seedbed keep ../{} --json", project.catch("").1)).exits(0);
+    let kept = kept.last("kept")["path"].as_str().unwrap().to_owned();
+    let trace = set_in(&kept, "fixed", "true");
+    for (packages, is_same) in [(None, true), (Some(vec![]), false)] {
+        let recipe = Recipe { packages, ..Recipe::default() };
+        fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
+        project.sh(IN_MEMBER).exits(0);
+        assert_eq!(project.sh("find . -name asked").stdout.is_empty(), is_same);
+    }
+}
+
+#[test]
+fn the_manifest_that_cargo_was_given_decides_which_packages_it_chose() {
+    let project = workspace("red");
+    // One that is left from before the package joined the workspace.
+    fs::write(project.path("sim/Cargo.lock"), "").unwrap();
+    for (flags, packages) in [
+        ("", None),
+        ("--manifest-path ../sim/Cargo.toml", None),
+        ("--manifest-path ../Cargo.toml", Some(Vec::new())),
+    ] {
+        let said = project.sh(&format!("{IN_MEMBER} {flags}")).exits(RED);
+        let file = project.path("sim").join(said.offered("keep").rsplit(' ').next().unwrap());
+        assert_eq!(Trace::read(&file).unwrap().recipe.unwrap().packages, packages, "{flags}");
+    }
+}
+
+#[test]
+fn a_file_without_a_recipe_is_tried_as_the_root_compiles_it_if_its_package_alone_differs() {
+    let project = project_of_two();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    fs::write(&kept, Trace { flags: trace.flags.clone(), ..of_old_release(&trace, None) }.encode()).unwrap();
+    let script = "#!/bin/sh\ncase \"$*\" in test*--package*) ./cargo \"$@\" | sed s/build/other-build/;; *) ./cargo \"$@\";; esac";
+    fs::write(project.path("script"), script).unwrap();
+    let other = "LC_ALL=C sed -E 's/(dependencies )[0-9a-f]{16}/\\10000000000000000/' build >script";
+    project.sh(&format!("install script choosy && {other} && install script other-build")).exits(0);
+    project.sh(&format!("CARGO=./choosy seedbed replay {kept} --adapt --shrunk")).exits(0);
+    assert!(!fs::read_to_string(project.path("asked")).unwrap().contains("--package"));
+}
+
+#[test]
+fn a_package_that_is_named_in_its_own_directory_is_compiled_there() {
+    let project = workspace("red");
+    for (flags, packages) in [("-p seedbed-cli", None), ("-p seedbed-cli -p other", Some(2))] {
+        let said = project.sh(&format!("{IN_MEMBER} {flags} --no-default-features")).exits(RED);
+        let file = project.path("sim").join(said.offered("keep").rsplit(' ').next().unwrap());
+        assert_eq!(Trace::read(&file).unwrap().recipe.unwrap().packages.map(|it| it.len()), packages);
+    }
+}
+
+/// Cargo's first resolver gives flags of features to the package in whose directory it was started, which no recipe has.
+#[test]
+fn equal_requests_outweigh_what_the_builds_saw_only_if_they_mean_the_same_in_any_directory() {
+    let project = project_of_two();
+    let kept = keep(&project, &project.catch("").1);
+    let trace = set_in(&kept, "fixed", "true");
+    let manifest = fs::read_to_string(project.path("Cargo.toml")).unwrap();
+    let everywhere = Recipe { packages: Some(vec!["--workspace".into()]), ..strict() };
+    let without_features = Recipe { features: Vec::new(), ..everywhere.clone() };
+    for (edition, recipe, status) in [
+        ("edition = '2018'", everywhere.clone(), 106),
+        ("", everywhere.clone(), 106),
+        ("edition = '2024'\nresolver = '1'", everywhere.clone(), 106),
+        ("edition = '2018'\nresolver = '2'", everywhere.clone(), 0),
+        ("edition = '2021'", everywhere, 0),
+        ("edition = '2018'", without_features, 0),
+        ("edition = '2018'", strict(), 0),
+    ] {
+        fs::write(project.path("Cargo.toml"), manifest.replace("edition = \"2024\"", edition)).unwrap();
+        fs::write(&kept, with_other_features(&trace, Some(recipe.clone())).encode()).unwrap();
+        let said = project.sh(&format!("CARGO=./cargo seedbed replay {kept} --adapt --shrunk"));
+        assert_eq!(said.status, status, "{edition}, {recipe:?}: {said:?}");
+    }
+}

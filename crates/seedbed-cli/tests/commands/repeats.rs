@@ -1,6 +1,5 @@
 //! Repeating passes, and failures whose replay does not finish.
 
-use seedbed::prelude::*;
 use seedbed_format::{RunOutcome, Seeds, Series};
 use seedbed_runner::{Build, Options, Runner};
 
@@ -52,45 +51,4 @@ fn the_processors_entropy_does_not_hide_behind_a_failure() {
     project.run("rare_open_leak --seed 149 --set fails_first=true").exits(100);
     project.run("rare_open_leak --seed 150 --set fails_first=true").exits(107);
     project.run("rare_open_leak --seed 150 --set fails_first=true --strategy exhaustive").exits(107);
-}
-
-/// Reports how many commands it has had, through a shared function that is not told of them.
-struct Counter(u8);
-
-impl Node for Counter {
-    type Config = ();
-    type Command = ();
-    type Event = u8;
-
-    fn boot((): &(), _: &mut Context<u8>) -> Self {
-        Self(0)
-    }
-
-    fn on_command(&mut self, cx: &mut Context<u8>, (): ()) {
-        self.0 += 1;
-        let [count] = cx.shared("count", &[], || [self.0]);
-        cx.emit(&count);
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<u8>, _: std::net::SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario(faults = [], params(commands = 1))]
-fn impure_behind_a_failure(sim: &mut Sim<Counter>) -> Outcome {
-    let (ada, commands): (_, u8) = (sim.start("ada", ()), sim.param("commands")?);
-    sim.command(ada, ());
-    sim.never("it fails first", event!(1)).during(secs(1))?;
-    (1..commands).for_each(|_| sim.command(ada, ()));
-    sim.never("a second command", event!(2)).during(secs(1))
-}
-
-#[test]
-fn a_shared_function_that_is_not_pure_does_not_hide_behind_a_failure() {
-    let project = Project::new();
-    for strategy in ["guided", "exhaustive"] {
-        let run =
-            |set| project.run(&format!("impure_behind_a_failure --seed 0 --strategy {strategy} --set {set}"));
-        run("commands=1").exits(100);
-        run("commands=2").exits(106).says("`sharing=false`");
-    }
 }

@@ -169,6 +169,16 @@ fn an_inconclusive_run_is_replayed_with_its_lower_limit() {
 }
 
 #[test]
+fn a_limit_on_memory_that_is_given_counts_even_if_it_is_the_usual_one() {
+    let project = Project::new();
+    let said = project.run("fails_when_large --seed 0 --set mib=200 --memory-limit 100").exits(106);
+    let replay =
+        |more: &str| project.sh(&format!("seedbed replay {} {more}", said.last("verdict")["artifact"]));
+    replay("").exits(106);
+    replay("--memory-limit 2048").exits(100);
+}
+
+#[test]
 fn a_lower_limit_that_release_0_4_0_stored_only_in_its_reasons_is_used_too() {
     let project = Project::new();
     for run in

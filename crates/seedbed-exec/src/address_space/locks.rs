@@ -25,6 +25,7 @@ impl AddressSpace {
         if flags & !libc::MLOCK_ONFAULT != 0 {
             return Err(Errno::EINVAL.into());
         }
+        self.locks_on_fault.set(flags != 0);
         let range = self.change_lock(at, length, true)?;
         // Pages that cannot be brought in stay locked too.
         if flags == 0 && !self.is_all(&range, |region| region.allows() != libc::PROT_NONE) {
@@ -38,6 +39,7 @@ impl AddressSpace {
             return Err(Errno::EINVAL.into());
         }
         self.locks_new_pages.set(flags & MCL_FUTURE != 0);
+        self.locks_on_fault.set(flags & MCL_ONFAULT != 0);
         if flags & MCL_CURRENT != 0 {
             self.parts(&USABLE).into_iter().for_each(|(part, _)| self.set_locked(part, true));
         }
@@ -51,6 +53,9 @@ impl AddressSpace {
     }
 
     pub(super) fn set_locked(&self, range: Range<u64>, is_locked: bool) {
+        if is_locked && !self.locks_on_fault.get() {
+            self.populate(&range);
+        }
         match is_locked {
             _ if range.is_empty() => {}
             true => self.locked.borrow_mut().insert(range),

@@ -30,14 +30,12 @@ use crate::seal::state::seal_state;
 use crate::seal::traps::fault::refuse;
 use crate::seal::traps::{containment, spins};
 use memory::OwnMemory;
-pub(crate) use running::{LoneMachine, as_node, start_scenario, with_kernel, with_port};
+pub(crate) use running::{as_node, start_scenario, with_kernel, with_port};
 pub(crate) use waiting::suspend;
 
 seal_state! {
     /// How many times any thread has waited for a lock, or has woken another.
     pub(crate) static FUTEX_CALLS: Cell<u64> = Cell::new(0);
-    /// How many calls [contained](containment) code has made, other than to print or to draw entropy.
-    pub(crate) static CONTAINED_CALLS: Cell<u64> = Cell::new(0);
 }
 
 /// Answers a system call, and waits if it must. An error is its number, negated.
@@ -45,7 +43,7 @@ seal_state! {
 /// # Safety
 /// The arguments must be what Linux requires, and no pointer may lead to another's memory.
 #[inline]
-pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
+pub(crate) unsafe fn call(number: Sysno, mut arguments: [u64; 6]) -> i64 {
     let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);
     let is_futex_wait = number == Sysno::futex
         && [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
@@ -56,6 +54,9 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
     points::note_call();
     if !is_clock_read {
         points::pass(Point::Call);
+    }
+    if pool_jobs::note_call(number, arguments[0], arguments[1] as i32, arguments[3] as i32) {
+        arguments[3] = 0;
     }
     let idle = is_futex_wait.then(pool_jobs::begin_wait);
     // SAFETY: the caller's promise.
@@ -97,11 +98,6 @@ fn tell_time(kernel: &mut Kernel) {
 /// # Safety
 /// As for [`call`].
 unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
-    if containment::is_contained()
-        && !matches!((number, arguments[0]), (Sysno::getrandom, _) | (Sysno::write, 1 | 2))
-    {
-        CONTAINED_CALLS.set(CONTAINED_CALLS.get() + 1);
-    }
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }

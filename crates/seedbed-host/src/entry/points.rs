@@ -29,8 +29,6 @@ seal_state! {
     static PLANNED: RefCell<Vec<Stall>> = RefCell::new(Vec::new());
     /// How many slices have begun, and how many calls the nodes' code has made.
     static BREAKS: Cell<u64> = Cell::new(0);
-    /// How many blocks have been passed that were no points.
-    pub(crate) static BLOCKS_OUTSIDE: Cell<u64> = Cell::new(0);
     static BLOCKS_LEFT: Cell<u32> = Cell::new(BLOCKS_PER_SLICE);
 }
 
@@ -155,7 +153,7 @@ block_callbacks!(
 /// Passes the start of a basic block, or a store within one.
 fn pass_block() {
     if !is_in_node_code() {
-        return BLOCKS_OUTSIDE.set(BLOCKS_OUTSIDE.get() + 1);
+        return;
     }
     pass(Point::Block);
     BLOCKS_LEFT.set(BLOCKS_LEFT.get() - 1);

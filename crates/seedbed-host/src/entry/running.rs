@@ -30,27 +30,16 @@ seal_state! {
 }
 
 /// What a process that is no node runs on. It has no network, and its disk is only for its constructors.
-pub(crate) struct LoneMachine {
+struct LoneMachine {
     kernel: RefCell<Kernel>,
     disk: UnsafeCell<LoneDisk>,
 }
 
 impl LoneMachine {
-    pub(crate) fn new(seed: u64) -> Self {
+    fn new(seed: u64) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
         let setup = Setup { seed, node: None, boot: 0, address, prefix: 8, ipv6: None, role: Role::Scenario };
         Self { kernel: Kernel::new(setup).into(), disk: UnsafeCell::default() }
-    }
-
-    /// Runs `code`, whose calls come here.
-    pub(crate) fn answer<R>(&self, code: impl FnOnce() -> R) -> R {
-        let before = (KERNEL.get(), DISK.get(), PORT.take());
-        self.select();
-        let result = code();
-        KERNEL.set(before.0);
-        DISK.set(before.1);
-        PORT.set(before.2);
-        result
     }
 
     fn select(&self) {

@@ -20,10 +20,7 @@ pub(crate) fn suspend() {
         return points::begin_slice();
     }
     if outside::is_outside() {
-        if !crate::sharing::waiting::wait(suspend) {
-            refuse_to_wait();
-        }
-        return;
+        refuse_to_wait();
     }
     // This is a panic hook of the node's own, and the panic may never get as far as unwinding.
     if std::thread::panicking() {

@@ -3,6 +3,7 @@
 //! Every process of a build runs every constructor, whichever node the library is for. So constructors may wait, and the
 //! threads that they start run meanwhile. After that those stay where they are, and a node that wakes one is refused.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -19,16 +20,28 @@ use crate::seal::memory::layout::Region;
 use crate::seal::memory::libraries::Private;
 use crate::seal::memory::thread_record::Record;
 use crate::seal::memory::{mapped_files, stack_margin, statics};
+use crate::seal::state::seal_state;
 use crate::seal::traps::containment::{REFUSED, contain};
 use crate::seal::traps::fault::refuse;
 
 /// Whether they have left the running process a thread or a mapped file. Each process has its own statics.
 static HAS_LEFTOVERS: AtomicBool = AtomicBool::new(false);
 
+/// Nothing reaches such a process meanwhile, so constructors that still wait after this many timeouts, and after this long,
+/// are taken to wait for good.
+const TIMEOUTS_MAX: u32 = 10_000;
+const WAIT_MAX: Duration = Duration::from_secs(60);
+
+seal_state! {
+    /// How many timeouts the constructors that are running have had, and how long those took.
+    static WAITED: Cell<(u32, Duration)> = Cell::new((0, Duration::ZERO));
+}
+
 /// Runs the constructors of such a process.
 pub(crate) fn construct() {
     Coroutines::early(wait).lend(|| {
         startup::construct_with(|library, run| {
+            WAITED.take();
             let run = || {
                 Interruptibility::of_new_thread().restore();
                 run();
@@ -49,8 +62,6 @@ pub(crate) fn construct() {
 /// Runs a library's constructors for the scenario. They may need what only a node is given, such as a file of settings, so
 /// their fault counts only if the scenario goes on to use the library.
 fn attempt(library: &Private, run: impl Fn()) {
-    let progress = || with_kernel(|kernel, _| (kernel.now(), kernel.threads_started()));
-    let before = progress();
     // SAFETY: no node has begun, so the stack is unused. What is abandoned lies in the library's statics, which are closed.
     if Heap::SIMULATOR.during(|| unsafe { contain(Region::NODES.stack().end, &run) }).is_none() {
         // SAFETY: the thread that was running never runs again.
@@ -61,7 +72,6 @@ fn attempt(library: &Private, run: impl Fn()) {
         library.fault.set(REFUSED.get().or(Some("panicked")));
         statics::close(library.pages());
     }
-    library.has_waited.set(progress() != before);
 }
 
 /// Whether the caller is a constructor of such a process.
@@ -85,11 +95,19 @@ fn wait() -> bool {
             // SAFETY: nothing else schedules this process, and it has no frames on the shared stack.
             Some(thread) => unsafe { coroutines::resume(thread, pthread::first_frame, false) },
             None => match with_kernel(|kernel, _| kernel.threads().filter_map(|it| it.deadline).min()) {
-                Some(deadline) => with_kernel(|kernel, _| kernel.advance(deadline)),
-                None => return false,
+                Some(deadline) if has_patience() => with_kernel(|kernel, _| {
+                    WAITED.update(|(timeouts, time)| (timeouts + 1, time + (deadline - kernel.now())));
+                    kernel.advance(deadline);
+                }),
+                _ => return false,
             },
         }
     }
+}
+
+fn has_patience() -> bool {
+    let (timeouts, time) = WAITED.get();
+    timeouts < TIMEOUTS_MAX || time < WAIT_MAX
 }
 
 /// Ends a plain node's turn. It is refused if it has given one of those threads something to do.

@@ -25,6 +25,9 @@ pub trait Examiner {
 
     /// Gives its adapter a line that the program will never end.
     fn hear_last_line(&self, stream: u8, line: &[u8]);
+
+    /// Whether the thread with this number is the program's, and not its adapter's.
+    fn has_thread(&self, number: u64) -> bool;
 }
 
 struct OfBoot(Cell<Option<&'static dyn Examiner>>);
@@ -47,9 +50,9 @@ pub(super) fn behind_enders(kernel: &Kernel) -> Vec<ThreadId> {
     EXAMINER.0.get().map_or(Vec::new(), |examiner| examiner.behind_enders(kernel))
 }
 
-/// See [`Examiner::hear_last_line`].
-pub(crate) fn hear_last_line(stream: u8, line: &[u8]) {
-    EXAMINER.0.get().inspect(|examiner| examiner.hear_last_line(stream, line));
+/// That of the running boot, if it is an executable.
+pub(super) fn examiner() -> Option<&'static dyn Examiner> {
+    EXAMINER.0.get()
 }
 
 /// The threads that have taken a lock of the running boot's executable. `None` means that the attempt will be executed again to see that.

@@ -8,6 +8,7 @@ pub(crate) mod classifier;
 pub(crate) mod early_threads;
 pub(crate) mod foreign_waits;
 pub(crate) mod holders;
+pub(crate) mod last_lines;
 mod link;
 pub(crate) mod locals;
 pub(crate) mod pool_jobs;

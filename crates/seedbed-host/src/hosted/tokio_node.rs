@@ -153,8 +153,7 @@ fn let_busy_jobs_finish() {
 /// Dropping the runtime would end in silence the tasks that `run` has left, and any that a job or a thread spawns later.
 /// Where no exit is allowed it is rather kept, so that they fail the run if they were meant to serve.
 ///
-/// Until there is such a task, `main` waits for the pool's jobs, as on Linux. One that uses the runtime's timers or sockets finds
-/// it shut down.
+/// Until there is such a task, `main` waits for the pool's jobs, as on Linux.
 async fn keeps_runtime() -> bool {
     let has_tasks = || Handle::current().metrics().num_alive_tasks() > 0;
     if !exit::is_allowed() && has_tasks() {

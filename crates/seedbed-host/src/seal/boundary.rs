@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use seedbed_format::Exit;
 use seedbed_format::schedule::Stall;
-use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transport, ValueType, VirtualTime};
+use seedbed_node::{Clock, Disk, Entropy, Label, Observer, TimerId, Transport, ValueType, VirtualTime};
 use seedbed_sim::Conditions;
 use seedbed_sim::PointCounts;
 use seedbed_sim::Port;
@@ -18,7 +18,6 @@ use seedbed_sim::disk::Files;
 use seedbed_sim::streams::SharedStack;
 
 use super::memory::heap::Heap;
-use super::memory::private::on_side_heap;
 use super::printing::log_text;
 
 /// Wraps the simulator's port.
@@ -160,26 +159,5 @@ impl Observer for Boundary<'_> {
     ) {
         let text = log_text::of_value(text);
         Heap::SIMULATOR.during(|| self.0.publish_checked(name, value, value_type, &{ text }, unwritten));
-    }
-}
-
-impl Memo for Boundary<'_> {
-    forward! {
-        fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool;
-        fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]);
-    }
-
-    /// Whether `compute` runs depends on other nodes, and on whether sharing is on, so it must leave no trace.
-    fn share(
-        &mut self,
-        function: &str,
-        inputs: &[&[u8]],
-        result: &mut [u8],
-        compute: &mut dyn FnMut(&mut [u8]),
-    ) {
-        if !self.recall(function, inputs, result) {
-            on_side_heap(|| compute(result));
-            self.supply(function, inputs, result);
-        }
     }
 }

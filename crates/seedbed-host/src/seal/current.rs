@@ -18,8 +18,6 @@ seal_state! {
     pub(crate) static NOW: Cell<VirtualTime> = Cell::new(VirtualTime::ZERO);
     /// How many nanoseconds the calendar of that activation's node is ahead.
     pub(crate) static SKEW: Cell<i64> = Cell::new(0);
-    /// How often code that runs outside a node has gone back inside, to wait.
-    pub(crate) static RETURNS: Cell<u64> = Cell::new(0);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
     pub(crate) static ENTROPY: Cell<u64> = Cell::new(0);
 }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::current::{ENTROPY, RETURNS};
+use super::current::ENTROPY;
 use super::interruptibility::uninterrupted;
 use super::memory::heap::Heap;
 use super::memory::{allocator_counters, map_keys, stack_margin};
@@ -30,24 +30,13 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
 pub(crate) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
     // This is generic, so it can be compiled in a package that has a point at every block.
     uninterrupted(|| {
-        let (entropy, keys, returns) = (ENTROPY.get(), map_keys::get(), RETURNS.get());
+        let (entropy, keys) = (ENTROPY.get(), map_keys::get());
         let was_outside = IS_OUTSIDE.replace(true);
         let result = allocator_counters::unchanged_by(|| heap.during(code));
         IS_OUTSIDE.set(was_outside);
         stack_margin::close_for_node();
-        if RETURNS.get() == returns {
-            ENTROPY.set(entropy);
-            map_keys::set(keys);
-        }
+        ENTROPY.set(entropy);
+        map_keys::set(keys);
         result
     })
-}
-
-/// From within [`outside`], runs `code` as the node's again, on its `heap`. The node's other threads may then go on, so
-/// no call that this is within puts anything back at its end.
-pub(crate) fn back_inside(heap: Heap, code: impl FnOnce()) {
-    RETURNS.set(RETURNS.get() + 1);
-    IS_OUTSIDE.set(false);
-    heap.during(code);
-    IS_OUTSIDE.set(true);
 }

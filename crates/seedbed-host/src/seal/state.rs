@@ -41,26 +41,6 @@ pub(super) fn section() -> Range<usize> {
     (&raw const __start_seedbed_state).addr()..(&raw const __stop_seedbed_state).addr()
 }
 
-// This aligns the section's start. The linker places such sections in the order in which it meets them, so the second one
-// keeps the zeroed statics off its last page. Aligning those instead would pad them, and every turn would compare the padding.
-std::arch::global_asm!(
-    ".globl seedbed_state_page, seedbed_next_page",
-    ".hidden seedbed_state_page, seedbed_next_page",
-    ".pushsection seedbed_state, \"aw\"; .balign 4096; seedbed_state_page: .quad 0; .popsection",
-    ".pushsection seedbed_break, \"aw\"; .balign 4096; seedbed_next_page: .quad 0; .popsection",
-);
-
-/// The pages of that section, on which no other variable lies.
-pub(super) fn pages() -> Range<usize> {
-    unsafe extern "C" {
-        static seedbed_state_page: u8;
-        static seedbed_next_page: u8;
-    }
-    std::hint::black_box([&raw const seedbed_state_page, &raw const seedbed_next_page]);
-    let (Range { start, end }, page) = (section(), 4096);
-    start / page * page..end.next_multiple_of(page)
-}
-
 seal_state! {
     /// While set, the seal answers C library calls. The kernel reads this same byte to decide
     /// whether to trap a system call.
@@ -81,17 +61,4 @@ pub(crate) fn unsealed<R>(code: impl FnOnce() -> R) -> R {
     let result = code();
     SEALED.set(before);
     result
-}
-
-#[test]
-fn no_other_static_shares_a_page_with_the_seals() {
-    use std::sync::atomic::AtomicU8;
-    static ZEROED: AtomicU8 = AtomicU8::new(0);
-    static SET: AtomicU8 = AtomicU8::new(1);
-    unsafe extern "C" {
-        static __bss_start: u8;
-    }
-    for other in [ZEROED.as_ptr().addr(), SET.as_ptr().addr(), (&raw const __bss_start).addr()] {
-        assert!(!pages().contains(&other));
-    }
 }

@@ -1,35 +1,41 @@
 //! The build's first message, which lists its scenarios.
 //!
-//! Listing parameters runs the user's code, which may rely on constructors. Both run in a process of their own,
-//! so that nothing they read or change reaches the statics that attempts start from.
+//! Listing parameters runs the user's code, which may rely on constructors. Both run in a sealed process of their own,
+//! as they do for a scenario, so they touch neither the real machine nor the statics that attempts start from.
 
 use std::fs::File;
-use std::{mem, panic};
+use std::io::Write;
+use std::panic::{self, AssertUnwindSafe};
 
-use seedbed_format::protocol::{self, Guard, Hello, SharedFunction};
+use seedbed_format::protocol::{self, Guard, Hello, SharedFunction, Terms};
 
 use super::forks::Result;
 use crate::registry;
-use crate::seal::libc::startup;
+use crate::seal::state::unsealed;
 use crate::seal::symbols::executable;
+use crate::seal::{self, stop};
 
 /// Sends the [`Hello`].
-pub(super) fn send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {
+pub(super) fn send(replies: &mut File, withheld: &[Guard], shared: &[SharedFunction]) -> Result<()> {
     let status = super::forks::in_fork(|| {
-        let sent = list_and_send(replies, withheld, shared);
-        sent.inspect_err(|error| eprintln!("seedbed: {error}")).is_err().into()
+        let (terms, is_stripped) = (Terms::default(), executable::is_stripped());
+        // SAFETY: this is a fresh fork of the server.
+        unsafe { seal::close(&terms) };
+        let greet = || -> Result<()> {
+            seal::begin(0, &terms);
+            let (scenarios, mut frame) = (registry::listing()?, Vec::new());
+            let (withheld, shared) = (withheld.into(), Some(shared.into()));
+            protocol::send(
+                &mut frame,
+                &Hello { scenarios, withheld, shared, is_stripped, has_places: true },
+            )?;
+            Ok(unsealed(|| replies.write_all(&frame))?)
+        };
+        match panic::catch_unwind(AssertUnwindSafe(greet)) {
+            Ok(Ok(())) => 0,
+            Ok(Err(error)) => stop::die(&format!("seedbed: {error}")),
+            Err(_) => stop::EXPLAINED,
+        }
     })?;
     if status.success() { Ok(()) } else { Err(format!("listing its scenarios ended with {status}").into()) }
-}
-
-fn list_and_send(replies: &mut File, withheld: Vec<Guard>, shared: Vec<SharedFunction>) -> Result<()> {
-    // The seal's hook works only inside the seal.
-    mem::forget(panic::take_hook());
-    startup::prepare(&Default::default());
-    startup::construct();
-    let (scenarios, is_stripped) = (registry::listing()?, executable::is_stripped());
-    Ok(protocol::send(
-        replies,
-        &Hello { scenarios, withheld, shared: Some(shared), is_stripped, has_places: true },
-    )?)
 }

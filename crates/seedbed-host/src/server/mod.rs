@@ -35,7 +35,7 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
     withheld.extend(seal::prepare());
     // SAFETY: the only other thread is waiting for this one.
     let shared = unsafe { sharing::placement::place_all() };
-    greeting::send(&mut replies, withheld, shared)?;
+    greeting::send(&mut replies, &withheld, &shared)?;
 
     let mut reader = BufReader::new(&requests);
     loop {

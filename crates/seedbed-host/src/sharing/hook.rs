@@ -5,7 +5,6 @@ use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
 use super::input::Input;
-use super::obstacle::Obstacle;
 use super::switch::IS_ON;
 use super::table::Table;
 use crate::seal::memory::private::on_side_heap;
@@ -34,12 +33,6 @@ pub(super) fn hooks() -> impl Iterator<Item = &'static Hook> {
 
 /// Puts back the hook of any real function that a fault has abandoned.
 pub(crate) fn recover() {
-    put_back();
-    super::waiting::recover();
-}
-
-/// Puts back every hook.
-pub(super) fn put_back() {
     hooks().for_each(|hook| _ = hook.set_lifted(false));
 }
 
@@ -63,8 +56,6 @@ pub struct Hook {
     pub(super) detour: RefCell<Option<Detour>>,
     is_called: Cell<bool>,
     shortcuts: Cell<u64>,
-    /// Why the rest of this attempt spares no call.
-    pub(super) obstacle: Cell<Option<Obstacle>>,
 }
 
 // SAFETY: a hook changes only in a fork server and its attempts, where a single thread runs. Its methods look at its
@@ -77,16 +68,7 @@ impl Hook {
     #[doc(hidden)]
     pub const unsafe fn new(name: &'static str, target: Target, replacement: *const ()) -> Self {
         let (detour, is_called, shortcuts) = (RefCell::new(None), Cell::new(false), Cell::new(0));
-        Self {
-            name,
-            target,
-            replacement,
-            trial: None,
-            detour,
-            is_called,
-            shortcuts,
-            obstacle: Cell::new(None),
-        }
+        Self { name, target, replacement, trial: None, detour, is_called, shortcuts }
     }
 
     #[doc(hidden)]
@@ -173,7 +155,7 @@ impl Hook {
     }
 
     /// Makes the real function whole, or puts the jump back. Returns whether it was whole before.
-    pub(super) fn set_lifted(&self, is_lifted: bool) -> bool {
+    fn set_lifted(&self, is_lifted: bool) -> bool {
         self.detour.borrow().as_ref().is_some_and(|detour| detour.set_lifted(is_lifted))
     }
 
@@ -190,12 +172,12 @@ impl Hook {
 
 /// Two results that each hold a NaN differ even from themselves, and say nothing.
 #[expect(clippy::eq_op)]
-pub(super) fn differ<R: PartialEq>(one: R, other: R) -> bool {
+fn differ<R: PartialEq>(one: R, other: R) -> bool {
     one != other && (one == one || other == other)
 }
 
 /// Whether any eight bytes of the value could be an address in a node's heap, stacks or statics.
-pub(super) fn may_point_into_a_node<R>(value: &R) -> bool {
+fn may_point_into_a_node<R>(value: &R) -> bool {
     (0..size_of::<R>().saturating_sub(size_of::<usize>() - 1)).any(|offset| {
         let word: usize;
         // SAFETY: the bytes lie within the value. Only assembly may read its padding.

@@ -9,10 +9,6 @@ const LENGTH_MAX: usize = 16 << 20;
 ///
 /// `Hash` would not do, since a type may leave out of its hash what a function can tell apart.
 pub trait Input {
-    /// Whether the key is all that a value holds, so that there is no cache in it.
-    #[doc(hidden)]
-    const IS_PLAIN: bool = false;
-
     /// Appends bytes that differ for any two values that a function could tell apart. No value's bytes may begin with
     /// another's.
     fn write(&self, key: &mut Vec<u8>);
@@ -28,8 +24,6 @@ pub trait Input {
 }
 
 impl Input for u8 {
-    const IS_PLAIN: bool = true;
-
     #[inline]
     fn write(&self, key: &mut Vec<u8>) {
         key.push(*self);
@@ -44,8 +38,6 @@ impl Input for u8 {
 macro_rules! numbers {
     ($($number:ty),*) => {$(
         impl Input for $number {
-            const IS_PLAIN: bool = true;
-
             #[inline]
             fn write(&self, key: &mut Vec<u8>) {
                 key.extend_from_slice(&self.to_le_bytes());
@@ -57,24 +49,18 @@ macro_rules! numbers {
 numbers!(u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize, f32, f64);
 
 impl Input for bool {
-    const IS_PLAIN: bool = true;
-
     fn write(&self, key: &mut Vec<u8>) {
         key.push(u8::from(*self));
     }
 }
 
 impl<T: Input, const LENGTH: usize> Input for [T; LENGTH] {
-    const IS_PLAIN: bool = T::IS_PLAIN;
-
     fn write(&self, key: &mut Vec<u8>) {
         T::write_each(self, key);
     }
 }
 
 impl<T: Input> Input for [T] {
-    const IS_PLAIN: bool = T::IS_PLAIN;
-
     fn write(&self, key: &mut Vec<u8>) {
         if self.len() > LENGTH_MAX {
             probe::give_up();
@@ -85,51 +71,31 @@ impl<T: Input> Input for [T] {
 }
 
 impl<T: Input> Input for Vec<T> {
-    const IS_PLAIN: bool = T::IS_PLAIN;
-
     fn write(&self, key: &mut Vec<u8>) {
         self.as_slice().write(key);
     }
 }
 
 impl Input for str {
-    const IS_PLAIN: bool = true;
-
     fn write(&self, key: &mut Vec<u8>) {
         self.as_bytes().write(key);
     }
 }
 
 impl<T: Input> Input for Option<T> {
-    const IS_PLAIN: bool = T::IS_PLAIN;
-
     fn write(&self, key: &mut Vec<u8>) {
         self.as_slice().write(key);
     }
 }
 
 impl<T: Input + ?Sized> Input for &T {
-    const IS_PLAIN: bool = T::IS_PLAIN;
-
     fn write(&self, key: &mut Vec<u8>) {
         T::write(self, key);
     }
 }
 
 impl Input for () {
-    const IS_PLAIN: bool = true;
-
     fn write(&self, _: &mut Vec<u8>) {}
-}
-
-/// The inputs that a user has listed, which need not be all that the arguments hold.
-#[doc(hidden)]
-pub struct Listed<I>(pub I);
-
-impl<I: Input> Input for Listed<I> {
-    fn write(&self, key: &mut Vec<u8>) {
-        self.0.write(key);
-    }
 }
 
 /// Implements the trait for a tuple, and for each shorter one.
@@ -137,8 +103,6 @@ macro_rules! tuples {
     () => {};
     ($first:ident $($rest:ident)*) => {
         impl<$first: Input, $($rest: Input),*> Input for ($first, $($rest,)*) {
-            const IS_PLAIN: bool = $first::IS_PLAIN $(&& $rest::IS_PLAIN)*;
-
             #[expect(non_snake_case)]
             fn write(&self, key: &mut Vec<u8>) {
                 let ($first, $($rest,)*) = self;

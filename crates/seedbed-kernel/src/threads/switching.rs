@@ -8,12 +8,24 @@ use crate::{Host, Kernel};
 impl Kernel {
     /// Chooses the thread whose calls come next. `None` means that the turn is over.
     pub fn next_thread(&mut self, host: &mut dyn Host) -> Option<ThreadId> {
+        self.next_thread_among(host, |_| true)
+    }
+
+    /// The same, where only the threads that meet a condition may run.
+    pub fn next_thread_among(
+        &mut self,
+        host: &mut dyn Host,
+        is_free: impl Fn(ThreadId) -> bool,
+    ) -> Option<ThreadId> {
         // A process that resumes finds in its sockets everything that arrived meanwhile, so no thread runs until it is there.
         if host.port().is_some_and(|port| port.conditions().has_backlog) {
             return None;
         }
         let Self { threads, now, busy, .. } = self;
-        if std::mem::take(&mut threads.is_halted) && threads.running().wait.is_none() {
+        if std::mem::take(&mut threads.is_halted)
+            && threads.running().wait.is_none()
+            && is_free(threads.running)
+        {
             return Some(threads.running);
         }
         if busy.takes_time() {
@@ -27,8 +39,9 @@ impl Kernel {
             threads.note_wakers(busy.has_run, &busy.paused);
         }
         let is_held = |id| threads.is_holding && threads.is_held_back(id, *now, &busy.paused);
-        let other =
-            threads.draw(host, |id, thread| thread.can_run(*now) && Some(id) != yielding && !is_held(id));
+        let other = threads.draw(host, |id, thread| {
+            thread.can_run(*now) && Some(id) != yielding && !is_held(id) && is_free(id)
+        });
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
         if threads.has_paused {
@@ -66,6 +79,13 @@ impl Kernel {
     /// The thread that was chosen last.
     pub fn running_thread(&self) -> ThreadId {
         self.threads.running
+    }
+
+    /// Has the calls that no thread makes count as the main one's, if the thread that was chosen last has ended.
+    pub fn choose_living_thread(&mut self) {
+        if !self.threads.all.contains(self.threads.running.index()) {
+            self.threads.running = ThreadId::MAIN;
+        }
     }
 
     /// Adds a thread that can run. As on Linux, it has its parent's name until it is given one.

@@ -14,7 +14,7 @@ use super::disk::FileDisk;
 use super::file_systems::FileSystems;
 use super::{Options, Order, Published};
 use crate::{
-    Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, ValueType, VirtualTime,
+    Clock, Context, Disk, Entropy, Label, Node, Observer, TimerId, Transport, ValueType, VirtualTime,
 };
 
 pub struct Host {
@@ -233,5 +233,3 @@ impl Observer for Host {
         self.published.lock().expect("readers do not panic").insert(name.into(), (value.into(), value_type));
     }
 }
-
-impl Memo for Host {}

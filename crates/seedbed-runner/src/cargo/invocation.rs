@@ -45,7 +45,8 @@ impl Invocation {
         let is_root = manifest.contains_key("workspace") && package.join("Cargo.lock").exists();
         let is_inside =
             |directory: &Path| here.join(directory).canonicalize().is_ok_and(|it| it.starts_with(&package));
-        let parsed = parse(&line, |directory| !is_root && is_inside(directory))?;
+        let name = manifest.get("package").and_then(|it| it.get("name")?.as_str()).unwrap_or_default();
+        let parsed = parse(&line, name, |directory| !is_root && is_inside(directory))?;
         let target_directory = parsed.target_directory.as_ref().map(|directory| here.join(directory));
         Some(Self { directory: here, target_directory, ..parsed })
     }
@@ -121,8 +122,8 @@ fn alias_again(line: &str, mut arguments: impl Iterator<Item = String>) -> Optio
 }
 
 /// Reads a command line whose words end in zero bytes. `is_in_member` says whether cargo, started in a directory, would
-/// choose the test's package by itself.
-fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Invocation> {
+/// choose the test's package by itself, which has this `name`.
+fn parse(line: &str, name: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Invocation> {
     let mut words = line.split_terminator('\0').take_while(|&word| word != "--");
     let program = Path::new(words.next()?).file_name()?.to_str()?;
     if !["cargo", "cargo-nextest"].contains(&program) {
@@ -181,7 +182,8 @@ fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Invocation>
         }
     }
     subcommand?;
-    let packages = (!packages.is_empty() || !is_in_member(directory)).then_some(packages);
+    let names_no_other = packages.iter().all(|it| it.strip_prefix("--package=") == Some(name));
+    let packages = (!names_no_other || !is_in_member(directory)).then_some(packages);
     let recipe = Recipe { profile: Some(profile.into()), features: features.flags(), packages };
     Some(Invocation { recipe, ..invocation })
 }
@@ -203,9 +205,10 @@ mod tests {
 
     /// The recipe's flags, if cargo is started in the member `sim` or else at the root.
     fn flags(line: &str, starts_in_member: bool) -> Option<String> {
-        let recipe =
-            parse(&line.replace(' ', "\0"), |directory| starts_in_member || directory.ends_with("sim"))?
-                .recipe;
+        let recipe = parse(&line.replace(' ', "\0"), "own", |directory| {
+            starts_in_member || directory.ends_with("sim")
+        })?
+        .recipe;
         check(&recipe).unwrap();
         Some([recipe.packages.unwrap_or(vec!["alone".into()]), recipe.features].concat().join(" "))
     }
@@ -254,7 +257,7 @@ mod tests {
             ("cargo-nextest nextest run -r --profile=ci", "release"),
             ("cargo-nextest nextest run --cargo-profile=fuzz -P ci", "fuzz"),
         ] {
-            let recipe = parse(&line.replace(' ', "\0"), |_| true).unwrap().recipe;
+            let recipe = parse(&line.replace(' ', "\0"), "own", |_| true).unwrap().recipe;
             assert_eq!(recipe.profile.as_deref(), Some(expected), "{line}");
         }
     }

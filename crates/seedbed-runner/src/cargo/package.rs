@@ -125,6 +125,24 @@ impl Package {
         self.directory() == self.workspace_root && self.workspace_manifest().is_ok_and(has_no_list)
     }
 
+    /// Whether flags of features mean the same in whichever directory cargo was started. If the root is a package that has
+    /// the first resolver, they go to that directory's package, whichever others are chosen.
+    pub fn takes_features_alike_anywhere(&self) -> bool {
+        let has_first_resolver = |root: toml::Table| {
+            let text = |path: &[&str]| {
+                let table = root.get(path[0])?;
+                path[1..].iter().try_fold(table, |value, key| value.get(key))?.as_str()
+            };
+            let inherited =
+                || root.get("package")?.get("edition").and(text(&["workspace", "package", "edition"]));
+            let edition = text(&["package", "edition"]).or_else(inherited);
+            let resolver = text(&["workspace", "resolver"]).or(text(&["package", "resolver"]));
+            root.contains_key("package")
+                && resolver.map_or(edition.is_none_or(|it| it < "2021"), |it| it == "1")
+        };
+        self.is_alone || !self.workspace_manifest().is_ok_and(has_first_resolver)
+    }
+
     /// Whether one of its targets is a crate of this name.
     pub fn has_crate(&self, name: &str) -> bool {
         self.targets.iter().any(|target| target.name.replace('-', "_") == name)

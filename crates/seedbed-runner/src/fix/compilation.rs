@@ -20,6 +20,7 @@ impl Build {
         if recipes.as_ref().is_some_and(|(is, was)| !is.has_profile_like(was)) {
             return Some("its build had another profile".into());
         }
+        let recipes = recipes.filter(|(is, was)| is_unambiguous(is, origin) && is_unambiguous(was, origin));
         let is_same_request = recipes.as_ref().map(|(is, was)| is_same_request(is, was, origin));
         let departure = |old: &CompilerFlags, is_accepted: bool| match is_same_request {
             Some(true) => flags.without_features().departure_from(&old.without_features()),
@@ -39,6 +40,12 @@ impl Build {
         let is_on_word_alone = trace.recipe.is_none() && accepted.is_some_and(|it| it.flags.is_empty());
         departure(&trace.flags, false).filter(|_| !is_accepted && !is_on_word_alone)
     }
+}
+
+fn is_unambiguous(recipe: &Recipe, origin: &BuildOrigin) -> bool {
+    recipe.features.is_empty()
+        || recipe.packages.is_none()
+        || Package::find(origin.package.as_deref()).ok().is_none_or(|own| own.takes_features_alike_anywhere())
 }
 
 fn is_same_request(one: &Recipe, other: &Recipe, origin: &BuildOrigin) -> bool {

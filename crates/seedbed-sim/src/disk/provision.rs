@@ -94,9 +94,11 @@ impl Disk {
             .filter(|&inode| self.visible[inode].pages().is_some())
             .unwrap_or_else(|| self.install(entry, Content::File(Default::default()), 0o600));
         self.unwritten.forget(file);
-        // A node may tell by its time that a file has been replaced, even if it reads only whole seconds.
-        let modified = match existing.filter(|&inode| inode == file) {
-            Some(_) => self.installed_at.max(Duration::from_secs(self.visible[file].modified.as_secs() + 1)),
+        // A node may tell by its time that a file has been replaced, even within the instant in which it last looked.
+        let same_instant = self.installed_at..self.installed_at + Duration::from_micros(1);
+        let former = existing.filter(|&inode| inode == file).map(|_| self.visible[file].modified);
+        let modified = match former.filter(|time| same_instant.contains(time)) {
+            Some(time) => time + Duration::from_nanos(1),
             None => self.installed_at,
         };
         for tree in [&mut self.visible, &mut self.durable] {

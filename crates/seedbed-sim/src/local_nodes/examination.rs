@@ -6,7 +6,7 @@
 use super::LocalNodes;
 use crate::dice::mix;
 use crate::effects::{Effect, Offer};
-use crate::host::{Hold, Host, HostedBoot, Leftovers, PATIENCE};
+use crate::host::{Hold, Host, HostedBoot, LastTurn, Leftovers, PATIENCE};
 use crate::turn::{ENDLESS_LOOP, Fate, Nodes, Turn};
 use seedbed_format::{EventId, Failure, NodeId, VirtualTime};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -19,6 +19,8 @@ const FIRST_HOLD: Duration = Duration::from_millis(250);
 /// Work that comes often is watched only for so long, once each thread's has ended by itself so often.
 const WATCH_MIN: Duration = Duration::from_secs(1);
 const UNAIDED_ENDS: u32 = 50;
+/// For how long an adapter's threads go on, if a last line has brought no event at once.
+const RELAY_TIME: Duration = Duration::from_secs(1);
 
 impl LocalNodes {
     /// See [`Nodes::examine`].
@@ -103,18 +105,41 @@ impl LocalNodes {
         stream: u8,
         line: &[u8],
         host: &mut dyn Host,
-    ) -> Result<Vec<Vec<u8>>, Box<Failure>> {
+    ) -> Result<Vec<Vec<u8>>, String> {
         if self.nodes[node.index()].has_ended {
             return Ok(Vec::new());
         }
-        self.boot_of(node).give_last_line(stream, line);
+        let at_once = self.events_of(LastTurn::Hears { stream, line: line.into() }, node, host)?;
+        if !at_once.is_empty() {
+            return Ok(at_once);
+        }
+        // An event that comes later may be one of a timer, which the run would never have reached.
+        let later = self.events_of(LastTurn::GoesOn(RELAY_TIME), node, host)?;
+        let has_line = |event: &&Vec<u8>| event.windows(line.len().max(1)).any(|part| part == line);
+        match Vec::from_iter(later.iter().filter(has_line).cloned()) {
+            own if own.is_empty() && !later.is_empty() => Err(
+                "has an adapter that may have been slow to report a line that lacks its end; report it without a delay".into(),
+            ),
+            own => Ok(own),
+        }
+    }
+
+    fn events_of(
+        &mut self,
+        turn: LastTurn,
+        node: NodeId,
+        host: &mut dyn Host,
+    ) -> Result<Vec<Vec<u8>>, String> {
+        self.boot_of(node).give_last_turn(turn);
         self.apart_from_run(node, host, |nodes, turn, host| nodes.post(turn, host));
         let events = self.effects.list.iter().filter_map(|effect| match *effect {
             Effect::Emit(event) => Some(self.effects.bytes.get(event).to_vec()),
             _ => None,
         });
         let events = events.collect();
-        self.effects.failure.take().map_or(Ok(events), Err)
+        self.effects.failure.take().map_or(Ok(events), |failure| {
+            Err(format!("has an adapter that failed at a line that lacks its end: {}", failure.message))
+        })
     }
 
     /// Lets `code` give the boot turns like the one that it is given, and leaves the node's machine as it was.

@@ -3,6 +3,7 @@
 //! What the optimiser keeps differs between profiles, and a line's number moves with most edits. So a site is named by a
 //! digest of its statement's tokens, from a table that the scenario's attribute puts in the build.
 
+use super::Code;
 use seedbed_format::{Digest, Failure, Location};
 use std::path::{Component, Path, PathBuf};
 
@@ -83,14 +84,10 @@ pub fn name_of(at: &Location) -> Option<String> {
 
 fn name_by(at: &Location, token_at: impl Fn(&Location, usize) -> Option<Token>) -> Option<String> {
     let shown = token_at(at, AS_SHOWN);
-    // In code that another crate instantiates, the compiler counts a tab as one column. Nothing says that it has, so such a
-    // name is kept apart from those of the usual count.
     if shown.as_ref().is_none_or(|it| it.column != at.column)
-        && let Some(Token { digest, number, column, byte }) = token_at(at, IN_BYTES)
-        && byte == at.column
-        && byte < column
+        && let Some(name) = name_in_bytes(at, token_at(at, IN_BYTES))
     {
-        return (digest != 0).then(|| format!("{digest:08x}:{number}t"));
+        return name;
     }
     match shown {
         Some(Token { digest: 0, .. }) => None,
@@ -102,6 +99,26 @@ fn name_by(at: &Location, token_at: impl Fn(&Location, usize) -> Option<Token>) 
             Some(format!("{digest:08x}:{number}+{}", at.column - column))
         }
         None => Some(format!("{}:{}:{}", at.downloaded_file()?, at.line, at.column)),
+    }
+}
+
+/// In code that another crate instantiates, the compiler counts a tab as one column. A location does not say that it has,
+/// so the name of a `token` that begins there by that count is kept apart from those of the usual one.
+fn name_in_bytes(at: &Location, token: Option<Token>) -> Option<Option<String>> {
+    let Token { digest, number, .. } = token.filter(|it| it.byte == at.column && it.byte < it.column)?;
+    Some((digest != 0).then(|| format!("{digest:08x}:{number}t")))
+}
+
+/// Adds the site of a panic to its circumstances.
+pub fn add_panic(failure: &mut Failure, location: Option<&Location>, message: &str, code: &dyn Code) {
+    let (origin, words) = (location.and_then(|at| code.origin(at)), super::words(message, code));
+    // A token may begin there by either count. Line tables count in bytes, so the stack can tell which one is meant.
+    let in_bytes = origin.as_ref().and_then(|at| {
+        name_in_bytes(at, token_at(at, IN_BYTES))?.filter(|_| code.column_on_stack(at) == Some(at.column))
+    });
+    match in_bytes {
+        Some(site) => add_named(failure, &site, &words),
+        None => add_saying(failure, origin.as_ref(), &words),
     }
 }
 

@@ -10,9 +10,7 @@ impl World {
     pub fn end_unfinished_lines(&mut self, is_chosen: impl Fn(NodeId) -> bool) {
         for ((node, stream), line) in self.nodes.unfinished_lines.take(is_chosen) {
             let hear = || self.turns.processes.hear_last_line(node, stream, &line.bytes, &mut *self.host);
-            let events = line.event().map_or_else(hear, |event| Ok(vec![event])).unwrap_or_else(|failure| {
-                let why =
-                    format!("has an adapter that failed at a line that lacks its end: {}", failure.message);
+            let events = line.event().map_or_else(hear, |event| Ok(vec![event])).unwrap_or_else(|why| {
                 if self.nodes.is_ours(node) {
                     self.turns.stuck.undecided.get_or_insert((node, why));
                 }

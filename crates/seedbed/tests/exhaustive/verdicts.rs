@@ -191,6 +191,20 @@ fn a_search_is_not_charged_for_the_time_in_which_it_does_not_run() {
     assert!(judged.verdict.coverage.search.unwrap().is_complete());
 }
 
+/// Returns its argument. Its hook takes it for a constant.
+#[inline(never)]
+fn count(commands: u8) -> u8 {
+    std::hint::black_box(commands)
+}
+
+seedbed_host::table!(static COUNTS: u8);
+seedbed_host::hook! {
+    static COUNT = count => fn(commands: u8) -> u8 {
+        COUNT.remember(&COUNTS, || (), || COUNT::real(commands))
+    }
+}
+seedbed_host::place_hooks!(&[&COUNT]);
+
 /// Reports how many commands it has had, through a shared function that is not told of them.
 struct Impure(u8);
 
@@ -205,8 +219,8 @@ impl Node for Impure {
 
     fn on_command(&mut self, cx: &mut Context<u8>, (): ()) {
         self.0 += 1;
-        let [count] = cx.shared("count", &[], || [self.0]);
-        cx.emit(&count);
+        // The first shortcut is compared with the real function, and is right.
+        cx.emit(&[count(self.0), count(self.0)][1]);
     }
 
     fn on_datagram(&mut self, _: &mut Context<u8>, _: std::net::SocketAddr, _: &[u8]) {}
@@ -223,12 +237,44 @@ fn impure_in_a_later_attempt(sim: &mut Sim<Impure>) -> Outcome {
 fn a_bug_that_sharing_hides_in_a_later_attempt_is_no_pass() {
     let judged = runner().run(&run("impure_in_a_later_attempt", &[])).unwrap();
     assert_eq!(judged.verdict.outcome, RunOutcome::Inconclusive);
-    assert!(
-        judged.unfinished.iter().all(|why| why.contains("`cx.shared`") && why.contains("`sharing=false`"))
-    );
+    assert!(judged.unfinished.iter().all(|why| why.contains("`count`") && why.contains("`sharing=false`")));
     let unshared = runner().run(&run("impure_in_a_later_attempt", &[("sharing", "false")])).unwrap();
     assert_eq!(unshared.verdict.outcome, RunOutcome::Fail);
 }
+
+#[seedbed::scenario(faults = [], params(commands = 1))]
+fn impure_behind_a_failure(sim: &mut Sim<Impure>) -> Outcome {
+    let (ada, commands): (_, u8) = (sim.start("ada", ()), sim.param("commands")?);
+    sim.command(ada, ());
+    sim.never("it fails first", event!(1)).during(secs(1))?;
+    (1..commands).for_each(|_| sim.command(ada, ()));
+    sim.never("a second command", event!(2)).during(secs(1))
+}
+
+#[test]
+fn a_shared_function_that_is_not_pure_does_not_hide_behind_a_failure() {
+    for strategy in [Strategy::Guided, Strategy::Exhaustive] {
+        let [one, two] = ["1", "2"].map(|commands| {
+            let run = run("impure_behind_a_failure", &[("commands", commands)]);
+            runner().run(&Run { strategy, ..run }).unwrap()
+        });
+        assert_eq!([one.verdict.outcome, two.verdict.outcome], [RunOutcome::Fail, RunOutcome::Inconclusive]);
+        assert!(two.unfinished.iter().any(|why| why.contains("`sharing=false`")), "{:?}", two.unfinished);
+    }
+}
+
+#[inline(never)]
+fn toil() -> u64 {
+    (0..1_000_000_u64).fold(0, |sum, each| std::hint::black_box(sum ^ each))
+}
+
+seedbed_host::table!(static SUMS: u64);
+seedbed_host::hook! {
+    static TOIL = toil => fn() -> u64 {
+        TOIL.remember(&SUMS, || (), TOIL::real)
+    }
+}
+seedbed_host::place_hooks!(&[&TOIL]);
 
 /// Asks a thousand times at its boot for one result, which takes about a millisecond.
 struct ReliesOnSharing;
@@ -238,10 +284,8 @@ impl Node for ReliesOnSharing {
     type Command = ();
     type Event = ();
 
-    fn boot((): &(), cx: &mut Context<()>) -> Self {
-        let compute =
-            || (0..1_000_000_u64).fold(0, |sum, each| std::hint::black_box(sum ^ each)).to_le_bytes();
-        (0..1000).for_each(|_| _ = cx.shared("sum", &[], compute));
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        (0..1000).for_each(|_| _ = std::hint::black_box(toil()));
         Self
     }
 

@@ -345,3 +345,18 @@ fn a_file_that_the_scenario_writes_has_the_time_of_that(sim: &mut Sim<Blocking<D
     }
     Ok(())
 }
+
+#[seedbed::test(seeds = 2)]
+fn a_file_that_is_replaced_again_and_again_is_never_dated_ahead(sim: &mut Sim<Blocking<Dater>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for (path, gap) in
+        ["/var/lib/own", "/etc/peers"].into_iter().flat_map(|it| [0, 1, 100, 100, 1500].map(|gap| (it, gap)))
+    {
+        sim.write_file(ada, path, "new");
+        sim.run_for(millis(gap))?;
+        sim.command(ada, path.into());
+        let [age, _] = sim.wait(event!(_)).within(secs(1))?.event;
+        sim.check_eq(path, age, gap as i64)?;
+    }
+    Ok(())
+}

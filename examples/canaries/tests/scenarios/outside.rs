@@ -14,37 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::fixture::{attempt, events, run, runner};
 use crate::memory::seeds;
 
-/// Shares a function that makes maps, allocates and draws entropy, and then reports its own of each.
-struct Sharer;
-
-impl Node for Sharer {
-    type Config = ();
-    type Command = ();
-    type Event = Vec<String>;
-
-    fn boot((): &(), cx: &mut Context<Vec<String>>) -> Self {
-        cx.shared("sources", &[], || [seeds().len() as u8]);
-        cx.emit(&seeds());
-        Self
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<Vec<String>>, _: SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario(params(sharing = true))]
-fn sharers(sim: &mut Sim<Sharer>) -> Outcome {
-    let sharing = sim.param("sharing")?;
-    sim.set_sharing(sharing);
-    let (_, bob) = (sim.start("ada", ()), sim.start("bob", ()));
-    sim.wait(event!(_).on(bob)).within(secs(1)).map(drop)
-}
-
-#[test]
-fn a_shared_function_leaves_no_trace_in_the_node_that_ran_it() {
-    let [on, off] = ["true", "false"].map(|on| events(&mut runner(), &run("sharers", &[("sharing", on)])));
-    assert_eq!((on.1.len(), on.0.log_hash, &on.1), (2, off.0.log_hash, &off.1));
-}
-
 /// An event whose `Debug` makes maps.
 #[derive(Clone, Serialize, Deserialize)]
 struct Wordy;

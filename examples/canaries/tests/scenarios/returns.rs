@@ -6,7 +6,7 @@ use std::thread;
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Exit, Link, Signal, Tokio, TokioNode, exited};
-use seedbed_format::{Conclusion, Run};
+use seedbed_format::{Attempt, Choices, Conclusion, Run};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::fixture::{attempt, events, run, runner};
@@ -548,4 +548,85 @@ fn a_return_has_its_place_in_the_log_and_leaves_the_power_on(sim: &mut Sim<Block
         }
     }
     Ok(())
+}
+
+/// Binds a socket, and returns with a job that has it and waits on a channel for 100 ms. The job then does what the
+/// configuration names. A node without a way sends a datagram to the other, at 20 ms.
+struct Loader;
+
+impl TokioNode for Loader {
+    type Config = Result<String, std::net::SocketAddr>;
+    type Command = ();
+    type Event = ();
+
+    async fn run(way: Self::Config, link: Link<Self>) {
+        let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
+        let way = match way {
+            Ok(way) => way,
+            Err(peer) => {
+                tokio::time::sleep(millis(20)).await;
+                socket.send_to(&[1], peer).await.unwrap();
+                return link.command().await;
+            }
+        };
+        let runtime = tokio::runtime::Handle::current();
+        let mut deadline = Box::pin(tokio::time::sleep(millis(50)));
+        if way.ends_with("beside-a-timer") {
+            _ = tokio::time::timeout(millis(1), &mut deadline).await;
+        } else if way.ends_with("beside-a-job") {
+            tokio::task::spawn_blocking(|| thread::sleep(millis(10)));
+        }
+        tokio::task::spawn_blocking(move || {
+            let receive = || _ = runtime.block_on(socket.recv_from(&mut [0; 9]));
+            if way == "receives-and-spawns" {
+                receive();
+            }
+            let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+            _ = receiver.recv_timeout(millis(100));
+            match way.as_str() {
+                "receives" => receive(),
+                "sends" => _ = runtime.block_on(socket.send_to(&[1], "10.9.9.1:1")),
+                "sets-a-timer" => runtime.block_on(async { tokio::time::sleep(secs(999)).await }),
+                "sends-by-itself" => _ = socket.into_std().unwrap().send_to(&[1], "10.9.9.1:1"),
+                _ if way.contains("spawns") => drop(tokio::spawn(async move { link.emit(&()) })),
+                _ => link.emit(&()),
+            }
+            drop(deadline);
+        });
+    }
+}
+
+#[seedbed::scenario(params(way = ""))]
+fn loads(sim: &mut Sim<Tokio<Loader>>) -> Outcome {
+    let way = sim.param("way")?;
+    let ada = sim.start("ada", Ok(way));
+    let address = sim.view().address(ada);
+    sim.start("bob", Err(address));
+    sim.run_for(secs(20))
+}
+
+#[test]
+fn only_a_timer_that_a_job_sets_ends_the_wait_for_the_jobs() {
+    let mut runner = runner();
+    let mut outcome = |way| {
+        let ending = runner.attempt(&Attempt::new(run("loads", &[("way", way)]), Choices::Strategy), drop);
+        ending.map_or_else(|error| error.to_string(), |it| format!("{:?}", it.conclusion))
+    };
+    let mut wrong = Vec::new();
+    for (way, expected) in [
+        ("spawns", "went on after"),
+        ("spawns-beside-a-timer", "went on after"),
+        ("spawns-beside-a-job", "went on after"),
+        ("receives-and-spawns", "went on after"),
+        ("receives", "one of its runtime's sockets"),
+        ("sends", "one of its runtime's sockets"),
+        ("sets-a-timer", "is being shutdown"),
+        ("emits", "Passed"),
+        ("emits-beside-a-timer", "Passed"),
+        ("emits-beside-a-job", "Passed"),
+        ("sends-by-itself", "Passed"),
+    ] {
+        wrong.extend(Some((way, outcome(way))).filter(|(_, it): &(_, String)| !it.contains(expected)));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }

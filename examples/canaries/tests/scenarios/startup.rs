@@ -42,8 +42,12 @@ impl TokioNode for Witness {
     }
 }
 
+fn seen() -> Vec<String> {
+    SEEN.lock().unwrap().clone()
+}
+
 /// Two nodes boot at one instant, and one boots again.
-#[seedbed::scenario(params(lines = SEEN.lock().unwrap().len()))]
+#[seedbed::scenario(params(lines = seen().len(), last = seen()[4].clone()))]
 fn constructors(sim: &mut Sim<Tokio<Witness>>) -> Outcome {
     let (ada, _) = (sim.start("ada", ()), sim.start("bob", ()));
     sim.run_for(millis(10))?;
@@ -57,7 +61,8 @@ fn constructors_see_nothing_of_the_real_machine() {
     let (_, seen) = events(&mut runner(), &run("constructors", &[]));
     assert_eq!(events(&mut elsewhere, &run("constructors", &[])).1, seen);
     assert_eq!(Vec::from_iter(seen.chunks(5).map(|boot| &boot[4])), [r#""None None""#; 3]);
-    assert_eq!(elsewhere.scenario("constructors").unwrap().parameters[0].default, "5");
+    let listed = &elsewhere.scenario("constructors").unwrap().parameters;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.default)), ["5", "None None"]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! What a program has printed without a line's end reaches the checks.
 
 use std::io::Write;
+use std::thread;
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
 use seedbed_exec::{Executable, Lines, printed};
+use seedbed_format::RunOutcome::{Fail, Inconclusive, Pass};
 
 use crate::fixture::{attempt, lines, run, runner};
 use crate::{program, tell};
@@ -119,4 +121,67 @@ fn an_adapter_that_cannot_bear_a_torn_line_neither_passes_nor_fails() {
     let run = run("complains_at_a_time", &[("adapted", "true"), ("words", "torn"), ("end", "kill")]);
     let why = attempt(&mut runner(), &run).map(drop).unwrap_err().to_string();
     assert!(why.contains("a line that lacks its end"), "{why}");
+}
+
+/// Hands each line to a thread, which emits it in the way that the configuration names. It drops the line `prompt`.
+struct Relay;
+
+impl BlockingNode for Relay {
+    type Config = (Executable, String);
+    type Command = String;
+    type Event = String;
+
+    fn main((program, way): Self::Config, link: Link<Blocking<Self>>) {
+        let (lines, inbox) = std::sync::mpsc::channel::<String>();
+        let emit = move |line: String| _ = (line != "prompt").then(|| link.emit(&line));
+        thread::spawn(move || match way.as_str() {
+            "twice" => inbox.iter().for_each(|line| drop(thread::spawn(move || emit(line)))),
+            "slowly" => inbox.iter().for_each(|line| (thread::sleep(millis(10)), emit(line)).1),
+            "coded" => inbox.iter().for_each(|line| (thread::sleep(millis(10)), emit(line.to_uppercase())).1),
+            "polling" => loop {
+                inbox.try_iter().for_each(emit);
+                thread::sleep(millis(50));
+            },
+            "watching" => loop {
+                _ = inbox.recv_timeout(secs(5)).map(emit).map_err(|_| emit("corrupt".into()));
+            },
+            _ => inbox.iter().for_each(emit),
+        });
+        program.run(
+            link.address(),
+            move |input| while writeln!(input, "{}", link.blocking_command()).is_ok() {},
+            move |_, line| lines.send(line.into()).unwrap(),
+        )
+    }
+}
+
+#[seedbed::scenario(params(way = "", words = "", kills = false))]
+fn relays(sim: &mut Sim<Blocking<Relay>>) -> Outcome {
+    let (way, words): (String, String) = (sim.param("way")?, sim.param("words")?);
+    sim.never("a complaint", printed("corrupt")).over(..);
+    let ada = sim.start("ada", (program("c"), way));
+    sim.command(ada, format!("unfinished {words}"));
+    sim.run_for(secs(1))?;
+    if sim.param("kills")? {
+        sim.kill(ada);
+    }
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn an_unfinished_line_goes_through_the_adapters_own_threads() {
+    let (mut runner, mut wrong) = (runner(), Vec::new());
+    let mut outcome = |way, words, kills| {
+        let run = run("relays", &[("way", way), ("words", words), ("kills", kills)]);
+        runner.run(&run).unwrap().verdict.outcome
+    };
+    for way in ["once", "twice", "slowly", "polling", "watching"] {
+        for (words, expected) in [("corrupt", Fail), ("fine", Pass), ("prompt", Pass)] {
+            let is_wrong = |&kills: &_| outcome(way, words, kills) != expected;
+            wrong.extend(["false", "true"].into_iter().filter(is_wrong).map(|kills| (way, words, kills)));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+    // Nothing shows whether the line or the time has brought this event.
+    assert_eq!(outcome("coded", "corrupt", "false"), Inconclusive);
 }

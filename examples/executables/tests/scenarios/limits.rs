@@ -71,6 +71,16 @@ fn a_lower_bound_holds_for_a_process_too() {
     assert!(error.contains("holds over 64 MiB, and may be a runaway"), "{error}");
 }
 
+#[test]
+fn pages_that_linux_would_bring_in_count_as_held() {
+    let mut runner = runner();
+    let is_held = |way: &char| {
+        let run = run("has_a_low_bound", &[("line", &format!("populate {way}"))]);
+        attempt(&mut runner, &run).inspect_err(|it| assert!(it.to_string().contains("over 64 MiB"))).is_err()
+    };
+    assert_eq!(String::from_iter("PLAMFCWrudofn".chars().filter(is_held)), "PLAMFCW");
+}
+
 /// A node's process among the descendants of `pid`.
 fn node_below(pid: u32) -> Option<u32> {
     if fs::read_to_string(format!("/proc/{pid}/comm")).ok()? == "seedbed-node\n" {

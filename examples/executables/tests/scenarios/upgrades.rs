@@ -35,6 +35,7 @@ fn a_files_time_changes_only_when_it_is_replaced(sim: &mut Sim<Lines>) -> Outcom
 
     let mut time_of = |text: &str| {
         sim.crash(ada);
+        sim.run_for(secs(1))?;
         sim.write_file(ada, "/etc/node", text);
         sim.restart(ada);
         ask(sim, ada, "modified /etc/node")

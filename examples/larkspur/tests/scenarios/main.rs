@@ -24,6 +24,22 @@ fn network(sim: &mut Sim<Larkspur>) -> Outcome {
     stock(sim)
 }
 
+#[test]
+fn the_log_is_the_same_without_sharing() {
+    use seedbed_format::{Attempt, Choices, Conclusion, Run, Strategy};
+    let build = seedbed_runner::Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = seedbed_runner::Runner::start(&build, Default::default()).unwrap();
+    for seed in 0..3 {
+        let [shared, unshared] = ["true", "false"].map(|sharing| {
+            let parameters = [("sharing", sharing), ("nodes", "8"), ("duration", "30s")];
+            let parameters = parameters.map(|(name, value)| (name.into(), value.into())).into();
+            let run = Run { scenario: "network".into(), parameters, strategy: Strategy::Guided, seed };
+            runner.attempt(&Attempt::new(run, Choices::Strategy), drop).unwrap()
+        });
+        assert_eq!((shared.conclusion, shared.log_hash), (Conclusion::Passed, unshared.log_hash));
+    }
+}
+
 /// At least five million datagrams among 500 nodes, most of them parts of split replies.
 #[seedbed::scenario(params(defect = "none", ..Network::STORM.parameters()))]
 fn storm(sim: &mut Sim<Larkspur>) -> Outcome {

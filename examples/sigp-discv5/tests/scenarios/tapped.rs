@@ -12,9 +12,7 @@ use seedbed::discovery::{
 };
 use seedbed::prelude::*;
 use seedbed_discv5::{Keyring, Tap};
-use seedbed_node::{
-    Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, VirtualTime,
-};
+use seedbed_node::{Clock, Context, Disk, Entropy, Label, Node, Observer, TimerId, Transport, VirtualTime};
 use serde::{Deserialize, Serialize};
 
 /// The stock scenario on the tapped reference node.
@@ -192,5 +190,3 @@ impl Disk for Proxy<'_, '_> {
         self.cx.sync(token);
     }
 }
-
-impl Memo for Proxy<'_, '_> {}

@@ -9,7 +9,6 @@ use std::hint::black_box;
 use std::ops::Range;
 
 use super::thread_record::Record;
-use crate::seal::current::RETURNS;
 use crate::seal::state::seal_state;
 
 /// A wrapper that changes more words than this does more than count.
@@ -80,7 +79,6 @@ pub(crate) fn unchanged_by<R>(code: impl FnOnce() -> R) -> R {
 
 struct Saved {
     values: [u64; COUNTERS_MAX],
-    returns: u64,
 }
 
 /// The running thread's counters.
@@ -96,17 +94,13 @@ impl Saved {
             // SAFETY: each place is a counter.
             *value = unsafe { place.read_volatile() };
         }
-        Self { values, returns: RETURNS.get() }
+        Self { values }
     }
 }
 
 impl Drop for Saved {
     #[cold]
     fn drop(&mut self) {
-        // Other threads have counted meanwhile.
-        if RETURNS.get() != self.returns {
-            return;
-        }
         let places = COUNTERS.get().into_iter().flat_map(|counters| places(counters));
         // SAFETY: each place is a counter, for which any value is valid.
         places.zip(self.values).for_each(|(place, value)| unsafe { place.write_volatile(value) });

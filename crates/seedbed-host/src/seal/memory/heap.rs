@@ -247,22 +247,6 @@ impl Heap {
         state.reserve.end..state.reserve.end + size
     }
 
-    /// Gives up `size` bytes of whole pages for good, as a heap of their own.
-    pub(crate) fn split_off(self, size: usize) -> Self {
-        // SAFETY: the pages are untouched, and stay mapped as long as this heap does.
-        unsafe { Self::create(self.reserve_pages(size, 0), None, 0..0) }
-    }
-
-    /// Gives back all that a heap has taken which was [split off](Self::split_off) with this size.
-    ///
-    /// # Safety
-    /// Neither it nor its blocks may be used again.
-    pub(crate) unsafe fn abandon(self, size: usize) {
-        refund(self.charged());
-        // SAFETY: the caller's promise.
-        unsafe { layout::discard(self.0.addr().get()..self.0.addr().get() + size) };
-    }
-
     /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
     pub(super) fn allocate_aligned(self, size: usize, alignment: usize) -> *mut u8 {
         if alignment <= ALIGNMENT {
@@ -428,7 +412,7 @@ pub(crate) fn charge(bytes: usize) -> usize {
     bytes
 }
 
-/// Abandons a rehearsal that wants more memory than there is, unless the request is seedbed's own.
+/// Abandons contained code that wants more memory than there is, unless the request is seedbed's own.
 #[cold]
 fn give_up() {
     if Heap::current() != Some(Heap::SIMULATOR) {

@@ -42,9 +42,7 @@ struct Library {
 pub(crate) struct Private {
     library: Library,
     pub(crate) constructors: Vec<Constructor>,
-    /// Whether its constructors took time or started a thread in the scenario.
-    pub(crate) has_waited: Cell<bool>,
-    /// What they did there that cut them short.
+    /// What its constructors did in the scenario that cut them short.
     pub(crate) fault: Cell<Option<&'static str>>,
 }
 
@@ -226,7 +224,7 @@ pub(super) unsafe fn put_off_constructors(environment: *mut *mut c_char) {
         let library = left.remove(ready.or(left.len().checked_sub(1))?);
         let constructors = library.constructors().collect();
         library.hide_constructors();
-        Some(Private { library, constructors, has_waited: false.into(), fault: None.into() })
+        Some(Private { library, constructors, fault: None.into() })
     });
     _ = PRIVATE.set(in_order.collect());
 }

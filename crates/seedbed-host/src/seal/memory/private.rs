@@ -10,11 +10,10 @@ use std::ptr::NonNull;
 use seedbed_format::NodeId;
 
 use super::heap::{self, Heap};
-use super::layout::{self, AddressSpace, PAGE, Region};
+use super::layout::{AddressSpace, PAGE, Region};
 use super::library_heap::LibraryBlocks;
 use super::mappings::Mappings;
 use super::statics::{self, Image};
-use super::thread_record::Record;
 use crate::seal::outside::outside_on;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::stop;
@@ -38,8 +37,8 @@ pub(super) struct Allocations {
     space: AddressSpace,
     pub(super) heap: Heap,
     pub(super) library_blocks: RefCell<LibraryBlocks>,
-    /// For code of the node's that must not move the node's addresses. Each [`Side`]'s is made when first needed.
-    side_heaps: [OnceCell<Heap>; 2],
+    /// For code of the node's that must not move the node's addresses. It is made when first needed.
+    side_heap: OnceCell<Heap>,
     pub(super) mappings: RefCell<Mappings>,
     /// Whether the node may have changed the access to a page of its heap, as crates that guard secrets do.
     pub(super) has_protected: Cell<bool>,
@@ -55,14 +54,14 @@ impl PrivateMemory {
         let [rest_of_heap, _, mappings] = space.parts();
         // SAFETY: the last boot left the first chunk and stripes zero, and the rest is mapped until `self` is dropped.
         let heap = unsafe { Heap::create(space.first_chunk(), Some(space.stripes()), rest_of_heap) };
-        let (side_heaps, mappings) =
+        let (side_heap, mappings) =
             (Default::default(), RefCell::new(Mappings::new(mappings, space.file_room())));
         Self {
             allocations: Allocations {
                 space,
                 heap,
                 library_blocks: Default::default(),
-                side_heaps,
+                side_heap,
                 mappings,
                 has_protected: false.into(),
             },
@@ -115,20 +114,17 @@ impl PrivateMemory {
 
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
-        let Allocations { space, heap, side_heaps, mappings, has_protected, .. } = &mut self.allocations;
+        let Allocations { space, heap, side_heap, mappings, has_protected, .. } = &mut self.allocations;
         if has_protected.get() {
             space.unprotect();
         }
-        let on_side: usize = side_heaps.iter().filter_map(OnceCell::get).map(|heap| heap.charged()).sum();
+        let on_side = side_heap.get().map_or(0, |heap| heap.charged());
         heap::refund(heap.charged() + on_side + mappings.get_mut().bytes());
-        let [rest_of_heap, ..] = space.parts();
-        let on_side = |side: Side| {
-            let start = side.room(*space).start;
-            start..side_heaps[side as usize].get().map_or(start, |heap| heap.unused_start())
-        };
+        let [rest_of_heap, side, _] = space.parts();
+        let on_side = side.start..side_heap.get().map_or(side.start, |heap| heap.unused_start());
         // The reserve starts with room for a header.
         let end = Some(heap.reserve().start).filter(|end| end - rest_of_heap.start > size_of::<usize>());
-        let used = [rest_of_heap.start..end.unwrap_or(0), on_side(Side::Scratch), on_side(Side::Prepared)];
+        let used = [rest_of_heap.start..end.unwrap_or(0), on_side];
         let has_stacks = heap.reserve().end != rest_of_heap.end;
         // SAFETY: by the contract of `enter`, nothing outside refers to the memory.
         unsafe {
@@ -148,67 +144,13 @@ pub(super) fn with_running<R>(code: impl FnOnce(&Allocations) -> R) -> Option<R>
 /// Runs code as [`outside`](crate::seal::outside::outside) does, except that what it allocates goes with the crash of the
 /// running node, if there is one.
 pub(crate) fn on_side_heap<R>(code: impl FnOnce() -> R) -> R {
-    on_side(Side::Scratch, code)
-}
-
-/// One of a boot's side heaps.
-#[derive(Clone, Copy)]
-pub(crate) enum Side {
-    /// Its addresses depend on which shared calls really ran.
-    Scratch,
-    /// For what is allocated whether sharing is on or off, so that its addresses are the same too.
-    Prepared,
-}
-
-impl Side {
-    fn room(self, space: AddressSpace) -> Range<usize> {
-        let [_, both, _] = space.parts();
-        let middle = both.start + both.len().next_power_of_two() / 2;
-        match self {
-            Self::Scratch => both.start..middle,
-            Self::Prepared => middle..both.end,
-        }
-    }
-}
-
-/// [`on_side_heap`], with either of them.
-pub(crate) fn on_side<R>(side: Side, code: impl FnOnce() -> R) -> R {
     let side_heap = with_running(|running| {
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
-        *running.side_heaps[side as usize]
-            .get_or_init(|| unsafe { Heap::create(side.room(running.space), None, 0..0) })
+        *running
+            .side_heap
+            .get_or_init(|| unsafe { Heap::create(running.space.parts()[1].clone(), None, 0..0) })
     });
     outside_on(side_heap.unwrap_or(Heap::SIMULATOR), code)
-}
-
-/// Runs `code` with the statics and thread-locals of `image`, and without the running node's mappings and side heap.
-///
-/// # Safety
-/// As for [`PrivateMemory::enter`], except that this may be called during a turn.
-pub(crate) unsafe fn as_no_node<R>(image: &mut Image, code: impl FnOnce() -> R) -> R {
-    let (running, record, float_mode) = (RUNNING.take(), Record::selected(), FloatMode::DEFAULT.install());
-    // SAFETY: the caller's promise. Only home's thread-locals belong to an image.
-    let result = unsafe {
-        Record::home().select();
-        let result = statics::visit(image, code);
-        record.select();
-        result
-    };
-    float_mode.install();
-    RUNNING.set(running);
-    result
-}
-
-/// Mapped pages that include the running node's heap and the stack on which its turns start. Others' heaps are among them.
-pub(crate) fn pages_of_running() -> impl Iterator<Item = Range<usize>> {
-    let both = with_running(|running| {
-        let [rest_of_heap, ..] = running.space.parts();
-        [
-            Region::NODES.stack().start..Region::NODES.heap().end,
-            rest_of_heap.start..running.heap.reserve().start,
-        ]
-    });
-    both.into_iter().flatten().map(layout::pages_of)
 }
 
 /// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].
@@ -219,12 +161,8 @@ pub(crate) fn runtime_stack_top() -> usize {
 /// A stack of `size` bytes for a thread of whoever is running, above its margin and a page that stops an overflow. It lasts until
 /// the crash. Like a real stack, it costs nothing until it is touched.
 pub(crate) fn reserve_stack(size: usize) -> Range<usize> {
-    reserve_stack_in(with_running(|running| running.heap).unwrap_or(Heap::SCENARIO), size)
-}
-
-/// [`reserve_stack`], from any heap.
-pub(crate) fn reserve_stack_in(heap: Heap, size: usize) -> Range<usize> {
     const CLOSED: usize = PAGE + super::stack_margin::SIZE;
+    let heap = with_running(|running| running.heap).unwrap_or(Heap::SCENARIO);
     let room = heap.reserve_pages(size.saturating_add(CLOSED), STACK_CHARGE);
     // SAFETY: the pages are unused.
     if unsealed(|| unsafe { libc::mprotect(room.start as _, CLOSED, libc::PROT_NONE) }) != 0 {

@@ -30,14 +30,6 @@ pub(super) struct Line {
     watched: Words,
 }
 
-impl Line {
-    /// The address and the first value of each watched word.
-    pub(super) fn words(self) -> impl Iterator<Item = (usize, u64)> {
-        let watched = (0..WORDS).filter(move |&index| self.watched.0[index] != 0);
-        watched.map(move |index| (self.live.addr() + index * WORD, self.copy.0[index]))
-    }
-}
-
 /// Blank lines that cannot change before the line with their tag does, and so need no comparing until then.
 struct Dormant {
     tag: *const Words,

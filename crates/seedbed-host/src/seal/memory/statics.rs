@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use seedbed_sim::prefetch::prefetch;
 
-use super::heap::{Heap, Lent};
+use super::heap::Heap;
 use super::layout::{self, Region, without};
 use super::snapshot::{Line, Snapshot, Words};
 use crate::seal::state::{self, seal_state};
@@ -139,47 +139,6 @@ pub(crate) fn unprotected(code: impl FnOnce()) {
     STATICS.borrow().protections.set(false);
     code();
     STATICS.borrow().protections.set(true);
-}
-
-/// The address and the value of each word that is not pristine for whoever is running.
-pub(crate) fn changed_words() -> Lent<Vec<(usize, u64)>> {
-    Heap::SIMULATOR.during(|| {
-        let Statics { untracked, tracked, protections, .. } = &mut *STATICS.borrow_mut();
-        protections.set(false);
-        if untracked.differs() {
-            untracked.release_changed(tracked);
-        }
-        let read = |(address, first): (usize, u64)| {
-            // SAFETY: it is a watched word.
-            let value = unsafe { (address as *const u64).read_volatile() };
-            (value != first).then_some((address, value))
-        };
-        let words = tracked.iter().flat_map(|line| line.words()).filter_map(read).collect();
-        protections.set(true);
-        Lent::new(words)
-    })
-}
-
-/// What a byte of statics is in a fresh process. No word may have changed since [`changed_words`] was last called.
-pub(crate) fn pristine_byte(address: usize) -> u8 {
-    let (offset, statics) = (address % size_of::<u64>(), STATICS.borrow());
-    let tracked =
-        statics.tracked.iter().flat_map(|line| line.words()).find(|&(word, _)| word == address - offset);
-    // SAFETY: the caller names a static.
-    tracked.map_or_else(|| unsafe { *(address as *const u8) }, |(_, first)| first.to_ne_bytes()[offset])
-}
-
-/// Runs `code` with the statics of `image`, and then brings back those of whoever is running.
-///
-/// # Safety
-/// See the module's invariants.
-pub(super) unsafe fn visit<R>(image: &mut Image, code: impl FnOnce() -> R) -> R {
-    let mut own = Image::default();
-    STATICS.borrow_mut().swap(&mut own, image);
-    let result = code();
-    STATICS.borrow_mut().swap(image, &own);
-    Heap::SIMULATOR.during(|| drop(own));
-    result
 }
 
 /// Makes a node's statics the live ones.

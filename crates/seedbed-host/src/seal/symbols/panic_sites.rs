@@ -49,6 +49,11 @@ impl Code for Panicked {
         source::is_plumbing(&location).then(|| outside(|| unsealed(find))).flatten().unwrap_or(location)
     }
 
+    fn column_on_stack(&self, line: &Location) -> Option<u32> {
+        let key = || ("column", line, Vec::from_iter(self.0.addresses()));
+        outside(|| unsealed(|| remembered(key(), || self.0.column_on(line))))
+    }
+
     fn origin(&self, location: &Location) -> Option<Location> {
         if !source::is_plumbing(location) {
             return Some(location.clone());

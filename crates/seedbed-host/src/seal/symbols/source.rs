@@ -260,6 +260,11 @@ impl Backtrace {
         outside(|| self.functions().find(|(at, _)| is_on_line(at, line))?.1)
     }
 
+    /// The column of the innermost frame on this line.
+    pub(crate) fn column_on(&self, line: &Location) -> Option<u32> {
+        Some(self.functions().find(|(at, _)| is_on_line(at, line))?.0.column)
+    }
+
     /// One of the user's functions that are on the stack again and again. Which comes last is chance, so it is the first by name.
     pub(crate) fn recursive_function(&self) -> Option<String> {
         outside(|| {

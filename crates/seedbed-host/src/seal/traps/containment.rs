@@ -8,8 +8,6 @@ use crate::seal::state::seal_state;
 seal_state! {
     static CALLER: Continuation = Continuation::new();
     static IS_CONTAINED: Cell<bool> = Cell::new(false);
-    /// The address that the latest crash concerned.
-    pub(crate) static FAULT_ADDRESS: Cell<usize> = Cell::new(0);
     /// What the latest code that was refused had done.
     pub(crate) static REFUSED: Cell<Option<&'static str>> = Cell::new(None);
 }
@@ -27,7 +25,6 @@ pub(crate) fn is_contained() -> bool {
 /// The stack must be unused, calls must not nest, and it must be sound to abandon `code` without dropping anything.
 pub(crate) unsafe fn contain<R>(top: usize, mut code: impl FnMut() -> R) -> Option<R> {
     let mut result = None;
-    FAULT_ADDRESS.set(0);
     REFUSED.set(None);
     IS_CONTAINED.set(true);
     // SAFETY: the caller's promise.

@@ -146,7 +146,7 @@ impl Fault {
     #[cold]
     fn explain(self) -> Failure {
         // The line that it came from, as far as that is known, and its words, if its id has a site.
-        let origin;
+        let origin: Option<(_, String)>;
         let (check, cause, message, location) = match self {
             Self::Found(failure) => return failure,
             Self::Panic { message, location, backtrace } => {
@@ -154,11 +154,17 @@ impl Fault {
                     location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
                 let code = Panicked(backtrace);
                 let cause = panics::of_node(&message, location.as_ref(), &code);
-                origin = Some((
-                    location.as_ref().and_then(|at| panics::Code::origin(&code, at)),
-                    panics::words(&message, &code),
-                ));
-                (Failure::NO_PANIC, cause, message, location.map(|at| panics::Code::own_line(&code, at)))
+                let mut failure = Failure {
+                    check: Failure::NO_PANIC.into(),
+                    cause,
+                    circumstances: Vec::new(),
+                    subject: None,
+                    message: message.clone(),
+                    nodes: Vec::new(),
+                    location: location.clone().map(|at| panics::Code::own_line(&code, at)),
+                };
+                panics::sites::add_panic(&mut failure, location.as_ref(), &message, &code);
+                return failure;
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =

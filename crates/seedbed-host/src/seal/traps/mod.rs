@@ -16,7 +16,6 @@ pub(crate) mod processor;
 pub(crate) mod profile;
 pub(crate) mod spins;
 pub(super) mod vdso;
-pub(crate) mod writes;
 
 use std::ffi::{c_int, c_ulong, c_void};
 use std::{mem, ptr};
@@ -48,7 +47,6 @@ pub(super) fn prepare() -> Vec<Guard> {
     // SAFETY: the memory is leaked.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
     probe::prepare();
-    writes::prepare();
     // These two may suspend their thread, so they stay on its stack.
     handle(libc::SIGSYS, on_trap, 0);
     handle(libc::SIGILL, on_trap, 0);
@@ -202,11 +200,6 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     if signal == libc::SIGTRAP && info.si_code == libc::TRAP_TRACE && stack_margin::take_step(registers) {
         return stack_margin::close_for_node();
     }
-    if signal == libc::SIGSEGV && writes::take_fault(address, registers)
-        || signal == libc::SIGTRAP && writes::take_step(registers)
-    {
-        return;
-    }
     if signal == libc::SIGSEGV && mapped_files::let_store(address) {
         if probe::IS_PROBING.get() {
             mapped_files::CALL_STORES.update(|count| count + 1);
@@ -229,7 +222,6 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
             ptr::write_volatile(&mut registers[REG_RSP as usize], stack + 8);
         }
     }
-    containment::FAULT_ADDRESS.set(address);
     let cause = match signal {
         libc::SIGILL => "ran an illegal instruction",
         libc::SIGTRAP => "ran a breakpoint instruction",

@@ -223,3 +223,22 @@ fn each_wait_of_a_scenario_has_one_name_whichever_others_a_run_reaches() {
     }
     assert_eq!([6, 7].map(|wait| miss(wait, 1).0), names[6..8]);
 }
+
+#[seedbed::scenario]
+fn panics_behind_tabs(sim: &mut Sim<Buggy>) -> Outcome {
+    use canaries::tabs::{four, one, three, two};
+    [one::<u8>, two, three, four][sim.seed() as usize](black_box(None), 0);
+    Ok(())
+}
+
+#[test]
+fn tabs_do_not_move_a_panic_in_another_crates_generic_code() {
+    let mut runner = runner();
+    let token = |seed| {
+        let ending = attempt(&mut runner, &Run { seed, ..run("panics_behind_tabs", &[]) });
+        let site = ending.conclusion.failure().unwrap().circumstances[0].clone();
+        site.split('#').next().unwrap().rsplit(':').next().unwrap().to_owned()
+    };
+    let tokens = [0, 1, 2, 3].map(token);
+    assert_eq!(BTreeSet::from_iter(&tokens).len(), 1, "{tokens:?}");
+}

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use seedbed_format::Exit;
 use seedbed_format::schedule::Point;
-use seedbed_kernel::{Answer, Errno, Host, Kernel, Sysno, Traffic};
+use seedbed_kernel::{Answer, Delivery, Errno, Host, Kernel, Sysno, Traffic};
 
 use crate::hosted::{classifier, pool_jobs};
 use crate::seal::current;
@@ -61,7 +61,7 @@ pub(crate) unsafe fn call(number: Sysno, mut arguments: [u64; 6]) -> i64 {
     let idle = is_futex_wait.then(pool_jobs::begin_wait);
     // SAFETY: the caller's promise.
     let result =
-        unsafe { read_clock_quickly(number, arguments).unwrap_or_else(|| answer(number, arguments)) };
+        unsafe { read_clock_quickly(number, arguments).unwrap_or_else(|| answer(number, &arguments)) };
     drop(idle);
     points::pass(if is_clock_read { Point::ClockRead } else { Point::Return });
     result
@@ -97,55 +97,87 @@ fn tell_time(kernel: &mut Kernel) {
 ///
 /// # Safety
 /// As for [`call`].
-unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
-    if number == Sysno::exit_group {
-        exit::end_process(Exit::Status(arguments[0] as u8));
-    }
-    if number == Sysno::sigaltstack {
-        // SAFETY: the caller's promise.
-        return as_register(handler_stack::set(&mut unsafe { OwnMemory::new() }, arguments).and(Ok(0)));
-    }
+unsafe fn answer(number: Sysno, arguments: &[u64; 6]) -> i64 {
     // SAFETY: the caller's promise.
-    let mapped =
-        unsafe { mmap::call(number, arguments).or_else(|| anonymous_memory::call(number, arguments)) };
-    if let Some(result) = mapped {
-        return as_register(result);
+    if let Some(result) = unsafe { answer_without_kernel(number, arguments) } {
+        return result;
     }
     loop {
-        let (answer, has_traffic, signal) = with_kernel(|kernel, seal| {
-            tell_time(kernel);
-            // SAFETY: the caller's promise.
-            let answer = kernel.call(number, arguments, &mut unsafe { OwnMemory::new() }, seal);
-            let signal = if matches!(answer, Answer::Blocked) || seal.is_outside() {
-                None
-            } else {
-                kernel.take_signal()
-            };
-            (answer, kernel.has_traffic(), signal)
+        let (mut has_traffic, mut signal) = (false, None);
+        // SAFETY: the caller's promise.
+        let answer = with_kernel(|kernel, seal| unsafe {
+            ask_kernel(kernel, seal, number, arguments, &mut has_traffic, &mut signal)
         });
         if let count @ 1.. = mapped_files::CALL_STORES.replace(0) {
-            exit::refuse_unless_stores_fit(count);
+            out_of_line(|| exit::refuse_unless_stores_fit(count));
         }
         if number == Sysno::futex && matches!(answer, Answer::Blocked | Answer::Done(1..)) {
             FUTEX_CALLS.set(FUTEX_CALLS.get() + 1);
         }
         if has_traffic {
-            pass_on_traffic();
+            out_of_line(pass_on_traffic);
         }
-        if let Some(signal) = signal {
-            signals::deliver(signal);
+        if signal.is_some() {
+            out_of_line(|| signal.take().into_iter().for_each(signals::deliver));
         }
         match answer {
             Answer::Done(result) if has_traffic => {
-                halt_if_due();
+                out_of_line(halt_if_due);
                 return result;
             }
             Answer::Done(result) => return result,
-            Answer::Blocked => suspend(),
+            Answer::Blocked => out_of_line(suspend),
             Answer::Interrupted => {}
-            Answer::Refused(refusal) => refuse(refusal.action, || refusal.detail),
+            Answer::Refused(refusal) => out_of_line(move || refuse(refusal.action, || refusal.detail)),
         }
     }
+}
+
+/// Answers a call about the process itself.
+///
+/// # Safety
+/// As for [`call`].
+// This and the next two are out of line, because the frame of their caller takes room on the node's stack.
+#[inline(never)]
+unsafe fn answer_without_kernel(number: Sysno, &arguments: &[u64; 6]) -> Option<i64> {
+    if number == Sysno::exit_group {
+        exit::end_process(Exit::Status(arguments[0] as u8));
+    }
+    if number == Sysno::sigaltstack {
+        // SAFETY: the caller's promise.
+        return Some(as_register(handler_stack::set(&mut unsafe { OwnMemory::new() }, arguments).and(Ok(0))));
+    }
+    // SAFETY: the caller's promise.
+    unsafe { mmap::call(number, arguments).or_else(|| anonymous_memory::call(number, arguments)) }
+        .map(as_register)
+}
+
+/// Makes a call once, and notes what the kernel then has for the caller.
+///
+/// # Safety
+/// As for [`call`].
+#[inline(never)]
+unsafe fn ask_kernel(
+    kernel: &mut Kernel,
+    seal: &mut running::Seal,
+    number: Sysno,
+    &arguments: &[u64; 6],
+    has_traffic: &mut bool,
+    signal: &mut Option<Delivery>,
+) -> Answer {
+    tell_time(kernel);
+    // SAFETY: the caller's promise.
+    let answer = kernel.call(number, arguments, &mut unsafe { OwnMemory::new() }, seal);
+    if !matches!(answer, Answer::Blocked) && !seal.is_outside() {
+        *signal = kernel.take_signal();
+    }
+    *has_traffic = kernel.has_traffic();
+    answer
+}
+
+#[inline(never)]
+fn out_of_line(code: impl FnOnce()) {
+    code();
 }
 
 /// Halts the running thread if that is [due](halts), and then runs the handlers of the signals that have come in a pause there.

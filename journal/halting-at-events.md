@@ -30,6 +30,6 @@ After a pause the same activation brings the later time. If datagrams or signals
 ## What it costs
 
 - A wait for a `state` or for packets halts every node often. Four runs of the kit's `network` with 100 `discv5` nodes took 42 and 46 s of processor time with halts, and 46 and 48 s without, on a loaded machine. The two builds differed in other ways too. No heavier case was measured.
-- A scenario now sees an event before a panic that follows it in the turn. A crash there first runs the rest of the code, so it hides no panic. A node that is paused there and never resumes does not panic, as on Linux.
+- A scenario now sees an event before a panic that follows it in the turn. A crash there first runs the rest of the code, so it hides no panic, unless a fault comes with it ([EA1](bugs/EA1-crash-runs-code-that-never-ran.md)). A node that is paused there and never resumes does not panic, as on Linux.
 - Runs that pause a node at an event change, since a sleep that follows the event now begins at the resumption.
 - A plain `Node` has no thread to suspend, and keeps the refusals. Its `cx.now()` would have needed one more, for nearly every pause at an event. The real driver now reads its clock once for each input, which makes the simulated answer true.

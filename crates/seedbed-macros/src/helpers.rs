@@ -293,6 +293,10 @@ mod tests {
             ("", r#"use other::{h0 as renamed}; h0(sim, "a"); renamed(sim, "b")"#, "COMPUTED_SOMETIMES a"),
             ("use other::h0 as renamed;", "each(renamed)", "COMPUTED_SOMETIMES"),
             ("", r#"STEPS[0](sim, "a")"#, "COMPUTED_SOMETIMES"),
+            ("", "for h0 in 0..3 { f(h0) } for (_, h1) in x { f(h1) }", ""),
+            ("", "event!(h0 if h0 > 1); match x { Some(h1) => f(h1), It { h2 } => f(h2) }", ""),
+            ("", "if let Some(h0) = x { f(h0) } each(|h1, &h2| f(h1, h2))", ""),
+            ("", "each(|it| it, h0)", "COMPUTED_SOMETIMES"),
             ("", "each(Sim::sometimes)", "COMPUTED_SOMETIMES"),
             ("", "let outcome = each(h0); outcome", "COMPUTED_SOMETIMES"),
         ] {

@@ -161,12 +161,16 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     // Whoever declares any name has taken on those that cannot be read.
     let computed =
         (declared.len() + waived.len() > 0).then(|| quote!(::seedbed::backend::COMPUTED_SOMETIMES));
+    let is_trigger = |name: &syn::Expr| name.to_token_stream().to_string().contains("the trigger of `");
+    let has_trigger = declared.iter().chain(waived).any(is_trigger);
+    let computed =
+        computed.into_iter().chain(has_trigger.then(|| quote!(::seedbed::backend::COMPUTED_TRIGGER)));
     let other_nodes = node_types::named_in(function.block.to_token_stream());
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_source(#former).with_waits(&[#(#waits),*]).play_declaring(
             &[#(#declared,)* #(#found),*],
-            &[#(#waived,)* #computed],
+            &[#(#waived,)* #(#computed),*],
             ::seedbed::harness::is_literal,
             |#sim| {
                 #sim.note_source(#hash, &[#((#parts, #hashes)),*]);

@@ -90,6 +90,8 @@ pub(crate) struct Scan {
     pub called: BTreeSet<String>,
     /// Each mention that is neither one of the calls nor a plain import.
     pub passed_on: Vec<(String, Form, Conditions)>,
+    /// The names that a loop, an arm, a closure or any other pattern binds somewhere.
+    bound: BTreeSet<String>,
 }
 
 impl Scan {
@@ -103,6 +105,7 @@ impl Scan {
                 .unwrap_or_default();
         }
         scan(code, &[], parameters, &mut found);
+        found.passed_on.retain(|(name, form, _)| *form != Form::Bare || !found.bound.contains(name));
         found
     }
 }
@@ -130,6 +133,9 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
             && let Some(value) = rest.splitn(2, |it| is(it, "=")).nth(1)
         {
             found.definitions.push((name.to_string(), Value::of(value)));
+        }
+        if is_pattern(before, token, after) {
+            bind(token, &mut found.bound);
         }
         let hidden = if pattern.contains(&index) { &declared } else { &variables };
         let TokenTree::Group(group) = token else {
@@ -189,6 +195,28 @@ fn scan(code: TokenStream, outer: &[TokenStream], variables: &[String], found: &
         } else if is_block && !next.is_some_and(|next| [".", "?", "="].iter().any(|text| is(next, text))) {
             conditions.truncate(outer.len());
         }
+    }
+}
+
+/// Whether the token between these is a pattern, or its last part.
+fn is_pattern(before: &[TokenTree], token: &TokenTree, after: &[TokenTree]) -> bool {
+    let is_block = matches!(token, TokenTree::Group(it) if it.delimiter() == Delimiter::Brace);
+    match after {
+        [next, ..] if is(next, "in") || is(next, "if") && !is_block => true,
+        [next, second, ..] if is(next, "=") => !is(second, "="),
+        // It is in the head of a closure.
+        [next, ..] if is(next, "|") || is(next, ",") || is(next, ":") => {
+            present_statement(before).iter().filter(|it| is(it, "|")).count() % 2 == 1
+        }
+        _ => false,
+    }
+}
+
+fn bind(pattern: &TokenTree, bound: &mut BTreeSet<String>) {
+    match pattern {
+        TokenTree::Group(group) => group.stream().into_iter().for_each(|it| bind(&it, bound)),
+        TokenTree::Ident(name) => _ = bound.insert(name.to_string()),
+        _ => {}
     }
 }
 

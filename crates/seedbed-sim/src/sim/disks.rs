@@ -60,5 +60,6 @@ impl<L: Launch> Sim<L> {
     fn disturb_disk(&mut self, node: NodeId, fault: DiskFault, duration: Duration) {
         let id = self.action_id();
         self.act(|world| world.disturb_disk(node, id, fault, duration, false));
+        self.world.turns.note_disturbance(node);
     }
 }

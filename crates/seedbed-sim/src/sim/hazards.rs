@@ -75,6 +75,7 @@ impl<L: Launch> Sim<L> {
     fn change_impairments(&mut self, node: NodeId, change: impl FnOnce(&mut World)) {
         let (error, skew) = (self.world.impairments.send_error(node), self.world.impairments.skew(node));
         self.act(change);
+        self.world.turns.note_disturbance(node);
         if self.world.impairments.skew(node) != skew {
             self.refuse_if_too_late(node, Reliance::Calendar);
         }
@@ -106,6 +107,7 @@ impl<L: Launch> Sim<L> {
         note!(self, "reset_connections({node:?}, {peer:?})");
         let (id, line, mut has_any) = (self.action_id(), std::panic::Location::caller().line(), false);
         self.act(|world| has_any = world.reset_connections(node, peer, id));
+        self.world.turns.note_disturbance(node);
         self.inside(|sim| {
             let demand = format!("the `reset_connections` in line {line} finds a connection");
             *sim.coverage.sometimes.entry(demand).or_default() |= has_any;

@@ -14,9 +14,12 @@ impl World {
     }
 
     /// Runs the node's code to the end of its turn, if it has halted in the open one, so that a crash there hides no panic.
-    /// Says whether the run goes on.
+    /// It is not run into a fault that comes with the crash, which it would never have seen. Says whether the run goes on.
     pub(super) fn run_out_before_crash(&mut self, node: NodeId) -> bool {
-        let Some(handled) = self.turns.halted().filter(|it| it.node == node) else { return true };
+        let Some(handled) = self.turns.halted().filter(|it| it.node == node && !self.turns.is_disturbed())
+        else {
+            return true;
+        };
         self.run_on(handled, Halts::default());
         self.conclusion.is_none()
     }

@@ -51,6 +51,8 @@ struct OpenTurn {
     is_stand_in: bool,
     /// Whether a pause has split it.
     is_split: bool,
+    /// Whether the scenario has changed what the node's next calls would meet, since it last ran.
+    is_disturbed: bool,
     /// How many of the effects have been applied.
     applied: usize,
 }
@@ -134,9 +136,19 @@ impl Turns {
         self.open.filter(|_| self.effects.is_halted).map(|turn| turn.handled)
     }
 
-    /// Runs that node on. Returns how many effects its turn had before, and the failure that has stopped its code, if any.
+    /// Notes that the scenario has changed what the node's next calls would meet.
+    pub fn note_disturbance(&mut self, node: NodeId) {
+        self.open.iter_mut().for_each(|turn| turn.is_disturbed |= turn.handled.node == node);
+    }
+
+    pub(super) fn is_disturbed(&self) -> bool {
+        self.open.is_some_and(|turn| turn.is_disturbed)
+    }
+
+    /// Runs the node on that has halted. Returns how many effects its turn had before, and the failure that has stopped its code, if any.
     pub(super) fn carry_on(&mut self, turn: Turn<'_>, host: &mut dyn Host) -> (usize, Option<Box<Failure>>) {
         let earlier = self.effects.list.len();
+        self.open.iter_mut().for_each(|open| open.is_disturbed = false);
         self.processes.carry_on(turn, &mut self.effects, host);
         self.note_loop(turn.node);
         (earlier, self.effects.failure.take())
@@ -150,7 +162,8 @@ impl Turns {
         cause: EventId,
         is_stand_in: bool,
     ) -> Option<Box<Failure>> {
-        self.open = Some(OpenTurn { handled, cause, is_stand_in, is_split: false, applied: 0 });
+        self.open =
+            Some(OpenTurn { handled, cause, is_stand_in, is_split: false, is_disturbed: false, applied: 0 });
         self.effects.failure.take()
     }
 

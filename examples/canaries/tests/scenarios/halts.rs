@@ -103,6 +103,9 @@ fn acts_at_a_mark(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
         "reset" => sim.reset_connections(ada, bob),
         "fill" => sim.fill_disk(ada, secs(1)),
         "crash" => sim.crash(ada),
+        "reset and crash" => (sim.reset_connections(ada, bob), sim.crash(ada)).1,
+        "fill and kill" => (sim.fill_disk(ada, secs(1)), sim.kill(ada)).1,
+        "skew and wipe" => (sim.impair(ada, Impairment::Skew(-1)), sim.wipe(ada)).1,
         _ => {}
     }
     sim.run_for(millis(100))
@@ -223,4 +226,20 @@ fn a_halt_changes_nothing_by_itself() {
         });
         assert_eq!(with, without, "seed {seed}");
     }
+}
+
+#[test]
+fn a_node_never_meets_a_fault_that_comes_with_its_crash() {
+    let mut runner = runner();
+    for action in ["reset and crash", "fill and kill", "skew and wipe"] {
+        let ending = attempt(&mut runner, &run("acts_at_a_mark", &[("action", action)]));
+        assert_eq!(ending.conclusion, seedbed_format::Conclusion::Passed, "{action}");
+    }
+}
+
+#[seedbed::test(seeds = 1, sometimes = ["the trigger of `naps 1`"])]
+fn a_computed_trigger_can_be_declared(sim: &mut Sim<Tokio<Napper>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.after_each(&format!("naps {}", ada.0 + 1), event!(0), |_| event!(1)).within(secs(2));
+    sim.run_for(millis(1500))
 }

@@ -44,9 +44,6 @@ pub struct Path {
     pub gaps: BTreeSet<String>,
     /// Whether the attempt was too large to describe, or took a fault that it had not offered. It then has no transitions.
     pub is_lost: bool,
-    /// Whether the attempt reached a part to which its scenario confines the search.
-    #[serde(default)]
-    pub is_confined: bool,
 }
 
 /// One event that was due, with all that followed from it before the next one.

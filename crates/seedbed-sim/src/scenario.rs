@@ -115,6 +115,7 @@ impl Stage<'_> {
             };
             panics::sites::add_panic(&mut failure, location.as_ref(), text, code);
             let former = panics::former(&failure);
+            sim.world.run_out_before_failure();
             sim.world.fail_for_good(failure, former);
         }
         sim.world.judge_stuck_nodes();

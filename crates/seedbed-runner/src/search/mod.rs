@@ -19,7 +19,6 @@ mod doubts;
 mod judge;
 mod known;
 mod other_times;
-mod parts;
 mod prefix;
 mod size;
 mod times;
@@ -37,7 +36,6 @@ use seedbed_format::{Attempt, Conclusion, Ending, EventId, Run};
 use doubts::Doubts;
 use known::Known;
 use other_times::OtherTimes;
-use parts::Parts;
 use prefix::{Name, Prefix, faults_among, name_of, outcome};
 use times::{Corrections, Inquiry, Lessons, NANOS_MAX, Tie, Timetable, nanos, tie};
 
@@ -179,7 +177,6 @@ pub struct Search {
     /// Whether it has followed any order to the end of the run.
     has_reached_an_end: bool,
     is_cut_short: bool,
-    parts: Parts,
     summary: SearchSummary,
 }
 
@@ -202,7 +199,6 @@ impl Search {
             unreached: 0,
             has_reached_an_end: false,
             is_cut_short: false,
-            parts: Parts::Unknown,
             summary: SearchSummary::default(),
         }
     }
@@ -408,10 +404,9 @@ impl Search {
 
     /// Reads how the attempts of the latest batch ended. An error says why an attempt could not finish.
     pub fn learn(&mut self, endings: impl IntoIterator<Item = Result<Ending, String>>) {
-        let mut endings = endings.into_iter();
         if self.other_times.as_ref().is_some_and(OtherTimes::is_running) {
-            let names: Vec<_> = endings.by_ref().map(|ending| self.learn_retimed(ending)).collect();
-            self.other_times.as_mut().expect("it is running").learn(names);
+            let names: Vec<_> = endings.into_iter().map(|ending| self.learn_retimed(ending)).collect();
+            return self.other_times.as_mut().expect("it is running").learn(names);
         }
         for (branch, ending) in std::mem::take(&mut self.running).into_iter().zip(endings) {
             self.summary.attempts += 1;
@@ -420,25 +415,6 @@ impl Search {
                 Err(gap) => self.cut_short(gap, branch.faults),
             }
         }
-        if self.parts == Parts::FoundLate && !self.is_cut_short {
-            self.start_again();
-        }
-    }
-
-    /// Forgets all but the counts, since the search has varied what turns out to lie outside the scenario's parts.
-    fn start_again(&mut self) {
-        let SearchSummary { attempts, retimed, failed, faults, .. } = self.summary;
-        let Self { is_reduced, limits, memory_limit, .. } = *self;
-        let new = Self::new(self.run.clone());
-        *self = Self {
-            is_reduced,
-            limits,
-            memory_limit,
-            other_times: new.other_times.filter(|_| self.other_times.is_some()),
-            parts: Parts::Sought,
-            summary: SearchSummary { attempts, retimed, failed, faults, ..new.summary },
-            ..new
-        };
     }
 
     /// Adds an attempt to the summary, and returns its path, or else a gap.
@@ -451,7 +427,6 @@ impl Search {
             }
         });
         let mut path = path.map_err(|why| format!("an attempt did not finish ({why})"))?;
-        self.parts.take(&mut path);
         self.summary.kinds.append(&mut path.faults);
         self.summary.gaps.append(&mut path.gaps);
         self.summary.until = self.summary.until.max(path.searched_until);
@@ -550,13 +525,8 @@ impl Search {
         if self.unreached > 0 {
             let count = self.unreached;
             self.summary.gaps.insert(format!(
-                "it could not bring about {count} of its orders, because the nodes or the scenario depend on exact times"
+                "it could not bring about {count} of its orders, because the nodes or the scenario depend on exact times, or only some choices lead to `search_within`"
             ));
-        }
-        if self.parts == Parts::Sought {
-            self.summary
-                .gaps
-                .insert("only an order outside every searched part leads to `search_within`".into());
         }
         if self.summary.is_complete() && !self.has_reached_an_end {
             self.summary

@@ -266,6 +266,7 @@ impl<L: Launch> Sim<L> {
     }
 
     pub(super) fn fail(&mut self, check: &str, cause: &str, message: String, location: Location) -> Stopped {
+        self.inside(|sim| sim.world.run_out_before_failure());
         self.world.fail(failure(check, cause, message, location));
         Stopped(())
     }

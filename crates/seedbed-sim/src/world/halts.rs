@@ -24,12 +24,22 @@ impl World {
         self.conclusion.is_none()
     }
 
+    /// The same for whichever node has halted, since a failure is about to end the scenario.
+    pub fn run_out_before_failure(&mut self) {
+        if let Some(handled) = self.turns.halted().filter(|_| self.conclusion.is_none()) {
+            self.run_out_before_crash(handled.node);
+        }
+    }
+
     fn run_on(&mut self, handled: Handled, halts: Halts) {
         let node = handled.node;
         let turn = self.describe_turn(node, handled.id);
         let turn = Turn { conditions: Conditions { halts, carries_on: true, ..turn.conditions }, ..turn };
         let (earlier_effects, failure) = self.turns.carry_on(turn, &mut *self.host);
         self.nodes.forget_resumption(node);
+        if turn.conditions.has_backlog && turn.conditions.resumption.is_some() {
+            self.held_for_backlog = Some(node);
+        }
         self.take_reports(node, earlier_effects);
         let printed = self.host.take_printed(node);
         if !printed.is_empty() {

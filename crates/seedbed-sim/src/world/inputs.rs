@@ -154,7 +154,9 @@ impl World {
             Waiting::Signal(id, signal) => self.signal(node, id, signal),
             Waiting::PortClosed(id) => self.report_closed_port(node, id),
             Waiting::StreamNews(id, news) => self.give_stream_news(node, id, news),
-            Waiting::Resumption(id) if self.nodes.resumption(node).is_some() => {
+            Waiting::Resumption(id)
+                if self.nodes.resumption(node).is_some() || self.held_for_backlog == Some(node) =>
+            {
                 self.start_turn(node, id, InputKind::StreamNews)
             }
             Waiting::Resumption(_) => {}
@@ -217,6 +219,7 @@ impl World {
         let is_accepted = self.turns.run(turn, &mut *self.host);
         if is_accepted {
             self.nodes.forget_resumption(node);
+            self.held_for_backlog.take_if(|held| *held == node && !turn.conditions.has_backlog);
         }
         if let InputKind::Boot = handled.input {
             self.nodes.set_hears_resumptions(node, self.turns.hears_resumptions());

@@ -66,6 +66,8 @@ pub(crate) struct World {
     pub clock_readers: ClockReaders,
     /// What the scenario is waiting for.
     pub awaited: Awaited,
+    /// The node whose halted thread is held until its backlog is there.
+    pub(super) held_for_backlog: Option<NodeId>,
     /// What has yet to go into a log that is wanted.
     pub late_output: RefCell<VecDeque<LateOutput>>,
     /// Set once, by whatever ends the run early.
@@ -95,6 +97,7 @@ impl World {
             misreader: Cell::new(None),
             clock_readers: ClockReaders::default(),
             awaited: Awaited::default(),
+            held_for_backlog: None,
             late_output: RefCell::default(),
             conclusion: None,
         };

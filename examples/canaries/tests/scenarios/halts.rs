@@ -103,6 +103,15 @@ fn acts_at_a_mark(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
         "reset" => sim.reset_connections(ada, bob),
         "fill" => sim.fill_disk(ada, secs(1)),
         "crash" => sim.crash(ada),
+        "fail" => return sim.check("it holds", false),
+        "panic" => panic!("as the test asks"),
+        // The last datagram that waits is for a closed port.
+        "pause and end" => {
+            sim.pause(ada);
+            sim.run_for(millis(5500))?;
+            sim.resume(ada);
+            return Ok(());
+        }
         "reset and crash" => (sim.reset_connections(ada, bob), sim.crash(ada)).1,
         "fill and kill" => (sim.fill_disk(ada, secs(1)), sim.kill(ada)).1,
         "skew and wipe" => (sim.impair(ada, Impairment::Skew(-1)), sim.wipe(ada)).1,
@@ -242,4 +251,13 @@ fn a_computed_trigger_can_be_declared(sim: &mut Sim<Tokio<Napper>>) -> Outcome {
     let ada = sim.start("ada", ());
     sim.after_each(&format!("naps {}", ada.0 + 1), event!(0), |_| event!(1)).within(secs(2));
     sim.run_for(millis(1500))
+}
+
+#[test]
+fn the_end_of_the_scenario_hides_no_panic_in_the_rest_of_a_turn() {
+    let mut runner = runner();
+    for action in ["fail", "panic", "pause and end"] {
+        let ending = attempt(&mut runner, &run("acts_at_a_mark", &[("action", action)]));
+        assert_eq!(ending.conclusion.failure().map(|it| &*it.check), Some("no-panic"), "{action}");
+    }
 }

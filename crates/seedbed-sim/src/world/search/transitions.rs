@@ -432,8 +432,7 @@ impl World {
         let mut recorder = self.recorder.take()?;
         recorder.widen(Footprint::World);
         recorder.catch_up(self);
-        let Recorder { mut path, present, has_forgotten, is_confined, .. } = *recorder;
-        path.is_confined = is_confined;
+        let Recorder { mut path, present, has_forgotten, .. } = *recorder;
         path.is_lost |= has_forgotten;
         path.gaps.append(&mut self.scheduler.offers.gaps);
         path.transitions.push(Transition { is_last: true, ..present });

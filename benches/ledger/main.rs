@@ -95,9 +95,8 @@ async fn main() -> Result<()> {
     let suite = Suite::read(&options.suite)?;
     let build = match &options.build {
         Some(path) => Build::open(path)?,
-        None => {
-            Target { package: suite.package.clone(), test: suite.test.clone(), debug: false }.compile()?
-        }
+        None => Target { package: suite.package.clone(), test: suite.test.clone(), ..Target::default() }
+            .compile()?,
     };
     let corpus =
         Arc::new(Corpus::load_or_make(&build, suite.plan(), options.copies, Path::new("target/benches"))?);

@@ -103,7 +103,7 @@ impl BuildArgs {
                 (suite.all_features, suite.no_default_features);
         }
         let package = suite.package.clone().or(self.package.clone());
-        let default = Target { package, test: suite.test.clone(), debug: false };
+        let default = Target { package, test: suite.test.clone(), ..Target::default() };
         match suite.tune && self.build.is_none() {
             true => chosen.target_or(default).compile_tuned(&chosen.features(), suite),
             false => chosen.resolve_or(default),

@@ -69,6 +69,7 @@ pub fn changed_build(
     let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
     let target =
         origin.clone().map(Target::from).or_else(|| Regressions::target_of(file)).unwrap_or_default();
+    let target = target.holding(&trace.run.scenario);
     let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
     if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
         say("note: using the build that made the file; run this in its project to try changed code");

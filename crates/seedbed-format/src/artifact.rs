@@ -16,6 +16,7 @@ use crate::log::Entry;
 use crate::log_summary::LogSummary;
 use crate::rate::{Acceptance, Rate};
 use crate::run::Run;
+use crate::schedule::{Decision, Point};
 use crate::stored::{StoredSchedule, last_that_fit, shortened};
 use crate::until::Until;
 use crate::verdict::{FailureSummary, Shrunk};
@@ -149,6 +150,12 @@ pub enum Which {
 impl Artifact {
     /// The most decisions that a shrunk schedule may have, if the artifact is to keep an entry for each.
     pub const TOLD_DECISIONS_MAX: u64 = 500;
+
+    /// Whether its shrunk schedule preempts a thread between basic blocks, as only a build with `preempt-in` can.
+    pub fn needs_blocks(&self) -> bool {
+        let mut decisions = self.shrunk.schedule.whole().into_iter().flat_map(|it| it.decisions.iter());
+        decisions.any(|it| matches!(it, Decision::Stall { stall, .. } if stall.point == Point::Block))
+    }
 
     /// An artifact in which `only` is both schedules. It keeps as much of the end of `events` as fits.
     pub fn of_one(only: Reproduction, events: Vec<Entry>) -> Self {

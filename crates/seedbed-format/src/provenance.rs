@@ -27,16 +27,9 @@ pub struct Recipe {
     pub packages: Option<Vec<String>>,
 }
 
-impl Recipe {
-    /// Whether its profile makes the code mean what the other's does. That of seedbed's commands inherits from `test`.
-    pub fn has_profile_like(&self, other: &Self) -> bool {
-        self.profile.as_deref().unwrap_or("test") == other.profile.as_deref().unwrap_or("test")
-    }
-}
-
 /// The flags that decided what a scenario's crate means: each `--cfg`, the processor's features, and whether assertions and
 /// overflows are checked. If the build could see them, they include its profile and a digest of the features of all the crates
-/// that it uses. They are compared, and never given to a compiler.
+/// that it uses. A build of seedbed's commands says so, and lists its `preempt-in`. They are compared, and never given to a compiler.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct CompilerFlags(BTreeSet<String>);
@@ -44,6 +37,7 @@ pub struct CompilerFlags(BTreeSet<String>);
 impl CompilerFlags {
     const PROFILE: &str = "profile ";
     const DEPENDENCIES: &str = "dependencies ";
+    const PREEMPT_IN: &str = "preempt-in ";
 
     /// The cargo profile, if the build saw it. That of seedbed's commands counts as `test`.
     pub fn profile(&self) -> Option<&str> {
@@ -57,6 +51,11 @@ impl CompilerFlags {
 
     fn dependencies(&self) -> Option<&str> {
         self.0.iter().find_map(|it| it.strip_prefix(Self::DEPENDENCIES))
+    }
+
+    /// The packages in whose code a thread can be preempted anywhere.
+    pub fn preempt_in(&self) -> BTreeSet<&str> {
+        self.0.iter().filter_map(|it| it.strip_prefix(Self::PREEMPT_IN)).collect()
     }
 
     /// Whether the build does not say, as none did before release 0.5.0.
@@ -77,9 +76,11 @@ impl CompilerFlags {
         self.0.iter().filter(|it| !chosen.iter().any(|start| it.starts_with(start))).cloned().collect()
     }
 
-    /// A clause that names a difference from the flags of a failure's build, if both are known.
+    /// A clause that names a difference from the flags of a failure's build, if both are known. It leaves out
+    /// [`preempt_in`](Self::preempt_in), which only some failures need.
     pub fn departure_from(&self, old: &Self) -> Option<String> {
-        let is_named = |it: &&String| !it.starts_with(Self::DEPENDENCIES);
+        let is_named =
+            |it: &&String| !it.starts_with(Self::DEPENDENCIES) && !it.starts_with(Self::PREEMPT_IN);
         let (lost, added) =
             (old.0.difference(&self.0).find(is_named), self.0.difference(&old.0).find(is_named));
         let clause = match (lost, added) {

@@ -32,6 +32,7 @@ pub(crate) fn register() -> TokenStream {
     let arguments = crate::flags::arguments();
     let mut flags = &crate::flags::meaningful(&arguments) | &crate::flags::of_packages(Path::new(&package));
     flags.extend(crate::dependencies::observe(&arguments).into_iter().flatten());
+    flags.extend(crate::flags::of_command());
     let remappings = &remappings(arguments.into_iter());
     let root = &root;
     let files = packages

@@ -38,7 +38,7 @@ impl Regressions {
         package.has_crate(test).then(|| Target {
             package: Some(package.name),
             test: Some(test.into()),
-            debug: false,
+            ..Target::default()
         })
     }
 

@@ -174,7 +174,7 @@ fn one_package_is_the_same_however_it_was_chosen() {
         (Some(vec!["--package=seedbed-cli".into()]), true),
         (Some(vec!["--workspace".into()]), false),
     ] {
-        let recipe = Recipe { packages, ..Recipe::default() };
+        let recipe = Recipe { packages, profile: Some("test".into()), ..Recipe::default() };
         fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
         project.sh("rm -f asked; CARGO=./cargo bin/cargo test --package seedbed-cli").exits(0);
         assert_eq!(project.path("asked").exists(), !is_same);
@@ -229,6 +229,7 @@ fn a_regression_that_passes_in_another_kind_of_build_is_tried_in_its_own() {
     for (recipe, flag) in [
         (usual.clone(), None),
         (Recipe { profile: Some("release".into()), ..usual.clone() }, Some("--profile=release")),
+        (Recipe::default(), Some("--profile=seedbed-run")),
         (Recipe { features: vec!["--features=strict".into()], ..usual.clone() }, Some("--features=strict")),
         (Recipe { packages: Some(vec!["--workspace".into()]), ..usual }, Some("--workspace")),
     ] {
@@ -354,7 +355,7 @@ fn a_member_does_not_stand_for_the_root_of_its_workspace() {
     let kept = kept.last("kept")["path"].as_str().unwrap().to_owned();
     let trace = set_in(&kept, "fixed", "true");
     for (packages, is_same) in [(None, true), (Some(vec![]), false)] {
-        let recipe = Recipe { packages, ..Recipe::default() };
+        let recipe = Recipe { packages, profile: Some("test".into()), ..Recipe::default() };
         fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
         project.sh(IN_MEMBER).exits(0);
         assert_eq!(project.sh("find . -name asked").stdout.is_empty(), is_same);
@@ -424,4 +425,16 @@ fn equal_requests_outweigh_what_the_builds_saw_only_if_they_mean_the_same_in_any
         let said = project.sh(&format!("CARGO=./cargo seedbed replay {kept} --adapt --shrunk"));
         assert_eq!(said.status, status, "{edition}, {recipe:?}: {said:?}");
     }
+}
+
+#[test]
+fn a_scenario_is_found_in_the_program_beside_a_library_of_the_same_name() {
+    let project = project();
+    let file = project.catch("").1;
+    let cargo = fs::read_to_string(project.path("cargo")).unwrap();
+    let only_in_the_program = cargo.replace("\necho '", "\ncase $* in *--bin*) ;; *) exit ;; esac\necho '");
+    fs::write(project.path("script"), only_in_the_program).unwrap();
+    let program = r#"printf '\n[[bin]]\nname = "seedbed-cli"\npath = "main.rs"' >> Cargo.toml"#;
+    project.sh(&format!("install script cargo && touch main.rs && {program}")).exits(0);
+    project.sh(&format!("CARGO=./cargo seedbed replay {file} --adapt --test seedbed_cli")).exits(100);
 }

@@ -47,6 +47,11 @@ impl Target {
         tuning::tune(&target.join("seedbed-tuning"), suite, |stage| self.compile_at(&recipe, Some(stage)))
     }
 
+    fn is_held_by(&self, build: &Build) -> bool {
+        let holds = |name| Runner::start(build, Options::default()).is_ok_and(|it| it.scenario(name).is_ok());
+        self.scenario.as_deref().is_some_and(holds)
+    }
+
     fn compile_at(&self, recipe: &Recipe, stage: Option<&tuning::Stage>) -> Result<Build, Error> {
         invocation::check(recipe)?;
         let package = Package::find(self.package.as_deref())?;
@@ -72,7 +77,11 @@ impl Target {
             command.env("SEEDBED_OPTIMISED", "1").env("SEEDBED_FEATURES", recipe.features.join(" "));
         }
         let mut builds = package.compile_builds(&mut command)?;
-        builds.sort_by(|(one, _), (other, _)| one.cmp(other));
+        if selection != ["--tests"] && builds.len() > 1 {
+            // They have one name, so `--test` cannot choose between them.
+            let holder = builds.iter().position(|(_, build)| self.is_held_by(build));
+            builds = vec![builds.swap_remove(holder.unwrap_or(0))];
+        }
         match &builds[..] {
             [(_, build)] => {
                 let mut build = build.clone();

@@ -59,7 +59,7 @@ struct CargoProfile {
 
 impl Package {
     /// Runs a [`test_command`](Self::test_command), and returns the executables of this package that hold scenarios, each
-    /// with its target's name.
+    /// with its target's name. They are sorted by that, and a test comes before a library, and that before a program.
     pub(super) fn compile_builds(&self, command: &mut Command) -> Result<Vec<(String, Build)>, Error> {
         let mut report = self.compile(command)?;
         if self.invalidate_changed_images(&report)? {
@@ -69,7 +69,11 @@ impl Package {
         let linked = linked.filter_map(|path| Some(PathBuf::from(&path[path.find('/')?..])));
         let linked = Vec::from_iter(linked.filter(|directory| self.directories.hold(directory)));
         let mut builds = Vec::new();
-        for compiled in self.compiled_tests(&report) {
+        let mut tests = Vec::from_iter(self.compiled_tests(&report));
+        tests.sort_by_key(|Compiled { target, .. }| {
+            (target.name.replace('-', "_"), target.kind != ["test"], target.kind == ["bin"])
+        });
+        for compiled in tests {
             let mut build = Build::open_compiled(&compiled.executable, linked.clone())?;
             build.provenance = Provenance { commit: self.commit(), features: Some(compiled.features) };
             if build.holds_scenarios()? {

@@ -50,7 +50,7 @@ struct CargoDependency {
 #[derive(Clone, Debug, Deserialize)]
 pub(super) struct CargoTarget {
     pub(super) name: String,
-    kind: Vec<String>,
+    pub(super) kind: Vec<String>,
     test: bool,
 }
 
@@ -212,26 +212,21 @@ impl Package {
         cargo
     }
 
-    /// Cargo's flags for the test target called `name`, or whose crate is.
+    /// Cargo's flags for the test targets called `name`, or whose crates are. A library and a program share one by default.
     pub(super) fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
-        let tested = || self.targets.iter().filter(|target| target.test);
-        let named = self
-            .targets
-            .iter()
-            .filter(|target| target.test || target.kind == ["test"])
-            .filter(|target| target.name == name || target.name.replace('-', "_") == name);
-        match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
-            Some(target) => Ok(match target.kind.first().map(String::as_str) {
-                Some("test") => vec!["--test", &target.name],
-                Some("bin") => vec!["--bin", &target.name],
-                Some("example") => vec!["--example", &target.name],
-                Some("bench") => vec!["--bench", &target.name],
-                _ => vec!["--lib"],
-            }),
-            None => {
-                let hint = suggest(name, tested().map(|target| target.name.as_str()));
-                Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
-            }
+        let is_named = |it: &&CargoTarget| it.name == name || it.name.replace('-', "_") == name;
+        let named = self.targets.iter().filter(|it| it.test || it.kind == ["test"]).filter(is_named);
+        let flags = Vec::from_iter(named.flat_map(|target| match target.kind.first().map(String::as_str) {
+            Some("test") => vec!["--test", &target.name],
+            Some("bin") => vec!["--bin", &target.name],
+            Some("example") => vec!["--example", &target.name],
+            Some("bench") => vec!["--bench", &target.name],
+            _ => vec!["--lib"],
+        }));
+        if flags.is_empty() {
+            let hint = suggest(name, self.targets.iter().filter(|it| it.test).map(|it| it.name.as_str()));
+            return Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)));
         }
+        Ok(flags)
     }
 }

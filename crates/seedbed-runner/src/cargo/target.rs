@@ -16,11 +16,13 @@ pub struct Target {
     pub test: Option<String>,
     /// Whether to compile as plain `cargo test` does, rather than optimised. Both have the same assertions.
     pub debug: bool,
+    /// A scenario that it holds, which decides between a library and a program of one name.
+    pub scenario: Option<String>,
 }
 
 impl From<BuildOrigin> for Target {
     fn from(BuildOrigin { package, target, debug, .. }: BuildOrigin) -> Self {
-        Self { package, test: Some(target), debug }
+        Self { package, test: Some(target), debug, scenario: None }
     }
 }
 
@@ -51,5 +53,11 @@ impl Target {
     /// The test target of `package` that holds its scenarios.
     pub fn package(package: &str) -> Self {
         Self { package: Some(package.into()), ..Self::default() }
+    }
+
+    /// The same, where it is known to hold this scenario.
+    #[must_use]
+    pub fn holding(self, scenario: &str) -> Self {
+        Self { scenario: Some(scenario.into()), ..self }
     }
 }

@@ -192,5 +192,5 @@ fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build>
     let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
     let ours = recipe_of_this_test().as_ref().map(choices);
     let own = trace.recipe.as_ref().filter(|own| Some(choices(own)) != ours)?;
-    Target::from(origin.clone()).compile_as(own).ok()
+    Target::from(origin.clone()).holding(&trace.run.scenario).compile_as(own).ok()
 }

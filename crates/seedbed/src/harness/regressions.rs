@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
 use seedbed_report::shell_word;
 use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
@@ -72,14 +71,10 @@ impl Regression<'_> {
         let Some(own) = self.trace.recipe.as_ref().filter(|_| may_be_mended_by_own && is_other()) else {
             return found;
         };
-        // Where either profile will do, cargo has little or nothing to compile for this executable's.
-        let ours = here.recipe(origin);
-        let profile = ours.as_ref().filter(|it| it.has_profile_like(own)).unwrap_or(own).profile.clone();
-        let own = Recipe { profile, ..own.clone() };
-        if ours.as_ref() == Some(&own) {
+        if here.recipe(origin).as_ref() == Some(own) {
             return found;
         }
-        match Target::from(origin.clone()).compile_as(&own) {
+        match Target::from(origin.clone()).holding(self.test.scenario).compile_as(own) {
             Ok(own) if own.digest() == here.digest() && found.is_ok() => found,
             Ok(own) => self.find_fault_in(&own),
             Err(error) => Err(Error::Undecided(Staleness::OtherBuild(format!(
@@ -166,15 +161,11 @@ impl Regression<'_> {
     /// This executable, unless the schedule preempts a thread between basic blocks. Only seedbed's own builds have those points.
     fn build(&self) -> Result<Build, Error> {
         let origin = &self.environment.origins[self.test.scenario];
-        let mut decisions =
-            self.artifact.shrunk.schedule.whole().into_iter().flat_map(|it| it.decisions.iter());
-        let needs_blocks =
-            decisions.any(|it| matches!(it, Decision::Stall { stall, .. } if stall.point == Point::Block));
-        if !needs_blocks || origin.features.is_some() {
+        if !self.artifact.needs_blocks() || origin.features.is_some() {
             return Ok(self.environment.build.clone());
         }
         let recipe = Recipe { profile: None, ..self.trace.recipe.clone().unwrap_or_default() };
-        Target::from(origin.clone()).compile_as(&recipe)
+        Target::from(origin.clone()).holding(self.test.scenario).compile_as(&recipe)
     }
 
     /// Whether a failure is expected or known.

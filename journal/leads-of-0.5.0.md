@@ -33,3 +33,15 @@ Each was seen once. Memory that is allocated after the run can make it inconclus
 The child of a script that is given as `--build` outlives the command. One start of five coordinators timed out under load.
 
 No tester has tried the fixes of BS1 to BS5, BS7, BT9, BT11, BU2, BQ5, BQ6, BR3, BR5, BR6, BV1, BV4 or BW1.
+
+## The last testers
+
+BS2, BS4, BR3, BR5, BR6, BU2 and BW1 have since been tried. Nobody has tried to break a5160f1a or any later commit, nor the ledger's fixes of fb73ca07. These leads have no case:
+
+- `keep --confirm` exits 101 once a recorded package, or a feature that is named with its package, is deleted. For the package, `--build` works.
+- Seed 521 of the `discv5` crate's `network` gave the unlisted group `d2a5bb8106` once.
+- A command to a `background` node that has not booted passed once, and an old watch once answered later triggers of `after_each`.
+- An audit was [pending after 45 s](records-at-c3f24688.md) beside two sound workers.
+- A stripped, static program that waits at glibc's barrier is inconclusive.
+- Tapped sweeps of the kit's variants with `manner=slow` miss a `sometimes`.
+- `a_peer_is_heard_although_its_round_trip…` timed out once at a load of 150.

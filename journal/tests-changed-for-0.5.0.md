@@ -137,3 +137,28 @@ Another model ran these.
 | The case of UG5 | A round trip of 2.5 s between all three | `coordinators_serve_with_a_round_trip_of_two_and_a_half_seconds`. Like the case, it is too slow for CI |
 | The case of RD4 | A crash, and a limit on memory | `a_crash_frees_the_records_that_its_node_held` |
 | The case of BT2 | Its job waited on a channel, where the tester's slept | The change was sound. After the first fix the tester's form exited 0, and the changed one 1, with the same control and demand |
+
+## Changes that nobody else has checked
+
+Each has its commit, its test and its author's reason. One is of a fault test, `an_attempt_whose_worker_vanished_with_the_leader_is_listed`, whose workload changed, so it needs a second reader most.
+
+- fb73ca07, a_restore_removes_what_a_killed_one_has_left_but_not_what_one_is_using, its folders now have names with the checksum of BZ1's fix; the assertion is the same.
+- fb73ca07, an_attempt_whose_worker_vanished_with_the_leader_is_listed, it failed once at a load of 120 because nothing waits for the record that it needs; 20 writes now follow that record in place of one; the assertion is the same.
+- 4a437f61, canaries `sharing::*`, the tests of rehearsals are deleted with them; those of hooks, repeats and audits now use `hook!` with `remember` in place of `share!`.
+- 4a437f61, `outside::a_shared_function_leaves_no_trace…`, sim's `sharing::*`, larkspur's `a_signature_with_any_input_changed…`, executables' `a_constructors_thread_stops_only_the_sharing…`, they tested the memo or rehearsals, which are gone; sim's now demands that each node computes.
+- 4a437f61, `a_shared_function_that_is_not_pure_does_not_hide_behind_a_failure` moved from the command's tests to seedbed's `exhaustive`, and it and two there use a hook in place of `cx.shared`; larkspur's `the_log_is_the_same_without_sharing` moved into `scenarios`, where there are hooks.
+- 4a437f61, `.ci/install-test` no longer shares a function in its tuned build (so keeping hooks from being inlined is untested in CI); `tests/blocks` uses a hook; the host's test of the seal's own pages is deleted with their alignment.
+- 4a437f61, `upgrades::a_files_time_changes_only_when_it_is_replaced` lets a second pass between writes, since it compares whole seconds (BX1).
+- 4a437f61, the case of GV3 strips the line tables, which is what is left; the cases of AA12, BV6, BT2, BT8 and BS6 are removed, so their rows must leave the table.
+- ed10232c, a_schedule_does_not_shrink_into_a_defect_that_needs_less, three seeds in place of one, and none in which the easier defect alone gives the same log (AB17).
+- ed10232c, a_list_of_known_failures_changes_no_shrunk_schedule, stricter: only a wide id may change a follower, and just if polishing frees it.
+- ed10232c, no_shrunk_schedule_fails_on_the_fix, stricter: one fix must be measured and confirmed (AB17).
+- ed10232c, a_lock_that_changes_hands_in_any_order_is_traced_to_its_idle_holder, its 800 runs are restored (AB17).
+- ed10232c, the case of XA2, it showed the fixed part and exited 0; it now shows what is left and exits 1 (AB16).
+- 80cd17a7, the hoarding nodes of the command's tests (planted.rs, several_failures.rs), they ask for 8 GiB in place of 1 TiB, since a refused allocation is now a failure and these test the memory limit; no assertion changed (BX12).
+- 846588e8, canaries rest_of_turn::an_action_is_refused_if_the_call_that_it_should_change_has_been_answered, its node is now a plain Node with the same rows and three more, since a node with threads halts and meets the action (halts::the_rest_of_a_turn_meets_what_the_scenario_has_done asserts that).
+- 846588e8, executables faults::a_skew_comes_too_late_only_for_a_reading_of_the_calendar, renamed; it now asserts that the program sees the skew, in place of a refusal.
+- 846588e8, scenario-model (model/turns.rs), a tokio puppet that is paused in its turn reads the time of the resumption, as order.md now says.
+- 846588e8, canaries threads::threads (scenario), it gives no command to a node whose main has returned, which now fails checks-complete.
+- a5160f1a, tests/open-bugs/programs/crossed-locks-of-go.sh, its program is now stripped, since the one with symbols no longer passes.
+- BY3, two tests of `recipes` now name the profile `test`, since the commands' profile no longer counts as that.

@@ -13,7 +13,7 @@ Status: fixed
 **Cause.** `keeps_runtime` (`hosted/tokio_node.rs`) reads `num_alive_tasks` before the runtime has polled the aborted task, which still counts. Its `yield_now` comes only if there is no task.
 
 **Fix.** The rule is that a job which is computing or at the disk finishes before any task is judged, as on Linux. `main` blocks meanwhile, so no task runs. It waits a second at most, so that an endless job hides no task.
-The return is seen up to a millisecond after the last job's end. A job that sleeps or waits for a channel is left as [HL1](HL1-aborted-task-beside-a-waiting-job.md).
+The return is seen up to a millisecond after the last job's end. A job that sleeps or waits for a channel is left as [LR1](LR1-aborted-task-beside-a-waiting-job.md).
 
 Polling the runtime once before counting was rejected. A task that is not aborted would then act before the return, and pass.
 

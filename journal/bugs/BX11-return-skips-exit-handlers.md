@@ -19,6 +19,6 @@ Status: fixed
 On the main thread its tasks would find their thread-locals destroyed, and tokio its own.
 
 It costs that thread, and the tasks see new thread-locals. A thread that is left behind now runs after the exit handlers, which on Linux it could do only for a moment.
-The kept tasks are still not dropped, which is [HL2](HL2-kept-task-is-never-dropped.md).
+The kept tasks are still not dropped, which is [LR2](LR2-kept-task-is-never-dropped.md).
 
 **Test.** `last_acts::a_return_runs_exit_handlers_and_destructors_and_flushes_streams` in the canaries has four acts for each of six ways to return. It failed without the fix. The tester's case is right now.

@@ -1,4 +1,4 @@
-# HL2. Without `allow_exits`, the `Drop` code of a task that `run` leaves waiting never runs
+# LR2. Without `allow_exits`, the `Drop` code of a task that `run` leaves waiting never runs
 
 Status: open
 
@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None has been built. Dropping the tasks would let every forgotten server pass.
 
-**Test.** Expected to fail: `tests/open-bugs/HL2/kept-task-is-never-dropped.sh`.
+**Test.** Expected to fail: `tests/open-bugs/LR2/kept-task-is-never-dropped.sh`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# HL2. Exits 0 if the behaviour is right, 1 if it is wrong, and 2 if a control fails.
+# LR2. Exits 0 if the behaviour is right, 1 if it is wrong, and 2 if a control fails.
 . tests/open-bugs/common.sh
 it=$(build scenarios) || broken "it does not compile"
 try() { run case --build "$it" --seeds 0..10 "${@/#/--set=}"; }

@@ -1,4 +1,4 @@
-# HL1. An aborted task counts as left behind beside a job that sleeps or waits (what is left of BX10)
+# LR1. An aborted task counts as left behind beside a job that sleeps or waits (what is left of BX10)
 
 Status: open
 
@@ -11,4 +11,4 @@ Awaiting the aborted tasks, or `allow_exits`, makes it pass.
 
 **Fix.** None has been built. Holding the tasks back for such a job would hide a forgotten server behind a job that never ends, and stall one that waits for a task to be dropped.
 
-**Test.** Expected to fail: `tests/open-bugs/HL1/aborted-task-beside-a-waiting-job.sh`.
+**Test.** Expected to fail: `tests/open-bugs/LR1/aborted-task-beside-a-waiting-job.sh`.

@@ -1,4 +1,4 @@
-# HL3. A name that is given to a helper was still lost in several ways, and an imported helper demanded a computed name
+# LR3. A name that is given to a helper was still lost in several ways, and an imported helper demanded a computed name
 
 Status: fixed
 

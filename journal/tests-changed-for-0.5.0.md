@@ -138,12 +138,17 @@ Another model ran these.
 | The case of RD4 | A crash, and a limit on memory | `a_crash_frees_the_records_that_its_node_held` |
 | The case of BT2 | Its job waited on a channel, where the tester's slept | The change was sound. After the first fix the tester's form exited 0, and the changed one 1, with the same control and demand |
 
-## Changes that nobody else has checked
+## The last changes
 
-Each has its commit, its test and its author's reason. One is of a fault test, `an_attempt_whose_worker_vanished_with_the_leader_is_listed`, whose workload changed, so it needs a second reader most.
+Another model read these, and ran none. It found the rest outdated or wrong before and adequate now, but did not read the deleted tests of rehearsals.
+
+- The fault test `an_attempt_whose_worker_vanished_with_the_leader_is_listed` had been given 20 writes in place of one after it failed under load. That only widened its margin, so it is restored, and its failure is [HF5](bugs/HF5-latest-attempt-is-not-listed.md).
+- The new test of a skew judged a later reading than the one that its row chose. It now judges the chosen one.
+- Two are still weaker. `.ci/install-test` does not check that tuning keeps hooks from being inlined, and the moved test of an impure function does not check the command's status and advice.
+
+Each of the following has its commit, its test and its author's reason.
 
 - fb73ca07, a_restore_removes_what_a_killed_one_has_left_but_not_what_one_is_using, its folders now have names with the checksum of BZ1's fix; the assertion is the same.
-- fb73ca07, an_attempt_whose_worker_vanished_with_the_leader_is_listed, it failed once at a load of 120 because nothing waits for the record that it needs; 20 writes now follow that record in place of one; the assertion is the same.
 - 4a437f61, canaries `sharing::*`, the tests of rehearsals are deleted with them; those of hooks, repeats and audits now use `hook!` with `remember` in place of `share!`.
 - 4a437f61, `outside::a_shared_function_leaves_no_trace…`, sim's `sharing::*`, larkspur's `a_signature_with_any_input_changed…`, executables' `a_constructors_thread_stops_only_the_sharing…`, they tested the memo or rehearsals, which are gone; sim's now demands that each node computes.
 - 4a437f61, `a_shared_function_that_is_not_pure_does_not_hide_behind_a_failure` moved from the command's tests to seedbed's `exhaustive`, and it and two there use a hook in place of `cx.shared`; larkspur's `the_log_is_the_same_without_sharing` moved into `scenarios`, where there are hooks.

@@ -5,7 +5,7 @@
 - **Limits.** Each entry has the attempt that failed, or an argument that no fix exists. Not all of those arguments had a second reader. [AA18](bugs/AA18-stock-checks-miss-claimed.md), [AA23](bugs/AA23-scenario-does-less-than.md), [AA34](bugs/AA34-correct-node-blamed-if.md), [AA39](bugs/AA39-late-page-draws-no.md), [AA41](bugs/AA41-after-upgrade-old-key.md), [AC4](bugs/AC4-value-in-a-panics-id.md), [BP12](bugs/BP12-two-corners-of-addresses.md), [ER1](bugs/ER1-state-between-milliseconds.md), [ER2](bugs/ER2-triggers-after-the-last-round.md), [FF2](bugs/FF2-revocation-out-of-reach.md), [FF3](bugs/FF3-flood-from-the-callers-address.md), [G7](bugs/G7-failure-dies-with-its-worker.md), [GF1](bugs/GF1-state-fits-only-in-place.md), [HT1](bugs/HT1-wait-or-loop-at-an-exit.md), [K2](bugs/K2-hidden-timers-and-tears.md), [K22](bugs/K22-alike-bugs.md), [K23](bugs/K23-rare-signature.md), [K40](bugs/K40-a-live-majority-waits.md), [K41](bugs/K41-every-copy-is-old.md), [K47](bugs/K47-unmet-sometimes.md), [K61](bugs/K61-shrinking-starts-again.md), [T1](bugs/T1-examples-are-no-sample.md), [T4](bugs/T4-regression-untried.md), [TG1](bugs/TG1-search-stops-at-its-horizon.md), [TH1](bugs/TH1-lookup-retries-dead-peers.md), [UE5](bugs/UE5-two-commands-refuse-0.1.0.md), [XA1](bugs/XA1-edit-makes-a-bug-rarer.md), [XA2](bugs/XA2-easier-conditions.md).
 - **A fix failed or was undone:** [ES1](bugs/ES1-config-without-debug.md), [UA6](bugs/UA6-part-in-one-branch.md).
 - **Narrowed by the last fixes, and not ended:** [AA17](bugs/AA17-executable-deadlocks-leaks-seen.md), [AA38](bugs/AA38-untouched-memory-counts-against.md), [AB15](bugs/AB15-comparison-with-linux-leaves.md), [BU1](bugs/BU1-retired-beside-a-full-follower.md), [GV3](bugs/GV3-tabs-in-generic-code.md).
-- **They did not repeat, so no case shows them:** [AB13](bugs/AB13-leader-behind-falls-further.md), [AB2](bugs/AB2-stall-of-distant-coordinators.md), [K30](bugs/K30-unexplained-stalls-at-scale.md).
+- **They did not repeat, so no case shows them:** [AB13](bugs/AB13-leader-behind-falls-further.md), [AB2](bugs/AB2-stall-of-distant-coordinators.md), [HF5](bugs/HF5-latest-attempt-is-not-listed.md), [K30](bugs/K30-unexplained-stalls-at-scale.md).
 
 ## Bugs that we had no time for
 

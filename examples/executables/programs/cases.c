@@ -309,9 +309,9 @@ static void date(void) { printf("%ld\n", time(0)); }
 static void read_after_line(void) {
   long before = time(0);
   usleep(1000), puts("reading");
-  flag = *argument == 'm' ? nanos(CLOCK_MONOTONIC) : *argument == 'c' ? __rdtsc() : *argument == 't' ? time(0) : nanos(CLOCK_REALTIME);
+  long first = *argument == 'm' ? nanos(CLOCK_MONOTONIC) : *argument == 'c' ? __rdtsc() : *argument == 't' ? time(0) : nanos(CLOCK_REALTIME) / 1000000000;
   flag = nanos(CLOCK_BOOTTIME);
-  puts(time(0) > before + 100 ? "skewed" : "true");
+  puts((*argument == 't' || *argument == 'r' ? first : time(0)) > before + 100 ? "skewed" : "true");
 }
 static void variable(void) { puts(getenv(argument) ?: "unset"); }
 static void on_terminate(int signal, siginfo_t *info, void *context) { fputs("goodbye", stderr), _exit(0); }

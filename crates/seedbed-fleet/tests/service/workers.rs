@@ -376,12 +376,10 @@ fn an_attempt_whose_worker_vanished_with_the_leader_is_listed() {
         let sweep = cluster.submit(2).await;
         let mut doomed = cluster.worker("doomed").await;
         let lease = doomed.lease().await;
-        // The verdict's confirmation brings the next lease. Its record waits for the last one, and nothing waits for it.
+        // The verdict's confirmation brings the next lease, whose record a further write then follows.
         doomed.report(&lease, passed(&lease, "log")).await;
         let lost = doomed.lease().await;
-        for _ in 0..20 {
-            doomed.report(&lease, passed(&lease, "log")).await;
-        }
+        doomed.report(&lease, passed(&lease, "log")).await;
         cluster.stop_leader().await;
         drop(doomed);
 

@@ -1,4 +1,4 @@
-//! The echo storm of `examples/canaries` on madsim: `madsim-echo NODES DATAGRAMS`.
+//! The echo storm of `tests/canaries` on madsim: `madsim-echo NODES DATAGRAMS`.
 //!
 //! Each node keeps four 100-byte requests in flight to Zipf-chosen peers, and each request is
 //! answered with four 1,100-byte parts. Nothing is hashed.

@@ -1,11 +1,11 @@
-//! The TCP echo of `examples/canaries` on madsim: `madsim NODES ROUNDS`. Nothing is hashed.
+//! The TCP echo of `tests/canaries` on madsim: `madsim NODES ROUNDS`. Nothing is hashed.
 
 use madsim::net::{TcpListener, TcpStream};
 use madsim::task::spawn;
 use madsim::time::sleep;
 use tcp_echo::{address, arguments};
 
-#[path = "../../../../examples/canaries/tests/scenarios/tcp/echo/workload.rs"]
+#[path = "../../../../tests/canaries/tests/scenarios/tcp/echo/workload.rs"]
 mod workload;
 
 fn main() {

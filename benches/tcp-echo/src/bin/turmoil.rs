@@ -1,4 +1,4 @@
-//! The TCP echo of `examples/canaries` on turmoil: `turmoil NODES ROUNDS`. Nothing is hashed.
+//! The TCP echo of `tests/canaries` on turmoil: `turmoil NODES ROUNDS`. Nothing is hashed.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::spawn;
 use tokio::time::sleep;
 use turmoil::net::{TcpListener, TcpStream};
 
-#[path = "../../../../examples/canaries/tests/scenarios/tcp/echo/workload.rs"]
+#[path = "../../../../tests/canaries/tests/scenarios/tcp/echo/workload.rs"]
 mod workload;
 
 fn main() {

@@ -6,4 +6,5 @@
 pub mod canary;
 pub mod cases;
 pub mod echo;
+pub mod fixture;
 pub mod tabs;

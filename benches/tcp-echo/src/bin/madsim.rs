@@ -5,7 +5,7 @@ use madsim::task::spawn;
 use madsim::time::sleep;
 use tcp_echo::{address, arguments};
 
-#[path = "../../../../tests/canaries/tests/scenarios/tcp/echo/workload.rs"]
+#[path = "../../../../tests/canaries/tests/network/tcp/echo/workload.rs"]
 mod workload;
 
 fn main() {

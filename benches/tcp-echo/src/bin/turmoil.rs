@@ -7,7 +7,7 @@ use tokio::spawn;
 use tokio::time::sleep;
 use turmoil::net::{TcpListener, TcpStream};
 
-#[path = "../../../../tests/canaries/tests/scenarios/tcp/echo/workload.rs"]
+#[path = "../../../../tests/canaries/tests/network/tcp/echo/workload.rs"]
 mod workload;
 
 fn main() {

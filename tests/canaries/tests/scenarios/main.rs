@@ -1,54 +1,16 @@
-//! The canaries' scenarios, and tests that start this same executable as a build.
+//! The canaries' scenarios, and the tests of the seal that run them.
 
-mod busy_holders;
-mod busy_loops;
-mod classifiers;
-mod closed_ports;
-mod configs;
-mod crashes;
 mod files;
-mod fixture;
-mod full_disks;
-mod halts;
-mod heap;
-mod held_up_loops;
 mod isolation;
-mod last_acts;
 mod logging;
-mod machine;
-mod memory;
-mod names;
-mod on_linux;
-mod outside;
-mod own_ports;
-mod pages;
 mod panics;
-mod pauses;
-mod processes;
 mod processor;
 mod refusals;
-mod rest_of_turn;
-mod returns;
 mod seal;
-mod sending;
-mod setup;
-mod sharing;
-mod signals;
-mod sockets;
-mod stacks;
-mod startup;
-mod stores;
-mod stuck_nodes;
-mod tcp;
-mod threads;
-mod tokio_nodes;
-mod traffic;
-mod unheard;
-mod work_at_an_exit;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};
-use canaries::cases;
 use canaries::echo::{self, Done, Echo, TokioEcho};
+use canaries::{cases, fixture};
 use seedbed::{Events, Group, Launch, Links, Outcome, Private, Sim, Tokio, millis, secs};
 
 /// Two canaries keep answering each other, and one restarts halfway.

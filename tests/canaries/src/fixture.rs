@@ -1,4 +1,4 @@
-//! Starts this executable as a build, and runs canaries on it.
+//! Starts the running test executable as a build, and runs its scenarios.
 
 use std::ffi::OsString;
 use std::sync::LazyLock;
@@ -7,12 +7,15 @@ use seedbed_format::log::{Filter, What};
 use seedbed_format::{Attempt, Choices, Ending, Run, Strategy};
 use seedbed_runner::{Build, Options, Runner};
 
+/// The two ways in which most canaries are tried.
 pub const HOSTINGS: [&str; 2] = ["native", "tokio"];
 
+/// A runner with the default options.
 pub fn runner() -> Runner {
     runner_with(|_| {})
 }
 
+/// A runner with changed options.
 pub fn runner_with(change: impl FnOnce(&mut Options)) -> Runner {
     static BUILD: LazyLock<Build> = LazyLock::new(|| Build::open(&std::env::current_exe().unwrap()).unwrap());
     let mut options = Options::default();
@@ -42,15 +45,18 @@ pub fn in_shell(script: &str) -> Vec<OsString> {
     ["sh", "-c", script, "sh"].map(Into::into).into()
 }
 
+/// Seed 1 of a scenario, under the default strategy.
 pub fn run(scenario: &str, parameters: &[(&str, &str)]) -> Run {
     let parameters = parameters.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     Run { scenario: scenario.into(), parameters, strategy: Strategy::default(), seed: 1 }
 }
 
+/// A run of the scenario `canary`.
 pub fn canary(case: &str, hosting: &str) -> Run {
     run("canary", &[("case", case), ("hosting", hosting)])
 }
 
+/// Executes a run once.
 pub fn attempt(runner: &mut Runner, run: &Run) -> Ending {
     runner.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop).unwrap()
 }

@@ -1,0 +1,15 @@
+//! How nodes stop, return, exit and get stuck.
+
+mod busy_holders;
+mod busy_loops;
+mod halts;
+mod held_up_loops;
+mod last_acts;
+mod processes;
+mod rest_of_turn;
+mod returns;
+mod signals;
+mod stuck_nodes;
+mod work_at_an_exit;
+
+use canaries::fixture;

@@ -1,0 +1,12 @@
+//! Boots, disks, pauses and tokio's runtimes.
+
+mod configs;
+mod crashes;
+mod full_disks;
+mod machine;
+mod pauses;
+mod setup;
+mod stores;
+mod tokio_nodes;
+
+use canaries::fixture;

@@ -1,0 +1,9 @@
+//! Heaps, pages and shared results.
+
+mod heap;
+mod memory;
+mod outside;
+mod pages;
+mod sharing;
+
+use canaries::fixture;

@@ -1,0 +1,13 @@
+//! Sockets, TCP and names.
+
+mod classifiers;
+mod closed_ports;
+mod names;
+mod own_ports;
+mod sending;
+mod sockets;
+mod tcp;
+mod traffic;
+mod unheard;
+
+use canaries::fixture;

@@ -8,6 +8,7 @@ from __future__ import annotations
 import argparse
 import hashlib
 import json
+import math
 import shutil
 import subprocess
 import sys
@@ -78,7 +79,7 @@ class Cluster:
         out.mkdir(parents=True)
         command: list[str | Path] = [self.seedbed, "sweep", suite, "--json", "--out", out]
         command += ["--cluster", self.client, "--build", self.build]
-        started = time.monotonic()
+        submitted, started = time.time(), time.monotonic()
         with (
             open(out / "stderr.txt", "wb") as stderr,
             subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr) as process,
@@ -101,9 +102,14 @@ class Cluster:
             arrivals=[at for at, _ in verdicts],
             summary=lines[-1][1],
         )
+        (out / "times.txt").write_text(f"{submitted:.3f} {submitted + seconds:.3f}\n")
         (out / "hashes.txt").write_text(sweep.hashes())
         (out / "arrivals.txt").write_text("".join(f"{at:.3f} {line['run']}\n" for at, line in verdicts))
         return sweep
+
+
+def quantile(values: list[float], share: float) -> float:
+    return sorted(values)[math.ceil(share * len(values)) - 1]
 
 
 def executable(path: str) -> Path:

@@ -126,6 +126,8 @@ defects! {
     EndedLookupsLeak = "ended-lookups-leak",
     /// The end of a liveness ping sets the ping timer, although it is running already, so the timers multiply.
     PingTimersMultiply = "ping-timers-multiply",
+    /// A lookup gives up when the closest peers of the table have all failed, though farther ones are live.
+    StaleBucketEndsLookup = "stale-bucket-ends-lookup",
 }
 
 /// A set of defects, written `none` or as names joined by commas.

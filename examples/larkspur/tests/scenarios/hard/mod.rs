@@ -3,6 +3,7 @@
 //! The scripts use only what a strategy may: prompts, and faults of at most 2 s. A stock check fails each defect.
 
 mod challenges;
+mod lookups;
 mod records;
 mod requests;
 

@@ -70,6 +70,13 @@ const SAMPLES_5: [&[u8]; 4] = [
     include_bytes!("samples/inconclusive-5.seedbed"),
 ];
 const LONG_5: &[u8] = include_bytes!("samples/long-5.seedbed");
+/// Release 0.5.0 wrote these with the reference node: a stock run, a regression, a search, and a run with a known list.
+const RELEASED_5: [&[u8]; 4] = [
+    include_bytes!("samples/stock-5.seedbed"),
+    include_bytes!("samples/kept-5.seedbed"),
+    include_bytes!("samples/searched-5.seedbed"),
+    include_bytes!("samples/listed-5.seedbed"),
+];
 
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
@@ -159,9 +166,19 @@ fn each_sample_of_version_4_is_written_back_whole() {
 
 #[test]
 fn each_sample_of_version_5_is_written_back_whole() {
-    for file in SAMPLES_5.into_iter().chain([LONG_5]) {
+    for file in SAMPLES_5.into_iter().chain([LONG_5]).chain(RELEASED_5) {
         assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (5, body(file)));
     }
+}
+
+#[test]
+fn what_version_5_added_still_means_what_it_meant() {
+    let [stock, kept, searched, listed] = RELEASED_5.map(|file| Trace::decode(file).unwrap());
+    assert!(stock.flags.knows_dependencies() && stock.flags.profile() == Some("test"));
+    assert!(kept.recipe.is_some());
+    assert_eq!(kept.artifact().unwrap().rate.as_ref().unwrap().runs_due(), Some(18));
+    assert!(searched.searched_schedule(&searched.artifact().unwrap().original).is_some());
+    assert_eq!((listed.known.len(), listed.artifacts().len()), (1, 2));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! The `-1.frames` samples are all that a version 1 runner and its build said to each other while they confirmed a
 //! failure: a replay of the recorded schedule, and then one of the shrunk schedule with its log. Those of version 2 are
-//! what 0.3.0's runner and build said while they found a panic and replayed it.
+//! what 0.3.0's runner and build said while they found a panic and replayed it, and those of version 3 what 0.5.0's said
+//! while they made `listed-5.seedbed`.
 
 mod every_kind;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use seedbed_format::encoding::{compact, tagged};
 use seedbed_format::log::{Filter, What};
-use seedbed_format::protocol::{self, ProtocolError, Terms, Version};
+use seedbed_format::protocol::{self, Hello, ProtocolError, Terms, Version};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
     Attempt, Choices, Coverage, Ending, EventId, Evidence, Horizon, RunOutcome, Schedule, Seeds, Series,
@@ -45,22 +46,41 @@ struct WithNewField<T> {
     novelty: u32,
 }
 
-#[test]
-fn a_build_of_0_3_0_is_asked_in_the_bytes_that_it_expects_and_is_understood() {
-    const REQUESTS: &[u8] = include_bytes!("samples/requests-2.frames");
-    let (mut requests, mut answers) = (REQUESTS, &include_bytes!("samples/answers-2.frames")[..]);
+/// The greeting and the endings of a recorded conversation, whose requests must be sent again in the same bytes.
+fn replayed(recorded: &[u8], mut answers: &[u8]) -> (Hello, Vec<Ending>) {
     let (hello, version) = protocol::receive_hello(&mut answers).unwrap();
-    assert!(!hello.has_places && hello.scenarios.iter().any(|listing| listing.name == "canary"));
-
-    let mut sent = Vec::new();
+    let (mut requests, mut sent, mut endings) = (recorded, Vec::new(), Vec::new());
     while !answers.is_empty() {
         let [terms, attempt] = [(); 2].map(|()| protocol::receive_body(&mut requests).unwrap());
         let (terms, attempt) = (tagged::decode(&terms).unwrap(), tagged::decode(&attempt).unwrap());
         protocol::send_attempt(&mut sent, version, &terms, &attempt).unwrap();
-        let ending = protocol::receive_result(&mut answers, drop, drop).unwrap().ending.unwrap();
+        endings.push(protocol::receive_result(&mut answers, drop, drop).unwrap().ending.unwrap());
+    }
+    assert_eq!(sent, recorded);
+    (hello, endings)
+}
+
+#[test]
+fn a_build_of_0_3_0_is_asked_in_the_bytes_that_it_expects_and_is_understood() {
+    let (hello, endings) =
+        replayed(include_bytes!("samples/requests-2.frames"), include_bytes!("samples/answers-2.frames"));
+    assert!(!hello.has_places && hello.scenarios.iter().any(|listing| listing.name == "canary"));
+    for ending in endings {
         assert_eq!((&*ending.conclusion.failure().unwrap().check, ending.nodes), ("no-panic", 2));
     }
-    assert_eq!(sent, REQUESTS);
+}
+
+#[test]
+fn a_build_of_0_5_0_is_asked_in_the_bytes_that_it_expects_and_is_understood() {
+    let (hello, endings) =
+        replayed(include_bytes!("samples/requests-3.frames"), include_bytes!("samples/answers-3.frames"));
+    assert!(
+        hello.has_places && hello.scenarios.iter().all(|listing| listing.origin.flags.knows_dependencies())
+    );
+    let listed = Trace::decode(include_bytes!("samples/listed-5.seedbed")).unwrap();
+    let sighted = endings[0].sightings.iter().map(|sighting| &sighting.log);
+    assert!(sighted.eq(listed.artifacts().iter().map(|artifact| &artifact.original.log)));
+    assert!(endings.iter().all(|ending| ending.rules == 3));
 }
 
 #[test]

@@ -18,7 +18,11 @@ fn holds(new: &Value, old: &Value) -> bool {
 
 #[test]
 fn a_released_record_is_read_whole() {
-    for text in [include_str!("samples/report-3.json"), include_str!("samples/report-4.json")] {
+    for text in [
+        include_str!("samples/report-3.json"),
+        include_str!("samples/report-4.json"),
+        include_str!("samples/report-5.json"),
+    ] {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("report.json"), text).unwrap();
         let read = serde_json::to_value(SweepRecord::read(folder.path()).unwrap()).unwrap();

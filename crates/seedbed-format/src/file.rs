@@ -22,7 +22,7 @@ use crate::v1;
 use crate::whole_file::write_whole;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";
@@ -107,7 +107,7 @@ impl Trace {
         match version {
             _ if body.len() != length => Err(DecodeError::Damaged),
             1 => Ok(v1::trace(body)?),
-            // Versions 3 to 5 only added fields, but a reader that skipped them would draw wrong conclusions.
+            // Later versions only added fields, but a reader that skipped them would draw wrong conclusions.
             2..=VERSION => Ok(tagged::decode(body)?),
             _ => Err(DecodeError::Version(version)),
         }

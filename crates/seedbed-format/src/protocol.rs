@@ -45,16 +45,18 @@ pub const SERVE: &str = "SEEDBED_SERVE";
 
 /// The version that this release's builds speak. Raise it when an answer gains a variant, or a field that a runner must not
 /// skip. An older runner then refuses the build at once, and not in the middle of some runs.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// A version of the protocol that a runner can speak.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u32)]
 pub enum Version {
     /// Version 1, whose messages are in postcard.
     First = 1,
     /// Version 2, which releases 0.2.0 to 0.4.0 speak. Its messages are some of today's.
     Second = 2,
+    /// Version 3, which release 0.5.0 speaks. So are its messages.
+    Third = 3,
     /// [`VERSION`].
     Current = VERSION,
 }
@@ -373,7 +375,7 @@ pub fn receive_hello(from: &mut impl Read) -> Result<(Hello, Version), ProtocolE
     let (version, body) = receive_frame(from)?;
     let hello = match version {
         Version::First => v1::hello(&body)?,
-        Version::Second | Version::Current => tagged::decode(&body)?,
+        _ => tagged::decode(&body)?,
     };
     Ok((hello, version))
 }
@@ -389,7 +391,7 @@ pub fn send_attempt(
         Version::First => {
             v1::request(terms, attempt).map_err(|why| ProtocolError::Refused(why.to_string()))?
         }
-        Version::Second | Version::Current => [tagged::encode(terms), tagged::encode(attempt)],
+        _ => [tagged::encode(terms), tagged::encode(attempt)],
     };
     // One write wakes the build once.
     let mut frames = Vec::new();
@@ -411,7 +413,7 @@ pub fn receive_result(
     loop {
         let reply = match receive_frame(from)? {
             (Version::First, body) => v1::reply(&body)?,
-            (Version::Second | Version::Current, body) => tagged::decode(&body)?,
+            (_, body) => tagged::decode(&body)?,
         };
         match reply {
             Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
@@ -441,8 +443,8 @@ pub fn send(to: &mut impl Write, message: &impl Serialize) -> Result<(), Protoco
 /// Reads one frame that was sent to a build, and leaves its body for [`read_request`].
 pub fn receive_body(from: &mut impl Read) -> Result<Vec<u8>, ProtocolError> {
     match receive_frame(from)? {
-        (Version::Second | Version::Current, body) => Ok(body),
-        (version, _) => Err(ProtocolError::Version(version as u32)),
+        (Version::First, _) => Err(ProtocolError::Version(1)),
+        (_, body) => Ok(body),
     }
 }
 
@@ -485,6 +487,7 @@ fn receive_header(from: &mut impl Read) -> Result<(Version, usize), ProtocolErro
     let version = match u32::from_le_bytes(word()?) {
         1 => Version::First,
         2 => Version::Second,
+        3 => Version::Third,
         VERSION => Version::Current,
         other => return Err(ProtocolError::Version(other)),
     };
@@ -535,9 +538,9 @@ mod tests {
     }
 
     #[test]
-    fn a_runner_of_0_4_0_refuses_the_first_frame_of_a_build() {
+    fn a_runner_of_0_5_0_refuses_the_first_frame_of_a_build() {
         let version = u32::from_le_bytes(frame(&0u8)[4..8].try_into().unwrap());
-        assert!(![1, 2].contains(&version));
+        assert!(![1, 2, 3].contains(&version));
     }
 
     #[test]

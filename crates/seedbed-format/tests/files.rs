@@ -134,7 +134,7 @@ fn body(file: &[u8]) -> Value {
 #[test]
 fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
     for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 5));
+        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 6));
     }
 }
 
@@ -298,7 +298,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 6)), Err(DecodeError::Version(6)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 7)), Err(DecodeError::Version(7)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

@@ -168,7 +168,7 @@ impl Runner {
         attempt: &Attempt,
         alarms: &mut Alarms<'_>,
     ) -> Result<Option<Ending>, Error> {
-        if self.known.is_empty() || self.version() != Version::Current {
+        if self.known.is_empty() || self.version() < Version::Third {
             return Ok(None);
         }
         let whole = Attempt { until: Until::End, ..attempt.clone() };

@@ -20,6 +20,6 @@ fn regenerate() {
         let verdict = project.run(arguments).last("verdict");
         assert_eq!(verdict["outcome"], outcome);
         let file = project.path(verdict["artifact"].as_str().unwrap());
-        fs::copy(file, samples.join(format!("{name}-5.seedbed"))).unwrap();
+        fs::copy(file, samples.join(format!("{name}-6.seedbed"))).unwrap();
     }
 }

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only the line itself made the demand for a trigger. The attribute looked for `sometimes` alone.
 
-**Fix.** It finds both by the same rules, apart from a computed name, which is [GS1](GS1-computed-after-each-in-a-branch.md). A name in another crate is [K47](../../README.md#known-issues)'s limit.
+**Fix.** It finds both by the same rules, apart from a computed name, which is [GS1](GS1-computed-after-each-in-a-branch.md). A name in another crate is [K47](../../docs/known-issues.md)'s limit.
 
 A scenario that switches its `after_each` by a parameter now needs `sometimes_if_reached`, as with a `sometimes`. That stopped two scenarios of the project's tests, and the control of an older tester's case, `many-responses.sh`. With `sometimes_if_reached` added, a copy of that passes its control and is right.
 Telling such a branch from one that depends on the run would be a guess from tokens, and a wrong guess would be a pass.

@@ -15,13 +15,18 @@ fn main() {
             .file("/bin/node.py", "programs/messages.py"),
         compile("static-c", &["cc", "-O2", "-pthread", "-static", "-DSTATIC", "-s"], "programs/cases.c"),
         compile("c++", &["c++", "-O1", "-pthread"], "programs/echo.cpp"),
-        compile("rust", &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=debuginfo"], "programs/locks.rs"),
+        compile(
+            "rust",
+            &[&env::var("RUSTC").unwrap(), "-O", "-Ccodegen-units=16", "-Cstrip=debuginfo"],
+            "programs/locks.rs",
+        ),
         compile(
             "stripped-rust",
             &[&env::var("RUSTC").unwrap(), "-O", "-Cstrip=symbols"],
             "programs/locks.rs",
         ),
-        compile("future", &["c++", "-O2", "-pthread"], "programs/future.cpp"),
+        compile("future", &["c++", "-std=c++20", "-O2", "-pthread"], "programs/future.cpp"),
+        compile("static-future", &["c++", "-std=c++20", "-O2", "-pthread", "-static"], "programs/future.cpp"),
     ];
     for (name, place) in [("with-directory", "/app/source/c/cases.c"), ("with-file", "/app/source")] {
         images.push(
@@ -31,6 +36,7 @@ fn main() {
     images.push(Image::new("linked").file("/app", tree_with_links().unwrap()));
     if find("go").is_some() {
         images.push(compile("go", &["go", "build"], "programs/echo.go"));
+        images.push(compile("stripped-go", &["go", "build", "-ldflags=-s"], "programs/echo.go"));
     }
     if find("musl-gcc").is_some() {
         images.push(compile("musl", &["musl-gcc", "-O2", "-static"], "programs/musl.c"));

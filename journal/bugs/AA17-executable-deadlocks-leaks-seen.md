@@ -1,6 +1,6 @@
 # AA17. A deadlock among Go's or `parking_lot`'s locks passes if the executable is stripped, or goes on to exit
 
-Status: open
+Status: fixed
 
 Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a model. Class: wrong pass. The trigger is plain use.
 
@@ -16,8 +16,7 @@ The tests are `deadlocks` and `limits::a_lower_bound_holds_for_a_process_too` in
 The cost is that a correct program needs `may_wait_for_good` if it keeps such a lock while it waits for input, and another goroutine wants it. Rust's lock for readers is followed in a stripped program too.
 The tests are `a_goroutines_wait_for_a_mutex_must_end` and `a_wait_for_a_lock_of_parking_lot_must_end`, which failed before the fix. The second has a stand-in for the library, and the real one was tried once. The case of Go's crossed mutexes was run again, and is right. Only Go 1.19 was tried.
 
-**What is left.** Without symbols, neither the table nor those functions can be found. After an exit nothing is run on to show that a wait ends, so none is blamed. A lock of the program's own is followed only if its word is 2 while it is wanted. There was no time to try a fix.
-
-**Case.** `tests/open-bugs/programs/crossed-locks-of-go.sh`, whose program is now stripped.
+**Fixed at last.** [A wait that is not recognised has no answer](../waits-of-executables.md), whatever other threads do, and at an exit too. Go's goroutines are read without symbols.
+The tests are `a_goroutines_wait_for_a_mutex_must_end`, `a_wait_that_is_not_recognised_has_no_answer_if_it_lasts` and `drawn_deadlocks`, which failed before the fix.
 
 **Found since:** BT3 to BT6.

@@ -22,3 +22,5 @@ So a stripped program is inconclusive too if a thread waits for good on a channe
 **Test.** `readers_scopes_and_initialisers_are_followed` in `examples/executables`, which failed before the fix. The tester's case was run again, and is right.
 
 **Found since:** EB3, which this fix caused.
+
+**Changed since.** With EB3 mended, such a circle is always inconclusive.

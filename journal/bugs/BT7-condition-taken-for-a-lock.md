@@ -27,3 +27,5 @@ A `latch` or an `atomic::wait` makes the same call as a lock that is built on it
 **Test.** `a_condition_is_not_taken_for_a_lock` and `the_waits_of_musl_are_told_apart` in `examples/executables` failed before the fix. The second is ignored where `musl-gcc` is missing. `a_program_can_be_cleared_of_a_doubt_but_not_of_a_deadlock` tests the new call. The tester's case was run again, and is right.
 
 **Found since:** EB4, which this fix caused.
+
+**Changed since.** With EB4 mended, a condition is recognised only by its function. A program without that name needs `may_wait_for_good`.

@@ -1,6 +1,6 @@
 # EB3. Correct executables now fail `no-deadlock`: a wait inside `call_once`'s initialiser, and a `park` inside a scope's body
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -16,6 +16,6 @@ Status: open
 
 **Cause** (by reading), in `futex_waits.rs`. 1: `is_in("pthread_once")` looks at four frames, so it matches the initialiser's caller. Any plain wait on a word of 1 (or 2) is then taken for glibc's, and the latch is watched as a `ForeignOnce`. Only the innermost frame should count. 2: the body is inlined into `scoped::scope`, so `is_called_by("6scoped5scope")` takes its own `park` for the scope's end, and the edge is `Threads`, not `PerhapsEnds`.
 
-**Fix.** None was tried, since there was no time to build and test one. The fix that caused it stays, since what it mended is more common.
+**Fix.** Only the function that decides to wait names a wait, and the end of a scope gives only a doubt. Both programs pass.
 
-**Case.** `tests/open-bugs/EB3/wait-inside-once-or-scope.sh`.
+**Test.** `a_wait_is_named_only_by_the_function_that_makes_it` in `examples/executables`, which failed for both before the fix.

@@ -1,6 +1,6 @@
 # EB4. A deadlock of two mutexes in a stripped Rust executable now passes, if one lies where a `Condvar` was freed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). `words_at_wakes` is never forgotten, so the stale 2 makes `awaited_in_rust` take the contended mutex for a condition. The converse is left of BT7: a new `Condvar` at 0, where an old one was notified once, is `Unknown` (106 in both versions), since only a missing entry counts as 0.
 
-**Fix.** None was tried, since there was no time to build and test one. The fix that caused it stays, since what it mended is more common.
+**Fix.** That guess is deleted. [A wait that is not recognised has no answer](../waits-of-executables.md).
 
-**Case.** `tests/open-bugs/EB4/mutex-where-a-condition-was.sh`.
+**Test.** `a_wait_that_is_not_recognised_has_no_answer_if_it_lasts` in `examples/executables`, in which this program passed before the fix.

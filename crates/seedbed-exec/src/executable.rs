@@ -176,7 +176,7 @@ impl Executable {
         proxy.with_kernel(|kernel, _| kernel.block_signals(0));
 
         let (arguments, environment) = self.words(address);
-        match loader::load(&proxy, &process.space, &arguments, &environment) {
+        match loader::load(&proxy, process, &arguments, &environment) {
             Ok(registers) => threads::run_main(proxy, process, registers),
             Err(problem) => proxy.refuse(NOT_LOADED, &problem, None),
         }

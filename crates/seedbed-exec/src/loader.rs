@@ -10,6 +10,7 @@ use seedbed_kernel::{AUXILIARY_VECTOR, USER_ID};
 
 use crate::address_space::{AddressSpace, PAGE, READ_AND_WRITE, is_usable};
 use crate::mailbox::RESERVED;
+use crate::process::Process;
 use crate::registers::{Registers, Vectors};
 use crate::{images, signals};
 
@@ -29,7 +30,7 @@ struct Loaded {
 /// Loads the program that the first argument names, and returns the registers with which it starts.
 pub(crate) fn load(
     proxy: &Proxy,
-    space: &AddressSpace,
+    Process { space, entry, .. }: &Process,
     arguments: &[Vec<u8>],
     environment: &[Vec<u8>],
 ) -> Result<Registers, String> {
@@ -46,6 +47,7 @@ pub(crate) fn load(
     };
     let program = load(&arguments[0])?;
     let loader = program.loader.as_deref().map(load).transpose()?;
+    entry.set(program.entry);
     space.protect(stack.clone(), program.stack_access);
 
     if arguments.iter().chain(environment).map(|text| text.len() as u64 + 9).sum::<u64>() > WORDS_SIZE_MAX {

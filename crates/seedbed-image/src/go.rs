@@ -4,6 +4,7 @@
 //! `moduledata`, which begins with pointers into the table. Neither need have a section or a symbol.
 
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 use std::ops::Range;
 
 use elf::endian::LittleEndian;
@@ -64,18 +65,29 @@ impl<'a> Loaded<'a> {
     }
 
     /// The functions, if a table and its `moduledata` are at these addresses.
-    fn functions(&self, table: u64, module: u64) -> Option<Vec<Range<u64>>> {
+    fn functions(&self, table: u64, module: u64) -> Option<Vec<(Range<u64>, &'a str)>> {
         let part = |index| table.checked_add(self.word(table, index)?);
         (part(NAMES)? == self.word(module, NAMES_ADDRESS)?).then_some(())?;
         let (origin, count) = (self.word(module, CODE_START)?, self.word(table, COUNT)? as usize);
-        let offsets = self.from(part(ENTRIES)?)?.as_chunks().0.iter().step_by(2).take(count.checked_add(1)?);
-        let starts = Vec::from_iter(offsets.map(|&it| origin.saturating_add(u32::from_le_bytes(it).into())));
-        (*starts.last()? == self.word(module, CODE_END)?)
-            .then(|| starts.windows(2).map(|pair| pair[0]..pair[1]).collect())
+        let (names, entries) = (self.from(part(NAMES)?)?, self.from(part(ENTRIES)?)?);
+        // An entry has the offsets of its function's code and record. The record has those of the code and of the name.
+        let pair_at = |at: usize| {
+            let bytes = u64::from_le_bytes(*entries.get(at..)?.first_chunk()?);
+            Some((origin.saturating_add(bytes & u64::from(u32::MAX)), (bytes >> 32) as usize))
+        };
+        let name_in =
+            |record| CStr::from_bytes_until_nul(names.get(pair_at(record)?.1..)?).ok()?.to_str().ok();
+        let function = |index: usize| {
+            let ((start, record), (end, _)) = (pair_at(8 * index)?, pair_at(8 * index + 8)?);
+            Some((start..end, name_in(record).unwrap_or_default()))
+        };
+        (pair_at(count.checked_mul(8)?)?.0 == self.word(module, CODE_END)?).then_some(())?;
+        (0..count).map(function).collect()
     }
 }
 
-pub(crate) fn functions(file: &ElfBytes<'_, LittleEndian>) -> Option<Vec<Range<u64>>> {
+/// The addresses and the name of each function, in order.
+pub fn functions<'a>(file: &ElfBytes<'a, LittleEndian>) -> Option<Vec<(Range<u64>, &'a str)>> {
     let loaded = Loaded::of(file)?;
     loaded.addresses_of(&MAGIC).into_iter().find_map(|magic| {
         let table = magic.checked_sub(1)?;

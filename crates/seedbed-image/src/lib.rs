@@ -16,7 +16,8 @@
 
 mod bytecode;
 mod error;
-mod go;
+#[doc(hidden)]
+pub mod go;
 mod image;
 #[doc(hidden)]
 pub mod index;

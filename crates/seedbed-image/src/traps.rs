@@ -41,7 +41,7 @@ pub(crate) fn set(bytes: &mut [u8]) -> io::Result<()> {
         return Ok(());
     };
     let has = |section| matches!(file.section_header_by_name(section), Ok(Some(it)) if it.sh_type != abi::SHT_NOBITS);
-    let of_go = go::functions(&file);
+    let of_go = go::functions(&file).map(|all| all.into_iter().map(|(extent, _)| extent).collect());
     let lacks_those_of_go = of_go.is_none() && has(".go.buildinfo") && !has(".symtab");
     let functions = Vec::from_iter([unwindable(&file), named(&file), of_go].into_iter().flatten().flatten());
     let lacks_all = functions.is_empty() && file.section_headers().is_none();

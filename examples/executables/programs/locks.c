@@ -2,13 +2,15 @@
 
 static pthread_mutex_t locks[2] = {PTHREAD_MUTEX_INITIALIZER, PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP};
 static pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
-static pthread_cond_t never_signalled = PTHREAD_COND_INITIALIZER;
+static pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
 static pthread_t followers[8];
 static pthread_once_t once = PTHREAD_ONCE_INIT;
 static sem_t never_posted;
 
 // A lock of the program's own, which guards its process id where glibc's mutex has its owner.
 static struct { int word, unused, pid, users, kind; } own;
+
+static void ignore(int number) { (void)number; }
 
 static void lock_first(void) { usleep(2000), pthread_mutex_lock(locks); }
 
@@ -25,7 +27,9 @@ static void *follow(void *steps) {
 #endif
     case 'i': pthread_once(&once, lock_first); break;
     case 'e': sem_init(&never_posted, 0, 0), sem_wait(&never_posted); break;
-    case 'c': pthread_cond_wait(&never_signalled, &locks[1]); break;
+    case 'c': pthread_cond_wait(&condition, &locks[1]); break;
+    case 'n': pthread_cond_signal(&condition); break;
+    case 'k': for (signal(SIGUSR1, ignore);; usleep(100000)) pthread_kill(*followers, SIGUSR1);
     case 'p': pause(); break;
     case 's': flockfile(stderr); break;
     case 'o':
@@ -36,7 +40,7 @@ static void *follow(void *steps) {
     case 'y': for (;; sched_yield()) pthread_mutex_lock(locks), pthread_mutex_unlock(locks);
     case 'h': for (;; usleep(300000)) pthread_mutex_lock(locks), usleep(2000), pthread_mutex_unlock(locks);
     case 'Y': while (!flag) sched_yield(); pause(); break;
-    case 'Z': while (!flag) sched_yield(); pthread_mutex_lock(&locks[1]), pthread_cond_wait(&never_signalled, &locks[1]); break;
+    case 'Z': while (!flag) sched_yield(); pthread_mutex_lock(&locks[1]), pthread_cond_wait(&condition, &locks[1]); break;
     case 'F': flag = 1; break;
     case 'x': _exit(0);
     case 'X': sleep(3), exit(1);

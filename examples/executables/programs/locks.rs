@@ -1,11 +1,12 @@
 //! Follows steps as `locks.c` does, with the locks of Rust. The first guards the process id where glibc's mutex has its owner.
 
-use std::sync::{mpsc, Barrier, Condvar, Mutex, Once, RwLock};
+use std::sync::{mpsc, Arc, Barrier, Condvar, Mutex, Once, OnceLock, RwLock};
 use std::{io, mem, process, thread, time::Duration};
 
 static LOCKS: [Mutex<u64>; 2] = [Mutex::new(0), Mutex::new(0)];
 static TABLE: RwLock<()> = RwLock::new(());
 static ONCE: Once = Once::new();
+static OWNER: OnceLock<thread::Thread> = OnceLock::new();
 static SIGNALLED: Condvar = Condvar::new();
 
 #[inline(never)]
@@ -28,10 +29,30 @@ fn follow(steps: &str) {
             // The rest are followed in a scope, by its only thread or by one of two.
             b'(' => return thread::scope(|scope| drop(scope.spawn(|| follow(&steps[index + 1..])))),
             b'[' => return thread::scope(|scope| drop((scope.spawn(|| follow("p")), scope.spawn(|| follow(&steps[index + 1..]))))),
+            // The first lock is held in the body of a scope, until a stranger unparks its owner.
+            b'{' => thread::scope(|scope| {
+                let _guard = LOCKS[0].lock();
+                scope.spawn(|| drop(LOCKS[0].lock()));
+                OWNER.get_or_init(thread::current);
+                thread::park()
+            }),
+            b'u' => OWNER.get().unwrap().unpark(),
+            b'm' => cross_mutexes_where_a_condition_was(),
             _ => {}
         }
         thread::sleep(Duration::from_millis(1));
     }
+}
+
+fn cross_mutexes_where_a_condition_was() {
+    let condition = Arc::new(Condvar::new());
+    (0..2).for_each(|_| condition.notify_all());
+    drop(std::hint::black_box(condition));
+    let (one, two) = (Arc::new(Mutex::new(())), Arc::new(Mutex::new(())));
+    let take = |first: &Mutex<()>, second: &Mutex<()>| drop((first.lock(), follow(".."), second.lock()));
+    let (other_one, other_two) = (one.clone(), two.clone());
+    thread::spawn(move || take(&other_two, &other_one));
+    take(&one, &two)
 }
 
 /// Waits as that library does, in a function of its name. This program is compiled without cargo.

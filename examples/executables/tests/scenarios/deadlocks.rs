@@ -3,6 +3,7 @@
 use seedbed::prelude::*;
 use seedbed_exec::Lines;
 use seedbed_format::RunOutcome;
+use seedbed_runner::Runner;
 
 use crate::fixture::{attempt, run, runner};
 use crate::{program, tell};
@@ -59,22 +60,22 @@ fn all_take_locks(sim: &mut Sim<Lines>) -> Outcome {
     sim.run_for(millis(100))
 }
 
-const DEADLOCK: &str = "no-deadlock";
-const DOUBT: &str = "may be in a deadlock";
+pub const DEADLOCK: &str = "no-deadlock";
+pub const DOUBT: &str = "may be in a deadlock";
+const UNKNOWN: &str = "waited for what may be a lock at every look";
 const LOOP: &str = "was stopped in a busy loop";
-const PASS: &str = "Passed";
+pub const PASS: &str = "Passed";
 
 #[test]
 fn a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass() {
     expect(&[
         ("c", "rw", ".", DEADLOCK),
+        ("c", "rp/.rw", ".", DEADLOCK),
         ("c", "ra/.aw", ".", DEADLOCK),
         ("c", "sa/as", ".", DEADLOCK),
         ("c", "sp/.s", ".", PASS),
         ("c", "oa/ao", ".", DOUBT),
-        ("c", "op", "..o", PASS),
         ("c", "f", "f", DOUBT),
-        ("c", "f", ".", PASS),
         ("c", "bc", "bc", PASS),
         ("c", "y/h", "..", LOOP),
         ("static-c", "ab/ba", ".", DEADLOCK),
@@ -82,8 +83,6 @@ fn a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass()
         ("static-c", "wa", "aw", DEADLOCK),
         ("static-c", "rw", ".", DOUBT),
         ("static-c", "wp/.r/.w", ".", PASS),
-        ("static-c", "op", "..o", PASS),
-        ("static-c", "bc", "bc", PASS),
         ("rust", "ab/ba", ".", DEADLOCK),
         ("rust", "ab", "ba", DEADLOCK),
         ("rust", "a/.a", ".", DEADLOCK),
@@ -98,20 +97,51 @@ fn a_lock_is_followed_by_watching_it_and_what_cannot_be_followed_does_not_pass()
 #[test]
 fn a_condition_is_not_taken_for_a_lock() {
     expect(&[
-        ("stripped-rust", "c", "0p", PASS),
-        ("stripped-rust", ".c/nn", ".", PASS),
-        ("stripped-rust", "nnc", ".", PASS),
-        ("stripped-rust", "nnc", "p", PASS),
-        ("stripped-rust", "nnnnnc", "p", PASS),
-        ("stripped-rust", "B", "e", PASS),
+        ("rust", "c", "0p", PASS),
+        ("rust", ".c/nn", ".", PASS),
+        ("rust", "nnc", ".", PASS),
+        ("rust", "nnnnnc", "p", PASS),
+        ("rust", "B", "e", PASS),
         ("rust", "B", "B", PASS),
+        ("rust", "ae/.a", "p", PASS),
+        ("c", "e", "0", PASS),
         ("future", ".", ".", PASS),
-        ("stripped-rust", "ab/ba", ".", DOUBT),
-        ("stripped-rust", "ab/ba", "nnc", DOUBT),
-        ("stripped-rust", "aa", ".", DOUBT),
-        ("stripped-rust", "p", "aa", DOUBT),
-        ("stripped-rust", "ae/.a", "p", PASS),
+        ("static-future", ".", ".", PASS),
     ]);
+}
+
+#[test]
+fn a_wait_that_is_not_recognised_has_no_answer_if_it_lasts() {
+    expect(&[
+        ("c", "f", ".", UNKNOWN),
+        ("c", "f/k", ".", UNKNOWN),
+        ("c", "f", "..x", "at the exit"),
+        ("c", "op", "..o", UNKNOWN),
+        ("static-c", "op", "..o", UNKNOWN),
+        ("static-c", "bc", "bc", UNKNOWN),
+        ("stripped-rust", "c", ".", UNKNOWN),
+        ("stripped-rust", "m", ".", UNKNOWN),
+        ("stripped-rust", "ab/ba", "nnc", UNKNOWN),
+        ("stripped-rust", "p", "aa", UNKNOWN),
+        ("stripped-rust", "c/zn", ".", PASS),
+        ("rust", "m", ".", DEADLOCK),
+    ]);
+}
+
+#[test]
+fn a_wait_is_named_only_by_the_function_that_makes_it() {
+    expect(&[
+        ("future", "l", ".", PASS),
+        ("static-future", "l", ".", PASS),
+        ("static-future", "g", ".", DEADLOCK),
+        ("rust", "{/zu", ".", PASS),
+        ("c", "abc/..bna", ".", DEADLOCK),
+    ]);
+}
+
+#[test]
+fn a_waiter_stays_one_when_others_change_the_word() {
+    expect(&[("rust", "wr/...w", ".", DEADLOCK), ("rust", "wa/ar/...w", ".", DEADLOCK)]);
 }
 
 #[test]
@@ -143,8 +173,8 @@ fn readers_scopes_and_initialisers_are_followed() {
         ("stripped-rust", "i/a.i", ".", DOUBT),
         ("stripped-rust", "rw", ".", DOUBT),
         ("stripped-rust", "wa/ar", ".", DOUBT),
-        ("stripped-rust", "rp/.w/..r", "p", PASS),
-        ("rust", "a(a", ".", DEADLOCK),
+        ("rust", "rp/.w/..r", "p", PASS),
+        ("rust", "a(a", ".", DOUBT),
         ("rust", "a((a", ".", DOUBT),
         ("rust", "a[a", ".", DOUBT),
         ("stripped-rust", "w(r", ".", DOUBT),
@@ -167,9 +197,9 @@ fn the_waits_of_musl_are_told_apart() {
         ("stripped-musl", "ab/ba", ".", DEADLOCK),
         ("musl", "bc", "bc", PASS),
         ("musl", "bc", "0", PASS),
-        ("musl", "e", "0", PASS),
+        ("musl", "e", "0", UNKNOWN),
         ("musl", "wbc/.r/.w", "0", PASS),
-        ("stripped-musl", "bc/e", "0", PASS),
+        ("stripped-musl", "bc/e", "0", UNKNOWN),
     ]);
 }
 
@@ -193,25 +223,33 @@ fn a_wait_for_a_lock_of_parking_lot_must_end() {
 #[test]
 #[cfg_attr(not(has_go), ignore = "Go is not installed")]
 fn a_goroutines_wait_for_a_mutex_must_end() {
-    expect(&[
-        ("go", "ab/ba", ".", DOUBT),
-        ("go", "aa/g", ".", DOUBT),
-        ("go", "rw", ".", DOUBT),
-        ("go", "wa/ar", ".", DOUBT),
-        ("go", "azA/.a", ".", PASS),
-        ("go", "c/j", ".", PASS),
-        ("go", "q", ".", PASS),
-        ("go", "azA/.a", "...x", PASS),
-        ("trusted go", "a/.a", ".", PASS),
-    ]);
+    for go in ["go", "stripped-go"] {
+        expect(&[
+            (go, "ab/ba", ".", UNKNOWN),
+            (go, "aa/g", ".", UNKNOWN),
+            (go, "rw", ".", UNKNOWN),
+            (go, "wa/ar", ".", UNKNOWN),
+            (go, "ab/ba", ".....x", "at the exit"),
+            (go, "azA/.a", ".", PASS),
+            (go, "c/j", ".", PASS),
+            (go, "c/j", "...x", PASS),
+            (go, ".", "x", PASS),
+            (go, "q", ".", PASS),
+            (&format!("trusted {go}"), "a/.a", ".", PASS),
+        ]);
+    }
+}
+
+pub fn conclusion(runner: &mut Runner, image: &str, steps: &str, own: &str) -> String {
+    let run = run("all_take_locks", &[("image", image), ("steps", steps), ("own", own)]);
+    format!("{:?}", attempt(runner, &run).map(|(ending, _)| ending.conclusion))
 }
 
 /// Each case has an image, the steps of its threads and those of the main one, and words from the result.
 fn expect(cases: &[(&str, &str, &str, &str)]) {
     let mut runner = runner();
     let wrong = Vec::from_iter(cases.iter().filter_map(|&case @ (image, steps, own, expected)| {
-        let run = run("all_take_locks", &[("image", image), ("steps", steps), ("own", own)]);
-        let found = format!("{:?}", attempt(&mut runner, &run).map(|(ending, _)| ending.conclusion));
+        let found = conclusion(&mut runner, image, steps, own);
         (!found.contains(expected)).then(|| format!("{case:?}: {found}"))
     }));
     assert!(wrong.is_empty(), "{wrong:#?}");

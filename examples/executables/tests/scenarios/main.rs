@@ -1,6 +1,7 @@
 //! Programs in several languages as nodes.
 
 mod deadlocks;
+mod drawn_deadlocks;
 mod faults;
 mod fixture;
 mod images;

@@ -22,9 +22,22 @@ const MISREAD: &str = "a value is read as another type";
 pub struct View<'a>(pub(crate) &'a World);
 
 impl<'a> View<'a> {
-    /// The virtual time.
+    /// The virtual time. A [`state`](crate::state()) may not read it, and asks [`has_reached`](Self::has_reached).
     pub fn now(self) -> VirtualTime {
-        self.0.clock_readers.was_read.set(true);
+        self.0.questions.has_read_clock.set(true);
+        self.time()
+    }
+
+    /// Whether the virtual time is `time` or later. A [`state`](crate::state()) that is told no is tested again at
+    /// exactly that time.
+    pub fn has_reached(self, time: VirtualTime) -> bool {
+        if time > self.time() {
+            self.0.questions.next_time.update(|next| Some(next.map_or(time, |next| next.min(time))));
+        }
+        time <= self.time()
+    }
+
+    fn time(self) -> VirtualTime {
         self.0.log().past_time.get().unwrap_or(self.0.now())
     }
 

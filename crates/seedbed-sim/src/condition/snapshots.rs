@@ -3,16 +3,14 @@
 use super::flaw::Flaw;
 use super::interface::Condition;
 use super::scope::Scope;
-use crate::clock_readers::StateTest;
 use crate::interest::Interest;
 use crate::monitor::{Happening, Seen};
 use crate::view::View;
-use seedbed_format::NodeId;
+use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::panic::Location;
-use std::rc::Rc;
 
 /// How many nodes a missed agreement names.
 const LISTED_MAX: usize = 8;
@@ -31,26 +29,104 @@ fn changes_state<E>(seen: Option<&Seen<'_, E>>) -> bool {
 /// A condition: the state of the whole run passes `test`.
 ///
 /// It is tested on entry, after every turn and action, and at each publication, boot, crash, pause, resumption, partition
-/// and healing. While it reads [the clock](View::now), it is also tested at every millisecond in between.
+/// and healing. It depends on the time only through [`View::has_reached`], and is tested at each time that it asks about.
+///
+/// # Panics
+/// When `test` reads [`View::now`], since nothing would tell at which times to test it.
+#[track_caller]
 pub fn state(name: &str, test: impl Fn(View<'_>) -> bool + 'static) -> Snapshot {
-    Snapshot { name: name.into(), test: Rc::new(test) }
+    Snapshot {
+        location: Location::caller(),
+        name: name.into(),
+        test: Box::new(test),
+        next_time: None,
+        passed_at: VirtualTime::ZERO,
+        turned_at: VirtualTime::ZERO,
+    }
 }
 
 /// A condition on the state of the whole run; see [`state`].
 pub struct Snapshot {
+    location: &'static Location<'static>,
     name: String,
-    test: StateTest,
+    test: Box<dyn Fn(View<'_>) -> bool>,
+    /// The first time after its latest check at which time alone can change its answer.
+    next_time: Option<VirtualTime>,
+    /// When a check last found it to hold.
+    passed_at: VirtualTime,
+    /// When time alone last made it hold, as far as [`held_since`](Condition::held_since) has looked.
+    turned_at: VirtualTime,
+}
+
+impl Snapshot {
+    /// Whether it holds, and the first time at which that can change while nothing happens.
+    fn evaluate(&self, view: View<'_>) -> (bool, Option<VirtualTime>) {
+        let questions = &view.0.questions;
+        questions.has_read_clock.set(false);
+        questions.next_time.set(None);
+        let passes = (self.test)(view);
+        if questions.has_read_clock.get() {
+            view.0.misreader.set(Some((self.location, "a `state` reads the clock")));
+            panic!(
+                "the state `{}` reads `view.now()`, so it could hold unseen between two events. Write \
+                 `view.has_reached(time)` for `view.now() >= time`",
+                self.name
+            );
+        }
+        (passes, questions.next_time.get())
+    }
+
+    /// When time alone last made it hold, while the log stood at this position.
+    fn last_turn(&self, view: View<'_>, position: usize) -> Option<VirtualTime> {
+        let (log, rewind) = (view.0.log(), view.rewind(position));
+        let time_of = |entry: usize| {
+            (log.start()..log.end()).contains(&entry).then(|| log.between(entry..entry + 1)[0].time)
+        };
+        let mut time = position.checked_sub(1).and_then(time_of).unwrap_or_default();
+        let (end, mut turn) = (time_of(position).unwrap_or(VirtualTime::NEVER).min(self.passed_at), None);
+        while time < end {
+            rewind.show_past(time);
+            let (passes, next) = self.evaluate(view);
+            let Some(next) = next.filter(|&next| next <= end) else { break };
+            (time, turn) = (next, if passes { turn } else { Some(next) });
+        }
+        turn
+    }
 }
 
 impl<E> Condition<E> for Snapshot {
     type Output = ();
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        (changes_state(seen) && view.0.clock_readers.passes(&self.test, view)).then_some(())
+        if !changes_state(seen) {
+            return None;
+        }
+        let passes;
+        (passes, self.next_time) = self.evaluate(view);
+        passes.then(|| self.passed_at = view.now())
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        let stands = |view: View<'_>| self.evaluate(view).0;
+        let since = match positions.is_empty() || !view.passes_at(positions.end, stands) {
+            true => view.position(),
+            false => view.unbroken_since(positions.clone(), stands),
+        };
+        let turn = (since..=positions.end).rev().find_map(|position| self.last_turn(view, position));
+        self.turned_at = turn.unwrap_or_default();
+        since
+    }
+
+    fn earliest_time(&self, previous_wait: VirtualTime) -> VirtualTime {
+        previous_wait.max(self.turned_at)
     }
 
     fn stands(&self, view: View<'_>) -> bool {
-        (self.test)(view)
+        self.evaluate(view).0
+    }
+
+    fn deadline(&self) -> Option<VirtualTime> {
+        self.next_time
     }
 
     fn describe(&self) -> String {

@@ -81,7 +81,7 @@ impl Files<'_> {
     /// Whether changes that need more space fail, in the file system that holds this inode.
     pub fn is_full(&self, inode: InodeId) -> bool {
         self.effects.note_reliance(Reliance::DiskSpace);
-        self.now < self.disk.full_until && self.is_on_disk(inode)
+        self.disk.is_full(self.now) && self.is_on_disk(inode)
     }
 
     /// Gives the disk the files of the image from which the node runs `program`. That is no operation, and no crash undoes it.

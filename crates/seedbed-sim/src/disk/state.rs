@@ -73,6 +73,10 @@ impl Unwritten {
 }
 
 impl Disk {
+    pub(crate) fn is_full(&self, now: VirtualTime) -> bool {
+        now < self.full_until
+    }
+
     pub fn value(&self, name: &str) -> Option<&[u8]> {
         self.visible.values.get(name).map(|value| &**value)
     }

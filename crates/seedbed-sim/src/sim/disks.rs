@@ -48,7 +48,11 @@ impl<L: Launch> Sim<L> {
     pub fn fill_disk(&mut self, node: NodeId, duration: Duration) {
         note!(self, "fill_disk({node:?}, {duration:?})");
         self.refuse_if_too_late(node, Reliance::DiskSpace);
+        let was_full = self.world.turns.processes.disk(node).is_full(self.now());
         self.disturb_disk(node, DiskFault::Full, duration);
+        if self.world.turns.processes.disk(node).is_full(self.now()) != was_full {
+            self.world.turns.note_disturbance(node);
+        }
     }
 
     /// Makes the syncs of the node's files and directories fail with `EIO` for this long.
@@ -60,6 +64,5 @@ impl<L: Launch> Sim<L> {
     fn disturb_disk(&mut self, node: NodeId, fault: DiskFault, duration: Duration) {
         let id = self.action_id();
         self.act(|world| world.disturb_disk(node, id, fault, duration, false));
-        self.world.turns.note_disturbance(node);
     }
 }

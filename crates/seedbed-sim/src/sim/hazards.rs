@@ -73,13 +73,20 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn change_impairments(&mut self, node: NodeId, change: impl FnOnce(&mut World)) {
-        let (error, skew) = (self.world.impairments.send_error(node), self.world.impairments.skew(node));
+        // A node's calls can tell nothing of an MTU or a NAT.
+        let felt = |World { impairments, .. }: &World| {
+            (impairments.skew(node), impairments.send_error(node), impairments.misconduct(node))
+        };
+        let before = felt(&self.world);
         self.act(change);
-        self.world.turns.note_disturbance(node);
-        if self.world.impairments.skew(node) != skew {
+        let after = felt(&self.world);
+        if after != before {
+            self.world.turns.note_disturbance(node);
+        }
+        if after.0 != before.0 {
             self.refuse_if_too_late(node, Reliance::Calendar);
         }
-        if self.world.impairments.send_error(node) != error {
+        if after.1 != before.1 {
             self.refuse_if_too_late(node, Reliance::SendError);
         }
     }
@@ -107,7 +114,9 @@ impl<L: Launch> Sim<L> {
         note!(self, "reset_connections({node:?}, {peer:?})");
         let (id, line, mut has_any) = (self.action_id(), std::panic::Location::caller().line(), false);
         self.act(|world| has_any = world.reset_connections(node, peer, id));
-        self.world.turns.note_disturbance(node);
+        if has_any {
+            self.world.turns.note_disturbance(node);
+        }
         self.inside(|sim| {
             let demand = format!("the `reset_connections` in line {line} finds a connection");
             *sim.coverage.sometimes.entry(demand).or_default() |= has_any;

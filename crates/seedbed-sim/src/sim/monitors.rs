@@ -3,9 +3,8 @@
 //! A monitor cannot change the world while it looks at it, so what it asks for is collected as
 //! requests. Call [`Monitors::apply_requests`] after showing an event or sounding an alarm.
 
-use crate::alarm_purpose::{Alarm, Purpose};
+use crate::alarm_purpose::Purpose;
 use crate::alarms::Alarms;
-use crate::clock_readers::{StateTest, first_pass};
 use crate::interest::{Interest, Subscribers};
 use crate::monitor::{Happening, Monitor, Request, Review, Seen};
 use crate::rewind::Rewind;
@@ -26,8 +25,6 @@ pub(super) struct Monitors<E> {
     requests: Vec<Request>,
     /// The monitors that the latest event was shown to. It is kept for its allocation.
     observers: Vec<usize>,
-    /// The tests that read the clock when their monitors last looked again.
-    clock_readers: Vec<(usize, StateTest)>,
 }
 
 struct Active<E> {
@@ -46,7 +43,6 @@ impl<E> Default for Monitors<E> {
             footprint: Footprint::Node,
             requests: Vec::new(),
             observers: Vec::new(),
-            clock_readers: Vec::new(),
         }
     }
 }
@@ -79,7 +75,6 @@ impl<E: 'static> Monitors<E> {
                 }
                 false
             });
-            self.follow_clock(view, time);
             let Some(alarm) = self.alarms.pop_first_of(time, |alarm| alarm.monitor == number) else { return };
             rewind.show_past(alarm.time);
             self.call(number, view, |monitor, review| monitor.on_alarm(alarm.token, review));
@@ -120,22 +115,8 @@ impl<E: 'static> Monitors<E> {
     }
 
     fn have_look(&mut self, numbers: impl IntoIterator<Item = usize>, view: View<'_>) {
-        self.clock_readers.clear();
         for number in numbers {
-            let look = || self.call(number, view, |monitor, review| monitor.look_again(review));
-            let tests = view.0.clock_readers.collect(look);
-            self.clock_readers.extend(tests.into_iter().map(|test| (number, test)));
-        }
-    }
-
-    /// Sets an alarm for each test that time alone makes pass by the `next` time at which anything is due.
-    pub fn follow_clock(&mut self, view: View<'_>, next: VirtualTime) {
-        for &(monitor, ref test) in &self.clock_readers {
-            // How often it is tried depends on the strategy's own events, which a replay lacks.
-            let end = next.min(self.alarms.next_time());
-            if let Some(time) = view.0.host.run_outside(|| first_pass(test, view, end)) {
-                self.alarms.set(Alarm { time, monitor, token: 0 }, Purpose::Wake);
-            }
+            self.call(number, view, |monitor, review| monitor.look_again(review));
         }
     }
 

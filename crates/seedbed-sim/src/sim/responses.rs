@@ -1,6 +1,6 @@
 //! `after_each`: every time that one thing happens, another must follow in time.
 
-use super::handle::Sim;
+use super::handle::{Sim, failure};
 use super::sometimes::COMPUTED_TRIGGER;
 use crate::alarm_purpose::Purpose;
 use crate::condition::flaw::Flaw;
@@ -29,7 +29,8 @@ pub struct AfterEach<'a, L: Launch, T, F> {
 
 impl<L: Launch> Sim<L> {
     /// Checks, while the scenario carries on, that each time `trigger` holds, the condition that `response` makes from
-    /// it holds afterwards. One event can be the response to several triggers.
+    /// it holds afterwards. One event can be the response to several triggers. A [watch](Self::watch) cannot be a
+    /// response, or part of one, since it holds for good once it has held.
     ///
     /// A trigger must occur in at least one run of a test or sweep, as for [`sometimes`](Self::sometimes).
     #[track_caller]
@@ -108,6 +109,34 @@ struct Owed<R> {
     interests: Vec<Interest>,
 }
 
+impl<R> Owed<R> {
+    /// Whether it needs no more attention: it has come, or it asks a watch, which fails the `after_each` at `location`.
+    fn is_settled<E>(
+        &mut self,
+        seen: Option<&Seen<'_, E>>,
+        location: &Location,
+        review: &mut Review<'_>,
+    ) -> bool
+    where
+        R: Condition<E>,
+    {
+        let has_asked_watch = &review.view.0.questions.has_asked_watch;
+        has_asked_watch.set(false);
+        let has_come = self.condition.check(seen, review).is_some();
+        if has_asked_watch.get() {
+            let message = "a watch that has held once would answer every later trigger. Make the condition itself in \
+                           the closure of `after_each`, in place of its watch";
+            review.fail_with(failure(
+                "checks-complete",
+                "a watch was a response",
+                message.into(),
+                location.clone(),
+            ));
+        }
+        has_come || has_asked_watch.get()
+    }
+}
+
 impl<T, F, R> Responses<T, F, R> {
     /// Forgets those of these responses that have come.
     fn settle<E>(&mut self, tokens: Vec<usize>, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>)
@@ -115,12 +144,12 @@ impl<T, F, R> Responses<T, F, R> {
         R: Condition<E>,
     {
         for token in tokens {
-            let Owed { condition, too_late, .. } = self.owed.get_mut(&token).expect("it is owed");
-            if review.view.now() < *too_late && condition.check(seen, review).is_some() {
-                review.cancel_alarm(*too_late, token as u64);
+            let owed = self.owed.get_mut(&token).expect("it is owed");
+            if review.view.now() < owed.too_late && owed.is_settled(seen, &self.location, review) {
+                review.cancel_alarm(owed.too_late, token as u64);
                 self.forget(token);
             } else if let Some(seen) = seen {
-                condition.inner.note_miss(seen);
+                owed.condition.inner.note_miss(seen);
             }
         }
     }
@@ -184,7 +213,7 @@ where
                 let message = format!("{}: {}", owed.condition.inner.describe(), flaw.into_message());
                 self.fail(&owed, Flaw::CAUSE, message, review);
             }
-        } else if owed.condition.check(None, review).is_none() {
+        } else if !owed.is_settled(None, &self.location, review) {
             review.set_alarm_for(Purpose::Response, too_late, token as u64);
             owed.interests.iter().for_each(|&interest| self.subscribers.add(token, interest));
             let known = self.interests.len();

@@ -97,8 +97,6 @@ impl<L: Launch> Sim<L> {
                     looked_at = position;
                     continue;
                 }
-                let next = self.world.timeline.next_time(end);
-                self.monitors.follow_clock(View(&self.world), next);
             }
             if self.world.recorder.is_some() && self.continue_transition(until) {
                 self.dispatch();

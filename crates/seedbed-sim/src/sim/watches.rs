@@ -136,6 +136,7 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     type Output = T;
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<T> {
+        view.0.questions.has_asked_watch.set(true);
         let watched = &mut *self.0.borrow_mut();
         watched.unused_since = None;
         let (output, position) = watched.result.as_ref()?;
@@ -171,7 +172,8 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     }
 
     fn earliest_time(&self, _: VirtualTime) -> VirtualTime {
-        self.0.borrow().since
+        let Watched { condition, since, .. } = &*self.0.borrow();
+        condition.inner.earliest_time(*since).max(*since)
     }
 
     fn begin_witnessing(&mut self, view: View<'_>) {

@@ -16,18 +16,17 @@ impl World {
     /// Runs the node's code to the end of its turn, if it has halted in the open one, so that a crash there hides no panic.
     /// It is not run into a fault that comes with the crash, which it would never have seen. Says whether the run goes on.
     pub(super) fn run_out_before_crash(&mut self, node: NodeId) -> bool {
-        let Some(handled) = self.turns.halted().filter(|it| it.node == node && !self.turns.is_disturbed())
-        else {
-            return true;
-        };
+        let is_due = |it: &Handled| it.node == node && !self.turns.is_disturbed();
+        let Some(handled) = self.turns.halted().filter(is_due) else { return true };
         self.run_on(handled, Halts::default());
         self.conclusion.is_none()
     }
 
-    /// The same for whichever node has halted, since a failure is about to end the scenario.
+    /// The same for whichever node has halted, since a failure is about to end the scenario. That node lives on, so it
+    /// does meet whatever the scenario has done.
     pub fn run_out_before_failure(&mut self) {
         if let Some(handled) = self.turns.halted().filter(|_| self.conclusion.is_none()) {
-            self.run_out_before_crash(handled.node);
+            self.run_on(handled, Halts::default());
         }
     }
 

@@ -18,12 +18,12 @@ use super::strategy_view::StrategyView;
 use super::usage::Usage;
 use super::{impairments, routes, streams, timeline, turns};
 use crate::bytes::Span;
-use crate::clock_readers::ClockReaders;
 use crate::faults::{Faults, Links};
 use crate::halts::Awaited;
 use crate::host::Host;
 use crate::log::Log;
 use crate::process::Program;
+use crate::questions::Questions;
 use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::interface::{Move, Strategy};
@@ -63,7 +63,8 @@ pub(crate) struct World {
     pub has_read_nodes: std::cell::Cell<bool>,
     /// The scenario's line that has asked what has no true answer, and the cause, while the panic for that unwinds.
     pub misreader: Cell<Option<(&'static Location<'static>, &'static str)>>,
-    pub clock_readers: ClockReaders,
+    /// What the condition that is being tested has asked for.
+    pub questions: Questions,
     /// What the scenario is waiting for.
     pub awaited: Awaited,
     /// The node whose halted thread is held until its backlog is there.
@@ -95,7 +96,7 @@ impl World {
             recorder: None,
             has_read_nodes: false.into(),
             misreader: Cell::new(None),
-            clock_readers: ClockReaders::default(),
+            questions: Questions::default(),
             awaited: Awaited::default(),
             held_for_backlog: None,
             late_output: RefCell::default(),

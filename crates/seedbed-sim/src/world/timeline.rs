@@ -119,11 +119,6 @@ impl Timeline {
         Some(due)
     }
 
-    /// See [`Queue::next_time`].
-    pub fn next_time(&mut self, limit: VirtualTime) -> VirtualTime {
-        self.queue.next_time(limit)
-    }
-
     /// See [`Queue::look_ahead`].
     #[inline]
     pub fn look_ahead(&mut self) {

@@ -31,6 +31,7 @@ mod sharing;
 mod sketches;
 mod story;
 mod strategies;
+mod unanswered;
 mod values;
 mod waits;
 mod whole_windows;

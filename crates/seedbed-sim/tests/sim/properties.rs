@@ -79,7 +79,7 @@ fn a_wait_that_may_time_out_takes_its_whole_limit_and_then_looks_no_further() {
         let (ada, _) = pair(sim);
         set(sim, ada, secs(2), true);
         let abandoned = state("asked too late", |view| {
-            assert!(view.now().elapsed() <= secs(1));
+            assert!(!view.has_reached(seedbed_format::VirtualTime(1_000_000_001)));
             false
         });
         let early = sim.wait(raised().or(abandoned)).at_most(secs(1))?;

@@ -14,6 +14,10 @@ fn at(time: Duration) -> VirtualTime {
     VirtualTime::ZERO + time
 }
 
+fn for_a_nanosecond(time: VirtualTime) -> seedbed_sim::Snapshot {
+    state("then", move |view| view.has_reached(time) && !view.has_reached(time + Duration::from_nanos(1)))
+}
+
 /// Starts two nodes. Ada sets her alarm to each value at its millisecond.
 fn plan(sim: &mut Sim<Puppet>, values: &[(u64, bool)]) {
     pair(sim);
@@ -37,17 +41,68 @@ fn a_state_sees_a_timer_that_no_entry_tells_of() {
 fn a_state_sees_the_clock_while_nothing_happens() {
     let failure = fails(|sim| {
         pair(sim);
-        let is_then = state("then", |view| (at(millis(3000))..at(millis(3001))).contains(&view.now()));
-        sim.never("that time", is_then).during(secs(10))
+        sim.never("that time", for_a_nanosecond(at(Duration::from_nanos(3_000_123_456)))).during(secs(10))
     });
     assert_eq!(failure.cause, "it happened");
     passes(|sim| {
         pair(sim);
-        sim.never("the end", state("late", |view| view.now() >= at(secs(1)))).during(secs(1))?;
+        sim.never("the end", state("late", |view| view.has_reached(at(secs(1))))).during(secs(1))?;
         let time = at(Duration::from_nanos(2_000_123_456));
-        sim.wait(state("time", move |view| view.now() >= time)).within(secs(5))?;
+        sim.wait(state("time", move |view| view.has_reached(time))).within(secs(5))?;
         sim.check_eq("it ends at that instant", sim.now(), time)
     });
+}
+
+#[test]
+fn a_brief_state_is_seen_in_every_role() {
+    passes(|sim| {
+        pair(sim);
+        let brief = |millisecond: u64| for_a_nanosecond(VirtualTime(millisecond * 1_000_000 + 7));
+        let watch = sim.watch(brief(10));
+        sim.never("witnessed", raised()).witnessed_by(brief(20)).over(..secs(1));
+        sim.never("opened", raised()).after(brief(30), secs(1));
+        sim.after_each("answered", event!(Event::Added { .. }), move |_| brief(40)).within(secs(1));
+        sim.command(ADA, Command::Add([1, 2]));
+        sim.wait(brief(50).and(brief(60)).or(raised())).within(secs(1))?;
+        sim.wait(watch).within(secs(1))
+    });
+}
+
+#[test]
+fn a_window_opens_when_time_made_its_opener_hold() {
+    fn script<const NANOS: u64, const IS_WATCHED: bool>(sim: &mut Sim<Puppet>) -> seedbed_sim::Outcome {
+        let (_, bob) = pair(sim);
+        sim.run_for(Duration::ZERO)?;
+        // This takes a millisecond, and is no wait.
+        sim.restart(bob);
+        let opener = state("half of it", |view| view.has_reached(VirtualTime(500_000)));
+        let (violation, length) = (for_a_nanosecond(VirtualTime(NANOS)), millis(2));
+        if IS_WATCHED {
+            let watch = sim.watch(opener);
+            sim.never("then", violation).after(watch, length);
+        } else {
+            sim.never("then", violation).after(opener, length);
+        }
+        Ok(())
+    }
+    for outside in [script::<499_999, false> as Script, script::<499_999, true>, script::<2_500_000, false>] {
+        passes(outside);
+    }
+    for inside in [script::<500_000, false> as Script, script::<2_499_999, false>, script::<2_499_999, true>]
+    {
+        assert_eq!(fails(inside).cause, "it happened");
+    }
+}
+
+#[test]
+fn a_state_that_reads_the_clock_is_refused() {
+    let failure = fails(|sim| {
+        pair(sim);
+        let span = at(Duration::from_micros(100))..at(Duration::from_micros(600));
+        sim.never("that time", state("then", move |view| span.contains(&view.now()))).during(secs(1))
+    });
+    assert_eq!(failure.check, "scenario-completes");
+    assert!(failure.message.contains("has_reached"), "{}", failure.message);
 }
 
 #[test]

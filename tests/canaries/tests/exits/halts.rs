@@ -89,7 +89,18 @@ fn acts_at_a_mark(sim: &mut Sim<Blocking<Prober>>) -> Outcome {
         "delivery" => _ = sim.wait(Packets::any().to(ada).on_port(9003).delivered()).within(limit)?,
         _ => _ = sim.wait(event!(_)).within(limit)?,
     }
-    match &*action {
+    let (harmless, action) = action.split_once(" then ").unwrap_or(("", &action));
+    match harmless {
+        "restore" => sim.restore(ada),
+        "mtu" => sim.impair(ada, Impairment::Mtu(1200)),
+        "no skew" => sim.impair(ada, Impairment::Skew(0)),
+        "failed syncs" => sim.fail_syncs(ada, secs(1)),
+        "fill for no time" => sim.fill_disk(ada, secs(0)),
+        "reset of nothing" => sim.reset_connections(ada, ada),
+        _ => {}
+    }
+    match action {
+        "reset and fail" => return (sim.reset_connections(ada, bob), sim.check("it holds", false)).1,
         "pause" | "write_file" | "pause for good" => {
             sim.pause(ada);
             sim.write_file(ada, "/tmp/given", "given");
@@ -256,8 +267,20 @@ fn a_computed_trigger_can_be_declared(sim: &mut Sim<Tokio<Napper>>) -> Outcome {
 #[test]
 fn the_end_of_the_scenario_hides_no_panic_in_the_rest_of_a_turn() {
     let mut runner = runner();
-    for action in ["fail", "panic", "pause and end"] {
+    for action in ["fail", "panic", "pause and end", "reset and fail"] {
         let ending = attempt(&mut runner, &run("acts_at_a_mark", &[("action", action)]));
         assert_eq!(ending.conclusion.failure().map(|it| &*it.check), Some("no-panic"), "{action}");
+    }
+}
+
+#[test]
+fn an_action_that_changes_no_answer_hides_no_panic() {
+    let mut runner = runner();
+    for harmless in ["restore", "mtu", "no skew", "failed syncs", "fill for no time", "reset of nothing"] {
+        for end in ["crash", "fail", "panic"] {
+            let action = format!("{harmless} then {end}");
+            let ending = attempt(&mut runner, &run("acts_at_a_mark", &[("action", &action)]));
+            assert_eq!(ending.conclusion.failure().map(|it| &*it.check), Some("no-panic"), "{action}");
+        }
     }
 }

@@ -86,13 +86,6 @@ fn reports(sim: &mut Stage) -> Outcome {
 }
 
 #[seedbed::scenario(params(control = false))]
-fn brief_state(sim: &mut Stage) -> Outcome {
-    let span = micros(500_100)..micros(if sim.param("control")? { 502_100 } else { 500_600 });
-    start(sim, "idles")?;
-    sim.never("it is that time", state("in the span", move |view| span.contains(&view.now().elapsed()))).during(secs(1))
-}
-
-#[seedbed::scenario(params(control = false))]
 fn overlapping_triggers(sim: &mut Stage) -> Outcome {
     sim.after_each("it beats again", event!(_), |_| event!(_)).within(secs(2));
     start(sim, "beats").map(drop)

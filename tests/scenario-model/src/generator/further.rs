@@ -157,7 +157,7 @@ impl Author {
         match self.rng.u32(..6 + u32::from(self.reads_clock)) {
             6 => {
                 let from = self.time() * self.pick(&[1, 10]) + self.rng.u64(..2);
-                Condition::Clock(from, from + 1_000_000)
+                Condition::Clock(from, from + [1, 1_000, 1_000_000][from as usize / 2 % 3])
             }
             0 => Condition::AllHigh(self.rng.usize(..NAMES.len()), self.rng.u8(..2)),
             1 => Condition::Times(Box::new(self.momentary_condition()), self.rng.u64(..4)),

@@ -125,8 +125,11 @@ impl Model<'_> {
             return self.fail(self.incomplete(self.line));
         }
         self.node_mut(node).latest_command = self.line;
-        self.catch_up()?;
         self.boot_if_due(node)?;
+        if self.node(node).present && self.node(node).boots == 0 {
+            return self.fail(self.incomplete(self.line));
+        }
+        self.catch_up()?;
         if self.node(node).is_up() {
             self.give(node, input)?;
             self.finish_turn()?;

@@ -231,6 +231,7 @@ impl Tracker {
         let earliest = self.combine(|part| match part.condition {
             Condition::Watch(watch) => model.watch_result(watch).expect("it has been met").earliest,
             Condition::Caught(..) | Condition::HoldsFrom(..) => 0,
+            Condition::Clock(from, _) => model.checks.wait_ended.max(from),
             _ => model.checks.wait_ended,
         });
         Met {

@@ -13,6 +13,7 @@ use scenario_model::puppet::{Event, KINDS, NAMES};
 use scenario_model::script::{self, Name, Node, Pattern, clock};
 use seedbed::prelude::*;
 use seedbed::{Agreed, Datagram, Either, Events, Gate, Sighting, Snapshot, State, Watch};
+use seedbed_format::VirtualTime;
 
 pub fn ids(nodes: &[Node]) -> Vec<NodeId> {
     nodes.iter().copied().map(NodeId).collect()
@@ -63,7 +64,9 @@ pub fn all_high(name: usize, least: u8) -> Snapshot {
 }
 
 pub fn time_within(times: std::ops::Range<u64>) -> Snapshot {
-    state("the time", move |view| times.contains(&view.now().0))
+    state("the time", move |view| {
+        view.has_reached(VirtualTime(times.start)) && !view.has_reached(VirtualTime(times.end))
+    })
 }
 
 pub fn agreement(name: usize, scope: &script::Scope) -> Agreed<u8> {

@@ -113,12 +113,12 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Gives a node a command. A paused node gets it on resuming; one that is down never does, and the log says so.
-    /// If the scenario itself has taken the node down, or leaves it paused, the run fails, since it is not what its script says.
+    /// If the node has yet to boot, or the scenario itself has taken it down or leaves it paused, the run fails, since it is not
+    /// what its script says.
     #[track_caller]
     pub fn command(&mut self, node: NodeId, command: L::Command) {
         note!(self, "command({node:?})");
-        self.refuse_if_taken_down(node, "a command");
-        self.boot_if_due(node);
+        self.prepare_for_input(node, "a command");
         let id = self.action_id();
         let (bytes, mut logged_at) = (encode_command(&command), None);
         self.act_between_turns(|world| {
@@ -157,8 +157,7 @@ impl<L: Launch> Sim<L> {
     #[track_caller]
     pub fn signal(&mut self, node: NodeId, signal: Signal) {
         note!(self, "signal({node:?}, {signal:?})");
-        self.refuse_if_taken_down(node, "a signal");
-        self.boot_if_due(node);
+        self.prepare_for_input(node, "a signal");
         let id = self.action_id();
         self.finish_pending_work();
         if self.proceed().is_ok() {
@@ -288,16 +287,24 @@ impl<L: Launch> Sim<L> {
         });
     }
 
+    /// Boots the node if that is due, and fails if it is then down by the scenario's own doing.
     #[track_caller]
-    fn refuse_if_taken_down(&mut self, node: NodeId, input: &str) {
-        let state = &self.world.nodes[node.index()];
-        if state.down_by_script || state.is_declared_gone {
-            let name = self.view().name(node);
-            let message =
-                format!("{name} is down, so it would never get it; restart it first, or test `view().is_up`");
-            let cause = format!("{input} went to a node that the scenario had taken down");
-            self.fail("checks-complete", &cause, message, std::panic::Location::caller().into());
+    fn prepare_for_input(&mut self, node: NodeId, input: &str) {
+        if !self.world.nodes[node.index()].is_taken_down() {
+            self.boot_if_due(node);
         }
+        let state = &self.world.nodes[node.index()];
+        let (cause, status, advice) = if state.is_taken_down() {
+            ("the scenario had taken down", "is down", "restart it first")
+        } else if state.has_yet_to_boot() {
+            ("had yet to boot", "has yet to boot", "let it boot first, use `command_within`")
+        } else {
+            return;
+        };
+        let message =
+            format!("{} {status}, so it would never get it; {advice}, or test `view().is_up`", state.name);
+        let cause = format!("{input} went to a node that {cause}");
+        self.fail("checks-complete", &cause, message, std::panic::Location::caller().into());
     }
 
     /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.

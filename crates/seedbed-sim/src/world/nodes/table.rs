@@ -78,6 +78,16 @@ impl NodeState {
         Status { is_up: self.up, is_paused: self.pause.is_some(), boots: self.boots, exit: self.exit }
     }
 
+    /// Whether the scenario has taken it down, by an action or by a declared step with no end.
+    pub fn is_taken_down(&self) -> bool {
+        self.down_by_script || self.is_declared_gone
+    }
+
+    /// Whether it takes part in the run, and has never booted.
+    pub fn has_yet_to_boot(&self) -> bool {
+        self.present && self.boots == 0
+    }
+
     /// Whether it is running, or is only waiting for a fault to end or for its boot.
     pub fn will_run(&self) -> bool {
         !self.paused_by_script

@@ -98,7 +98,7 @@ impl World {
         let mut nodes = self.scheduler.commands.overdue.iter().map(|&(node, _)| node);
         nodes.find(|node| {
             let state = &self.nodes[node.index()];
-            state.down_by_script || state.paused_by_script || state.is_declared_gone
+            state.is_taken_down() || state.paused_by_script || state.has_yet_to_boot()
         })
     }
 

@@ -1,7 +1,8 @@
 //! A node's clocks.
 //!
 //! Crates seed generators from clocks. Real machines never agree on the time, so here the readings differ by seed,
-//! node and boot. Every clock still advances exactly as virtual time does.
+//! node and boot. Every clock still advances exactly as virtual time does. Those that count from the machine's start
+//! begin again after a loss of power.
 
 use std::time::Duration;
 
@@ -43,7 +44,12 @@ impl Kernel {
 
     /// The reading of the monotonic clock.
     pub fn monotonic(&self) -> Duration {
-        self.clocks.monotonic + self.now.elapsed()
+        self.clocks.uptime.read(self.now)
+    }
+
+    /// The reading of the boot clock, which tells for how long the machine has been up.
+    pub(crate) fn uptime(&self) -> Duration {
+        self.read_clock(libc::CLOCK_BOOTTIME).expect("every machine has it")
     }
 
     /// The time since 1970.
@@ -61,13 +67,13 @@ impl Kernel {
         match clock {
             // Negative ids name the processor time of a given process or thread.
             libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID | ..0 => Ok(self.busy.spent),
-            _ => Ok(self.clocks.origin(clock)? + self.now.elapsed()),
+            _ => Ok(self.clocks.origin(clock)?.read(self.now)),
         }
     }
 
     /// When `clock` shows `reading`. That may be in the past.
     pub(crate) fn time_of(&self, clock: libc::clockid_t, reading: Duration) -> Result<VirtualTime, Errno> {
-        Ok(VirtualTime::ZERO + reading.saturating_sub(self.clocks.origin(clock)?))
+        Ok(self.clocks.origin(clock)?.time_of(reading))
     }
 }
 

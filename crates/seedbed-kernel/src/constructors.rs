@@ -42,7 +42,7 @@ impl Kernel {
     pub fn end_constructors(&mut self) {
         self.busy = Busy::default();
         if self.setup.role == Role::Scenario {
-            self.clocks.monotonic += std::mem::replace(&mut self.now, VirtualTime::ZERO).elapsed();
+            self.clocks.uptime.reading += std::mem::replace(&mut self.now, VirtualTime::ZERO).elapsed();
         }
     }
 }

@@ -80,9 +80,9 @@ fn timerfd_settime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     timer.interval = interval;
     let clock = timer.clock;
     let is_absolute = flags as i32 & libc::TFD_TIMER_ABSTIME != 0 && !value.is_zero();
-    let before_run =
-        if is_absolute { kernel.clocks.origin(clock)?.saturating_sub(value) } else { Duration::ZERO };
-    let overdue = if interval.is_zero() { 0 } else { before_run.as_nanos().div_ceil(interval.as_nanos()) };
+    let before_origin =
+        if is_absolute { kernel.clocks.origin(clock)?.reading.saturating_sub(value) } else { Duration::ZERO };
+    let overdue = if interval.is_zero() { 0 } else { before_origin.as_nanos().div_ceil(interval.as_nanos()) };
     let value = value.saturating_add(Duration::from_nanos_u128(overdue * interval.as_nanos()));
     let due = if is_absolute { kernel.time_of(clock, value)? } else { now + value };
     kernel.timer(id)?.overdue = overdue as u64;

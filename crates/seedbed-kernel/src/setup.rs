@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use seedbed_format::NodeId;
-use seedbed_sim::{Ipv6Addresses, SplitMix64};
+use seedbed_sim::{Ipv6Addresses, PowerOn, SplitMix64};
 
 /// What a kernel is told when it starts.
 #[derive(Clone, Copy, Debug)]
@@ -14,6 +14,8 @@ pub struct Setup {
     pub node: Option<NodeId>,
     /// Which boot of the node this is, from 1.
     pub boot: u32,
+    /// When its machine last started, unless that was before the run.
+    pub power_on: Option<PowerOn>,
     /// Where peers look for this boot. The node owns every port of the IP address. If that is of IPv6, and
     /// not mapped, the node has no IPv4.
     pub address: SocketAddr,

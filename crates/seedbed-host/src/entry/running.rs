@@ -38,7 +38,16 @@ struct LoneMachine {
 impl LoneMachine {
     fn new(seed: u64) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
-        let setup = Setup { seed, node: None, boot: 0, address, prefix: 8, ipv6: None, role: Role::Scenario };
+        let setup = Setup {
+            seed,
+            node: None,
+            boot: 0,
+            power_on: None,
+            address,
+            prefix: 8,
+            ipv6: None,
+            role: Role::Scenario,
+        };
         Self { kernel: Kernel::new(setup).into(), disk: UnsafeCell::default() }
     }
 

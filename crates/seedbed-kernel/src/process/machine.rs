@@ -41,7 +41,7 @@ struct SystemInfo {
 
 pub(super) fn sysinfo(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let info = SystemInfo {
-        uptime_seconds: kernel.monotonic().as_secs(),
+        uptime_seconds: kernel.uptime().as_secs(),
         total_memory: MEMORY,
         free_memory: MEMORY / 2,
         processes: 1,

@@ -21,7 +21,7 @@ impl Kernel {
             "/etc/passwd" => format!("{USER_NAME}:x:{USER_ID}:{USER_ID}::{HOME}:/bin/sh"),
             "/proc/sys/kernel/osrelease" => RELEASE.into(),
             "/proc/uptime" => {
-                format!("{}.{:02} 0.00", self.monotonic().as_secs(), self.monotonic().subsec_millis() / 10)
+                format!("{}.{:02} 0.00", self.uptime().as_secs(), self.uptime().subsec_millis() / 10)
             }
             "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {}", self.process_id()),
             // Runtimes such as Node.js fail without these. The process always has 1 GiB, of which 64 MiB are resident.
@@ -46,7 +46,7 @@ impl Kernel {
             "/proc/stat" => {
                 let names = [String::new()].into_iter().chain(processors.map(|id| id.to_string()));
                 let times = String::from_iter(names.map(|id| format!("cpu{id}  0 0 0 0 0 0 0 0 0 0\n")));
-                format!("{times}btime {}", (self.calendar() - self.monotonic()).as_secs())
+                format!("{times}btime {}", (self.calendar() - self.uptime()).as_secs())
             }
             "/sys/devices/system/cpu/online" | "/sys/devices/system/cpu/possible" => {
                 format!("0-{}", processors.end - 1)

@@ -1,22 +1,47 @@
 //! Where a boot's clocks start.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use seedbed_format::VirtualTime;
+use seedbed_sim::SplitMix64;
 use seedbed_sim::disk::DATE;
 use syscalls::Errno;
 
 use crate::setup::Setup;
 
-/// The least that a monotonic clock reads at the start of a run. Code may subtract from an `Instant`.
-const UPTIME_SECONDS_MIN: u64 = 1_000_000;
+/// For how many seconds a machine has been up at the start of a run.
+const FIRST_UPTIME: Range<u64> = 1_000_000..2_000_000;
+
+/// For how many it has been up when its node boots after a loss of power.
+const STARTUP: Range<u64> = 5..60;
 
 /// How far a node's calendar may be ahead of virtual time, as between well synchronised machines.
 const LEAD_NANOS_MAX: u64 = 900_000;
 
-/// What the clocks read at the start of the run.
+/// What a clock reads at one time. From there it advances as virtual time does.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub time: VirtualTime,
+    pub reading: Duration,
+}
+
+impl Origin {
+    #[inline]
+    pub fn read(self, now: VirtualTime) -> Duration {
+        self.reading + (now.max(self.time) - self.time)
+    }
+
+    /// When the clock shows `reading`, or the origin's time if that is earlier.
+    pub fn time_of(self, reading: Duration) -> VirtualTime {
+        self.time + reading.saturating_sub(self.reading)
+    }
+}
+
 pub(crate) struct Clocks {
-    pub(crate) monotonic: Duration,
-    /// How far the calendar is ahead of [`DATE`].
+    /// That of the monotonic clock and of the boot clock, which agree on a machine that has never been suspended.
+    pub(crate) uptime: Origin,
+    /// How far the calendar is ahead of [`DATE`] at the start of the run.
     pub(crate) lead: Duration,
     /// How many nanoseconds it is ahead of that at present.
     pub(crate) skew: i64,
@@ -27,8 +52,12 @@ impl Clocks {
         let key = setup.machine_key();
         // Each boot adds a nanosecond, so that two boots at one instant read different times, and no clock goes back.
         let lead = Duration::from_nanos(key % LEAD_NANOS_MAX + u64::from(setup.boot));
-        let uptime = Duration::from_secs(UPTIME_SECONDS_MIN + (key >> 32) % UPTIME_SECONDS_MIN);
-        Self { monotonic: uptime + lead, lead, skew: 0 }
+        let (time, seconds, key) = match setup.power_on {
+            None => (VirtualTime::ZERO, FIRST_UPTIME, key),
+            Some(start) => (start.time, STARTUP, SplitMix64::scramble(key ^ u64::from(start.boot))),
+        };
+        let reading = Duration::from_secs(seconds.start + (key >> 32) % (seconds.end - seconds.start)) + lead;
+        Self { uptime: Origin { time, reading }, lead, skew: 0 }
     }
 
     pub(crate) fn calendar(&self) -> Duration {
@@ -36,15 +65,15 @@ impl Clocks {
     }
 
     #[inline]
-    pub(crate) fn origin(&self, clock: libc::clockid_t) -> Result<Duration, Errno> {
+    pub(crate) fn origin(&self, clock: libc::clockid_t) -> Result<Origin, Errno> {
         use libc::*;
         match clock {
-            _ if is_calendar(clock) => Ok(self.calendar()),
+            _ if is_calendar(clock) => Ok(Origin { time: VirtualTime::ZERO, reading: self.calendar() }),
             CLOCK_MONOTONIC
             | CLOCK_MONOTONIC_RAW
             | CLOCK_MONOTONIC_COARSE
             | CLOCK_BOOTTIME
-            | CLOCK_BOOTTIME_ALARM => Ok(self.monotonic),
+            | CLOCK_BOOTTIME_ALARM => Ok(self.uptime),
             _ => Err(Errno::EINVAL),
         }
     }

@@ -54,6 +54,7 @@ impl Node {
             seed,
             node: Some(NodeId(0)),
             boot: 1,
+            power_on: None,
             address,
             prefix: 8,
             ipv6: None,

@@ -80,7 +80,7 @@ fn padded(arguments: &[usize]) -> [usize; 6] {
 
 pub fn usual_setup() -> Setup {
     let (node, address) = (Some(NodeId(0)), address(OWN));
-    Setup { seed: 0, node, boot: 1, address, prefix: 8, ipv6: None, role: Role::Main }
+    Setup { seed: 0, node, boot: 1, power_on: None, address, prefix: 8, ipv6: None, role: Role::Main }
 }
 
 impl Machine {

@@ -33,6 +33,7 @@ impl World {
             return;
         }
         self.network.closed_ports.set_powered(node, false);
+        self.nodes.note_power_cut(node);
         self.end_unfinished_lines(|writer| writer == node);
         if let Some(waiting) = self.nodes.crash(node, id, decided, &mut self.timeline) {
             self.examine_stopped_node(node);

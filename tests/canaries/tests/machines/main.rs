@@ -8,5 +8,6 @@ mod pauses;
 mod setup;
 mod stores;
 mod tokio_nodes;
+mod uptime;
 
 use canaries::fixture;

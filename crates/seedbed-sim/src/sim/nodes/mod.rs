@@ -178,7 +178,7 @@ impl<L: Launch> Sim<L> {
     /// Takes a node's memory and timers, and the rest of its turn if a wait has stopped in one. The schedule decides
     /// which of its unsynced writes survive.
     /// The datagrams that it has sent stay in flight. This is a loss of power, so it also takes the unsynced writes of
-    /// a node that is down after a [`kill`](Self::kill).
+    /// a node that is down after a [`kill`](Self::kill), and the machine's monotonic clock starts again.
     pub fn crash(&mut self, node: NodeId) {
         note!(self, "crash({node:?})");
         let id = self.action_id();
@@ -186,7 +186,7 @@ impl<L: Launch> Sim<L> {
         self.act(|world| world.crash(node, id, false));
     }
 
-    /// As [`crash`](Self::crash), but only the node's process ends. Its writes stay visible, and stay unsynced.
+    /// As [`crash`](Self::crash), but only the node's process ends. Its writes stay visible and unsynced, and its clocks run on.
     pub fn kill(&mut self, node: NodeId) {
         note!(self, "kill({node:?})");
         let id = self.action_id();

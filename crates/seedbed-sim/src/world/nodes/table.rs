@@ -16,6 +16,7 @@ use crate::address::NODES_MAX;
 use crate::dice::{Branch, follow};
 use crate::disk::DiskLog;
 use crate::log::Log;
+use crate::port::PowerOn;
 use crate::queue::{Due, Task};
 use crate::record::{COMMAND_TAG, RecordKind};
 use crate::world::timeline::Timeline;
@@ -33,6 +34,10 @@ pub(crate) struct NodeState {
     pub boots: u32,
     /// The id of its latest boot, or of its first if it has not booted yet.
     pub boot_id: EventId,
+    /// When its machine last started, unless that was before the run.
+    pub power_on: Option<PowerOn>,
+    /// Whether its machine has lost power, and starts again with its next boot.
+    is_off: bool,
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
     /// What its next turn is told, if it has been paused since its last.
@@ -156,6 +161,8 @@ impl NodeTable {
             up: false,
             boots: 0,
             boot_id: follow(timeline.root(), Branch::FirstBoot, node.0.into()),
+            power_on: None,
+            is_off: false,
             pause: None,
             resumption: None,
             hears_resumptions: false,
@@ -187,6 +194,10 @@ impl NodeTable {
     pub fn note_down_by_script(&mut self, node: NodeId) {
         let state = &mut self.states[node.index()];
         state.down_by_script = state.present;
+    }
+
+    pub fn note_power_cut(&mut self, node: NodeId) {
+        self.states[node.index()].is_off = true;
     }
 
     pub fn note_declared_gone(&mut self, node: NodeId) {
@@ -234,6 +245,9 @@ impl NodeTable {
         (state.up, state.down_by_script, state.is_declared_gone) = (true, false, false);
         state.down_by_strategy = false;
         state.boots += 1;
+        if std::mem::take(&mut state.is_off) {
+            state.power_on = Some(PowerOn { boot: state.boots, time: timeline.now() });
+        }
         (state.is_signalled, state.exit) = (false, None);
         state.boot_id = id;
         state.next_boot = None;

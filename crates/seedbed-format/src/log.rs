@@ -85,6 +85,8 @@ pub enum Loss {
     TooLarge,
     /// Its receiver's NAT had no mapping that let it in.
     Nat,
+    /// Its socket's receive buffer was full.
+    Overflow,
 }
 
 /// The kinds of entry.

@@ -206,7 +206,7 @@ fn factors(entries: &[Entry]) -> Vec<Vec<usize>> {
                     Loss::TooLarge | Loss::Nat => {
                         ends.iter().filter_map(|end| impaired.get(&Some(*end))).max()
                     }
-                    Loss::Dropped | Loss::Damaged | Loss::Unreachable => None,
+                    Loss::Dropped | Loss::Damaged | Loss::Unreachable | Loss::Overflow => None,
                 });
             }
             _ => {}

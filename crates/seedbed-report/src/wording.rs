@@ -120,6 +120,7 @@ impl Names {
                 Loss::TooLarge => write!(out, "{label} lost: it exceeds the path's MTU"),
                 Loss::Nat if is_group(destination.ip()) => write!(out, "{label} lost: it crosses no NAT"),
                 Loss::Nat => write!(out, "{label} lost: the receiver's NAT keeps it out"),
+                Loss::Overflow => write!(out, "{label} lost: the receiver's socket is full"),
                 Loss::Unreachable => write!(out, "{label} lost: nothing listens at {destination}"),
             },
             What::Duplicate(Datagram { label, .. }) => write!(out, "{label} duplicated"),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
 use seedbed_sim::prefetch::take_first;
-use seedbed_sim::{ClosedPort, Place, SendOptions, SplitMix64};
+use seedbed_sim::{ClosedPort, Loss, Place, SendOptions, SplitMix64};
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
@@ -86,7 +86,7 @@ impl Kernel {
             self.report_stray(to);
         }
         match receiver {
-            Some(receiver) => self.deliver(receiver, datagram),
+            Some(receiver) => _ = self.deliver(receiver, datagram),
             None => self.refuse_locally(datagram),
         }
     }
@@ -98,7 +98,7 @@ impl Kernel {
         let is_member = !is_multicast || self.has_joined(to.ip, device);
         let loops = is_member && (multicast::loops(&self.inet(sender).options) || !is_multicast || !leaves);
         if loops {
-            self.deliver_to_all(datagram);
+            _ = self.deliver_to_all(datagram);
         }
         // Linux looks at a multicast's time to live only if the machine is a member, and for IPv6 only if it loops.
         let has_expired = hops == 0 && is_multicast && if to.ip.is_v4() { is_member } else { loops };
@@ -120,8 +120,8 @@ impl Kernel {
         !self.traffic.is_empty()
     }
 
-    /// Takes a datagram from the network, and says whether a socket is there for it.
-    pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> bool {
+    /// Takes a datagram from the network, or says why no socket has.
+    pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> Result<(), Loss> {
         let mut datagram = Datagram::new(from.into(), to.into(), payload.into());
         if !self.network.is_local(datagram.to.ip) {
             return self.arrive_for_group(&datagram);
@@ -130,17 +130,18 @@ impl Kernel {
             self.restore_answer(&mut datagram);
         }
         let in_v6_form = to.is_ipv6() && self.network.can_stand_for_v6(datagram.to.ip);
-        let Some(receiver) = self.socket_for(datagram.from, datagram.to, in_v6_form) else { return false };
+        let receiver = self.socket_for(datagram.from, datagram.to, in_v6_form).ok_or(Loss::Unreachable)?;
         self.ports.latest_receiver = Some(receiver);
-        self.deliver(receiver, datagram);
-        true
+        self.deliver(receiver, datagram)
     }
 
     #[cold]
-    fn arrive_for_group(&mut self, datagram: &Datagram) -> bool {
+    fn arrive_for_group(&mut self, datagram: &Datagram) -> Result<(), Loss> {
         let group = datagram.to.ip;
-        (self.network.is_broadcast(group) || self.has_joined(group, Device::Ethernet))
-            && self.deliver_to_all(datagram)
+        if !self.network.is_broadcast(group) && !self.has_joined(group, Device::Ethernet) {
+            return Err(Loss::Unreachable);
+        }
+        self.deliver_to_all(datagram)
     }
 
     /// Takes the news that a datagram, which started with `payload`, found nothing to receive it on another node.
@@ -175,19 +176,19 @@ impl Kernel {
         candidates.max_by(|one, other| fit(one.0, one.1).cmp(&fit(other.0, other.1))).map(|(id, _)| id)
     }
 
-    /// Gives a copy of a broadcast or a multicast to every socket that could receive it, and says whether there is one.
-    fn deliver_to_all(&mut self, datagram: &Datagram) -> bool {
+    /// Gives a copy of a broadcast or a multicast to every socket that could receive it. It is lost only if none takes one.
+    fn deliver_to_all(&mut self, datagram: &Datagram) -> Result<(), Loss> {
         let Datagram { from, to, device, .. } = *datagram;
         let sockets = self.sockets_on(Protocol::Udp, to.port);
         let receivers =
             sockets.filter(|(_, socket)| socket.takes_for_group(to.ip, device) && socket.hears(from));
         let receivers = Vec::from_iter(receivers.map(|(id, _)| id));
-        receivers.iter().for_each(|&receiver| self.deliver(receiver, datagram.clone()));
-        !receivers.is_empty()
+        let outcomes = receivers.into_iter().map(|receiver| self.deliver(receiver, datagram.clone()));
+        outcomes.reduce(Result::or).unwrap_or(Err(Loss::Unreachable))
     }
 
     /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.
-    fn deliver(&mut self, id: ObjectId, datagram: Datagram) {
+    fn deliver(&mut self, id: ObjectId, datagram: Datagram) -> Result<(), Loss> {
         let (arrival, arrived_at) = (self.calendar(), self.now);
         let socket = self.inet_mut(id);
         let (before, keeps_segments) = (
@@ -215,9 +216,11 @@ impl Kernel {
         } else {
             datagram.split(queue)
         }
-        if socket.unread.len() > before {
-            self.notify(id, EPOLLIN);
+        if socket.unread.len() == before {
+            return Err(Loss::Overflow);
         }
+        self.notify(id, EPOLLIN);
+        Ok(())
     }
 
     /// Answers a datagram from the machine itself that no socket takes.

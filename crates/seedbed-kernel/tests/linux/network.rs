@@ -11,7 +11,9 @@ const PEER: &str = "10.0.1.1:9000";
 
 /// Offers the node a datagram from its peer, and says whether a socket took it.
 fn arrive(node: &mut Machine, to: &str, payload: &[u8]) -> bool {
-    node.kernel().begin(VirtualTime::ZERO, &Input::Datagram { from: address(PEER), to: address(to), payload })
+    node.kernel()
+        .begin(VirtualTime::ZERO, &Input::Datagram { from: address(PEER), to: address(to), payload })
+        .is_none()
 }
 
 /// The source and the length of each datagram that the node has sent to the network.
@@ -96,8 +98,9 @@ fn the_receive_buffer_is_counted_in_bytes() {
         let mut node = Machine::model(0);
         let socket = node.bound(OWN);
         buffer.map(|bytes| node.set_option(socket, (SOL_SOCKET, SO_RCVBUF), bytes).unwrap());
-        assert!((0..1000).all(|_| arrive(&mut node, OWN, &vec![0; length])));
-        std::iter::from_fn(|| node.read(socket, 1).ok()).count()
+        let taken = (0..1000).filter(|_| arrive(&mut node, OWN, &vec![0; length])).count();
+        assert_eq!(std::iter::from_fn(|| node.read(socket, 1).ok()).count(), taken);
+        taken
     };
     assert_eq!([kept(1, None), kept(1200, None), kept(1200, Some(1 << 20))], [256, 92, 910]);
 }

@@ -2,6 +2,7 @@
 
 mod classifiers;
 mod closed_ports;
+mod full_sockets;
 mod names;
 mod own_ports;
 mod sending;

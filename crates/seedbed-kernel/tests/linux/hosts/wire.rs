@@ -192,7 +192,9 @@ impl Side {
             Kind::Datagram => Input::Datagram { from, to, payload: &payload },
             _ => Input::PortClosed(ClosedPort { source: to, destination: from }, &payload),
         };
-        if !kernel.begin(VirtualTime::ZERO, &input) && neighbour.is_none() {
+        if kernel.begin(VirtualTime::ZERO, &input) == Some(seedbed_sim::Loss::Unreachable)
+            && neighbour.is_none()
+        {
             payload.truncate(if to.is_ipv4() { RETURNED_MAX.0 } else { RETURNED_MAX.1 });
             self.wire.send(self.host, Packet::new(Kind::PortClosed, to, from, payload));
         }

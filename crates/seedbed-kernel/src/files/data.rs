@@ -94,16 +94,17 @@ fn read_from(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer], offse
     if let Content::Device(_) = disk[inode].content {
         return Ok(call.memory.scatter_valid(buffers, &vec![0; room])? as u64);
     }
-    if kernel.files.system_files.get(UPTIME) == Some(&inode) {
+    let length = if kernel.files.system_files.get(UPTIME) == Some(&inode) {
         let text = kernel.system_file(UPTIME).expect("every machine has it");
-        return Ok(call.memory.scatter_valid(buffers, text.get(start as usize..).unwrap_or_default())? as u64);
-    }
-    if start < pages(&disk, inode)?.length() {
-        check_alignment(kernel.descriptors[id].flags, start, buffers)?;
-    }
-    let range = start..start.saturating_add(room as u64);
-    kernel.files.mappings.collect(&mut disk, call.memory, inode, range.clone())?;
-    let length = call.memory.scatter_valid(buffers, &pages(&disk, inode)?.read(range))? as u64;
+        call.memory.scatter_valid(buffers, text.get(start as usize..).unwrap_or_default())?
+    } else {
+        if start < pages(&disk, inode)?.length() {
+            check_alignment(kernel.descriptors[id].flags, start, buffers)?;
+        }
+        let range = start..start.saturating_add(room as u64);
+        kernel.files.mappings.collect(&mut disk, call.memory, inode, range.clone())?;
+        call.memory.scatter_valid(buffers, &pages(&disk, inode)?.read(range))?
+    } as u64;
     if offset.is_none() {
         kernel.file(id).offset += length;
     }

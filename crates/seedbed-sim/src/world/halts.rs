@@ -36,9 +36,7 @@ impl World {
         let turn = Turn { conditions: Conditions { halts, carries_on: true, ..turn.conditions }, ..turn };
         let (earlier_effects, failure) = self.turns.carry_on(turn, &mut *self.host);
         self.nodes.forget_resumption(node);
-        if turn.conditions.has_backlog && turn.conditions.resumption.is_some() {
-            self.held_for_backlog = Some(node);
-        }
+        self.note_backlog(node, turn.conditions.has_backlog);
         self.take_reports(node, earlier_effects);
         let printed = self.host.take_printed(node);
         if !printed.is_empty() {

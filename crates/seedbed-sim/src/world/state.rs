@@ -67,7 +67,7 @@ pub(crate) struct World {
     pub questions: Questions,
     /// What the scenario is waiting for.
     pub awaited: Awaited,
-    /// The node whose halted thread is held until its backlog is there.
+    /// The node whose threads are held until its backlog is there.
     pub(super) held_for_backlog: Option<NodeId>,
     /// What has yet to go into a log that is wanted.
     pub late_output: RefCell<VecDeque<LateOutput>>,

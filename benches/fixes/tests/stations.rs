@@ -25,7 +25,7 @@ const LEASE: u64 = 8;
 const STORED: u64 = 9;
 
 /// What stands in for the source code.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Code {
     defect: String,
     /// Scales the timers that begin a race, in per cent.
@@ -37,7 +37,7 @@ struct Code {
     server: SocketAddr,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Stored,
     Wrong(String),

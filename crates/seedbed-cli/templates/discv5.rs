@@ -6,7 +6,7 @@ use seedbed_sigp::{Client, Sigp, bad_peers, nodes};
 seedbed_sigp::release!(Current = discv5, enr);
 seedbed_sigp::share!();
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 struct Ours;
 
 impl Client for Ours {

@@ -15,13 +15,13 @@ const PING: u8 = 0;
 const PONG: u8 = 1;
 
 /// What a test can ask of the node.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Command {
     Ping { id: u8, peer: SocketAddr },
 }
 
 /// What the node reports. Checks see these, never its memory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Event {
     Answered { id: u8 },
 }

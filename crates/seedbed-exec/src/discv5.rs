@@ -44,6 +44,13 @@ pub struct Config {
     profile: Option<Profile>,
 }
 
+impl PartialEq for Config {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { executable, identity, keyring, profile: _ } = self;
+        (executable, identity, keyring) == (&other.executable, &other.identity, &other.keyring)
+    }
+}
+
 impl Config {
     /// What the kit needs to configure any of the first `nodes` nodes of a run.
     ///
@@ -103,7 +110,10 @@ impl BlockingNode for TappedNode {
                 link.blocking_command();
                 panic!("the scenario gave a command to an executable that has no driver");
             },
-            Reader { hear: Box::new(move |_, line| link.publish("last line", &line)), emits_lines: false },
+            Reader {
+                hear: Box::new(move |_, line| link.publish("last line", &line.to_owned())),
+                emits_lines: false,
+            },
             move || Onlooker::attach(link, &identity, keyring),
         )
     }

@@ -24,7 +24,7 @@ const NOT_LOADED: &str = "could not be loaded";
 ///
 /// In those, each boot replaces `{address}` with the node's address, and `{ip}` and `{port}` with its parts. The arguments
 /// and variables of the node's `Setup` come after these.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Executable {
     image: String,
     program: String,

@@ -8,7 +8,6 @@ mod flags;
 mod helpers;
 mod libraries;
 mod modules;
-mod node_types;
 mod options;
 mod sites;
 mod sometimes;
@@ -165,7 +164,6 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     let has_trigger = declared.iter().chain(waived).any(is_trigger);
     let computed =
         computed.into_iter().chain(has_trigger.then(|| quote!(::seedbed::backend::COMPUTED_TRIGGER)));
-    let other_nodes = node_types::named_in(function.block.to_token_stream());
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_source(#former).with_waits(&[#(#waits),*]).play_declaring(
@@ -174,13 +172,6 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
             ::seedbed::harness::is_literal,
             |#sim| {
                 #sim.note_source(#hash, &[#((#parts, #hashes)),*]);
-                #[allow(clippy::needless_borrow)]
-                {
-                    #[allow(unused_imports)]
-                    use ::seedbed::backend::{Comparable as _, Opaque as _};
-                    (&::seedbed::backend::ConfigOf::nodes_of(#ident)).compare_in(#sim);
-                    #((&::seedbed::backend::ConfigOf::#other_nodes::default()).compare_in(#sim);)*
-                }
                 #ident(#sim)
             },
         )

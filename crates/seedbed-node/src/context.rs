@@ -4,12 +4,10 @@ use crate::driver::{Driver, TimerId};
 use crate::label::Label;
 use crate::message::Message;
 use crate::misconduct::Misconduct;
-use crate::round_trip::check_round_trip;
+use crate::round_trip::{check_round_trip, is_intact};
 use crate::time::VirtualTime;
-use crate::unwritten::Unwritten;
 use crate::value_type::ValueType;
-use serde::Serialize;
-use std::fmt::Debug;
+use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -110,12 +108,12 @@ impl<'a, E: Serialize> Context<'a, E> {
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     ///
-    /// A check that reads the value fails the run if a field that serde skips would not be what `Debug` shows here.
-    pub fn publish(&mut self, name: &str, value: &(impl Serialize + Debug)) {
+    /// A check that reads the value fails the run if its decoded copy does not equal it.
+    pub fn publish<'de>(&'de mut self, name: &str, value: &(impl Serialize + Deserialize<'de> + PartialEq)) {
         encode(self.scratch, value);
-        let unwritten = self.check.map(|_| Unwritten::of(value).to_bytes()).unwrap_or_default();
+        let is_intact = self.check.is_none() || is_intact(value, self.scratch);
         let text = serde_fmt::to_debug(value);
-        self.driver.publish_checked(name, self.scratch, ValueType::of(value), &text, &unwritten);
+        self.driver.publish_checked(name, self.scratch, ValueType::of(value), &text, is_intact);
     }
 
     /// Calls `compute`. No other node is given its result, since nothing can show that it depends only on the inputs.

@@ -67,7 +67,7 @@ pub trait Observer {
     ) {
         self.publish(name, value);
     }
-    /// The same with the value's [`Unwritten`](crate::Unwritten) contents, for the simulator.
+    /// The same for the simulator, which is told whether the value's decoded copy equals it.
     #[doc(hidden)]
     fn publish_checked(
         &mut self,
@@ -75,7 +75,7 @@ pub trait Observer {
         value: &[u8],
         value_type: ValueType<'static>,
         text: &dyn Display,
-        _unwritten: &[u8],
+        _is_intact: bool,
     ) {
         self.publish_typed(name, value, value_type, text);
     }

@@ -40,7 +40,6 @@ mod misconduct;
 mod node;
 mod round_trip;
 mod time;
-mod unwritten;
 mod value_type;
 
 pub use context::Context;
@@ -50,8 +49,6 @@ pub use message::Message;
 pub use misconduct::Misconduct;
 pub use node::Node;
 #[doc(hidden)]
-pub use round_trip::{check_round_trip, check_shape};
+pub use round_trip::{check_round_trip, describe_loss, is_intact};
 pub use time::{VirtualTime, micros, millis, secs};
-#[doc(hidden)]
-pub use unwritten::Unwritten;
 pub use value_type::ValueType;

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use std::fmt::Debug;
 use std::net::SocketAddr;
 
-impl<T: Serialize + DeserializeOwned + Debug + 'static> Message for T {}
+impl<T: Serialize + DeserializeOwned + Debug + PartialEq + 'static> Message for T {}
 
 /// A peer-to-peer node. Each method handles one input and returns without blocking.
 ///
@@ -15,7 +15,7 @@ impl<T: Serialize + DeserializeOwned + Debug + 'static> Message for T {}
 /// them and drops nothing; the next boot starts from the configuration and whatever was synced to the disk.
 pub trait Node: Sized + 'static {
     /// What every boot starts from. The simulator copies it in as bytes, as it does a [`Message`].
-    type Config: Serialize + DeserializeOwned + 'static;
+    type Config: Serialize + DeserializeOwned + PartialEq + 'static;
     /// What a test or an application can ask of the node.
     type Command: Message;
     /// What the node reports. Checks see these, never the node's memory.

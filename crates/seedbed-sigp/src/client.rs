@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::release::Release;
 
 /// An application of the `discv5` crate: its settings, its record and how it finds its bootnodes.
-pub trait Client: Clone + Send + Serialize + DeserializeOwned + 'static {
+pub trait Client: Clone + PartialEq + Send + Serialize + DeserializeOwned + 'static {
     /// The name that [`release!`](crate::release) gave to the client's release of the crate.
     type Release: Release;
 
@@ -58,7 +58,7 @@ impl<'a, R: Release> Own<'a, R> {
 /// The same client with no IP address in its record, so that it must learn one from its peers' votes.
 ///
 /// Nobody can call it until then, so a network's bootnodes must be of another type.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WithoutAddress<C>(pub C);
 
 impl<C: Client> Client for WithoutAddress<C> {

@@ -17,7 +17,7 @@ const SOME_V4: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(32, 0, 0, 1
 const SOME_V6: SocketAddr = SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x3000, 0, 0, 0, 0, 0, 0, 1)), 9000);
 
 /// The configuration of a [`Sigp`](crate::Sigp) node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup<C> {
     /// Whose settings it has.
     pub client: C,

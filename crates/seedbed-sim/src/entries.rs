@@ -157,7 +157,7 @@ impl Entries {
             RecordKind::Event(_) => What::Event(format!("{message:?}")),
             RecordKind::Publish(name, value, described) => {
                 let (_, shown) =
-                    postcard::take_from_bytes::<(ValueType<'_>, &[u8])>(world.log().bytes.get(described))
+                    postcard::take_from_bytes::<(ValueType<'_>, bool)>(world.log().bytes.get(described))
                         .expect("the node's port encoded it");
                 What::Publish(
                     text(name),

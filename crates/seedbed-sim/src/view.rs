@@ -8,7 +8,7 @@ use crate::world::nodes::table::NodeState;
 use crate::world::state::World;
 use seedbed_format::log::Datagram;
 use seedbed_format::{Exit, NodeId, VirtualTime};
-use seedbed_node::{Message, Unwritten, ValueType};
+use seedbed_node::{Message, ValueType, describe_loss};
 use std::net::SocketAddr;
 use std::panic::Location;
 
@@ -337,20 +337,16 @@ impl<'a> View<'a> {
         value: &[u8],
         value_type: &[u8],
     ) -> T {
-        let (value_type, unwritten): (ValueType<'_>, &[u8]) =
+        let (value_type, is_intact): (ValueType<'_>, bool) =
             postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {
             let (node, published, read) = (self.name(node), value_type.name, std::any::type_name::<T>());
             self.0.misreader.set(Some((reader, MISREAD)));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
-        if let Some(part) = Unwritten::lost_in(&value, unwritten, value_type.name) {
+        if !is_intact {
             self.0.misreader.set(Some((reader, MISREAD)));
-            let node = self.name(node);
-            panic!(
-                "{node} published `{name}`, but serde skips a field of `{part}`, which would lose its value. Stop \
-                 skipping it, or leave it out of `Debug` if no check reads it. Publish an address with a scope as text"
-            )
+            panic!("{} published `{name}`, but {}", self.name(node), describe_loss(value_type.name))
         }
         value
     }

@@ -94,8 +94,8 @@ pub mod strategy {
 /// What it takes to host a new kind of node, or to execute a scenario without a runner. Tests do not need it.
 pub mod backend {
     pub use seedbed_sim::{
-        Activation, COMPUTED_SOMETIMES, COMPUTED_TRIGGER, Comparable, ConfigOf, Host, HostedBoot, Input,
-        Opaque, Port, Process, Program, Scenario, Stage, Unsealed, WrittenWait, execute,
+        Activation, COMPUTED_SOMETIMES, COMPUTED_TRIGGER, Host, HostedBoot, Input, Port, Process, Program,
+        Scenario, Stage, Unsealed, WrittenWait, execute,
     };
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Defects;
 
 /// The configuration of a [`Larkspur`](crate::Larkspur) node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     /// The node's key and first payload.
     pub identity: Identity,

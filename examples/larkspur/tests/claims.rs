@@ -18,7 +18,7 @@ const REFRESHES: u8 = 1;
 const NO_NONCES: u8 = 2;
 const GIVES_UP_NONCES: u8 = 3;
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
 struct Claiming(Config, u8);
 
 impl DiscoveryConfig for Claiming {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 seedbed_sigp::release!(pub Current = discv5, enr);
 
 /// The crate's default settings.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plain {
     /// How many times a request is sent. The crate calls this `request_retries`.
     pub sends: u8,

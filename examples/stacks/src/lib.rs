@@ -37,7 +37,7 @@ pub struct Config {
 }
 
 /// What the node reports.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Note {
     /// It has replaced a peer's record.
     Stored {

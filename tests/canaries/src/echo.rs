@@ -26,7 +26,7 @@ const REPLY_LENGTH: usize = 1100;
 const HEADER_LENGTH: usize = 10;
 
 /// One node's place in the storm. Nodes must have consecutive numbers, at `Place::Lan` or `Place::Loopback`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     /// This node's rank in popularity, from 0.
     pub index: u32,
@@ -37,7 +37,7 @@ pub struct Config {
 }
 
 /// A node's last request has ended.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Done {
     /// How many of its requests expired.
     pub timeouts: u64,

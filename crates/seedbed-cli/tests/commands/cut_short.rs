@@ -10,7 +10,7 @@ use seedbed_runner::{Build, Options, Runner};
 
 use crate::fixture::{Project, Said};
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 enum Order {
     Say(u32),
     Allocate(usize),

@@ -21,7 +21,7 @@ const CLOSE: u64 = 3;
 const RENEW: u64 = 4;
 const EXPIRE: u64 = 5;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Command {
     /// Asks a peer until it answers.
     Ask(SocketAddr),
@@ -31,7 +31,7 @@ enum Command {
     Lease,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Answered,
     Wrong,
@@ -180,7 +180,7 @@ fn checks_in_a_row(sim: &mut Sim<Clerk>) -> Outcome {
     sim.check_eq("all are here", crowd.len(), 5)
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Job {
     Begun,
     Done,

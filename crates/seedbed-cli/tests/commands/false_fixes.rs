@@ -11,7 +11,7 @@ use crate::trials::{adapt, bisect, failure, keep, set_in};
 
 kinds! { Ask, Part }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Asked,
     Answered(u8),

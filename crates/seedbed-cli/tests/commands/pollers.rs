@@ -16,7 +16,7 @@ kinds! { Question, Answer }
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     peer: Option<SocketAddr>,
     boot_wait: Duration,
@@ -26,7 +26,7 @@ pub struct Config {
     takes_twice: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Taken {
     Right,
     Late,

@@ -16,7 +16,7 @@ kinds! { Beat }
 const BEAT: u64 = 0;
 const AUDIT: u64 = 1;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Code {
     audit_ms: u64,
     version: u8,

@@ -17,14 +17,14 @@ const WELCOME: u64 = 0;
 const WRITE: u64 = 1;
 const METRICS: u64 = 2;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Command {
     Join(SocketAddr),
     Put(SocketAddr),
     Gossip(SocketAddr),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Joined,
     Acked,

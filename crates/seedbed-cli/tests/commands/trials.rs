@@ -19,7 +19,7 @@ pub const RED: i32 = 101;
 const SUM: u8 = 3;
 const SAVED: u64 = 1;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Command {
     /// Asks a peer for its two parts, which add up to `SUM`.
     Ask(SocketAddr),
@@ -38,7 +38,7 @@ enum Command {
     Tidy,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Sum(u8),
     Tidied,

@@ -35,7 +35,7 @@ const ANSWER_SIZE: usize = 15;
 const PART_SIZE: usize = 3;
 
 /// The configuration of a [`BadPeer`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BadPeerConfig {
     identity: Identity,
     bootnodes: Vec<discovery::Record>,

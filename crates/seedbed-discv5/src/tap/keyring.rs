@@ -14,7 +14,7 @@ use crate::id::Id;
 ///
 /// A session's keys can be derived from the initiator's ephemeral secret, which never leaves the implementation, or
 /// from the recipient's node key. So the tap of an initiator needs the keys of its peers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Keyring {
     /// The source of the nodes' secrets, if these are the kit's.
     identities: Option<Identities>,
@@ -24,7 +24,7 @@ pub struct Keyring {
     entries: Vec<Entry>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Entry {
     id: [u8; 32],
     secret: [u8; 32],

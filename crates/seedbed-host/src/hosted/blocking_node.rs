@@ -41,7 +41,7 @@ use crate::seal::interruptibility::uninterrupted;
 /// ```
 pub trait BlockingNode: Sized + 'static {
     /// What every boot starts from. It is copied in as bytes.
-    type Config: Serialize + DeserializeOwned;
+    type Config: Serialize + DeserializeOwned + PartialEq;
     /// What a test can ask of the node, through [`Link::blocking_command`].
     type Command: Message;
     /// What the node reports, through [`Link::emit`].

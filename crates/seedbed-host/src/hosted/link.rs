@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use seedbed_format::schedule::Point;
-use seedbed_node::{Message, Unwritten, ValueType, VirtualTime, check_round_trip};
+use seedbed_node::{Message, ValueType, VirtualTime, check_round_trip, is_intact};
 use seedbed_sim::decode;
 use serde::Serialize;
 use tokio::io::Interest;
@@ -118,21 +118,24 @@ impl<T: Linked> Link<T> {
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
-    pub fn publish(self, name: &str, value: &(impl Serialize + std::fmt::Debug)) {
-        let (value_type, bytes, text, unwritten) = uninterrupted(|| {
+    ///
+    /// The value must own its data, so publish a `String` and not a `&str`. A check that reads it fails the run if its
+    /// decoded copy does not equal it.
+    pub fn publish(self, name: &str, value: &(impl Serialize + serde::de::DeserializeOwned + PartialEq)) {
+        let (value_type, bytes, text, is_intact) = uninterrupted(|| {
             // The value may lie behind locks. Once it has been read without a wait or a wake, no other thread has run
             // or wants those locks, so every reading is the same, and the one for the log leaves no trace.
             loop {
                 let calls = FUTEX_CALLS.get();
                 let (value_type, bytes) = (ValueType::of(value), encode(value));
-                let unwritten = Unwritten::of(value).to_bytes();
+                let is_intact = is_intact(value, &bytes);
                 if FUTEX_CALLS.get() == calls {
-                    return (value_type, bytes, log_text::of_value(&serde_fmt::to_debug(value)), unwritten);
+                    return (value_type, bytes, log_text::of_value(&serde_fmt::to_debug(value)), is_intact);
                 }
             }
         });
         points::pass(Point::Emit);
-        with_port(|_, port| port.publish_checked(name, &bytes, value_type, &{ text }, &unwritten));
+        with_port(|_, port| port.publish_checked(name, &bytes, value_type, &{ text }, is_intact));
         halts::note(|it| it.at_values);
         entry::halt_if_due();
     }

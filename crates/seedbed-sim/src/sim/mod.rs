@@ -4,7 +4,6 @@
 mod script;
 
 mod choices;
-pub(crate) mod configs;
 mod disks;
 mod dispatch;
 mod ending;

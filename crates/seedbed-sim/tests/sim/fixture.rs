@@ -12,7 +12,7 @@ use std::time::Duration;
 
 seedbed_node::kinds! { Ask, Answer }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Publishes each of these as `alarm`, after the delay.
     Set(Duration, Vec<bool>),

@@ -7,7 +7,9 @@ use seedbed_sim::{Faults, Outcome, Scenario, Sim, Stage, Unsealed, execute, publ
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+const LOSS: &str = "Report` would arrive as another value than was written";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Report {
     Evicted {
         #[serde(skip)]
@@ -19,6 +21,13 @@ enum Report {
         term: u8,
         leaders: Vec<u8>,
     },
+}
+
+/// It hides every field, and shows something that no copy has.
+impl std::fmt::Debug for Report {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Report").field("address", &std::ptr::from_ref(self)).finish()
+    }
 }
 
 /// Publishes and emits the report that has its number.
@@ -58,13 +67,13 @@ fn exchange<const EVENT: usize, const COMMAND: usize>(sim: &mut Sim<Reporter>) -
 #[test]
 fn an_event_or_a_command_that_would_lose_a_field_or_be_misread_is_refused() {
     assert_eq!(failure(|stage| stage.play(exchange::<0, 0>)), None);
-    for (failure, problem) in [
-        (failure(|stage| stage.play(exchange::<1, 0>)), "a field of `Evicted`"),
-        (failure(|stage| stage.play(exchange::<0, 1>)), "a field of `Evicted`"),
-        (failure(|stage| stage.play(exchange::<2, 0>)), "another value than was written"),
-        (failure(|stage| stage.play(exchange::<0, 2>)), "another value than was written"),
+    for failure in [
+        failure(|stage| stage.play(exchange::<1, 0>)),
+        failure(|stage| stage.play(exchange::<0, 1>)),
+        failure(|stage| stage.play(exchange::<2, 0>)),
+        failure(|stage| stage.play(exchange::<0, 2>)),
     ] {
-        assert!(failure.as_ref().is_some_and(|failure| failure.message.contains(problem)), "{failure:?}");
+        assert!(failure.as_ref().is_some_and(|failure| failure.message.contains(LOSS)), "{failure:?}");
     }
 }
 
@@ -78,6 +87,7 @@ impl Node for Publisher {
 
     fn boot(&number: &usize, cx: &mut Context<()>) -> Self {
         cx.publish("report", &report(number));
+        cx.publish("borrowed", &(vec!["text"], Some(&number.to_le_bytes()[..])));
         Self
     }
 
@@ -86,6 +96,8 @@ impl Node for Publisher {
 
 fn never_evicts<const REPORT: usize>(sim: &mut Sim<Publisher>) -> Outcome {
     sim.start("ada", REPORT);
+    let is_whole = |(texts, _): &(Vec<String>, Option<Vec<u8>>)| texts == &["text"];
+    sim.wait(published("borrowed", is_whole)).within(secs(1))?;
     let evicted = published("report", |report| matches!(report, Report::Evicted { count: 1.. }));
     sim.never("an eviction", evicted).during(secs(1))
 }
@@ -94,5 +106,14 @@ fn never_evicts<const REPORT: usize>(sim: &mut Sim<Publisher>) -> Outcome {
 fn a_published_value_is_read_unless_a_skipped_field_would_lose_its_value() {
     assert_eq!(failure(|stage| stage.play(never_evicts::<0>)), None);
     let lost = failure(|stage| stage.play(never_evicts::<1>));
-    assert!(lost.unwrap().message.contains("serde skips a field of `Evicted`"));
+    assert!(lost.unwrap().message.contains(LOSS));
+}
+
+#[test]
+fn a_published_value_that_nothing_reads_may_lose_a_field() {
+    fn only_starts(sim: &mut Sim<Publisher>) -> Outcome {
+        sim.start("ada", 1);
+        sim.run_for(secs(1))
+    }
+    assert_eq!(failure(|stage| stage.play(only_starts)), None);
 }

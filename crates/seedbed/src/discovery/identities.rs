@@ -32,7 +32,7 @@ struct Declared {
 }
 
 /// The identities that a [`Kit`](super::Kit) gives the nodes of one run. It can be part of a node's configuration.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Identities {
     seed: u64,
 }

@@ -15,13 +15,13 @@ pub const NOTE: &str = "note: ";
 pub type Input = char;
 
 /// When the node's history ends with `after`, it does this.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub after: String,
     pub act: Act,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Act {
     /// Sends a datagram to the node with this number.
     Send(u8, Input),
@@ -44,13 +44,13 @@ pub fn rule(after: impl ToString, act: Act) -> Rule {
     Rule { after: after.to_string(), act }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Handle(Input),
     Report,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     Emitted(Input),
     History(String),

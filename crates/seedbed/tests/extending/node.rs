@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     /// The bug: the node recognises a copy only of the request that it applied last.
     pub forgetful: bool,
 }
 
 /// Asks the node to send its next request to this address.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct SendTo(pub SocketAddr);
 
 /// The node has applied a request.

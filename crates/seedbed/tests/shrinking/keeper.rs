@@ -32,7 +32,7 @@ pub enum Bug {
     Crashes,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     /// It fetches from these, and pings them and the anchor. A node without any only answers.
     pub replicas: Vec<SocketAddr>,
@@ -45,7 +45,7 @@ pub struct Config {
     pub needs_quorum: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Put,
     /// Makes it lose the value.
@@ -54,7 +54,7 @@ pub enum Command {
     Idle,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     AnchorAnswered,
     Restored,

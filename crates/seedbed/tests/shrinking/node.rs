@@ -40,7 +40,7 @@ pub enum Bug {
     TrustsWritesTogether,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Role {
     Client(Job),
     Server,
@@ -48,7 +48,7 @@ pub enum Role {
     Bystander(SocketAddr),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     pub protocol: Protocol,
     pub bug: Option<Bug>,
@@ -57,7 +57,7 @@ pub struct Job {
     pub deadline: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Put,
     Get,
@@ -66,7 +66,7 @@ pub enum Command {
     Idle,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     Done,
     GaveUp,

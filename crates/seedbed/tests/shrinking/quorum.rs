@@ -9,14 +9,14 @@ use std::net::SocketAddr;
 
 kinds! { Beat, Ask, Answer, Prepare, Go }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Config {
     bug: String,
     /// Only the node that is judged has any.
     peers: Vec<SocketAddr>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Command {
     Beat(SocketAddr),
     Prepare(SocketAddr),

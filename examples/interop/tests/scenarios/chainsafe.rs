@@ -22,7 +22,7 @@ pub fn node_js(is_corrected: bool) -> Executable {
     Executable::new("chainsafe", "/bin/node").env("LIBRARY", library)
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Config {
     identity: Identity,
     bootnodes: Vec<Record>,
@@ -85,7 +85,7 @@ impl BlockingNode for Adapter {
             move |input| runtime.block_on(feed(link, &reporter, joins_at, input)),
             move |stream, line| match stream {
                 Stream::Output => hear(&hearer, line),
-                Stream::Error => link.publish("last error", &line),
+                Stream::Error => link.publish("last error", &line.to_owned()),
             },
         )
     }

@@ -22,7 +22,7 @@ enum Flaw {
     ReadsThreeParts,
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
 struct FlawedConfig(Config, Flaw);
 
 impl DiscoveryConfig for FlawedConfig {

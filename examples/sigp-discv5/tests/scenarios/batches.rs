@@ -8,7 +8,7 @@ use seedbed::discovery::{
 use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
 struct Config(Identity);
 
 impl DiscoveryConfig for Config {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 const SLEEP: Duration = millis(200);
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Config {
     identity: Identity,
     keyring: Keyring,

@@ -93,7 +93,7 @@ fn votes_add_an_address_to_a_full_record_and_keep_its_fields(sim: &mut Sim<Sigp<
 }
 
 /// Listens on IPv6 alone, and keeps no peer that it has not dialled.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 struct Aloof;
 
 impl Client for Aloof {
@@ -179,7 +179,7 @@ fn a_lookup_need_not_ask_a_peer_at_the_nodes_own_address(sim: &mut Sim<Sigp<Plai
     Ok(())
 }
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 struct Endless;
 
 impl Client for Endless {

@@ -11,7 +11,7 @@ use seedbed::prelude::*;
 use seedbed::{Damage, Forgery, Impairment, Link, Nat, NatKind, State, Tokio, TokioNode};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Config {
     number: u8,
     /// Whether its first record gives its address. If not, it must learn the address from its peers' votes.
@@ -20,10 +20,10 @@ struct Config {
 }
 
 /// Pings the node with this number and address, this many times at once.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Ping(u8, SocketAddr, u8);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Answered,
     Unanswered,

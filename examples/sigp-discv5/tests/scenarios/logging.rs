@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tracing::dispatcher::get_default;
 use tracing::{Dispatch, Level};
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Step {
     ReadIds,
     StartSubscriber,

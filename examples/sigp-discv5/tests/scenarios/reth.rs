@@ -6,7 +6,7 @@ use seedbed::prelude::*;
 use seedbed_sigp::{Client, Fields, Own, Sigp, WithoutAddress, bad_peers, nodes};
 use sigp_discv5::Current;
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Reth;
 
 impl Client for Reth {

@@ -14,7 +14,7 @@ use seedbed_discv5::packet::{Auth, Handshake, Header, Packet};
 use seedbed_discv5::{Keyring, Tap};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Config {
     identity: Identity,
     keyring: Keyring,

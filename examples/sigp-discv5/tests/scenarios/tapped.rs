@@ -41,7 +41,7 @@ fn the_tap_shows_a_node_that_gives_out_dead_peers(sim: &mut Sim<Tapped>) -> Outc
     tapped(sim)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Config {
     node: larkspur::Config,
     keyring: Keyring,

@@ -7,7 +7,7 @@ macro_rules! release {
 
             pub type Node = seedbed_sigp::Sigp<Plain>;
 
-            #[derive(Clone, serde::Serialize, serde::Deserialize)]
+            #[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
             pub struct Plain {
                 pub sends: u8,
             }

@@ -8,7 +8,7 @@ use seedbed_sigp::{Client, Fields, Own, Sigp, upgrading};
 
 use crate::releases::{v0_11, v0_12};
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 struct This;
 
 impl Client for This {

@@ -38,7 +38,7 @@ enum Role {
     Relay,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Config {
     node: NodeId,
     role: Role,
@@ -46,7 +46,7 @@ struct Config {
 }
 
 /// Each holds a multiaddress.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Command {
     Dial(String),
     Listen(String),
@@ -54,7 +54,7 @@ enum Command {
     Probe(NodeId, String),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Connected;
 
 fn multiaddr(address: SocketAddr, uses_tcp: bool) -> Multiaddr {

@@ -27,7 +27,7 @@ struct Behaviour {
 }
 
 /// A lookup has ended. `hit` says whether it returned its target.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Found {
     target: NodeId,
     hit: bool,

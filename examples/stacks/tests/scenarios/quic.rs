@@ -14,13 +14,13 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>
 
 const LENGTH: usize = 4000;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Role {
     Server { certificate: Vec<u8>, key: Vec<u8> },
     Client { certificate: Vec<u8>, server: SocketAddr },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     Echoed { intact: bool },
     Failed(String),

@@ -130,7 +130,7 @@ pub fn yield_a_while() {
     (0..100).for_each(|_| thread::yield_now());
 }
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 struct Plan {
     work: String,
     lock: String,

@@ -118,7 +118,7 @@ fn descend(kibibytes: usize) {
 }
 
 /// Wakes nobody whenever it is read, as the release of a hand-made lock does.
-#[derive(Debug)]
+#[derive(PartialEq, serde::Deserialize)]
 struct Notifier;
 
 impl serde::Serialize for Notifier {
@@ -128,11 +128,20 @@ impl serde::Serialize for Notifier {
     }
 }
 
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Peers(Mutex<BTreeSet<u32>>);
+
+impl PartialEq for Peers {
+    fn eq(&self, other: &Self) -> bool {
+        *self.0.lock().unwrap() == *other.0.lock().unwrap()
+    }
+}
+
 /// Publishes a set while another thread holds its lock.
 fn publish_behind_a_lock(link: Link<Blocking<Worker>>) {
-    let peers = Arc::new(Mutex::new(BTreeSet::<u32>::new()));
+    let peers = Arc::new(Peers::default());
     let shared = Arc::clone(&peers);
-    thread::spawn(move || (shared.lock().as_mut().unwrap().insert(1), link.blocking_sync()).0);
+    thread::spawn(move || (shared.0.lock().as_mut().unwrap().insert(1), link.blocking_sync()).0);
     thread::sleep(millis(1));
     link.publish("peers", &*peers);
     link.publish("notifier", &Notifier);

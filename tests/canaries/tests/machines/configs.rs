@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 struct Configured<C>(PhantomData<C>);
 
-impl<C: Serialize + DeserializeOwned + 'static> Node for Configured<C> {
+impl<C: Serialize + DeserializeOwned + PartialEq + 'static> Node for Configured<C> {
     type Config = C;
     type Command = ();
     type Event = ();
@@ -20,12 +20,11 @@ impl<C: Serialize + DeserializeOwned + 'static> Node for Configured<C> {
     fn on_datagram(&mut self, _: &mut Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-#[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+/// It has no `Debug`.
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Skipping(u8, #[serde(skip)] bool);
 
-/// It has no `Debug`.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Sparse(#[serde(skip_serializing_if = "Option::is_none")] Option<u8>, u8, Vec<u8>);
 
 #[seedbed::test(seeds = 1)]
@@ -44,6 +43,16 @@ fn a_config_may_not_lose_a_field(sim: &mut Sim<Configured<Skipping>>) -> Outcome
 #[seedbed::test(seeds = 1, fails = "scenario-completes")]
 fn nor_may_the_config_of_another_type_of_node(sim: &mut Sim<Configured<()>>) -> Outcome {
     sim.start_as::<Configured<Skipping>>("ada", Skipping(1, true));
+    Ok(())
+}
+
+fn start_skipping(sim: &mut Sim<Configured<()>>) {
+    sim.background_as::<Configured<Skipping>>("ada", || Skipping(1, true), VirtualTime::ZERO);
+}
+
+#[seedbed::test(seeds = 1, fails = "scenario-completes")]
+fn nor_may_one_whose_type_only_a_helper_names(sim: &mut Sim<Configured<()>>) -> Outcome {
+    start_skipping(sim);
     Ok(())
 }
 

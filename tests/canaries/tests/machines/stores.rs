@@ -14,7 +14,7 @@ use crate::fixture::{run, runner};
 
 type Fallible<T> = Result<T, Box<dyn std::error::Error>>;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Store {
     /// A file that is replaced by renaming another. The bug is not to sync the directory.
     Renamed,
@@ -22,7 +22,7 @@ enum Store {
     Database,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Report {
     /// The count that the boot found.
     Found(u64),

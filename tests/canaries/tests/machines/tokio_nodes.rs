@@ -22,7 +22,7 @@ kinds! { Greeting }
 /// Carries out each errand in a task, and emits what came of it.
 struct Clerk;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Errand {
     /// Binds this address, and from then on returns each datagram behind the socket's name.
     Serve(SocketAddr, String),
@@ -377,7 +377,7 @@ fn in_batch(mut buffers: Vec<Vec<u8>>, call: impl FnOnce(*mut libc::mmsghdr, u32
     messages[..handled as usize].iter().zip(&buffers).map(describe).collect()
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Evicted(u8, #[serde(skip)] u8);
 
 /// Emits its configuration in a field that serde skips.
@@ -411,6 +411,6 @@ fn a_skipped_field_that_has_a_value_fails_the_run_where_it_is_emitted() {
     };
     assert_eq!(failure("0"), None);
     let failure = failure("3").unwrap();
-    assert!(failure.message.contains("a field of `Evicted`"), "{failure:?}");
+    assert!(failure.message.contains("Evicted` would arrive as another value"), "{failure:?}");
     assert_eq!(failure.location.unwrap().file, file!());
 }

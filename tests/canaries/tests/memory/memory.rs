@@ -18,7 +18,7 @@ use crate::fixture::{attempt, events, in_shell, run, runner, runner_with};
 const MIB: usize = 1 << 20;
 
 /// Something that a [`Prober`] does, and reports on.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Probe {
     /// Reads and then changes each kind of state that belongs to a process.
     ProcessState,

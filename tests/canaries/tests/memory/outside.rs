@@ -15,7 +15,7 @@ use crate::fixture::{attempt, events, run, runner};
 use crate::memory::seeds;
 
 /// An event whose `Debug` makes maps.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Wordy;
 
 impl fmt::Debug for Wordy {

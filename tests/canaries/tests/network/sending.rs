@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// It reports whether the heap's next free blocks were the same afterwards.
 struct Doubler;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Heap {
     Unknown,
     Same,

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 /// Does one job on a socket at its own address, and emits what came of it.
 struct Worker;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum Job {
     /// Sends one datagram to each address.
     Send(Vec<SocketAddr>),

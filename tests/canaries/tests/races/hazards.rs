@@ -21,7 +21,7 @@ enum Bug {
     CannotReadOldState,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Config {
     name: u8,
     /// The node that it polls, and that node's address.
@@ -40,7 +40,7 @@ struct Packet {
     padding: Vec<u8>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Event {
     /// It has heard this many polls in a row from a client that had no answer to the one before.
     Repeated(u32),

@@ -12,7 +12,7 @@ kinds! { Hello, Welcome, Question, Answer, Note }
 /// How long a node waits for both parts of an answer.
 pub const TIMEOUT: Duration = millis(100);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Sends a `Hello`, which is answered with a `Welcome`.
     Greet(SocketAddr),

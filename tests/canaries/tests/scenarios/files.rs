@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::fixture::{HOSTINGS, canary, events, run, runner};
 use crate::seal::without_guards;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Job {
     /// Overwrites `/data` with this byte, and does not sync it.
     Write(u8),

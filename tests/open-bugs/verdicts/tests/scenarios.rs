@@ -146,7 +146,7 @@ fn polls(sim: &mut Sim<Slow>) -> Outcome {
     sim.check("it is ready", sim.view().published(ada, "ready") == Some(true))
 }
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
 struct Buffer(Vec<u8>);
 
 impl std::fmt::Debug for Buffer {

@@ -11,13 +11,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::fixture::{run, runner};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Role {
     Server,
     Client { primary: SocketAddr, backups: Vec<SocketAddr> },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Stranded;
 
 struct Peer;

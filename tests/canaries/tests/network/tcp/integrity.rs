@@ -15,7 +15,7 @@ use crate::fixture::{run, runner};
 /// Echoes every connection. When it is told to, it sends so many random bytes through a peer.
 struct Mirror;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Echoed {
     is_whole: bool,
 }

@@ -24,14 +24,14 @@ const PERIOD: Duration = millis(500);
 const SILENCE_MAX: Duration = secs(5);
 const REDIAL: Duration = secs(2);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Config {
     own: u32,
     addresses: Vec<SocketAddr>,
     bug: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Heard(u32);
 
 struct Peer {

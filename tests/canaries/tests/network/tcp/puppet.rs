@@ -11,7 +11,7 @@ use socket2::{Domain, SockAddr, SockAddrStorage, Socket, TcpKeepalive, Type};
 
 use Order::*;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     Listen,
     StopListening,
@@ -115,7 +115,7 @@ impl Puppet {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Done(pub String);
 
 impl BlockingNode for Puppet {

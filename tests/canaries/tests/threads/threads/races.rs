@@ -25,7 +25,7 @@ const ROUNDS: u8 = 30;
 /// Sells one seat for each round. Each of its clerks takes a request, sees whether the seat is free, and then takes it.
 struct BoxOffice;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Settings {
     /// What a clerk does between looking and taking.
     gap: String,
@@ -33,7 +33,7 @@ struct Settings {
     fixed: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Note {
     Looked,
     SoldTwice,

@@ -1,6 +1,6 @@
 # EB6. `delivery-handled/timeout` misses a timer that sends a request and gives it up in the same turn
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the latest fixes, a model. Class: small. The fix of [BY7](BY7-refusal-beside-a-timer.md) caused it.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** That fix passes over each request that began after the timer, and not only one that was never sent.
 
-**Fix.** None was built, for lack of time. Judging such a request if it has left should do. BY7's fix stays, since that bug turned a correct node red in a shipped scenario.
+**Fix.** Only a request that has not left is passed over. With a tap that is this very request, and without one, any datagram to its peer that can carry a request.
 
-**Test.** Expected to fail: `tests/open-bugs/EB6/run`.
+**Test.** `a_request_that_has_left_may_not_be_given_up_in_the_turn_that_began_it` fails without the fix.

@@ -3,8 +3,8 @@
 use larkspur::{Config, Larkspur};
 use seedbed::backend::{Scenario, Unsealed, execute};
 use seedbed::discovery::{
-    Command, DiscoveryConfig, DiscoveryNode, Event, GivenUp, Identity, Network, NodeType, Profile, Record,
-    Reports,
+    Command, DiscoveryConfig, DiscoveryNode, Event, GivenUp, Identity, LookupId, Network, NodeType, Profile,
+    Record, Reports,
 };
 use seedbed::{Context, Faults, Node, secs};
 use seedbed_format::Strategy;
@@ -102,8 +102,8 @@ fn even_a_short_run_exercises_every_rule_that_an_honest_profile_claims() {
     let demands = demands::<HONEST>(0);
     assert_eq!(
         demands.len(),
-        18 + 6 + 1,
-        "all but the two rules that need pings, six of them for each type, and that the second type runs: {demands:#?}"
+        28 + 6 + 1,
+        "the rules that need no pings, losses or long tail, six of them for each type, and that the second type runs: {demands:#?}"
     );
     assert!(demands.values().all(|&exercised| exercised), "{demands:#?}");
 }
@@ -166,10 +166,14 @@ macro_rules! unmet_in {
                 })
             },
         };
-        let runs = Vec::from_iter((0..4).flat_map(|seed| sometimes_under(Strategy::Guided, &scenario, seed)));
-        let is_met = |name: &String| runs.contains(&(name.clone(), true));
-        Vec::from_iter(BTreeMap::from_iter(runs.clone()).into_keys().filter(|name| !is_met(name)))
+        unmet_over(0..4, &scenario)
     }};
+}
+
+fn unmet_over(seeds: std::ops::Range<u64>, scenario: &Scenario) -> Vec<String> {
+    let runs = Vec::from_iter(seeds.flat_map(|seed| sometimes_under(Strategy::Guided, scenario, seed)));
+    let is_met = |name: &String| runs.contains(&(name.clone(), true));
+    Vec::from_iter(BTreeMap::from_iter(runs.clone()).into_keys().filter(|name| !is_met(name)))
 }
 
 #[test]
@@ -215,4 +219,76 @@ impl Node for Idle {
     }
 
     fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
+}
+
+/// The profile's `lookup_recall`, and whether it says that the node reports its table.
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+struct Recalling(Config, u32, bool);
+
+impl DiscoveryConfig for Recalling {
+    fn profile(&self) -> Profile {
+        let reports = Reports { table: self.2, ..Reports::NONE };
+        Profile { lookup_recall: self.1, reports, ..Profile::DEFAULT }
+    }
+
+    fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
+        Config::first_record(identity, addr)
+    }
+}
+
+/// Its table stays empty, and its lookups ask nobody and find nobody.
+struct Useless(u32);
+
+impl Node for Useless {
+    type Config = Recalling;
+    type Command = Command;
+    type Event = Event;
+
+    fn boot(config: &Recalling, cx: &mut Context<Event>) -> Self {
+        cx.emit(&Event::Published(Config::first_record(&config.0.identity, cx.address())));
+        Useless(0)
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_command(&mut self, cx: &mut Context<Event>, command: Command) {
+        let Command::Lookup { ticket, target } = command else { return };
+        self.0 += 1;
+        let lookup = LookupId(self.0);
+        cx.emit(&Event::LookupStarted { lookup, ticket: Some(ticket), target: target.tag() });
+        cx.emit(&Event::LookupEnded { lookup, found: Default::default() });
+    }
+}
+
+/// What sixteen runs of such nodes leave unmet.
+fn unmet_by_useless<const RECALL: u32, const TABLE: bool>() -> Vec<String> {
+    let scenario = Scenario {
+        name: "network",
+        parameters: Vec::new,
+        faults: Faults::empty(),
+        body: |stage| {
+            stage.play::<Useless>(|sim| {
+                let useless = NodeType::of::<Useless>(|identity, bootnodes| {
+                    Recalling(Config::new(identity, bootnodes), RECALL, TABLE)
+                });
+                let checks = "lookup-recall".parse().unwrap();
+                Network { nodes: 8, checks, ..Network::STOCK }.run(sim, &[useless])
+            })
+        },
+    };
+    unmet_over(0..16, &scenario)
+}
+
+#[test]
+fn lookups_that_find_nobody_are_green_only_if_recall_is_given_up() {
+    const RULE: &str = "to judge that lookups return the nodes that really are closest";
+    const DEFAULT: u32 = Profile::DEFAULT.lookup_recall;
+    assert_eq!(
+        unmet_by_useless::<DEFAULT, false>(),
+        [format!(
+            "`lookup-recall` is able {RULE} (set `Reports::table`, or give it up with `lookup_recall: 0`)"
+        )]
+    );
+    assert_eq!(unmet_by_useless::<DEFAULT, true>(), [format!("`lookup-recall` has occasion {RULE}")]);
+    assert!(unmet_by_useless::<0, false>().is_empty() && unmet_by_useless::<0, true>().is_empty());
 }

@@ -163,6 +163,7 @@ impl<const FIRST_SEQ: u64> DiscoveryConfig for Config<FIRST_SEQ> {
                 lookup_deadline: own.lookup_deadline,
                 settling: own.settling,
                 session_limit: own.session_limit,
+                lookup_recall: if table { Profile::DEFAULT.lookup_recall } else { 0 },
                 reports,
                 gives_up,
                 ..Profile::DEFAULT
@@ -172,7 +173,7 @@ impl<const FIRST_SEQ: u64> DiscoveryConfig for Config<FIRST_SEQ> {
                 refreshes_records: both,
                 reply_timeout: if reports.shows_lookup_requests() { own.reply_timeout } else { Profile::DEFAULT.reply_timeout },
                 sends_within: own.sends_within.filter(|_| reports.lookup_requests),
-                lookup_recall: if table { own.lookup_recall } else { Profile::DEFAULT.lookup_recall },
+                lookup_recall: if table { own.lookup_recall } else { 0 },
                 upkeep: Upkeep {
                     checks_peers_within: own.upkeep.checks_peers_within.filter(|_| both),
                     saves_peers: both,

@@ -41,6 +41,9 @@ pub struct Profile {
     pub lookup_deadline: Duration,
     /// How long after first sending a challenge the node accepts an answer to it.
     pub challenge_lifetime: Duration,
+    /// The longest that a handshake waits between being read and being checked, as for a thread that sleeps. The node
+    /// may refuse it if its challenge can have expired meanwhile.
+    pub handshake_check_delay: Duration,
     /// How long after first sending a challenge the node is sure to refuse an answer to it.
     pub challenge_expires_within: Duration,
     /// Whether a new challenge to a peer takes the place of an unexpired one, as the specification had it before August
@@ -73,6 +76,7 @@ pub struct Profile {
     /// How many nodes a lookup returns that the node began by itself, if that is not `lookup_size`.
     pub own_lookup_size: Option<usize>,
     /// The percentage of the live nodes closest to their targets that lookups return, on average, once faults stop.
+    /// Judging it needs [`Reports::table`]. A 0 gives it up, and lookups that find nobody may then pass.
     pub lookup_recall: u32,
     /// The most requests that one lookup has open, if there is a limit.
     pub lookup_parallelism: Option<usize>,
@@ -117,6 +121,7 @@ impl Profile {
         keeps_partial_replies: false,
         lookup_deadline: Duration::from_secs(70),
         challenge_lifetime: Duration::from_secs(1),
+        handshake_check_delay: Duration::ZERO,
         challenge_expires_within: Duration::from_secs(60),
         replaces_challenges: false,
         drops_session_on_challenging: false,
@@ -153,6 +158,7 @@ impl Profile {
     pub const TAP_ALONE: Profile = Profile {
         reports: Reports { table: false, ..Reports::TAPPED },
         gives_up: GivenUp { split_replies: true, ..GivenUp::NOTHING },
+        lookup_recall: 0,
         tap_alone: true,
         ..Profile::DEFAULT
     };

@@ -569,6 +569,10 @@ impl Fixture {
         violation.circumstance.expect("the check says what led to it")
     }
 
+    pub fn message(&self) -> &str {
+        &self.judge.findings.violations.first().expect("a check has failed").message
+    }
+
     pub fn is_blind(&self) -> bool {
         self.judge.findings.blind_spot.is_some()
     }

@@ -183,6 +183,11 @@ impl Judge {
         self.checks.awaits_command()
     }
 
+    /// Notes that the run is over.
+    pub fn finish(&mut self) {
+        self.checks.finish(&mut self.findings);
+    }
+
     /// Lets one check look at a node again, as it asked to.
     pub fn ring_alarm(&mut self, check: Check, node: NodeId) {
         self.findings.release = self.history[node].release;

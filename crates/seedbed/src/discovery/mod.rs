@@ -6,6 +6,7 @@
 
 mod checks;
 mod circumstances;
+mod demands;
 mod excuses;
 mod findings;
 #[cfg(test)]

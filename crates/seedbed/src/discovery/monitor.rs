@@ -217,6 +217,7 @@ impl Monitor<Event> for KitMonitor {
             sample(judge, review.view);
             pass_on(judge, review);
         }
+        judge.finish();
     }
 
     fn report(&self, coverage: &mut Coverage) {

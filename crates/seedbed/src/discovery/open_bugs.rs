@@ -16,15 +16,6 @@ fn a_slow_node_may_not_ignore_the_first_of_two_requests() {
 }
 
 #[test]
-#[ignore = "AA34 is a limit"]
-fn a_challenge_may_expire_while_the_thread_that_checks_its_answer_sleeps() {
-    let mut fixture = Fixture::with(Check::ValidHandshakeAccepted, TAPPED);
-    let handshake = fixture.handshake(BOB, ADA);
-    fixture.wait(CHALLENGE_LIFETIME - millis(10)).deliver(&handshake);
-    fixture.wait(millis(20)).wake(ADA).wait(secs(1)).holds();
-}
-
-#[test]
 #[ignore = "AB3 is open"]
 fn the_request_in_a_handshake_may_not_be_sent_again_at_once() {
     let mut fixture = Fixture::watched_by(CheckSet::ALL, TAPPED);

@@ -1,11 +1,9 @@
-//! The rules that the stock checks are made of, and when a run of the stock scenario is expected to exercise each.
+//! The rules that the stock checks are made of, and which profiles each binds and can fail.
 //!
 //! A rule is counted apart from the other rules of its check, so one that never had anything to judge cannot hide
 //! behind one that did.
 
 use super::checks::names::Check;
-use super::parameters::Network;
-use super::shape::{Shape, Traits};
 use seedbed_node::discovery::{Profile, RateLimits, Reports};
 
 macro_rules! rules {
@@ -104,7 +102,7 @@ rules! {
 impl Rule {
     /// Whether the events of a node with this profile let the rule fail.
     #[inline(always)]
-    fn is_shown_by(self, profile: &Profile) -> bool {
+    pub fn is_shown_by(self, profile: &Profile) -> bool {
         use Rule::*;
         let Reports { table, answers, handshakes, encryptions, .. } = profile.reports;
         let own_requests = profile.reports.shows_lookup_requests();
@@ -162,10 +160,11 @@ impl Rule {
 
     /// Whether the profile makes the promise, if this is a rule that a node need not keep.
     #[inline(always)]
-    fn promise(self, profile: &Profile) -> Option<bool> {
+    pub fn promise(self, profile: &Profile) -> Option<bool> {
         let Profile { upkeep, defences, .. } = profile;
         Some(match self {
             Rule::Rejoins => profile.rejoins_within.is_some(),
+            Rule::LookupRecall => profile.lookup_recall > 0,
             Rule::RefreshesRecords => profile.refreshes_records,
             Rule::AnswerWithholdsDead => upkeep.withholds_after_failures.is_some(),
             Rule::DeadPeerEvicted => upkeep.evicts_after_failures.is_some(),
@@ -203,150 +202,5 @@ impl Rule {
     #[inline(always)]
     pub fn judges(self, profile: &Profile) -> bool {
         self.is_promised(profile) && self.is_shown_by(profile)
-    }
-
-    /// What to do about it, if a node with this profile must be held to the rule and no run could ever do that.
-    /// `is_answered` says whether any node of the network reports its answers.
-    pub fn blind_spot(self, profile: &Profile, is_answered: bool) -> Option<&'static str> {
-        const PROMISED: &str = "emit the events that it needs, or withdraw the profile's promise";
-        let Profile { gives_up, upkeep, .. } = profile;
-        let (is_needed, remedy) = match self {
-            Rule::ReplyWhole => {
-                (!gives_up.split_replies, "set `Reports::answers` or `GivenUp::split_replies`")
-            }
-            Rule::HandshakeAccepted => {
-                (!gives_up.handshakes, "set `Reports::handshakes` or `GivenUp::handshakes`")
-            }
-            Rule::NonceUnique => (!gives_up.nonces, "set `Reports::encryptions` or `GivenUp::nonces`"),
-            // These bind every node, and a promise makes them stricter.
-            Rule::LookupAsksWell => (profile.lookup_parallelism.is_some(), PROMISED),
-            Rule::LookupRecall => (profile.lookup_recall > Profile::DEFAULT.lookup_recall, PROMISED),
-            Rule::WaitsForReply => (profile.reply_timeout > Profile::DEFAULT.reply_timeout, PROMISED),
-            Rule::LivePeerKept => (upkeep.evicts_only_for_room, PROMISED),
-            Rule::LookupResultSound => {
-                return (profile.lookup_returns_responders && !Rule::LookupAsksWell.is_shown_by(profile))
-                    .then_some(PROMISED);
-            }
-            Rule::PartialReplyKept => {
-                return (profile.keeps_partial_replies && !is_answered).then_some(PROMISED);
-            }
-            _ => (self.promise(profile) == Some(true), PROMISED),
-        };
-        (is_needed && !self.is_shown_by(profile)).then_some(remedy)
-    }
-
-    /// Whether every node must be held to the rule, unless it gives it up by name.
-    pub fn is_always_demanded(self) -> bool {
-        matches!(self, Rule::NonceUnique | Rule::HandshakeAccepted | Rule::ReplyWhole)
-    }
-
-    /// Whether each type of node in a network must exercise the rule, so that one type's optional events cannot stand in
-    /// for another's. A short run gives only some nodes an occasion for the other rules.
-    pub fn is_demanded_of_each_type(self) -> bool {
-        use Rule::*;
-        matches!(
-            self,
-            NonceUnique
-                | HandshakeAccepted
-                | ReplyWhole
-                | ReplyMatchesRequest
-                | StoredRecordRises
-                | LookupFindsClosest
-                | RefreshesRecords
-        )
-    }
-
-    /// Whether a node with this profile claims to keep the rule, and a run of this shape has the activity that tests it.
-    pub fn is_claimed(self, profile: &Profile, network: &Network, traits: Traits) -> bool {
-        let reports = profile.reports;
-        let calm = network.calm > 0;
-        // Nodes that are all left alone get only the few probes of the calm tail.
-        let is_commanded = !traits.contains(Traits::ALL_ALONE);
-        let requests = !network.request_interval.is_zero() && is_commanded;
-        let lookups = !network.lookup_interval.is_zero() && (is_commanded || calm);
-        let updates = !network.update_interval.is_zero() && is_commanded;
-        let joins = network.bootnodes > 0;
-        let lookups_ask = lookups && joins && reports.shows_lookup_requests();
-        let any_requests = requests || lookups_ask;
-        // A tap does not show what a node made of a reply.
-        let reported_requests = requests || (lookups_ask && reports.lookup_requests);
-
-        let has_activity = match self {
-            Rule::NonceUnique | Rule::HandshakeAccepted => any_requests,
-            Rule::ReplyWhole => reported_requests,
-            // Such a node need never ask anything, or change its record.
-            _ if profile.tap_alone => self == Rule::BootPublishes,
-            // These shapes may leave any other rule with nothing to judge, and the next seeds have other shapes.
-            _ if network.shape == Shape::Any
-                && traits.intersects(Traits::SOME_WORK | Traits::ALL_ALONE | Traits::SMALL_CACHES) =>
-            {
-                false
-            }
-            Rule::BootPublishes | Rule::LearntRecordIsStored => true,
-            Rule::RequestEnds | Rule::ReplyMatchesRequest => reported_requests,
-            Rule::RequestStarts => requests,
-            Rule::LookupEnds | Rule::LookupStarts => lookups,
-            Rule::UpdateIsPublished | Rule::OwnRecordRises => updates,
-            Rule::DatagramFits => requests || joins,
-            Rule::StoredRecordRises => updates && any_requests,
-            Rule::UndisturbedRequestSucceeds => any_requests,
-            Rule::CalmRequestSucceeds => calm && any_requests,
-            Rule::LookupFindsSomeone => calm && lookups_ask,
-            // A reply can name somebody only if there is a third node.
-            Rule::LookupFindsClosest => calm && lookups_ask && network.nodes > 2,
-            Rule::Rejoins => joins,
-            Rule::RefreshesRecords => calm && updates,
-            // The other rules need a shape or a turn of events that a short test may lack.
-            _ => false,
-        };
-        has_activity && self.judges(profile)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::discovery::fixture::*;
-
-    fn blind_spots(profile: Profile) -> Vec<Rule> {
-        Rule::ALL
-            .into_iter()
-            .filter(|rule| rule.blind_spot(&profile, profile.reports.answers).is_some())
-            .collect()
-    }
-
-    #[test]
-    fn split_replies_handshakes_and_nonces_are_reported_or_given_up_by_name() {
-        assert_eq!(
-            blind_spots(Profile::DEFAULT),
-            [Rule::ReplyWhole, Rule::HandshakeAccepted, Rule::NonceUnique]
-        );
-        let gives_up = GivenUp { nonces: true, ..GivenUp::NOTHING };
-        let reports = Reports { answers: true, ..Reports::NONE };
-        assert_eq!(blind_spots(Profile { gives_up, reports, ..Profile::DEFAULT }), [Rule::HandshakeAccepted]);
-        assert_eq!(blind_spots(DILIGENT), []);
-    }
-
-    #[test]
-    fn a_promise_that_tightens_a_rule_needs_its_events_too() {
-        let reports = Reports { lookup_requests: false, table: false, ..Reports::ALL };
-        let plain = || Profile { reports, ..Profile::DEFAULT };
-        let upkeep = Upkeep { evicts_only_for_room: true, ..Upkeep::NONE };
-        assert_eq!(blind_spots(plain()), []);
-        assert_eq!(blind_spots(Profile { lookup_parallelism: Some(3), ..plain() }), [Rule::LookupAsksWell]);
-        assert_eq!(
-            blind_spots(Profile { lookup_returns_responders: true, ..plain() }),
-            [Rule::LookupResultSound]
-        );
-        assert_eq!(blind_spots(Profile { lookup_recall: 75, ..plain() }), [Rule::LookupRecall]);
-        assert_eq!(blind_spots(Profile { reply_timeout: secs(1), ..plain() }), [Rule::WaitsForReply]);
-        assert_eq!(blind_spots(Profile { upkeep, ..plain() }), [Rule::LivePeerKept]);
-    }
-
-    #[test]
-    fn the_promise_to_keep_partial_replies_needs_some_nodes_answers() {
-        let profile = Profile { keeps_partial_replies: true, ..Profile::DEFAULT };
-        assert!(blind_spots(profile.clone()).contains(&Rule::PartialReplyKept));
-        assert_eq!(Rule::PartialReplyKept.blind_spot(&profile, true), None);
     }
 }

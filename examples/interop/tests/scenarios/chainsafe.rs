@@ -47,6 +47,7 @@ impl DiscoveryConfig for Config {
         Profile {
             reports: Reports { table: false, ..Reports::TAPPED },
             drops_session_on_challenging: true,
+            lookup_recall: 0,
             ..Profile::DEFAULT
         }
     }

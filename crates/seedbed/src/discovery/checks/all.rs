@@ -68,6 +68,11 @@ impl Checks {
     pub fn awaits_command(&self) -> bool {
         self.command_takes_effect.is_waiting()
     }
+
+    /// Notes that the run is over.
+    pub fn finish(&self, findings: &mut Findings) {
+        self.lookup_recall.finish(findings);
+    }
 }
 
 /// The position in the event log at which a request or lookup began, if `seen` is its end.

@@ -3,7 +3,8 @@
 //! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
 //!
 //! A plain node must accept at the instant of delivery. One that can block, or whose acceptance a tap sees only when it
-//! uses the keys, has its `command_deadline`. It is excused if the challenge expired while it was held up.
+//! uses the keys, has its `command_deadline`. It is excused if the challenge expired while it was held up, or can
+//! have within its `handshake_check_delay`.
 
 use super::checker::Checker;
 use super::duties::Duties;
@@ -14,7 +15,7 @@ use crate::discovery::history::{Challenge, Member, NodeMap, Role, Upcoming};
 use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event, PeerTag, kind};
+use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, kind};
 use std::time::Duration;
 
 const CHECK: Check = Check::ValidHandshakeAccepted;
@@ -138,11 +139,20 @@ impl Checker for ValidHandshakeAccepted {
             }
             _ => {}
         }
-        self.deferred.overdue(seen, history, findings).inspect(|(_, owed)| owed.report(history, findings));
+        if let Some((node, owed)) = self.deferred.overdue(seen, history, findings)
+            && !history.may_have_dropped_any(node, owed.arrived_at)
+        {
+            owed.report(history, findings);
+        }
     }
 }
 
 impl Pace {
+    /// The longest that the node is known or declared to take over a handshake.
+    fn lag(&self, member: &Member) -> Duration {
+        self.longest_lag.max(member.profile.handshake_check_delay)
+    }
+
     fn note_send(&mut self, MemberDatagram { from, label, .. }: MemberDatagram<'_>, history: &History) {
         let (member, now) = (&history[from], history.now);
         self.sent_at = now;
@@ -170,7 +180,7 @@ impl ValidHandshakeAccepted {
             let lag = history.now - owed.arrived_at;
             if !is_prompt {
                 pace.longest_lag = pace.longest_lag.max(lag);
-            } else if lag > pace.longest_lag {
+            } else if lag > pace.lag(&history[node]) {
                 owed.report(history, findings);
             }
         }
@@ -183,11 +193,11 @@ impl ValidHandshakeAccepted {
         self.deferred.close_all(node, is_unseen, findings);
         let message = history[peer].tag().and_then(|tag| history.answering(node, tag));
         let Some(message) = message.filter(|message| message.label.kind != kind::Opener) else { return };
-        let longest_lag = self.paces.get_mut(node).longest_lag;
+        let lag = self.paces.get_mut(node).lag(&history[node]);
         let is_refused = |owed: &Owed| {
             owed.peer == peer
                 && owed.sent_at <= message.sent_at
-                && owed.arrived_at + longest_lag <= history.now
+                && owed.arrived_at + lag <= history.now
                 && !history.is_excused(Excuses::OUT_OF_ORDER, node, None, owed.arrived_at)
         };
         for owed in self.deferred.of_mut(node).filter(|owed| is_refused(owed)) {
@@ -208,7 +218,7 @@ impl ValidHandshakeAccepted {
         arrivals.push(Arrival { from, at: history.now, bytes: payload.len() });
         let (member, pace) = (&history[challenger], self.paces.get_mut(challenger));
         if Rule::HandshakeAccepted.judges(&member.profile)
-            && let Some(challenge) = history.challenges.answered_by(challenger, handshake, history.now + pace.longest_lag)
+            && let Some(challenge) = history.challenges.answered_by(challenger, handshake, history.now + pace.lag(member))
             && !challenge.closed
             && challenge.peer == from
             // A challenge belongs to an address, and a NAT may have given the peer another.
@@ -237,8 +247,10 @@ impl ValidHandshakeAccepted {
                 circumstance,
                 challenged_at: None,
             };
-            if member.may_lag {
-                self.deferred.open(challenger, owed, member.profile.command_deadline, history, findings);
+            let Profile { command_deadline, handshake_check_delay, .. } = *member.profile;
+            if member.may_lag || !handshake_check_delay.is_zero() {
+                let within = command_deadline.saturating_add(handshake_check_delay);
+                self.deferred.open(challenger, owed, within, history, findings);
             } else {
                 findings.set_alarm(CHECK, challenger, history.now);
                 self.owed = Some(owed);
@@ -258,12 +270,19 @@ impl Owed {
     }
 
     fn report(&self, history: &History, findings: &mut Findings) {
-        let &Owed { challenger, peer, issued_at, circumstance, .. } = self;
-        let Member { name, profile, .. } = &history[challenger];
-        let message = format!(
+        let &Owed { challenger, peer, issued_at, expires_at, arrived_at, circumstance, .. } = self;
+        let Member { name, profile, may_lag, .. } = &history[challenger];
+        let mut message = format!(
             "{name} refused {}'s answer to the challenge that it sent at {issued_at}, which lasts {:?}",
             history[peer].name, profile.challenge_lifetime,
         );
+        // The log of a node that checked the answer too late is that of one which refused it.
+        if *may_lag && expires_at <= history.now {
+            message += &format!(
+                ". It had {:?} left; if a handshake can wait that long to be checked, set `Profile::handshake_check_delay`",
+                expires_at - arrived_at
+            );
+        }
         findings.fail(CHECK, ("a valid handshake was refused", circumstance), [challenger, peer], message);
     }
 }
@@ -555,5 +574,32 @@ mod tests {
         {
             refused(from, kind, is_batch).fails("a valid handshake was refused");
         }
+    }
+
+    #[test]
+    fn a_challenge_may_expire_only_within_the_declared_wait_for_the_check() {
+        for (delay, left) in (0..8).flat_map(|delay| (1..8).map(move |left| (10 * delay, 10 * left - 5))) {
+            let profile =
+                Profile { reports: Reports::TAPPED, handshake_check_delay: millis(delay), ..PROFILE };
+            let mut fixture = Fixture::with(super::CHECK, profile);
+            let handshake = fixture.handshake(BOB, ADA);
+            fixture.wait(CHALLENGE_LIFETIME - millis(left)).deliver(&handshake);
+            fixture.wait(millis(left + 10)).wake(ADA).wait(secs(2));
+            if left < delay {
+                fixture.undecided();
+            } else {
+                assert!(fixture.message().contains("`Profile::handshake_check_delay`"));
+                fixture.fails("a valid handshake was refused");
+            }
+        }
+    }
+
+    #[test]
+    fn a_node_that_declares_that_wait_may_accept_after_it() {
+        let profile = Profile { handshake_check_delay: millis(100), ..PROFILE };
+        let mut fixture = Fixture::with(super::CHECK, profile);
+        let handshake = fixture.handshake(BOB, ADA);
+        fixture.deliver(&handshake).wait(millis(100)).wake(ADA);
+        fixture.emit(ADA, Event::HandshakeAccepted { peer: tag(BOB) }).wait(secs(2)).holds();
     }
 }

@@ -92,6 +92,14 @@ impl History {
         }
     }
 
+    /// Whether the node has gone over a limit since this time, among datagrams that it may read in any order. With two
+    /// sockets, for one, the first to arrive can be the one that it drops.
+    pub fn may_have_dropped_any(&self, node: NodeId, since: VirtualTime) -> bool {
+        [Excuses::OUT_OF_ORDER, Excuses::DROPPING]
+            .into_iter()
+            .all(|it| self.is_excused(it, node, None, since))
+    }
+
     /// Takes back what the latest datagram may have caused, if what `node` is sending shows that it was read.
     #[inline]
     pub(super) fn clear_doubt(&mut self, node: NodeId, peer: NodeId, sent: Kind) {

@@ -236,6 +236,29 @@ fn the_eviction_of_another_peer_does_not_excuse_a_lookups_filter() {
 }
 
 #[test]
+fn any_datagram_of_a_batch_that_exceeds_a_limit_may_be_dropped() {
+    let ignored = |kind, others: usize, is_batch: bool| {
+        let check = if kind == kind::Ping { Check::DeliveryHandled } else { Check::ValidHandshakeAccepted };
+        let mut fixture = limited(check, RateLimits { total: THREE_A_SECOND, ..RateLimits::NONE }, None);
+        let first = if kind == kind::Ping {
+            fixture.send(BOB, ADA, kind, Vec::new())
+        } else {
+            fixture.handshake(BOB, ADA)
+        };
+        if is_batch {
+            fixture.batch(ADA);
+        }
+        fixture.deliver(&first).knock(CAL, others, true).wake(ADA).wait(secs(6));
+        fixture
+    };
+    for (kind, cause) in [(kind::Ping, IGNORED), (kind::Handshake, "a valid handshake was refused")] {
+        ignored(kind, 4, true).holds();
+        ignored(kind, 1, true).fails(cause);
+        ignored(kind, 4, false).fails(cause);
+    }
+}
+
+#[test]
 fn a_limit_counts_a_batch_when_it_is_read() {
     let ignored = |count: u32| {
         let defences = Defences { rate_limits: PER_IP, ..Defences::NONE };

@@ -171,9 +171,16 @@ impl Checker for DeliveryHandled {
                             || member.has_just_read(owed.arrived_at, history.now))
                 };
                 self.pay(ended.node, is_paid, history, findings);
-                // A node may refuse a request at once, and an earlier timer of that instant is not what ended it.
+                // A node may refuse at once to send a request, and an earlier timer of that instant is not what ended it.
+                let progress = ended.request.progress;
+                let has_left = if member.profile.reports.wire {
+                    progress.seen_leaving_at.is_some()
+                } else {
+                    progress.sent
+                };
                 if self.woken.is_some_and(|(node, at, position)| {
-                    (node, at) == (ended.node, history.now) && ended.request.position <= position
+                    (node, at) == (ended.node, history.now)
+                        && (has_left || ended.request.position <= position)
                 }) {
                     must_have_waited(ended, *self.foreign_part_at.get_mut(ended.node), history, findings);
                 }
@@ -187,7 +194,9 @@ impl Checker for DeliveryHandled {
         if !seen.begins().is_empty() {
             self.release(seen, history, findings);
         }
-        if let Some((node, owed)) = self.duties.overdue(seen, history, findings) {
+        if let Some((node, owed)) = self.duties.overdue(seen, history, findings)
+            && !history.may_have_dropped_any(node, owed.arrived_at)
+        {
             // A node may send its parts one by one, for as long as the request can be open.
             let may_be_leaving = owed.rule() == Rule::RequestAnswered
                 && (history.now <= owed.arrived_at + history[owed.peer].profile.request_deadline

@@ -86,6 +86,14 @@ fn a_request_that_is_refused_at_once_was_not_ended_by_a_timer_that_came_before_i
 }
 
 #[test]
+fn a_request_that_has_left_may_not_be_given_up_in_the_turn_that_began_it() {
+    let mut fixture = Fixture::of(super::CHECK);
+    let request = fixture.wake(ADA).start_unsent(ADA, BOB, Origin::Liveness, Query::Ping);
+    fixture.send(ADA, BOB, kind::Ping, vec![]);
+    fixture.end(request, Reply::Missing).fails("a request timed out too soon");
+}
+
+#[test]
 fn a_stall_excuses_the_reply_that_it_holds_up_and_an_early_end() {
     let mut fixture = Fixture::of(super::CHECK);
     let request = fixture.ask(ADA, BOB);

@@ -20,7 +20,7 @@ use crate::ledger::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
-    for name in ["released-2", "released-1-then-2", "released-3", "released-4"] {
+    for name in ["released-2", "released-1-then-2", "released-3", "released-4", "released-5"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let (cluster, expected) = text.split_once('\n').unwrap();
@@ -44,7 +44,7 @@ async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_backup_restores_whole() {
-    for name in ["released-2", "released-3", "released-4"] {
+    for name in ["released-2", "released-3", "released-4", "released-5"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
@@ -62,7 +62,7 @@ async fn a_released_backup_restores_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinators_start_with_the_configuration_and_data_of_a_release() {
-    for name in ["released-3", "released-4"] {
+    for name in ["released-3", "released-4", "released-5"] {
         let directory = TempDir::new().unwrap();
         let files = unpack_released_cluster(name, directory.path());
         WorkerConfig::load(&files.worker()).unwrap();

@@ -272,11 +272,13 @@ impl Ledger {
             disk_bytes,
             retired: None,
             saved_nothing_for: None,
+            large_messages_lost: Vec::new(),
             low_disk: space.filter(|it| !it.has_room_for_sweeps()).map(|it| it.free_bytes),
         };
         let Some(incarnation) = self.0.incarnation() else { return status };
         let stuck_for = incarnation.stuck_since.lock().unwrap().map(|since| since.elapsed().as_secs());
         status.saved_nothing_for = stuck_for.filter(|&seconds| seconds >= STUCK_SECONDS);
+        status.large_messages_lost = incarnation.echoes.lost();
         if let Some(metrics) = incarnation.raft.get().map(Raft::metrics) {
             let metrics = metrics.borrow_watched();
             status.term = metrics.current_term;

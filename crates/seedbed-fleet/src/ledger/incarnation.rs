@@ -6,6 +6,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::echoes::Echoes;
 use super::forks::LeaderCheck;
 use super::raft::Raft;
 use super::raft_types::Ballot;
@@ -31,6 +32,7 @@ pub struct Incarnation {
     pub led_at: Mutex<Option<Instant>>,
     /// While it leads and entries wait to be applied, since when none has been.
     pub stuck_since: Mutex<Option<Instant>>,
+    pub echoes: Echoes,
     pub leader_check: LeaderCheck,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
     pub id: u64,
@@ -39,7 +41,7 @@ pub struct Incarnation {
 
 impl Incarnation {
     pub fn new(store: Arc<Store>) -> Incarnation {
-        let (raft, vouched, doubted, spent_ballot, led_at, stuck_since, leader_check, ended) =
+        let (raft, vouched, doubted, spent_ballot, led_at, stuck_since, echoes, leader_check, ended) =
             Default::default();
         Incarnation {
             store,
@@ -49,6 +51,7 @@ impl Incarnation {
             spent_ballot,
             led_at,
             stuck_since,
+            echoes,
             leader_check,
             id: fastrand::u64(1..),
             ended,

@@ -188,8 +188,8 @@ impl Replica {
                     self.peers.set_round_trip(round_trip);
                     Arc::default()
                 }
-                () = upkeep::watch_appends(self, &incarnation) => {
-                    tracing::warn!("no majority takes this leader's entries, so it steps down; check its links' MTU");
+                () = upkeep::watch_links(self, &incarnation) => {
+                    tracing::warn!("this leader can exchange large messages with no majority, so it steps down; check its links' MTU");
                     ElectionBackoff::making_way(self.peers.round_trip()).into()
                 }
             };
@@ -220,6 +220,7 @@ impl Replica {
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},
             // Nobody could replace a lone coordinator, and no lease would stop the probes from swamping a slow disk.
             never = upkeep::probe_disk(incarnation, raft), if !self.is_alone() => match never {},
+            never = incarnation.echoes.call(&self.peers), if !self.is_alone() => match never {},
             never = stalls::watch_processor() => match never {},
         }
     }

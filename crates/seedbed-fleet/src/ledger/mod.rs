@@ -32,6 +32,7 @@ mod command;
 pub(crate) mod config;
 mod disk_space;
 mod distance;
+mod echoes;
 mod fit;
 mod forks;
 pub(crate) mod handle;

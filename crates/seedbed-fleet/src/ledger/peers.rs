@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce, watch};
@@ -79,6 +80,8 @@ pub enum PeerRequest {
     RollCall,
     /// The leader makes way for a follower.
     Transfer(TransferRequest),
+    /// Asks for these bytes back, to [try the link](super::echoes).
+    Echo(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +125,7 @@ pub enum PeerReply {
     LineageWanted,
     /// The caller has room for neither the entries nor the state.
     NoRoom,
+    Echoed(Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -342,14 +346,22 @@ impl Peers {
         self.peers.values().for_each(|peer| peer.stalls.store(0, Ordering::Relaxed));
     }
 
-    /// Whether appends have stalled again and again to some peers, and those that take entries are no majority.
-    pub fn do_appends_keep_stalling(&self) -> bool {
-        let stalls = |peer: &Peer| peer.stalls.load(Ordering::Relaxed) > 1;
-        let takes_entries = |peer: &&Peer| {
-            !stalls(peer) && peer.recent_room().is_some() && !peer.is_withheld.load(Ordering::Relaxed)
-        };
-        self.peers.values().any(stalls)
-            && self.peers.values().filter(takes_entries).count() < self.peers.len() / 2
+    /// The peers to which appends have stalled again and again.
+    pub fn stalling(&self) -> Vec<CoordinatorId> {
+        self.ids().filter(|id| self.peers[id].stalls.load(Ordering::Relaxed) > 1).collect()
+    }
+
+    /// Whether the peer has lately taken this coordinator's entries or heartbeats.
+    pub fn is_following(&self, id: CoordinatorId) -> bool {
+        self.peers[&id].recent_room().is_some()
+    }
+
+    /// Whether some peers are `blocked`, and the others that take entries make no majority.
+    pub fn lacks_a_majority_without(&self, blocked: &[CoordinatorId]) -> bool {
+        let withheld = self.withheld();
+        let takes_entries =
+            |id: &_| self.is_following(*id) && !blocked.contains(id) && !withheld.contains(id);
+        !blocked.is_empty() && self.ids().filter(takes_entries).count() < self.peers.len() / 2
     }
 
     pub fn note_voting(&self, id: CoordinatorId, has_answered: bool) {
@@ -474,6 +486,15 @@ impl Peers {
     /// Takes a connection for the caller's sole use, for a call that streams pages besides its request and reply.
     pub async fn open(&self, to: CoordinatorId) -> Result<PeerCall<'_>, PeerError> {
         let idle = self.peer(to)?.idle.lock().unwrap().pop();
+        self.open_on(to, idle).await
+    }
+
+    /// The same, but leaves the idle connections to others.
+    pub async fn open_anew(&self, to: CoordinatorId) -> Result<PeerCall<'_>, PeerError> {
+        self.open_on(to, None).await
+    }
+
+    async fn open_on(&self, to: CoordinatorId, idle: Option<Connection>) -> Result<PeerCall<'_>, PeerError> {
         let connection = match idle {
             Some(connection) => connection,
             None => within(self.peer(to)?.connect_limit(), self.connect(to)).await?,
@@ -630,7 +651,7 @@ impl PeerCall<'_> {
             PeerReply::Fenced if self.peers.may_be_early() => {}
             PeerReply::Fenced => drop(self.peers.fenced_by.set(self.to)),
             // A coordinator whose disk has failed is as good as dead, and can still say who it is.
-            PeerReply::Unavailable | PeerReply::Identified { .. } => {}
+            PeerReply::Unavailable | PeerReply::Identified { .. } | PeerReply::Echoed(_) => {}
             _ => *self.peers.peers[&self.to].answered_at.lock().unwrap() = Some(Instant::now()),
         }
         Ok(reply.message)

@@ -84,6 +84,7 @@ impl Caller<'_> {
         let raft = || async { timeout(REJOIN_WAIT, incarnation.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
             PeerRequest::Identify => self.replica.peers.identify_to(self.from),
+            PeerRequest::Echo(bytes) => PeerReply::Echoed(bytes),
             PeerRequest::Survey => {
                 drop(self.replica.peers.serving(self.from)?.write().await);
                 let unsurveyed = self.replica.peers.unsurveyed();

@@ -217,9 +217,27 @@ pub struct LedgerStatus {
     /// If it leads, and writes have waited long with none being saved: for how many seconds.
     #[serde(default)]
     pub saved_nothing_for: Option<u64>,
+    /// If it leads: the followers that answer heartbeats, and with which large messages get nowhere.
+    #[serde(default)]
+    pub large_messages_lost: Vec<CoordinatorId>,
 }
 
 impl LedgerStatus {
+    /// Whether `term`, `applied`, `purged` and `retired` are known. They are not until Raft runs.
+    pub fn knows_its_log(&self) -> bool {
+        self.term > 0 || self.applied > 0
+    }
+
+    /// Whether `disk_bytes` and `low_disk` are known. A disk that hangs is not measured.
+    pub fn knows_its_disk(&self) -> bool {
+        self.disk_bytes > 0
+    }
+
+    /// Whether it leads or hears a leader. One that is cut off cannot know that it has been retired, but it hears none.
+    pub fn takes_part(&self) -> bool {
+        matches!(self.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. })
+    }
+
     /// Corrects the phase with what only the leader knows: that this coordinator is retired, or far behind.
     pub fn compare_with(&mut self, leader: Option<&LedgerStatus>) {
         let Some(leader) = leader.filter(|_| self.phase.has_rejoined()) else { return };
@@ -241,6 +259,10 @@ impl fmt::Display for LedgerStatus {
                 "; writes are waiting, and none has been saved for {seconds}s, so check the links and the disks"
             )?;
         }
+        if !self.large_messages_lost.is_empty() {
+            let peers = name(&self.large_messages_lost);
+            write!(f, "; large messages to or from {peers} are lost, so check the links' MTU")?;
+        }
         self.low_disk.map_or(Ok(()), |free| write!(f, "; its disk has only {} MiB free", free >> 20))
     }
 }
@@ -258,6 +280,7 @@ fn a_follower_that_lags_or_is_retired_is_not_called_following() {
         retired: None,
         low_disk: None,
         saved_nothing_for: None,
+        large_messages_lost: Vec::new(),
     };
     let compared = |applied, retired| {
         let mut status = follower.clone();

@@ -141,19 +141,22 @@ pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallib
     }
 }
 
-/// Returns once this coordinator has long led and saved nothing, because a majority takes its heartbeats and none of its entries.
-/// Its links may lose every large packet. Entries that move, however slowly, are waited for.
-pub async fn watch_appends(replica: &Replica, incarnation: &Incarnation) {
-    let mut since = Instant::now();
+/// Returns once this coordinator leads, and a majority takes its heartbeats but nothing large: its [echoes](super::echoes)
+/// are lost, or it has long saved nothing because its entries stall. What moves, however slowly, is waited for.
+pub async fn watch_links(replica: &Replica, incarnation: &Incarnation) {
+    let (peers, mut since) = (&replica.peers, Instant::now());
     loop {
         sleep(CHECK_INTERVAL).await;
+        let leads = matches!(*replica.leadership.borrow(), Leadership::Leading { .. });
         let is_stuck = incarnation.stuck_since.lock().unwrap().is_some_and(|stuck| stuck <= since);
-        if !is_stuck || !matches!(*replica.leadership.borrow(), Leadership::Leading { .. }) {
+        let mut blocked = incarnation.echoes.lost();
+        if !is_stuck || !leads {
             since = Instant::now();
-            replica.peers.forget_stalls();
-        } else if since.elapsed() > STALLED_APPENDS_MAX + replica.peers.slack()
-            && replica.peers.do_appends_keep_stalling()
-        {
+            peers.forget_stalls();
+        } else if since.elapsed() > STALLED_APPENDS_MAX + peers.slack() {
+            blocked.extend(peers.stalling());
+        }
+        if leads && peers.lacks_a_majority_without(&blocked) {
             return;
         }
     }

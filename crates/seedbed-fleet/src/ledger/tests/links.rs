@@ -219,8 +219,12 @@ async fn a_peer_is_heard_although_its_round_trip_is_longer_than_a_call_usually_h
     cluster.until(1, LedgerPhase::has_rejoined).await;
 }
 
-/// An address that leads to `target`. Once `is_broken`, a connection carries nothing from its first large write on.
-async fn way_for_small_packets_to(target: String, is_broken: tokio::sync::watch::Receiver<bool>) -> String {
+/// Whether large packets are lost on the way out, and on the way back.
+type Ways = [bool; 2];
+const BOTH_WAYS: Ways = [true, true];
+
+/// An address that leads to `target`. A way that is `broken` carries nothing of a connection from its first large write on.
+async fn way_for_small_packets_to(target: String, broken: tokio::sync::watch::Receiver<Ways>) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -229,12 +233,12 @@ async fn way_for_small_packets_to(target: String, is_broken: tokio::sync::watch:
         {
             let [(from_caller, to_caller), (from_called, to_called)] =
                 [caller, called].map(TcpStream::into_split);
-            for (mut from, mut to) in [(from_caller, to_called), (from_called, to_caller)] {
-                let is_broken = is_broken.clone();
+            for (way, mut from, mut to) in [(0, from_caller, to_called), (1, from_called, to_caller)] {
+                let broken = broken.clone();
                 tokio::spawn(async move {
                     let (mut buffer, mut is_stuck) = ([0; 8192], false);
                     while let Ok(length @ 1..) = from.read(&mut buffer).await {
-                        is_stuck |= length > 3000 && *is_broken.borrow();
+                        is_stuck |= length > 3000 && broken.borrow()[way];
                         _ = to.write_all(&buffer[..if is_stuck { 0 } else { length }]).await;
                     }
                 });
@@ -244,52 +248,79 @@ async fn way_for_small_packets_to(target: String, is_broken: tokio::sync::watch:
     address
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_leader_whose_links_lose_every_large_packet_is_replaced() {
-    let (cluster, is_broken) = (Cluster::new(3).await, tokio::sync::watch::Sender::new(false));
+/// A cluster that coordinator 1 leads, and what breaks its links to these `peers`.
+async fn with_breakable_links(
+    coordinators: u64,
+    peers: &[usize],
+) -> (Cluster, tokio::sync::watch::Sender<Ways>) {
+    let (cluster, broken) = (Cluster::new(coordinators).await, tokio::sync::watch::Sender::default());
     let mut file = cluster.membership(1);
-    for address in &mut file.coordinators {
-        *address = way_for_small_packets_to(address.clone(), is_broken.subscribe()).await;
+    for peer in peers {
+        let address = &mut file.coordinators[peer - 1];
+        *address = way_for_small_packets_to(address.clone(), broken.subscribe()).await;
     }
     cluster.stop(1).await;
     cluster.start_with(1, cluster.data(1), &file);
     cluster.assert_saved(1, 0).await;
-    while cluster.roles().await[0] != 1 {
+    while cluster.leader().await.status().id != 1 {
         cluster.leader().await.make_way_for(1).await;
         cluster.write(Vec::new()).await;
     }
+    (cluster, broken)
+}
 
-    is_broken.send_replace(true);
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_links_lose_every_large_packet_is_replaced() {
+    let (cluster, broken) = with_breakable_links(3, &[2, 3]).await;
+
+    broken.send_replace(BOTH_WAYS);
 
     cluster.write(Command::upload(noise(0, 20_000)).collect()).await;
     cluster.save(0..10).await;
-    is_broken.send_replace(false);
+    broken.send_replace(Ways::default());
     cluster.assert_saved(1, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_leader_whose_links_lose_large_packets_either_way_is_replaced() {
+    let rows = [BOTH_WAYS, [true, false], [false, true]].map(async |ways| {
+        for (coordinators, peers) in [(3, &[2, 3][..]), (5, &[2, 3, 4])] {
+            let (cluster, broken) = with_breakable_links(coordinators, peers).await;
+
+            broken.send_replace(ways);
+
+            cluster.until(1, |phase| matches!(phase, LedgerPhase::Following { .. })).await;
+            cluster.write(Command::upload(noise(0, 20_000)).collect()).await;
+        }
+    });
+    futures_util::future::join_all(rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_leader_names_a_minority_that_loses_large_packets_and_goes_on() {
+    let (cluster, broken) = with_breakable_links(3, &[3]).await;
+    let (leader, term) = (cluster.ledger(1), cluster.ledger(1).status().term);
+
+    broken.send_replace(BOTH_WAYS);
+
+    soon("the status", poll_until(|| leader.status().large_messages_lost == [3])).await;
+    broken.send_replace(Ways::default());
+    soon("its end", poll_until(|| leader.status().large_messages_lost.is_empty())).await;
+    assert_eq!(leader.status().phase, LedgerPhase::Leading { term });
 }
 
 /// The leader of five has a sound link to one follower, and two that lose every large packet. The last takes nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_whose_entries_stall_is_replaced_whatever_keeps_another_peer_from_taking_them() {
     let rows = ["dead", "cut off", "rejoining"].map(async |last| {
-        let (cluster, is_broken) = (Cluster::new(5).await, tokio::sync::watch::Sender::new(false));
-        let mut file = cluster.membership(1);
-        for address in &mut file.coordinators[2..4] {
-            *address = way_for_small_packets_to(address.clone(), is_broken.subscribe()).await;
-        }
-        cluster.stop(1).await;
-        cluster.start_with(1, cluster.data(1), &file);
-        cluster.assert_saved(1, 0).await;
-        while cluster.leader().await.status().id != 1 {
-            cluster.leader().await.make_way_for(1).await;
-            cluster.write(Vec::new()).await;
-        }
+        let (cluster, broken) = with_breakable_links(5, &[3, 4]).await;
         cluster.stop(5).await;
         if last != "dead" {
             cluster.cut_links(if last == "rejoining" { &[(5, 2)] } else { &[(5, 1)] });
             cluster.start(5);
         }
 
-        is_broken.send_replace(true);
+        broken.send_replace(BOTH_WAYS);
 
         cluster.write(Command::upload(noise(0, 20_000)).collect()).await;
         cluster.save(0..10).await;

@@ -1,6 +1,7 @@
 //! `seedbed sweep`, and the commands that follow, fetch and end a sweep.
 
 mod limits;
+mod monitoring;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -9,7 +9,7 @@ mod clients;
 mod commits;
 mod forwarding;
 pub(crate) mod leader;
-mod metric_help;
+mod monitoring;
 mod packs;
 mod replication;
 mod term;
@@ -19,8 +19,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use metrics::gauge;
-use metrics_exporter_prometheus::PrometheusBuilder;
 /// The allocator that a coordinator's binary should use. Its threads free what others allocated, a memtable at a
 /// time, and the C library's then stalls the thread that applies entries.
 pub use mimalloc::MiMalloc as Allocator;
@@ -37,6 +35,7 @@ use crate::wire::{
     Accepted, Caller, Connection, Endpoint, LeaderStatus, Listener, QUIET_AFTER, Role, SILENCE_MAX, Service,
 };
 use admission::Admission;
+use monitoring::Monitoring;
 use packs::Packs;
 use replication::Replication;
 use term::Term;
@@ -57,11 +56,14 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let listener =
         endpoint.listen(config.listen).with_context(|| format!("cannot listen at {}", config.listen))?;
-    if let Some(address) = config.metrics {
-        let exporter = PrometheusBuilder::new().with_http_listener(address);
-        exporter.install().with_context(|| format!("cannot serve metrics at {address}"))?;
-        metric_help::describe();
-    }
+    let monitoring = match config.metrics {
+        Some(address) => Some(
+            Monitoring::listen(address)
+                .await
+                .with_context(|| format!("cannot serve metrics at {address}"))?,
+        ),
+        None => None,
+    };
     tracing::info!("coordinator {} listens at {}", config.id, listener.address());
     if config.ledger.keep_sweeps.is_some() {
         tracing::warn!(
@@ -91,34 +93,16 @@ pub async fn run(
         coordinators,
         term: watch::Sender::new(None),
     });
-    let publish = publish_ledger(&coordinator);
+    let monitor = async { Some(monitoring.as_ref()?.serve(&coordinator).await) };
     let outcome = tokio::select! {
         () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
         () = coordinator.follow_leadership() => unreachable!("following never ends"),
-        () = publish, if config.metrics.is_some() => unreachable!("publishing never ends"),
+        Some(never) = monitor => match never {},
         reason = ledger.stopped() => Err(reason.into()),
         () = stop => Ok(()),
     };
     ledger.shut_down().await;
     outcome
-}
-
-/// Keeps the gauges that describe this coordinator's ledger up to date.
-async fn publish_ledger(coordinator: &Coordinator) {
-    loop {
-        // A disk that has begun to hang never answers, but soon it is no longer asked.
-        let Ok(Ok(status)) = timeout(Duration::from_secs(5), coordinator.status()).await else { continue };
-        let status = status.ledger;
-        gauge!("seedbed_leading").set(u8::from(matches!(status.phase, LedgerPhase::Leading { .. })));
-        // A coordinator that is cut off cannot know that it has been retired, but it hears no leader.
-        let takes_part = matches!(status.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. });
-        gauge!("seedbed_rejoined").set(u8::from(takes_part));
-        gauge!("seedbed_disk_low").set(u8::from(status.low_disk.is_some()));
-        gauge!("seedbed_term").set(status.term as f64);
-        gauge!("seedbed_log_entries_applied").set(status.applied as f64);
-        gauge!("seedbed_disk_bytes").set(status.disk_bytes as f64);
-        sleep(Duration::from_secs(1)).await;
-    }
 }
 
 struct Coordinator {
@@ -273,7 +257,6 @@ impl Coordinator {
             if let Some(ended) = self.term.send_replace(None) {
                 ended.fall_silent().await;
             }
-            term::publish(Default::default());
         }
     }
 }

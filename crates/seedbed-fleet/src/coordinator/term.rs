@@ -1,13 +1,11 @@
 //! One term of leadership: the [`Leader`], and the task that feeds it events and carries out its effects.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use metrics::gauge;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -248,15 +246,12 @@ impl Term {
     async fn tick(&self) {
         loop {
             sleep(TICK).await;
-            let mut handled = pin!(self.ticked.notified());
+            let handled = self.ticked.notified();
             if self.ledger.had_room_for_files() {
                 self.tell(LeaderEvent::Room);
             }
             self.tell(LeaderEvent::Tick);
-            while timeout(TICK, handled.as_mut()).await.is_err() {
-                publish(self.load());
-            }
-            publish(self.load());
+            handled.await;
         }
     }
 
@@ -282,18 +277,6 @@ impl Term {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics under a term's locks")
-}
-
-/// Sets the gauges that describe the dispatcher.
-pub(super) fn publish(load: FleetLoad) {
-    gauge!("seedbed_workers").set(load.workers as f64);
-    gauge!("seedbed_workers_benched").set(load.workers_benched as f64);
-    gauge!("seedbed_slots").set(load.slots as f64);
-    gauge!("seedbed_slots_busy").set(load.slots_busy as f64);
-    gauge!("seedbed_leader_seconds_behind").set(load.seconds_behind as f64);
-    gauge!("seedbed_sweeps_open").set(load.sweeps as f64);
-    gauge!("seedbed_jobs_open").set(load.jobs as f64);
-    gauge!("seedbed_second_copies").set(load.second_copies as f64);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -345,5 +328,5 @@ async fn a_new_leader_waits_for_its_workers_before_it_finds_them_fit() {
     cluster.write(vec![Command::Expect(Expected::OneMachine)]).await;
     let (term, _work) = Term::begin(1, cluster.ledger(1), Packs::new(cluster.ledger(1)), 1).await;
 
-    assert!(futures_util::poll!(pin!(term.check_workers(|| Ok::<_, ()>(())))).is_pending());
+    assert!(futures_util::poll!(std::pin::pin!(term.check_workers(|| Ok::<_, ()>(())))).is_pending());
 }

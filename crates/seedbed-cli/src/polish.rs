@@ -46,7 +46,10 @@ impl<'a> Polisher<'a> {
         jobs: NonZeroUsize,
         time_limit: Option<Duration>,
     ) -> Option<Self> {
-        let mut examples = Some(reporter.tally().examples()).filter(|examples| !examples.is_empty())?;
+        let (examples, unsaved): (Vec<_>, _) =
+            reporter.tally().examples().into_iter().partition(|example| example.file.is_some());
+        unsaved.iter().for_each(|example| reporter.left_unpolished(example, "its file could not be saved"));
+        let mut examples = Some(examples).filter(|examples| !examples.is_empty())?;
         let deadline = time_limit.and_then(|time| Instant::now().checked_add(time / OVERTIME_DIVISOR));
         if deadline.is_some() {
             examples.sort_by_key(|example| !example.is_known);
@@ -59,7 +62,7 @@ impl<'a> Polisher<'a> {
         let polishing = Polishing { build: build.clone(), jobs, cancel: cancel.clone() };
         let ((sender, results), left) = (mpsc::unbounded_channel(), examples.clone());
         let open = |example: &GroupExample| {
-            let file = example.file.as_deref().expect("the file of every failed run is saved");
+            let file = example.file.as_deref().expect("those without a file were left out");
             Ok((Trace::read(file)?, example.is_leading))
         };
         // The runtime would wait for one of its own threads, even after Ctrl-C.

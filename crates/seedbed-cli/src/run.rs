@@ -136,9 +136,11 @@ impl Args {
                 has_failed_fast |= stopping.stops_at(&judged);
                 unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
                 let wanted = self.traces || verdict.outcome != RunOutcome::Pass;
-                let file = wanted.then(|| folder.save(&judged, &build)).transpose()?;
-                reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
-                if let (Some(file), RunOutcome::Pass) = (file, verdict.outcome) {
+                let file = wanted.then(|| folder.save(&judged, &build)).transpose();
+                // A verdict counts even if its file cannot be written.
+                let artifact = file.as_ref().ok().and_then(Option::as_deref);
+                reporter.verdict(Saved { number, run: &trace.run, verdict, artifact })?;
+                if let (Some(file), RunOutcome::Pass) = (file?, verdict.outcome) {
                     reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
                 }
                 Ok(())

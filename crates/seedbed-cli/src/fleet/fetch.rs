@@ -1,6 +1,6 @@
 //! `seedbed fetch`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use seedbed_fleet::client::{Client, ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::Rejection;
@@ -105,7 +105,7 @@ impl Args {
 
     async fn fetch_several(&self, client: &mut Client, runs: &Range<u64>) -> anyhow::Result<ExitCode> {
         let mut follower = Follower::new(self.target.sweep, ReadUntil::CaughtUp);
-        let (mut saved, mut last) = (HashSet::new(), None);
+        let (mut saved, mut last) = (HashMap::new(), None);
         while let Some(SweepUpdate { sweep, verdicts, .. }) = follower.next(client).await? {
             ensure!(
                 runs.end <= sweep.totals.planned,
@@ -115,13 +115,13 @@ impl Args {
             let name = |saved: &SavedVerdict, _: &Trace| {
                 Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)))
             };
-            saved.extend(save_traces(client, sweep.id, &wanted, name).await?.into_keys());
+            save_traces(client, sweep.id, &wanted, name, &mut saved).await?;
             last = Some(sweep);
         }
         let sweep = last.context("the cluster said nothing of the sweep")?;
         let mut counts = [0; 3];
         runs.clone()
-            .filter(|run| !saved.contains(run))
+            .filter(|run| !saved.contains_key(run))
             .for_each(|run| counts[Absence::of(&sweep, run) as usize] += 1);
         let [pending, not_started, cut_off] = counts;
         let mut text = format!(
@@ -155,14 +155,15 @@ impl Absence {
     }
 }
 
-/// Downloads the file of each of `verdicts` to the path that `name` gives it. Returns the paths by run.
+/// Downloads the file of each of `verdicts` to the path that `name` gives it. `paths` gets those that were written, by
+/// run, also if others fail.
 pub async fn save_traces(
     client: &mut Client,
     sweep: SweepId,
     mut verdicts: &[&SavedVerdict],
     name: impl Fn(&SavedVerdict, &Trace) -> io::Result<PathBuf>,
-) -> anyhow::Result<HashMap<u64, PathBuf>> {
-    let mut paths = HashMap::new();
+    paths: &mut HashMap<u64, PathBuf>,
+) -> anyhow::Result<()> {
     while !verdicts.is_empty() {
         let files = client.traces_of(sweep, verdicts).await?;
         let writes = files.iter().cloned().zip(verdicts).map(async |(file, saved)| {
@@ -170,10 +171,14 @@ pub async fn save_traces(
             let (run, path) = (saved.run, name(saved, &trace)?);
             spawn_blocking(move || write_run(&path, &file, &trace).map(|()| (run, path))).await?
         });
-        paths.extend(stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect::<Vec<_>>().await?);
+        let (mut writes, mut outcome) = (stream::iter(writes).buffer_unordered(WRITES_AT_ONCE), Ok(()));
+        while let Some(written) = writes.next().await {
+            outcome = outcome.and(written.map(|(run, path)| _ = paths.insert(run, path)));
+        }
+        outcome?;
         verdicts = verdicts.get(files.len()..).unwrap_or_default();
     }
-    Ok(paths)
+    Ok(())
 }
 
 /// Downloads a sweep's build for the files in `directory`, unless it is there.
@@ -193,7 +198,7 @@ pub async fn keep_build(
 }
 
 /// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.
-fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
+pub fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
     // The later failures of the run that had this name would pass for this one's. Equal runs may be written at once.
     if path.is_file()
         && let Ok(replaced) = Trace::read(path)

@@ -1,21 +1,22 @@
 //! `seedbed wait` and `seedbed verdicts`, and the second half of `seedbed sweep`.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
-use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
+use seedbed_fleet::ledger::{AuditFinding, Sweep, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::TooLittleMemory;
 use seedbed_fleet::wire::KeyId;
 use seedbed_format::protocol::Limits;
 use seedbed_format::{Artifact, Plan, RaisedLimits, RunOutcome, Trace};
-use seedbed_report::{Audits, Output, Reporter, Saved, Subject, Tally, say};
-use seedbed_runner::Build;
+use seedbed_report::{Audits, Output, Reporter, Saved, Status, Subject, Tally, say};
 
-use super::fetch::{keep_build, save_traces};
+use super::files::Files;
 use super::process::stop_signal;
 use super::target::SweepArgs;
 use crate::compare::subject;
@@ -76,15 +77,6 @@ impl VerdictsArgs {
     }
 }
 
-/// Where a followed sweep's artifacts and reports go.
-pub struct Files<'a> {
-    folder: &'a OutFolder,
-    /// The submitted build, which saves downloading it again.
-    local_build: Option<&'a Build>,
-    /// Whether the build has been saved beside them.
-    has_build: bool,
-}
-
 /// Whose build may be executed on this machine.
 enum Trust {
     None,
@@ -101,13 +93,17 @@ pub struct Following<'a> {
     /// Absent until the number of runs is known.
     reporter: Option<Reporter>,
     last: Option<SweepUpdate>,
+    /// The sweep's plan, while the verdicts of the last update wait for their files.
+    uncounted: Option<Arc<Plan>>,
+    /// Why a line could not be printed.
+    print_error: Option<io::Error>,
 }
 
 impl<'a> Following<'a> {
     pub fn new(id: SweepId, files: Option<Files<'a>>, json: bool) -> Self {
         let is_own = files.as_ref().is_some_and(|files| files.local_build.is_some());
         let trust = if is_own { Trust::Any } else { Trust::None };
-        Self { id, files, json, trust, reporter: None, last: None }
+        Self { id, files, json, trust, reporter: None, last: None, uncounted: None, print_error: None }
     }
 
     /// Makes sure that there will be a report on `plan`, even if no verdict is ever read.
@@ -125,7 +121,7 @@ impl<'a> Following<'a> {
         });
     }
 
-    /// Reports each verdict of the sweep once. Dropping the future loses none that it has reported.
+    /// Reports each verdict of the sweep once. Dropping the future loses none that it has read.
     pub async fn follow(&mut self, client: &mut Client, until: ReadUntil) -> anyhow::Result<()> {
         let (sweep, plan) = client.open(self.id).await?;
         if until == ReadUntil::Ended {
@@ -141,15 +137,21 @@ impl<'a> Following<'a> {
             Trust::Key(own) => sweep.spec.submitter == Some(own),
             Trust::Any => true,
         };
-        let mut follower = Follower::new(self.id, until);
+        let (mut follower, plan) = (Follower::new(self.id, until), Arc::new(plan));
         let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
         while let Some(update) = follower.next(client).await? {
+            let update = &*self.last.insert(update);
+            self.uncounted = Some(plan.clone());
             let artifacts = match &mut self.files {
-                Some(files) => files.save_artifacts(client, &update, is_trusted).await?,
+                Some(files) => files.save_artifacts(client, update, is_trusted).await?,
                 None => HashMap::new(),
             };
-            let update = self.last.insert(update);
-            report_update(reporter, &plan, update, &artifacts)?;
+            self.uncounted = None;
+            match report_update(reporter, &plan, update, &artifacts)? {
+                // Nobody reads on, as with `head`.
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error.into()),
+                printed => self.print_error = self.print_error.take().or(printed.err()),
+            }
             if update.load.workers > update.load.workers_benched || !update.verdicts.is_empty() {
                 had_workers_at = Some(Instant::now());
             } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
@@ -165,6 +167,9 @@ impl<'a> Following<'a> {
                 }
                 Err(_) => {}
             }
+        }
+        if let Some(files) = &mut self.files {
+            files.save_examples(client, self.id, reporter).await?;
         }
         let why_not = match &self.files {
             // An upgrade or a restore leaves no submitter. The build may well be this key's, and starts in a sandbox.
@@ -183,14 +188,24 @@ impl<'a> Following<'a> {
             return Err(ended.expect_err("following starts a report before it can end well"));
         };
         if let Some(last) = &self.last {
+            if let Some(plan) = &self.uncounted {
+                // The command has ended with an error already.
+                drop(report_update(&mut reporter, plan, last, &HashMap::new()));
+            }
             remark_on_end(&mut reporter, last);
         }
-        if let Err(error) = &ended {
+        let ended = ended.and(self.print_error.map_or(Ok(()), |error| Err(error.into())));
+        let saved = self.files.map_or(Ok(()), |files| files.finish(self.id));
+        if let Err(error) = ended.as_ref().and(saved.as_ref()) {
             reporter.fail(error);
         }
         let status = reporter.finish();
         ended?;
-        Ok(status?.into())
+        match status? {
+            // What the runs showed matters more than a missing file, which the reports mention.
+            status @ (Status::Failed | Status::Diverged) => Ok(status.into()),
+            status => saved.map(|()| status.into()),
+        }
     }
 }
 
@@ -241,12 +256,13 @@ fn highest_limits(spec: &SweepSpec) -> RaisedLimits {
     RaisedLimits::new(longest.or(spec.wall_limit), spec.memory_limit.max(spec.tables.memory_max()))
 }
 
+/// Counts all of `update`, and returns whether its lines could be printed.
 fn report_update(
     reporter: &mut Reporter,
     plan: &Plan,
     update: &SweepUpdate,
     artifacts: &HashMap<u64, PathBuf>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<io::Result<()>> {
     let totals = update.sweep.totals;
     reporter.not_started(totals.not_started);
     reporter.audits(Audits {
@@ -259,6 +275,7 @@ fn report_update(
         let whose = if attempt.by_audit { "its audit: " } else { "" };
         reporter.unfinished(attempt.run, &format!("{whose}{}", attempt.reason));
     }
+    let mut printed = Ok(());
     for saved in &update.verdicts {
         let mut verdict = saved.verdict.unpack()?;
         verdict.cpu += saved.unfinished_cpu;
@@ -268,9 +285,14 @@ fn report_update(
         }
         let run = plan.run(saved.run).expect("the ledger saves only planned runs");
         let artifact = artifacts.get(&saved.run).map(PathBuf::as_path);
-        reporter.verdict(Saved { number: saved.run, run: &run, verdict: &verdict, artifact })?;
+        printed = printed.and(reporter.verdict(Saved {
+            number: saved.run,
+            run: &run,
+            verdict: &verdict,
+            artifact,
+        }));
     }
-    Ok(())
+    Ok(printed)
 }
 
 fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }: &SweepUpdate) {
@@ -294,41 +316,5 @@ fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }:
             reporter.say("The sweep has been paused since it was restored. `seedbed resume` goes on with it.")
         }
         SweepState::Open | SweepState::Finished => {}
-    }
-}
-
-impl<'a> Files<'a> {
-    pub fn new(folder: &'a OutFolder, local_build: Option<&'a Build>) -> Self {
-        Self { folder, local_build, has_build: false }
-    }
-
-    /// Saves the file of each run that did not pass, and the build beside them. Returns the paths by run.
-    async fn save_artifacts(
-        &mut self,
-        client: &mut Client,
-        update: &SweepUpdate,
-        is_trusted: bool,
-    ) -> anyhow::Result<HashMap<u64, PathBuf>> {
-        let wanted: Vec<_> =
-            update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
-        // `seedbed compare` tries other sweeps' failures on the build, so reports need it even if every run passes.
-        if !self.has_build && (!wanted.is_empty() || self.folder.for_reports().is_some()) {
-            self.keep_build(client, &update.sweep, is_trusted).await?;
-            self.has_build = true;
-        }
-        let name =
-            |saved: &SavedVerdict, trace: &Trace| self.folder.will_write_run(trace, saved.verdict.checksum);
-        save_traces(client, update.sweep.id, &wanted, name).await
-    }
-
-    async fn keep_build(&self, client: &mut Client, sweep: &Sweep, is_trusted: bool) -> anyhow::Result<()> {
-        let directory = self.folder.path();
-        self.folder.will_keep(sweep.spec.build)?;
-        // The local file may have been rebuilt since it was submitted, and then the cluster's copy is needed.
-        let submitted = self.local_build.filter(|build| build.digest() == sweep.spec.build);
-        if submitted.is_some_and(|build| build.keep_in(directory).is_ok()) {
-            return Ok(());
-        }
-        keep_build(client, &sweep.spec, directory, is_trusted).await
     }
 }

@@ -4,6 +4,7 @@ mod backup;
 mod cluster;
 mod coordinator;
 mod fetch;
+mod files;
 mod follow;
 mod keys;
 mod logging;

@@ -21,7 +21,8 @@ use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
 
-use super::follow::{Files, Following};
+use super::files::Files;
+use super::follow::Following;
 use super::process::stop_signal;
 use crate::args::{BuildArgs, LimitArgs, positive_duration};
 use crate::exit::BadInput;

@@ -1,5 +1,6 @@
 //! `seedbed sweep`, and the commands that follow, fetch and end a sweep.
 
+mod full_disk;
 mod limits;
 mod monitoring;
 

@@ -1,6 +1,6 @@
 # AA26. Ledgers that 0.2.0 made differ stay different
 
-Status: open
+Status: limit
 
 **Found by** a reader of the project's journal of bugs and its manual, a model, in 0.4.0.
 
@@ -13,8 +13,8 @@ under one leader and not under another, until it expires or is deleted. No later
 
 - The states' sums differ between sound copies too, since a row keeps the bytes of the format that wrote it.
 - The lists of sweeps could be compared. But replacing a follower's state with the leader's would remove saved verdicts whenever the leader is the one that refused the sweep.
-- A repair that loses nothing must carry one sweep with all its rows from one coordinator into the log. That is left to try.
+- A repair that loses nothing must carry one sweep with all its rows from one coordinator into the log.
 
-Meanwhile, back the cluster up while a coordinator that has the sweep leads, and restore that.
+No release since 0.2.0 can make such a ledger, so the remedy is an upgrade step in the changelog: back the cluster up while a coordinator that has the sweep leads, and restore that. A restore gives every coordinator the same state.
 
 **Test.** The expected failure `ledger/copies-stay-different.py`, which plants the difference.

@@ -1,6 +1,8 @@
 # AB2. Five distant coordinators once stalled for 91 s, for no known reason
 
-Status: open
+Status: not a bug
+
+It is closed as not reproduced. Nothing was fixed.
 
 **Found by** a reader of the project's history.
 
@@ -12,7 +14,7 @@ the longest gap in 30,030 verdicts was 4.9 s.
 Two more recordings had 80 deaths and pauses of the leader, with gaps of 2.2 to 2.9 s. Each again had long gaps, of up to 28 s. The one whose logs were read began as the open sweeps ran out of runs, and ended
 when the submitters, who wait for the audits, sent new ones. Such a gap is no stall, but nothing shows that the 91 s were one of these.
 
-It stays open because nothing was fixed, and nothing shows that the measurement was wrong.
+That makes over 130 failovers without it. Nothing shows that the measurement was wrong either, so a recurrence with a log should open this again.
 
 **Cause.** Unknown. [AI2](AI2-narrow-link-stops-all-writes.md) could stall such a cluster, and so could [BR8](BR8-leader-loses-large-packets.md) behind relays, but nothing shows that either did.
 

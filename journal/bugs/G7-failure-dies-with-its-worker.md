@@ -34,7 +34,14 @@ If a damaged alarm had later failures, its sweep exits 107 even where the verdic
 Two parts can have no fix. If a machine is cut off from before its run fails until its disk is gone, or until it dies on a disk that takes no new name, no message that depends on
 the failure ever leaves it. The others see exactly what they would see had the run been passing, and that run must be allowed to
 pass. Likewise a worker goes on starting queued jobs without a leader, so nobody can record those. Such a run is requeued and
-never passed unseen, but that attempt is not listed.
+never passed unseen, but that attempt is not listed. The same holds for an attempt that began a moment before its worker and the leader both
+vanished ([HF5](HF5-latest-attempt-is-not-listed.md)).
+
+## What is promised
+
+A failure counts once a majority of the coordinators has stored it or its alarm, and is never lost after that. Until then it is only on its
+worker's disk. If that disk never comes back, as on a spot machine, the run is repeated elsewhere. A deterministic run then fails again, so only a failure that does
+not repeat can be missed. The list of lost attempts is a help in finding causes, and may lack the last ones before a failover.
 
 ## Test
 

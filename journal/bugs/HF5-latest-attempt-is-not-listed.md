@@ -1,6 +1,8 @@
 # HF5. An attempt that began a moment before its worker and the leader vanished may not be listed
 
-Status: open
+Status: limit
+
+It is merged into [G7](G7-failure-dies-with-its-worker.md), which says what is promised.
 
 **Found by** a developer and a second reader, both models. Class: small.
 
@@ -8,6 +10,6 @@ Status: open
 
 **Cause,** by reading. No lease waits for the record of which jobs a worker has started, and a record is put off while the worker's last one is being written.
 
-**Fix.** None was tried, for lack of time. A lease would have to wait for a write.
+**Fix.** None. A lease would have to wait for a write, and a worker that has no leader would still start its queued jobs unrecorded.
 
-**Test.** None shows it on demand.
+No case: the test above showed it once under load, and nothing shows it on demand.

@@ -1,8 +1,8 @@
 # K30: Elections, memory and slow followers at a million verdicts were never explained
 
-Status: open
+Status: not a bug
 
-What is open is the cause on those machines. On one machine, nothing of it is left at about the same rate.
+It is merged into [K64](K64-not-run-on-1000-machines.md), since only a night on that many machines can show whether anything is left. On one machine, nothing is at about the same rate.
 
 **Found by** a reading of the project's own journal and manual.
 

@@ -11,4 +11,6 @@ frequent.
 
 **Fix.** None. Three nights ran [on 500 machines](../two-nights-on-real-machines.md), which were all that could be had.
 
+That night should also look for what [K30](K30-unexplained-stalls-at-scale.md) saw with 0.1.0: elections with no fault, a leader of 2 GiB, and followers that apply nothing after a copy. Ten nights on 1,000 stand-ins had no such election, and a leader under 0.9 GiB.
+
 **Test.** None is possible without the machines.

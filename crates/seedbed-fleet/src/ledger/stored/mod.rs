@@ -24,7 +24,7 @@ pub use storable::Storable;
 use storable::{TAGGED, unreadable};
 
 /// Raised whenever an older release could misread the rows or commands. Every older format still opens.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// The commands of a log entry since format 3. Format 2 stored a bare list, so its reader refuses this.
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 # AC4. A value that is also a word of the code, such as a node's name, becomes part of a panic's id
 
-Status: limit
+Status: fixed
 
 **Found by** a tester of a team's first week.
 
@@ -12,6 +12,8 @@ Status: limit
 
 **Cost.** One search of the executable for each such word.
 
-**Why no fix exists.** What is left is a value that is a plain word, such as "ada". `panic!("lost {name}")` and a helper's `panic!("lost {what}")` compile alike, and dropping the word would let a listed panic hide another ([AE4](AE4-id-drops-words.md)). Printing it with `{:?}` marks it as a value.
+**What that left.** A value that is a plain word, such as "ada". `panic!("lost {name}")` and a helper's `panic!("lost {what}")` compile alike, and dropping the word would let a listed panic hide another ([AE4](AE4-id-drops-words.md)).
 
-**Test.** `an_id_without_a_digit_is_a_value_and_a_word_is_not`.
+**Second fix.** The user says which it is. A panic also has [an id without words](../an-id-names-a-symptom.md), and an entry for that gives a `message` pattern. One entry then covers every name. The report still shows a group for each.
+
+**Test.** `an_id_without_a_digit_is_a_value_and_a_word_is_not`, `a_sites_id_and_a_pattern_cover_a_panic_whichever_name_it_has_and_no_other_words`, and the generated cases of `symptoms.rs`.

@@ -22,4 +22,6 @@ or the side of an `or`, or the datagram's kind. Such windows have new ids. The w
 Evidence that seedbed does hold [is no longer passed over](../known-needs-evidence.md): a group that grows, a night that was in doubt, and a scenario that no run finished.
 `compare` has both builds, and remains the only way to see a new bug inside an old group. Since [TF6](TF6-compare-passes-a-replaced-bug.md) that holds even if the old bug was fixed on the same day.
 
+The manual therefore promises only that [an entry lists a symptom](../an-id-names-a-symptom.md).
+
 **Test.** None can pass for the two bugs above. `going_on::a_window_tells_apart_each_sort_of_violation_that_it_forbids`, `known::evidence` and the tests of `comparison.rs` cover the rest.

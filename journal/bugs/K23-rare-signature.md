@@ -14,4 +14,6 @@ earlier night had may be the listed bug or a new one, and by [K22](K22-alike-bug
 new bug green. A wide id for failures that stand alone was rejected for that reason. [Tried on 14 defects](../finer-and-coarser-ids.md), an id of the check alone
 took the listed defect's red nights from 2 of 11 to none, and the green nights of other defects from 4 of 145 to 32.
 
+The manual therefore promises only that [an entry lists a symptom](../an-id-names-a-symptom.md).
+
 **Test.** None can pass, since the run of a second bug can be the same. Expected to fail: `tests/open-bugs/verdicts/rare-signature.sh`.

@@ -1,6 +1,6 @@
 # TL5. Two merged panics of the standard library share a group, which cannot be listed
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, in TG2's and TG3's.
 
@@ -20,16 +20,6 @@ subtractions share their calls, so the two panics have the same stack and the sa
 Stopping the merge was tried. `-C llvm-args=-enable-tail-merge=false` does keep the calls apart. But cargo's stable profiles cannot hold that flag, so seedbed could give it only to its own builds, and every such panic would then have another id under `cargo test`, where the two would
 still share one. It was not kept.
 
-Calls that are not merged have the site of the user's line. A merged call has no line, so its site is [unknown](YB5-sites-without-tables.md): the two still share a group, but no list excuses it.
+Calls that are not merged have the site of the user's line. A merged call has no line, so its site is [unknown](YB5-sites-without-tables.md): the two still share a group, which is [K22](K22-alike-bugs.md). It is listed with [`wide = true`](../an-id-names-a-symptom.md), and in no other way.
 
-**Test.** The two tests of `panics::ids` in the canaries have these pairs, and `known::sites` has more.
-
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Wrong answer
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** A flag works, and was not kept
-- **Left to try:** Give the flag through `init`
-- **Evidence:** Read
+**Test.** The two tests of `panics::ids` in the canaries have these pairs, and `known::sites` has more, such as `an_id_that_cannot_tell_calls_apart_excuses_only_if_it_is_wide`.

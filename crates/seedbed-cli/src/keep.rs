@@ -107,7 +107,7 @@ impl Args {
     ) -> Result<Option<Status>, Error> {
         let options = self.effort.options(&self.limits);
         let mut runner = start_for_trial(build, &options)?;
-        runner.set_known(regressions.known()?.ids_for(&trace.run.scenario));
+        runner.set_known(regressions.known()?.symptoms_for(&trace.run.scenario));
         runner.accept(trace)?;
         match options.watch(None, say, || runner.look_for(trace, &BTreeMap::new(), |_| Ok(()))) {
             Ok(Presence::Found) => {

@@ -47,7 +47,7 @@ fn canary(run: u64, case: &str) -> Lease {
         audited: None,
         at_once: false,
         unshared: false,
-        known: [].into(),
+        known: Default::default(),
     }
 }
 

@@ -86,7 +86,7 @@ pub struct Reproduction {
     /// Where a replay stops, if other failures come before this one.
     #[serde(default, skip_serializing_if = "Until::is_first_failure")]
     pub until: Until,
-    /// What earlier releases called the failure, if that was something else.
+    /// What release 0.2.0 called the failure. Only releases 0.3.0 to 0.5.0 stored this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former: Option<Former>,
     /// The declared faults that a shrunk schedule keeps although its failure does not need them.
@@ -119,7 +119,7 @@ impl Reproduction {
             horizon: ending.horizon(),
             rules: ending.rules,
             until,
-            former: ending.former.clone(),
+            former: None,
             spare_steps: BTreeSet::new(),
             unheard: ending.unheard.clone(),
         }

@@ -38,7 +38,6 @@ pub struct Attempt {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_path: bool,
     /// Unless it is 0, each crash draws the writes that it keeps with this, in place of those that the schedule lists.
-    /// Earlier releases varied other things too, so their builds need [`CRASH_SALT_MIN`](Self::CRASH_SALT_MIN) added.
     #[serde(default, skip_serializing_if = "is_zero", rename = "random_salt")]
     pub crash_salt: u32,
     /// Its [script](crate::Ending::script) ends after this many calls, although the scenario goes on.
@@ -51,9 +50,6 @@ fn is_zero(number: &u32) -> bool {
 }
 
 impl Attempt {
-    /// The first [`crash_salt`](Self::crash_salt) that every build understands.
-    pub const CRASH_SALT_MIN: u32 = 1 << 31;
-
     /// An attempt that runs to its end or its first failure, and returns no log.
     pub fn new(run: Run, choices: Choices) -> Self {
         Self {

@@ -13,7 +13,6 @@ use crate::encoding::compact;
 use crate::exposure::Script;
 use crate::extent::Extent;
 use crate::failure::Failure;
-use crate::group::Former;
 use crate::ids::{EventId, NodeId};
 use crate::log_summary::{Checkpoint, LogSummary};
 use crate::schedule::Schedule;
@@ -67,9 +66,6 @@ pub struct Ending {
     /// How far it got, if it failed. An attempt that stopped because of [`Attempt::until`](crate::Attempt::until) was cut short.
     #[serde(default, skip_serializing_if = "Extent::is_unknown")]
     pub extent: Extent,
-    /// What earlier releases called its last distinct failure, if that was something else.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub former: Option<Former>,
     /// How often each of its distinct failures happened.
     #[serde(default)]
     pub instances: Vec<u64>,
@@ -94,9 +90,9 @@ impl Ending {
         self.coverage.reached.get(Coverage::CALLS_OF_EXECUTABLES).copied().unwrap_or(0)
     }
 
-    /// Whether its last failure is one at which `until` stops, under its present name or its former one.
+    /// Whether its last failure is one at which `until` stops.
     pub fn has_reached(&self, until: &Until) -> bool {
-        self.conclusion.failure().is_some_and(|last| until.stops_at_failure(last, self.former.as_ref()))
+        self.conclusion.failure().is_some_and(|last| until.stops_at(&last.signature()))
     }
 
     /// What an attempt that goes further than this one needs to know, to take the rest of the declared steps.
@@ -113,8 +109,6 @@ impl Ending {
 pub struct Sighting {
     /// The log up to the failure.
     pub log: LogSummary,
-    /// What earlier releases called the failure, if that was something else.
-    pub former: Option<Former>,
 }
 
 /// Whether a scenario's checks may rely on the nodes and steps that it declares.

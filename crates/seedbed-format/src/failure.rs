@@ -32,6 +32,8 @@ pub struct Failure {
 impl Failure {
     /// The check that fails when a node's code panics.
     pub const NO_PANIC: &str = "no-panic";
+    /// The check that fails when the scenario's code panics.
+    pub const SCENARIO_COMPLETES: &str = "scenario-completes";
     /// The check that fails when a node does something that is refused.
     pub const NO_ESCAPE: &str = "no-escape";
     /// The check that fails when a node's threads wait for each other for good.
@@ -61,8 +63,11 @@ impl Failure {
     /// What comes between that and a digest of the failure's words. Builds of release 0.4.0 give neither.
     pub const BEFORE_WORDS: char = '#';
 
-    /// How it begins if the build cannot tell the failure's place from others. No list of known failures excuses those.
+    /// How it begins if the build cannot tell the failure's place at all.
     pub const AT_UNKNOWN_SITE: &str = "at site unknown";
+
+    /// How the name of a site begins if it may stand for several places, as the call of a macro does.
+    pub const SHARED: &str = "shared ";
 
     /// Whether it is a failure of a scenario's own check, as opposed to a kit's or the simulator's.
     pub fn is_of_own_check(&self) -> bool {

@@ -43,12 +43,43 @@ impl Signature {
         self.circumstances.first().filter(|first| first.starts_with(Failure::AT_SITE))
     }
 
-    /// Whether its site is [unknown](Failure::AT_UNKNOWN_SITE), so that other bugs may have its id.
+    /// Whether its site is [unknown](Failure::AT_UNKNOWN_SITE) or [shared](Failure::SHARED), so that failures of other places
+    /// may have its id. Only an entry with [`wide`](crate::Symptom::wide) lists those.
     pub fn is_vague(&self) -> bool {
-        self.site().is_some_and(|site| site.starts_with(Failure::AT_UNKNOWN_SITE))
+        self.site().is_some_and(|site| {
+            site.starts_with(Failure::AT_UNKNOWN_SITE)
+                || site[Failure::AT_SITE.len()..].starts_with(Failure::SHARED)
+        })
     }
 
-    /// The signature that release 0.3.0 gave the same failure. It may outlive an edit of the failure's own line.
+    /// An id that has no word of the message. An entry that names it must give a [pattern](crate::Symptom::message) instead.
+    pub fn site_group(&self) -> Option<GroupId> {
+        Some(self.without_words()?.group())
+    }
+
+    /// The name of its site, and the digest of its words.
+    fn place_and_words(&self) -> Option<(&str, &str)> {
+        self.site()?[Failure::AT_SITE.len()..].rsplit_once(Failure::BEFORE_WORDS)
+    }
+
+    fn at(&self, place: &str, words: &str) -> Self {
+        let mut moved = self.clone();
+        moved.circumstances[0] = format!("{}{place}{}{words}", Failure::AT_SITE, Failure::BEFORE_WORDS);
+        moved
+    }
+
+    pub(crate) fn without_words(&self) -> Option<Self> {
+        Some(self.at(self.place_and_words()?.0, ""))
+    }
+
+    /// The signature that it has in a build which can tell only its statement, and not its token.
+    pub(crate) fn of_whole_statement(&self) -> Option<Self> {
+        let (place, words) = self.place_and_words()?;
+        let (statement, _) = place.trim_start_matches(Failure::SHARED).rsplit_once(':')?;
+        Some(self.at(&format!("{}{statement}", Failure::SHARED), words))
+    }
+
+    /// The part of it that may outlive an edit of the failure's own line.
     #[must_use]
     pub fn without_site(&self) -> Self {
         Self {
@@ -57,12 +88,17 @@ impl Signature {
         }
     }
 
-    /// Whether `other` may be the same bug. Version 1 recorded no circumstances, so a signature without any
-    /// matches every one that has its check and cause.
-    pub fn matches(&self, other: &Self) -> bool {
-        (&self.check, &self.cause) == (&other.check, &other.cause)
-            && (self.circumstances.is_empty() || self.circumstances == other.circumstances)
+    /// Whether `other` has its check and its cause. The stored causes of some releases end in a column, which does not count.
+    pub fn is_named_like(&self, other: &Self) -> bool {
+        self.check == other.check
+            && (self.cause == other.cause
+                || other.site().is_some() && without_column(&self.cause) == without_column(&other.cause))
     }
+}
+
+fn without_column(cause: &str) -> &str {
+    let split = cause.rsplit_once("at column ").filter(|(_, rest)| rest.starts_with(char::is_numeric));
+    split.map_or(cause, |(start, _)| start).trim_end_matches([',', ':', ' ', '[', ']'])
 }
 
 /// A wait's name without its number among like waits, which can depend on those that a run reaches.
@@ -94,7 +130,8 @@ impl fmt::Display for Signature {
     }
 }
 
-/// The check and cause that release 0.2.0 gave a failure. Users have listed the ids that those led to.
+/// The check and cause that release 0.2.0 gave a failure, as releases 0.3.0 to 0.5.0 stored them. No build makes one any more,
+/// but the list of a stored sweep may have the id that it leads to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Former {
     /// The check's name.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::group::{Former, GroupId, Signature};
+use crate::group::{GroupId, Signature};
 use crate::schedule::{Action, Decision, Fate, Impairment, Step};
 use crate::{Failure, FailureSummary, Participant, Reproduction};
 
@@ -25,48 +25,27 @@ const AFTER_FAILURE: &str = "after another failure";
 impl FailureSummary {
     /// For a follower, an id that covers every follower with its check and cause, and no failure that stands alone.
     pub fn wide_group(&self) -> Option<GroupId> {
-        self.wide_group_of(self.signature())
-    }
-
-    fn wide_group_of(&self, signature: Signature) -> Option<GroupId> {
+        let signature = self.signature();
         let circumstances = signature.site().cloned().into_iter().chain([AFTER_FAILURE.into()]).collect();
         self.is_follower.then(|| Signature { circumstances, ..signature }.group())
     }
 
-    /// Every id that covers it in a list of known failures, starting with its own. None covers a [vague](Signature::is_vague) one.
+    /// Every id that covers it by itself in a list of known failures, starting with its own. None covers a
+    /// [vague](Signature::is_vague) one.
     pub fn covering_groups(&self) -> Vec<GroupId> {
         if self.signature().is_vague() {
             return Vec::new();
         }
         let mut groups = self.groups_of(self.signature());
         groups.extend(self.wide_group());
-        groups.extend(self.outdated_groups());
+        // An id of release 0.2.0 would cover other sites too.
+        let former = self.former.iter().filter(|it| it.is_accepted && self.signature().site().is_none());
+        groups.extend(former.flat_map(|former| self.groups_of(former.signature(&self.circumstances))));
         groups
-    }
-
-    /// The ids of release 0.2.0 that still cover it. None does if it has a site, since they would cover other sites too.
-    pub fn outdated_groups(&self) -> Vec<GroupId> {
-        if self.signature().site().is_some() { Vec::new() } else { self.former_groups(true) }
-    }
-
-    /// The ids that covered it in releases before 0.4.0, and no longer do.
-    pub fn refused_groups(&self) -> Vec<GroupId> {
-        let mut groups = self.former_groups(false);
-        if self.signature().site().is_some() {
-            let signature = self.signature().without_site();
-            groups.extend(self.former_groups(true));
-            groups.extend(self.groups_of(signature.clone()).into_iter().chain(self.wide_group_of(signature)));
-        }
-        groups
-    }
-
-    fn former_groups(&self, is_accepted: bool) -> Vec<GroupId> {
-        let former = self.former.iter().filter(|former| former.is_accepted == is_accepted);
-        former.flat_map(|former| self.groups_of(former.signature(&self.circumstances))).collect()
     }
 
     /// The signature's id. The fault that a follower needs is not known, so it also has the id for each need.
-    fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
+    pub(crate) fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
         let with_need = NEEDS.iter().filter(|_| self.is_follower).map(|&need| {
             let mut signature = signature.clone();
             signature.circumstances.push(need.into());
@@ -86,27 +65,24 @@ impl Reproduction {
         self.failure.circumstances.iter().cloned().chain(self.needed_fault().map(String::from)).collect()
     }
 
-    /// Whether its failure has the signature of the one in `other`, under today's name or a former one.
+    /// Whether its failure [is like](Self::is_like) the one in `other`.
     pub fn fails_like(&self, other: &Self) -> bool {
-        other.is_like(&self.failure, self.former.as_ref(), self.rules)
+        other.is_like(&self.failure, self.rules)
     }
 
-    /// The same for a failure of a build with these rules. Version 1 recorded no circumstances. An edit may have changed
-    /// either the site or the cause, so one of them is enough.
-    pub fn is_like(&self, failure: &Failure, former: Option<&Former>, rules: u32) -> bool {
+    /// Whether a failure of a build with these rules may be its own. Version 1 recorded no circumstances. An edit may have
+    /// changed either the site or the cause, so one of them is enough.
+    pub fn is_like(&self, failure: &Failure, rules: u32) -> bool {
         let (own, other) = (self.failure.signature(), failure.signature());
         if own.group() == other.group() {
             return true;
         }
-        let is_named = |check: &String, cause: &String| {
-            (check, cause) == (&self.failure.check, &self.failure.cause)
-                || self
-                    .former
-                    .as_ref()
-                    .is_some_and(|own| rules < self.rules && (check, cause) == (&own.check, &own.cause))
-        };
-        (is_named(&failure.check, &failure.cause)
-            || former.is_some_and(|former| self.rules < rules && is_named(&former.check, &former.cause)))
+        // Later releases have added details to some causes.
+        let (old, new) = if self.rules < rules { (&own, &other) } else { (&other, &own) };
+        let detail =
+            new.cause.strip_prefix(&old.cause).filter(|_| self.rules != rules && old.site().is_none());
+        let is_detailed = detail.is_some_and(|it| it.starts_with(" [") || it.starts_with(": "));
+        (old.is_named_like(new) || old.check == new.check && is_detailed)
             && (self.rules == 0
                 || rules == 0
                 || own.without_site().circumstances == other.without_site().circumstances)

@@ -5,7 +5,6 @@
 //! executions, such as a date or a processor time, so two workers that finish the same run write
 //! the same bytes.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,13 +16,13 @@ use crate::coverage::Coverage;
 use crate::digest::Digest;
 use crate::encoding::compact;
 use crate::extent::Extent;
-use crate::group::GroupId;
 use crate::log::Executed;
 use crate::log_summary::LogSummary;
 use crate::protocol::Limits;
 use crate::provenance::{CompilerFlags, Recipe};
 use crate::run::{Run, Strategy};
 use crate::schedule::Schedule;
+use crate::symptom::Symptoms;
 use crate::verdict::{FailureSummary, RunOutcome, Verdict};
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -58,9 +57,9 @@ pub struct Trace {
     /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
-    /// The ids that were listed as known, if the run failed.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub known: BTreeSet<GroupId>,
+    /// What was listed as known, if the run failed.
+    #[serde(default, skip_serializing_if = "Symptoms::is_empty")]
+    pub known: Symptoms,
 }
 
 /// Those of a run's limits that the user set above the usual ones.
@@ -122,7 +121,7 @@ impl Trace {
             flags: CompilerFlags::default(),
             executed: None,
             has_places: false,
-            known: BTreeSet::new(),
+            known: Symptoms::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
-use crate::group::{Former, Signature};
+use crate::group::Signature;
 
 /// The failure at which an attempt stops. Up to that point, the choice makes no difference to the event log.
 ///
@@ -36,15 +36,13 @@ impl Until {
     pub fn stops_at(&self, signature: &Signature) -> bool {
         match self {
             Self::FirstFailure => true,
-            Self::Failure(wanted) => wanted == signature || *wanted == signature.without_site(),
+            Self::Failure(wanted) => {
+                wanted.is_named_like(signature)
+                    && (wanted.circumstances == signature.circumstances
+                        || wanted.circumstances == signature.without_site().circumstances)
+            }
             Self::End => false,
         }
-    }
-
-    /// The same for a failure. A schedule that an earlier release stored names its failure by the former signature.
-    pub fn stops_at_failure(&self, failure: &Failure, former: Option<&Former>) -> bool {
-        self.stops_at(&failure.signature())
-            || former.is_some_and(|former| self.stops_at(&former.signature(&failure.circumstances)))
     }
 
     pub(crate) fn is_first_failure(&self) -> bool {

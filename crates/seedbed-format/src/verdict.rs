@@ -92,7 +92,7 @@ pub struct FailureSummary {
     /// See [`Artifact::is_follower`](crate::Artifact::is_follower).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_follower: bool,
-    /// What earlier releases called it, if that was something else.
+    /// What release 0.2.0 called it. Only releases 0.3.0 to 0.5.0 stored this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former: Option<Former>,
     /// The shrunk failure's message.
@@ -106,11 +106,6 @@ impl FailureSummary {
     pub fn signature(&self) -> Signature {
         let Self { check, cause, circumstances, .. } = self.clone();
         Signature { check, cause, circumstances }
-    }
-
-    /// Whether it is a failure of this check, which may have had that name only in earlier releases.
-    pub fn is_of(&self, check: &str) -> bool {
-        self.check == check || self.former.as_ref().is_some_and(|former| former.check == check)
     }
 
     /// The group that it belongs to.

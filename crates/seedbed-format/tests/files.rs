@@ -178,7 +178,7 @@ fn what_version_5_added_still_means_what_it_meant() {
     assert!(kept.recipe.is_some());
     assert_eq!(kept.artifact().unwrap().rate.as_ref().unwrap().runs_due(), Some(18));
     assert!(searched.searched_schedule(&searched.artifact().unwrap().original).is_some());
-    assert_eq!((listed.known.len(), listed.artifacts().len()), (1, 2));
+    assert_eq!((listed.known.0.len(), listed.artifacts().len()), (1, 2));
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn what_version_4_added_still_means_what_it_meant() {
 
     let counted = Trace::decode(COUNTED_4).unwrap();
     assert_eq!(counted.verdict().0.failures[0].shrunk, None);
-    assert_eq!(counted.known, [artifact(POLISHED_4).group()].into());
+    assert_eq!(counted.known.ids(), [artifact(POLISHED_4).group()].into());
     assert!(!artifact(POLISHED_4).is_unpolished());
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{
-    Artifact, EventId, GroupId, NodeId, Schedule, Signature, StoredSchedule, Trace, VirtualTime,
+    Artifact, EventId, Failure, GroupId, NodeId, Schedule, Signature, StoredSchedule, Trace, VirtualTime,
 };
 
 /// A failure of a scenario's own check, as version 1 stored it.
@@ -84,9 +84,10 @@ fn a_version_1_failure_is_grouped_by_check_and_cause_and_matches_any_circumstanc
     let artifact = stored();
     let old = artifact.shrunk.failure.signature();
     assert_eq!(artifact.group(), signature(&old.check, &old.cause, &[]).group());
-    let new = signature(&old.check, &old.cause, &["when a datagram arrived"]);
-    assert!(old.matches(&new) && !new.matches(&old));
-    assert!(!old.matches(&signature(&old.check, "another cause", &[])));
+    let new =
+        Failure { circumstances: vec!["when a datagram arrived".into()], ..artifact.shrunk.failure.clone() };
+    assert!(artifact.shrunk.is_like(&new, 3));
+    assert!(!artifact.shrunk.is_like(&Failure { cause: "another cause".into(), ..new }, 3));
 }
 
 #[test]
@@ -103,4 +104,30 @@ fn a_site_takes_the_place_of_what_the_optimiser_decides() {
     }
     let wait = |name| signature(name, "the deadline passed", &one).group();
     assert_eq!(wait("wait for 1"), wait("wait for 1 (number 2 of its kind)"));
+}
+
+#[test]
+fn a_panic_that_any_release_stored_is_recognised_in_a_present_build() {
+    let unwrap = "a node panicked in a.rs: called `Option::unwrap()` on a `None` value";
+    let mut stored = stored().shrunk;
+    let base = Failure { check: "no-panic".into(), ..stored.failure.clone() };
+    let panic = |detail: &str, site: &[&str]| Failure {
+        cause: format!("{unwrap}{detail}"),
+        circumstances: site.iter().map(|it| format!("at site {it}")).collect(),
+        ..base.clone()
+    };
+    let (edited, other) = (panic(" [in `evict`]", &["b:0#1"]), panic(" [in `compact`]", &["c:0#1"]));
+    for (rules, detail, site) in [
+        (1, "", &[][..]),
+        (2, " [in `evict`, at column 9]", &[]),
+        (2, " [in `evict`, at column 9, number 1 of 2]", &["a:0"]),
+        (3, " [in `evict`, at column 12]", &["a:0#1"]),
+    ] {
+        (stored.rules, stored.failure) = (rules, panic(detail, site));
+        assert!(stored.is_like(&edited, 4), "{detail}");
+        assert_eq!(stored.is_like(&other, 4), detail.is_empty(), "{detail}");
+    }
+    let until = seedbed_format::Until::Failure(stored.failure.signature());
+    assert!(until.stops_at(&panic(" [in `evict`]", &["a:0#1"]).signature()));
+    assert!(!until.stops_at(&edited.signature()));
 }

@@ -43,7 +43,6 @@ pub(crate) fn register() -> TokenStream {
     let (tokens, mut macros) =
         (Vec::from_iter(texts.iter().map(|it| tokens::of(it))), macros::Macros::default());
     tokens.iter().for_each(|file| macros.add_file(file));
-    let macros = macros.expansions();
     let files = files.into_iter().zip(&tokens).filter_map(|((folder, name, path), tokens)| {
         let inner = path.strip_prefix(folder).ok()?;
         let title = format!("{name}/{}", inner.to_str()?);

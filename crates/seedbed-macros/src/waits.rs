@@ -19,11 +19,9 @@ pub(crate) fn unnamed(code: TokenStream) -> Vec<TokenStream> {
             && is(method, "wait")
             && !tokens.get(index + 2).is_some_and(|next| is(next, "named") || is(next, "at_most"))
         {
-            let condition = without_scopes(arguments.stream());
-            let (text, parts) = (condition.to_string(), parts(condition));
+            let parts = parts(without_scopes(arguments.stream()));
             let place = quote_spanned!(method.span()=> file: ::core::file!(), line: ::core::line!());
-            found
-                .push(quote!(::seedbed::backend::WrittenWait { #place, text: #text, parts: &[#(#parts),*] }));
+            found.push(quote!(::seedbed::backend::WrittenWait { #place, parts: &[#(#parts),*] }));
         }
         found.extend(unnamed(arguments.stream()));
     }

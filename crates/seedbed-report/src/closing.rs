@@ -9,9 +9,6 @@ use std::fmt;
 /// How many entries of one list a terminal gets.
 const SHOWN_MAX: usize = 20;
 
-/// How many new groups are named as what a listed id may have become.
-const SUCCESSORS_MAX: usize = 8;
-
 impl Tally {
     /// The totals in one line. They add up to the number planned, except that a run whose audit gave another hash
     /// counts as diverged as well as under its verdict.
@@ -48,18 +45,7 @@ impl Tally {
             let (runs, reason) = (counted(group.runs, "run"), group.known.as_deref().unwrap_or_default());
             format!("KNOWN {} {} ({runs}): {reason}", group.id, group.title())
         });
-        let new = self.new_and_known_groups().0;
-        let with_sites = new.iter().filter(|it| it.signature.site().is_some()).map(|it| it.id.to_string());
-        let advice = match Vec::from_iter(with_sites.take(SUCCESSORS_MAX)).join(" or ") {
-            none if none.is_empty() => "remove it if it is fixed".into(),
-            ids => format!(
-                "it may now be called {ids}, since the id of a panic or an unnamed wait changes with its code, and did \
-                 in release 0.5.0"
-            ),
-        };
-        let unmatched = self.unmatched_known().into_iter().map(|entry| {
-            format!("warning: no run had the known failure {} ({}); {advice}", entry.group, entry.reason)
-        });
+        let unmatched = self.unmatched_lines().into_iter().map(|line| format!("warning: {line}"));
         groups.chain(self.known_gaps()).chain(unmatched).map(|line| printable(&line)).collect()
     }
 
@@ -82,10 +68,7 @@ impl Tally {
                 counted(runs, "run")
             )
         });
-        let outdated = self.known.outdated.iter().map(|(old, new)| {
-            format!("warning: {old} is an id of an earlier release, which can cover several places; list {new} instead")
-        });
-        unjudged.chain(open).chain(ended).chain(outdated).collect()
+        unjudged.chain(open).chain(ended).collect()
     }
 
     /// How many groups are not known, if any are, as a sentence.

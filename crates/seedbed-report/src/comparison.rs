@@ -504,12 +504,10 @@ mod tests {
         for (scenario, status) in [("network", Status::Passed), ("another", Status::Failed)] {
             let mut old = sweep("old");
             let group = old.record.groups.remove(0).id;
-            old.record.known.0.push(KnownFailure {
-                group,
-                reason: "later".into(),
-                scenario: Some(scenario.into()),
-                ends_run: false,
-            });
+            old.record
+                .known
+                .0
+                .push(KnownFailure { scenario: Some(scenario.into()), ..KnownFailure::new(group, "later") });
             let new = sized(&[("network", 2, 20)]);
             assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), status);
         }

@@ -157,6 +157,10 @@ pub struct GroupLine<'a> {
     id: GroupId,
     #[serde(skip_serializing_if = "Option::is_none")]
     wide_id: Option<GroupId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    site_id: Option<GroupId>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    needs_wide: bool,
     check: &'a str,
     cause: &'a str,
     circumstances: &'a [String],
@@ -176,6 +180,8 @@ impl<'a> GroupLine<'a> {
         tally.groups.sorted().into_iter().map(|group| Self {
             id: group.id,
             wide_id: group.wide_id,
+            site_id: group.site_id(),
+            needs_wide: group.signature.is_vague(),
             check: &group.signature.check,
             cause: &group.signature.cause,
             circumstances: &group.signature.circumstances,

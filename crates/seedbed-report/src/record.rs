@@ -6,7 +6,7 @@
 use crate::file_names::RECORD;
 use crate::measurements::Distribution;
 use crate::tally::{Objection, Tally};
-use seedbed_format::{GroupId, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
+use seedbed_format::{GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -184,8 +184,10 @@ impl SweepRecord {
     /// Whether its list of known failures covers a group of another sweep, in every scenario that has the group.
     pub(crate) fn lists(&self, group: &GroupRecord) -> bool {
         let ids = || [&group.id].into_iter().chain(&group.covering_ids);
-        !group.signature.is_vague()
-            && group.runs.keys().all(|scenario| ids().any(|&id| self.known.find(scenario, id).is_some()))
+        let lists = |scenario: &str, entry: &KnownFailure| {
+            (entry.wide || !group.signature.is_vague()) && ids().any(|&id| entry.covers(scenario, id))
+        };
+        group.runs.keys().all(|scenario| self.known.0.iter().any(|entry| lists(scenario, entry)))
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&GroupRecord> {

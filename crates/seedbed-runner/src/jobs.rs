@@ -74,7 +74,7 @@ impl Jobs {
                 }
                 let index = next.fetch_add(1, Ordering::Relaxed);
                 let Some(run) = plan.run(index) else { return Ok(()) };
-                runner.set_known(self.known.ids_for(&run.scenario));
+                runner.set_known(self.known.symptoms_for(&run.scenario));
                 let judged = if self.stop_at_alarm {
                     // The collector cancels this try, and every other, once it has the error.
                     let judged = runner.try_run_with_alarm(&run, |alarm| {

@@ -19,7 +19,6 @@ use crate::divergence::Execution;
 use crate::error::Error;
 use crate::later_failures::Continuation;
 use crate::later_failures::extent_of;
-use crate::listed::is_listed;
 use crate::runner::{On, Runner, decided};
 use crate::shrink::Separation;
 use crate::tries::{FailureAlarm, LaterFailure, Tries};
@@ -62,7 +61,7 @@ impl Runner {
                 tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
                 tries.admit_failures(&judged.verdict).map_err(Error::Unfinished)?;
                 tries
-                    .admit_after_passes(&judged.verdict, |it| is_listed(&self.known, it))
+                    .admit_after_passes(&judged.verdict, |it| self.known.cover(it))
                     .map_err(Error::Unfinished)?;
                 Ok(judged)
             });

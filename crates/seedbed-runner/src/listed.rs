@@ -3,32 +3,26 @@
 //! A new bug can hide behind a listed signature until it is shrunk, so a run shrinks its known failures like any others.
 //! See `journal/counting-known-failures.md`.
 
-use std::collections::BTreeSet;
-
 use seedbed_format::{
-    Artifact, Conclusion, Ending, Evidence, Extent, Failure, FailureSummary, GroupId, Reproduction,
-    StoredSchedule, Trace, Until,
+    Artifact, Conclusion, Ending, Evidence, Extent, Failure, FailureSummary, Reproduction, StoredSchedule,
+    Symptoms, Trace, Until,
 };
 
 use crate::error::Error;
 use crate::runner::Runner;
 
-pub(crate) fn is_listed(known: &BTreeSet<GroupId>, failure: &FailureSummary) -> bool {
-    failure.covering_groups().iter().any(|id| known.contains(id))
-}
-
-fn is_listed_alone(known: &BTreeSet<GroupId>, failure: FailureSummary) -> bool {
-    is_listed(known, &FailureSummary { is_follower: false, ..failure })
+fn is_listed_alone(known: &Symptoms, failure: FailureSummary) -> bool {
+    known.cover(&FailureSummary { is_follower: false, ..failure })
 }
 
 /// Whether `whole` has failures, all of which are listed as they stand.
-pub(crate) fn seem_all_known(known: &BTreeSet<GroupId>, whole: &Ending) -> bool {
-    holds_for_each(whole, |_, summary| is_listed(known, &summary))
+pub(crate) fn seem_all_known(known: &Symptoms, whole: &Ending) -> bool {
+    holds_for_each(whole, |_, summary| known.cover(&summary))
 }
 
 /// Whether `whole` has failures, all of which are known even if they stand alone, and no fault that one could need for
 /// another id.
-pub(crate) fn are_all_known(known: &BTreeSet<GroupId>, whole: &Ending) -> bool {
+pub(crate) fn are_all_known(known: &Symptoms, whole: &Ending) -> bool {
     holds_for_each(whole, |failure, summary| {
         let schedule = whole.schedule.iter().filter(|_| failure.is_of_own_check());
         schedule.flat_map(|schedule| schedule.decisions.stream()).all(|decision| decision.need().is_none())
@@ -43,7 +37,6 @@ fn holds_for_each(whole: &Ending, condition: impl Fn(&Failure, FailureSummary) -
         whole.sightings.get(position).is_some_and(|sighting| {
             let original = Reproduction {
                 log: sighting.log.clone(),
-                former: sighting.former.clone(),
                 until: Until::FirstFailure,
                 unheard: Vec::new(),
                 ..Reproduction::new(StoredSchedule::Seeded { decisions: 0 }, whole, failure)
@@ -62,7 +55,7 @@ impl Runner {
         let Evidence::Failed(mut artifacts) = trace.evidence.clone() else { return Ok(()) };
         for artifact in &mut artifacts {
             let summary = FailureSummary::from(&*artifact);
-            if !is_listed(&trace.known, &summary) || is_listed_alone(&trace.known, summary) {
+            if !trace.known.cover(&summary) || is_listed_alone(&trace.known, summary) {
                 continue;
             }
             let polished = match self.polished(trace, artifact.clone(), self.brief_budget(artifact)) {
@@ -70,7 +63,7 @@ impl Runner {
                 other => self.or_why_hopeless(other)?,
             };
             match polished {
-                Ok(polished) if !is_listed(&trace.known, &(&polished).into()) => *artifact = polished,
+                Ok(polished) if !trace.known.cover(&(&polished).into()) => *artifact = polished,
                 Ok(_) => {}
                 Err(why) => trace.extent = Extent::CutShort(format!("a follower was not polished: {why}")),
             }

@@ -15,7 +15,6 @@ use crate::alarms::contradicts;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::judge::JudgedRun;
-use crate::listed::is_listed;
 use crate::runner::{On, Runner, decided};
 use crate::tries::{FailureAlarm, Tries};
 use crate::unshared::{SHORT_EVENTS, is_short};
@@ -112,7 +111,7 @@ impl Runner {
 
     /// The attempt of a run that passed, or that went on to its end past failures that are all known.
     fn green_execution(&self, JudgedRun { trace, verdict, .. }: &JudgedRun) -> Option<Execution> {
-        let is_known = |failure| is_listed(&self.known, failure);
+        let is_known = |failure| self.known.cover(failure);
         let (until, log) = match (&trace.evidence, &trace.executed) {
             (Evidence::Passed(log), _) => (Until::FirstFailure, log),
             (Evidence::Failed(_), Some(Executed::Continued { log, .. }))

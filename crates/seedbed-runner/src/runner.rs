@@ -4,7 +4,6 @@
 //! as its addresses where the kernel randomises them, so a repeat there would prove little. Every
 //! attempt that checks another therefore goes to the second server, which starts when first needed.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seedbed_format::log::Entry;
@@ -12,7 +11,7 @@ use seedbed_format::protocol::{
     Guard, Hello, News, ProtocolError, ScenarioListing, SentFailure, SharedFunction, Terms, Usage, Version,
 };
 use seedbed_format::{
-    Attempt, Conclusion, Digest, Ending, Failure, GroupId, Parameter, RaisedLimits, Run, Strategy, Trace,
+    Attempt, Conclusion, Digest, Ending, Failure, Parameter, RaisedLimits, Run, Strategy, Symptoms, Trace,
     Until,
 };
 
@@ -57,7 +56,7 @@ pub struct Runner {
     /// The hash of an attempt that has differed from the one that it repeated, since this was last reset.
     pub(crate) other_log: Option<Digest>,
     /// The ids that are listed as known.
-    pub(crate) known: BTreeSet<GroupId>,
+    pub(crate) known: Symptoms,
     /// See [`Runner::look_back`].
     pub(crate) looks_back: bool,
 }
@@ -81,13 +80,13 @@ impl Runner {
             sent_failures: Vec::new(),
             was_interrupted: false,
             other_log: None,
-            known: BTreeSet::new(),
+            known: Symptoms::default(),
             looks_back: false,
         })
     }
 
     /// Gives the following runs the ids that are listed as known.
-    pub fn set_known(&mut self, known: BTreeSet<GroupId>) {
+    pub fn set_known(&mut self, known: Symptoms) {
         self.known = known;
     }
 

@@ -76,7 +76,7 @@ impl Runner {
             && let (Some(found), is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, None)?
             && size(&found.shrunk) <= size(&best.shrunk)
             && (found.group() == best.group()
-                || best.is_follower && !found.is_follower && !trace.known.contains(&best.group()))
+                || best.is_follower && !found.is_follower && !trace.known.ids().contains(&best.group()))
         {
             best = Artifact { original: best.original, is_out_of_budget, ..found };
         }

@@ -1,16 +1,15 @@
-//! The cause of a panic or a crash, which names its group.
+//! What a panic or a crash says, apart from its values.
 //!
-//! It must tell different bugs apart, and outlive seeds and most edits. So it has the message's opening words, and no
-//! line or value. Where those words say too little, a detail follows in brackets. Release 0.2.0 had no such detail.
+//! Its *cause* is for people, and for recognising it after its line was edited. So it has the message's opening words, and
+//! no line or value. Where those words say too little, a detail follows in brackets.
 //!
-//! Its group's id has its [site](sites) and its [`words`] in place of the cause. The function, column and number of the
-//! detail are for people, and for recognising the ids that release 0.3.0 gave.
+//! Its group's id has its [site](sites) and its [`words`] in place of the cause. Which words are values is a guess, so a list
+//! can also name the [site alone](seedbed_format::Signature::site_group), with a pattern for the message.
 
 #[doc(hidden)]
 pub mod sites;
 
-use seedbed_format::{Failure, Former, Location};
-use serde::{Deserialize, Serialize};
+use seedbed_format::Location;
 
 const DETAIL: &str = " [";
 
@@ -71,17 +70,12 @@ pub trait Code {
         false
     }
 
-    /// What tells a location from the others in its file.
-    fn site(&self, location: &Location) -> Site {
-        Site { function: None, column: location.column, earlier: 0, later: 0 }
-    }
-
-    /// The user's call, if the location is inside the standard library, tokio or seedbed.
-    fn caller(&self, _location: &Location) -> Option<Site> {
+    /// The name of the function around the location's [own line](Self::own_line), if the build has line tables.
+    fn function(&self, _location: &Location) -> Option<String> {
         None
     }
 
-    /// The location, or the line of that call if it has one.
+    /// The location, or the line of the user's call if it is inside the standard library, tokio or seedbed.
     fn own_line(&self, location: Location) -> Location {
         location
     }
@@ -101,19 +95,6 @@ pub trait Code {
 pub(crate) struct Unknown;
 
 impl Code for Unknown {}
-
-/// A place in a file, without its line, which most edits move.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Site {
-    /// The function's own name, if it has one and the build has line tables.
-    pub function: Option<String>,
-    /// From 1.
-    pub column: u32,
-    /// How many earlier places that can panic have the same [`short_path`], function and column.
-    pub earlier: usize,
-    /// How many later ones. Without them, a new place or one that another profile keeps would take the next one's id.
-    pub later: usize,
-}
 
 /// The words of a clause, as far as its first value.
 fn plain_words(clause: &str) -> String {
@@ -158,7 +139,7 @@ fn is_stock(message: &str) -> bool {
 }
 
 /// As much of a path as a cause has: the file's name, and the folder of a `mod.rs`.
-pub fn short_path(path: &str) -> (Option<&str>, &str) {
+fn short_path(path: &str) -> (Option<&str>, &str) {
     let mut parts = path.rsplit('/');
     let name = parts.next().unwrap_or_default();
     (parts.next().filter(|_| name == "mod.rs"), name)
@@ -211,10 +192,10 @@ fn is_common_value(word: &str) -> bool {
 /// What tells a panic from others that open with the same words.
 fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option<String> {
     let line = message.lines().next().unwrap_or_default();
-    let caller = location.and_then(|at| code.caller(at));
+    let is_in_library = location.is_some_and(|at| code.own_line(at.clone()) != *at);
     let wrapped = WRAPPERS.iter().find_map(|wrapper| line.strip_prefix(wrapper));
     let words = match wrapped.and_then(|own| Some((own, phrase(&opening_words(own))?))) {
-        _ if caller.is_some() => None,
+        _ if is_in_library => None,
         Some((own, opening)) => Some([vec![opening.clone()], later_words(own, opening.len(), code)].concat()),
         None if is_stock(message) => None,
         None => Some(later_words(line, opening_words(line).len(), code)),
@@ -230,14 +211,8 @@ fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option
         .strip_prefix(UNWRAPPED_ERROR)
         .and_then(|error| error.trim_start_matches('"').split(['(', '"']).next());
     let folder = location.and_then(|at| short_path(&at.file).0).map(|name| format!("in {name}/"));
-    let site = caller.or_else(|| Some(code.site(location?)));
-    let function = site.as_ref().and_then(|site| site.function.as_ref()).map(|name| format!("in `{name}`"));
-    let site = site.filter(|_| condition.is_none());
-    let column = site.as_ref().map(|site| format!("at column {}", site.column));
-    let number = site
-        .filter(|site| site.earlier + site.later > 0)
-        .map(|Site { earlier, later, .. }| format!("number {} of {}", earlier + 1, earlier + 1 + later));
-    let parts = [condition, error.map(opening_words), folder, function, column, number];
+    let function = location.and_then(|at| code.function(at)).map(|name| format!("in `{name}`"));
+    let parts = [condition, error.map(opening_words), folder, function];
     let parts = Vec::from_iter(parts.into_iter().flatten().filter(|part| !part.is_empty()));
     Some(parts.join(", ")).filter(|detail| !detail.is_empty())
 }
@@ -276,16 +251,10 @@ pub(crate) fn of_scenario(message: &str, location: Option<&Location>, code: &dyn
     with_detail("the scenario's code panicked".into(), detail)
 }
 
-/// What release 0.2.0 called a panic or a crash, if that differs. Its id still counts only if a node's own words named it.
-pub(crate) fn former(failure: &Failure) -> Option<Former> {
-    let (cause, _) = failure.cause.split_once(DETAIL)?;
-    let is_accepted = failure.check == Failure::NO_PANIC && !is_stock(&failure.message);
-    Some(Former { check: failure.check.clone(), cause: cause.into(), is_accepted })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use seedbed_format::Failure;
     use std::collections::BTreeSet;
 
     /// An executable with one function.
@@ -311,8 +280,8 @@ mod tests {
             self.has_text(text)
         }
 
-        fn site(&self, location: &Location) -> Site {
-            Site { function: Some(self.0.into()), column: location.column, earlier: 0, later: 0 }
+        fn function(&self, _: &Location) -> Option<String> {
+            Some(self.0.into())
         }
     }
 
@@ -425,7 +394,7 @@ mod tests {
 
     #[test]
     fn a_cause_outlives_lines_folders_and_values() {
-        let expected = "a node panicked in table.rs: index out of bounds [in `evict`, at column 9]";
+        let expected = "a node panicked in table.rs: index out of bounds [in `evict`]";
         assert_eq!(
             cause("index out of bounds: the len is 3 but the index is 3", "src/table.rs", 10, 9, "evict"),
             expected
@@ -457,7 +426,6 @@ mod tests {
             cause("broken: the table is empty", "peer.rs", 1, 9, "f"),
             cause("broken: the table is full", "peer.rs", 1, 9, "f"),
             cause(unwrap, "table/mod.rs", 1, 9, "f"),
-            cause(unwrap, "table/mod.rs", 1, 12, "f"),
             cause(unwrap, "table/mod.rs", 1, 9, "g"),
             cause(unwrap, "session/mod.rs", 1, 9, "f"),
         ];

@@ -105,7 +105,7 @@ impl Stage<'_> {
             let code = code.as_deref().unwrap_or(&panics::Unknown);
             let text = &text.to_owned();
             let mut failure = Failure {
-                check: "scenario-completes".into(),
+                check: Failure::SCENARIO_COMPLETES.into(),
                 cause: panics::of_scenario(text, location.as_ref(), code),
                 circumstances: Vec::new(),
                 subject: None,
@@ -114,9 +114,8 @@ impl Stage<'_> {
                 location: location.clone().map(|at| code.own_line(at)),
             };
             panics::sites::add_panic(&mut failure, location.as_ref(), text, code);
-            let former = panics::former(&failure);
             sim.world.run_out_before_failure();
-            sim.world.fail_for_good(failure, former);
+            sim.world.fail_for_good(failure);
         }
         sim.world.judge_stuck_nodes();
         let mut ending = sim.ending();

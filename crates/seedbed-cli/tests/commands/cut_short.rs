@@ -159,12 +159,7 @@ fn a_verdict_of_an_earlier_release_is_not_taken_for_a_whole_run() {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
     let run = Series::new("many_failures", Seeds::only(0)).run(0);
     let mut verdict = Runner::start(&build, Options::default()).unwrap().run(&run).unwrap().verdict;
-    let entry = KnownFailure {
-        group: verdict.failures[0].group(),
-        reason: "later".into(),
-        scenario: None,
-        ends_run: false,
-    };
+    let entry = KnownFailure::new(verdict.failures[0].group(), "later");
     let known = KnownFailures(vec![entry]);
     assert!(known.accepts("many_failures", &verdict));
     verdict.extent = Extent::Unknown;

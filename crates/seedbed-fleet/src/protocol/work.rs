@@ -6,12 +6,11 @@
 //! of them, in the session that carried it.
 
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Digest, GroupId, Run, RunOutcome, Until, Verdict};
+use seedbed_format::{Digest, Run, RunOutcome, Symptoms, Until, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -395,7 +394,7 @@ pub struct Lease {
     pub unshared: bool,
     /// The ids that the sweep lists as known in the run's scenario.
     #[serde(default)]
-    pub known: BTreeSet<GroupId>,
+    pub known: Symptoms,
 }
 
 /// What an audit must do once its run has a verdict.

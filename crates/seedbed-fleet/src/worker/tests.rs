@@ -33,7 +33,7 @@ fn lease(run: u64, memory: u64) -> Lease {
         audited: None,
         at_once: false,
         unshared: false,
-        known: [].into(),
+        known: Default::default(),
     }
 }
 

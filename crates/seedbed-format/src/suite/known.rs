@@ -1,9 +1,8 @@
 //! Lists of known failures: the `[[known]]` tables of a suite, or of a file that has only those.
 //!
-//! A list decides how failures are shown and whether they turn a result red. Its ids are an input of each run, and
+//! A list decides how failures are shown and whether they turn a result red. Its symptoms are an input of each run, and
 //! decide which failures are shrunk. They never change its outcome or its log.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +11,7 @@ use toml::de::DeTable;
 
 use super::{KEYS, Source, SuiteError, Value};
 use crate::group::GroupId;
+use crate::symptom::{Symptom, Symptoms};
 use crate::verdict::{FailureSummary, RunOutcome, Verdict};
 
 /// A group of failures that a team has seen, and has not fixed yet.
@@ -26,17 +26,33 @@ pub struct KnownFailure {
     /// Whether the team accepts that it may end every run, so that what the scenario checks later is never judged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ends_run: bool,
+    /// See [`Symptom::message`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    /// See [`Symptom::wide`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wide: bool,
 }
 
 impl KnownFailure {
+    /// An entry that has nothing but a group and a reason.
+    pub fn new(group: GroupId, reason: &str) -> Self {
+        Self { group, reason: reason.into(), scenario: None, ends_run: false, message: None, wide: false }
+    }
+
+    /// What it names.
+    pub fn symptom(&self) -> Symptom {
+        Symptom { group: self.group, message: self.message.clone(), wide: self.wide }
+    }
+
     /// Whether the entry is for this scenario.
     pub fn applies_to(&self, scenario: &str) -> bool {
         self.scenario.as_deref().is_none_or(|only| only == scenario)
     }
 
-    /// Whether the entry is for the failures of `group` in `scenario`.
+    /// Whether the entry is for the failures of `group` in `scenario`, whatever their messages say.
     pub fn covers(&self, scenario: &str, group: GroupId) -> bool {
-        self.group == group && self.applies_to(scenario)
+        self.group == group && self.message.is_none() && self.applies_to(scenario)
     }
 }
 
@@ -62,9 +78,9 @@ impl KnownFailures {
         Self(self.0.iter().filter(|entry| entry.applies_to(scenario)).cloned().collect())
     }
 
-    /// The ids that are listed for one scenario.
-    pub fn ids_for(&self, scenario: &str) -> BTreeSet<GroupId> {
-        self.0.iter().filter(|entry| entry.applies_to(scenario)).map(|entry| entry.group).collect()
+    /// What is listed for one scenario.
+    pub fn symptoms_for(&self, scenario: &str) -> Symptoms {
+        self.0.iter().filter(|entry| entry.applies_to(scenario)).map(KnownFailure::symptom).collect()
     }
 
     /// The entry for the failures of `group` in `scenario`.
@@ -72,15 +88,25 @@ impl KnownFailures {
         self.0.iter().find(|entry| entry.covers(scenario, group))
     }
 
-    /// The entry that covers a failure in `scenario`.
+    /// The entries that cover a failure in `scenario`, each with its position.
+    pub fn entries_for(
+        &self,
+        scenario: &str,
+        failure: &FailureSummary,
+    ) -> impl Iterator<Item = (usize, &KnownFailure)> {
+        let plain = if self.0.is_empty() { Vec::new() } else { failure.covering_groups() };
+        let covers = move |it: &KnownFailure| it.applies_to(scenario) && it.symptom().covers(failure, &plain);
+        self.0.iter().enumerate().filter(move |(_, entry)| covers(entry))
+    }
+
+    /// One of those, which has the failure's own group if any has.
     pub fn entry_for(&self, scenario: &str, failure: &FailureSummary) -> Option<&KnownFailure> {
-        failure.covering_groups().into_iter().find_map(|group| self.find(scenario, group))
+        Some(self.entries_for(scenario, failure).min_by_key(|(_, entry)| entry.group != failure.group())?.1)
     }
 
     /// Whether an entry that covers a failure in `scenario` says [`ends_run`](KnownFailure::ends_run).
     pub fn lets_run_end(&self, scenario: &str, failure: &FailureSummary) -> bool {
-        let mut entries = self.0.iter().filter(|entry| entry.ends_run);
-        entries.any(|entry| failure.covering_groups().into_iter().any(|group| entry.covers(scenario, group)))
+        self.entries_for(scenario, failure).any(|(_, entry)| entry.ends_run)
     }
 
     /// Whether a run of `scenario` failed, and every failure that its verdict lists is known.
@@ -115,7 +141,7 @@ impl Source {
 
     fn known_failure(&self, value: &Value<'_>) -> Result<KnownFailure, SuiteError> {
         let table = self.table(value, "[[known]]")?;
-        self.only_keys(table, &["group", "reason", "scenario", "ends_run"])?;
+        self.only_keys(table, &["group", "reason", "scenario", "ends_run", "message", "wide"])?;
         let id = self.required(value, "group", "3fa9c1d07e")?;
         let group = self.name_of(id)?.parse::<GroupId>();
         let group = group.map_err(|error| self.error(id.span(), "bad group", &error.to_string()))?;
@@ -126,6 +152,8 @@ impl Source {
         }
         let scenario = table.get("scenario").map(|name| self.name_of(name)).transpose()?;
         let ends_run = table.get("ends_run").map_or(Ok(false), |flag| self.flag(flag))?;
-        Ok(KnownFailure { group, reason, scenario, ends_run })
+        let wide = table.get("wide").map_or(Ok(false), |flag| self.flag(flag))?;
+        let message = table.get("message").map(|pattern| self.text_of(pattern)).transpose()?;
+        Ok(KnownFailure { group, reason, scenario, ends_run, message, wide })
     }
 }

@@ -13,20 +13,22 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::macros::Expansion;
+use super::macros::Macros;
 use super::tokens::{Token, digest, outermost};
 
 /// The tokens at which the compiler places nothing.
 const NO_PLACES: [&str; 9] = [")", "]", "}", "{", ",", ";", ".", ":", "="];
 
 /// The table that `seedbed_sim::panics::sites` reads, where its layout is given.
-pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, Expansion>) -> Vec<u8> {
+pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &Macros<'_>) -> Vec<u8> {
     let mut table = Vec::new();
     let places = places(title, tokens, macros);
-    let runs = places.chunk_by(|one, next| (one.line, one.piece) == (next.line, next.piece));
+    let runs = places.chunk_by(|one, next| {
+        (one.line, one.piece, one.is_shared) == (next.line, next.piece, next.is_shared)
+    });
     for run in runs.flat_map(|run| run.chunks(u8::MAX.into())) {
         table.extend([run[0].line, run[0].piece, run[0].number].map(u32::to_le_bytes).as_flattened());
-        table.push(run.len() as u8);
+        table.extend([run[0].is_shared.into(), run.len() as u8]);
         table.extend(
             run.iter()
                 .flat_map(|it| it.column)
@@ -40,13 +42,15 @@ pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, E
 struct Place {
     line: u32,
     column: [u32; 2],
-    /// The digest of its piece, or 0 if the site is unknown.
+    /// The digest of its piece.
     piece: u32,
     /// Its number in that piece.
     number: u32,
+    /// Whether failures of several places may be given this one.
+    is_shared: bool,
 }
 
-fn places(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, Expansion>) -> Vec<Place> {
+fn places(title: &str, tokens: &[Token<'_>], macros: &Macros<'_>) -> Vec<Place> {
     let mut reader = Reader { tokens, pieces: Vec::new() };
     reader.read_block(0..tokens.len(), digest(0, [title]));
     reader.number_like_pieces();
@@ -54,25 +58,12 @@ fn places(title: &str, tokens: &[Token<'_>], macros: &BTreeMap<&str, Expansion>)
     for Piece { key, members } in reader.pieces {
         let members = members.into_iter().filter(|&at| !NO_PLACES.contains(&tokens[at].text));
         for (number, at) in (0..).zip(members) {
-            let short = |key: u64| ((key >> 32 ^ key) as u32).max(1);
-            let piece = match macro_called_by(&tokens[at..]).and_then(|name| macros.get(name)) {
-                Some(Expansion { is_vague: true, .. }) => 0,
-                Some(expansion) => short(key ^ expansion.digest),
-                None => short(key),
-            };
-            places.push(Place { line: tokens[at].line, column: tokens[at].column, piece, number });
+            let Token { line, column, is_misplaced, .. } = tokens[at];
+            let is_shared = is_misplaced || macros.is_foreign_call(&tokens[at..]);
+            places.push(Place { line, column, piece: ((key >> 32 ^ key) as u32).max(1), number, is_shared });
         }
     }
     places
-}
-
-/// The last name in the path with which these tokens begin, if it is a macro's.
-fn macro_called_by<'a>(tokens: &[Token<'a>]) -> Option<&'a str> {
-    match tokens {
-        [_, Token { text: ":", .. }, Token { text: ":", .. }, rest @ ..] => macro_called_by(rest),
-        [name, Token { text: "!", .. }, Token { reach: 1.., .. }, ..] => Some(name.text),
-        _ => None,
-    }
 }
 
 struct Piece {
@@ -187,7 +178,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::sites::macros::Macros;
     use crate::sites::tokens;
 
     type Site = (u32, u32);
@@ -196,7 +186,7 @@ mod tests {
     fn digests(code: &str, text: &str) -> Vec<Site> {
         let (tokens, mut macros) = (tokens::of(code), Macros::default());
         macros.add_file(&tokens);
-        let places = places("node/src/lib.rs", &tokens, &macros.expansions());
+        let places = places("node/src/lib.rs", &tokens, &macros);
         let place =
             |token: &Token<'_>| places.iter().find(|it| (it.line, it.column) == (token.line, token.column));
         tokens
@@ -383,39 +373,35 @@ mod tests {
         }
     }
 
+    /// Whether the first token of a call is shared, in a file that begins with `items`.
+    fn is_shared(items: &str, call: &str) -> bool {
+        let code = format!("{items}\nfn f() {{\n{call};\n}}");
+        let (tokens, mut macros) = (tokens::of(&code), Macros::default());
+        macros.add_file(&tokens);
+        places("a.rs", &tokens, &macros).iter().find(|it| it.line == 3).unwrap().is_shared
+    }
+
     #[test]
-    fn a_macros_call_has_a_site_only_while_its_body_cannot_fail_twice_alike() {
-        let site = |body: &str| {
-            let inner = "macro_rules! inner { () => { a.unwrap() } }";
-            digests(
-                &format!(
-                    "{inner} macro_rules! m {{ ($($x:expr),*) => {{ {body} }} }} fn f() {{ crate::m!(1); }}"
-                ),
-                "crate",
-            )[0]
-            .0
-        };
-        for body in [
-            "a.unwrap(); b.unwrap()",
-            "a[0] ^ b[0]",
-            "$($x.unwrap();)*",
-            "inner!(); b.unwrap()",
-            "assert_eq!(a, 1); debug_assert_eq!(b, 1)",
-            "a << b << c",
-            "assert!(a, \"no\"); b.expect(\"no\")",
-            "m!()",
-        ] {
-            assert_eq!(site(body), 0, "{body}");
+    fn a_macros_call_is_shared_unless_the_macro_is_the_standard_librarys() {
+        for call in
+            ["look_up!(a)", "tokio::select! { a }", "::a::b::c![]", "other::assert!(a)", "a::b::panic!()"]
+        {
+            assert!(is_shared("", call), "{call}");
         }
-        let bodies = [
-            "a.unwrap()",
-            "b.unwrap()",
-            "inner!()",
-            "a.expect(\"one\"); b.expect(\"two\")",
-            "if !$x { panic!(\"no\") }",
-        ];
-        let sites = BTreeSet::from(bodies.map(site));
-        assert!(sites.len() == bodies.len() && !sites.contains(&0), "{sites:?}");
+        for call in ["assert!(a)", "std::assert_eq!(a, b)", "::core::panic!()", "a.unwrap()", "a != (b)"] {
+            assert!(!is_shared("use std::assert; use other::panic::Hook;", call), "{call}");
+        }
+        for items in
+            ["macro_rules! assert { () => {} }", "use other::{a, assert};", "use ::other::a as assert;"]
+        {
+            assert!(is_shared(items, "assert!(a)") && !is_shared(items, "std::assert!(a)"), "{items}");
+        }
+    }
+
+    #[test]
+    fn a_token_whose_column_cannot_be_counted_is_shared() {
+        assert!(is_shared("", "\t/* é */ a[0]") && is_shared("", "/* 種 */ a[0]"));
+        assert!(!is_shared("\t// é", "/* é */ a[0]") && !is_shared("", "\ta[0]"));
     }
 
     #[test]

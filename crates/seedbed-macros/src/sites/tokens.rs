@@ -7,6 +7,9 @@ use std::hash::Hasher;
 use fnv::FnvHasher;
 use rustc_lexer::TokenKind;
 
+/// Every letter up to this one is one column wide.
+const LAST_NARROW: char = '\u{2ff}';
+
 #[derive(Clone, Copy)]
 pub(crate) struct Token<'a> {
     pub text: &'a str,
@@ -14,6 +17,9 @@ pub(crate) struct Token<'a> {
     pub line: u32,
     /// From 1: as a panic counts it, with four for a tab, and in bytes, as line tables do.
     pub column: [u32; 2],
+    /// Whether a panic's column may be neither of those. That takes a character outside ASCII before it on its line, which
+    /// either has a tab beside it or may not be one column wide.
+    pub is_misplaced: bool,
     /// If it opens a bracket, how many tokens later that is closed. Otherwise 0.
     pub reach: usize,
 }
@@ -64,6 +70,7 @@ pub(crate) fn digest<'a>(key: u64, parts: impl IntoIterator<Item = &'a str>) -> 
 
 fn lex(mut rest: &str) -> Vec<Token<'_>> {
     let (mut tokens, mut line, mut column) = (Vec::new(), 1, [1, 1]);
+    let (mut has_tab, mut highest) = (false, '\0');
     for token in rustc_lexer::tokenize(rest) {
         let text;
         (text, rest) = rest.split_at(token.len);
@@ -71,9 +78,12 @@ fn lex(mut rest: &str) -> Vec<Token<'_>> {
             token.kind,
             TokenKind::Whitespace | TokenKind::LineComment | TokenKind::BlockComment { .. }
         ) {
-            tokens.push(Token { text, line, column, reach: 0 });
+            let is_misplaced = highest > LAST_NARROW || has_tab && !highest.is_ascii();
+            tokens.push(Token { text, line, column, is_misplaced, reach: 0 });
         }
         for each in text.chars() {
+            has_tab = each != '\n' && (has_tab || each == '\t');
+            highest = if each == '\n' { each } else { highest.max(each) };
             (line, column) = if each == '\n' {
                 (line + 1, [1, 1])
             } else {

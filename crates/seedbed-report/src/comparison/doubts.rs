@@ -41,8 +41,8 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
         let twin = old.groups.iter().find(|other| is_twin(group, other));
         gaps.extend(twin.map(|twin| format!("has {}, which is like {} at another site", group.id, twin.id)));
     }
-    let vague = new.groups.iter().filter(|group| group.signature.is_vague());
-    gaps.extend(vague.map(|group| format!("has {}, whose site is unknown", group.id)));
+    let vague = new.groups.iter().filter(|group| group.signature.is_vague() && group.known.is_none());
+    gaps.extend(vague.map(|group| format!("has {}, whose site other failures may share", group.id)));
     let of_new = gaps.into_iter().map(|gap| format!("The new sweep {gap}, so it may have a new bug."));
     // The old sweep is needed only to show that a group or an unmet `sometimes` is old, and that the group has not grown.
     let mut of_old = Vec::new();

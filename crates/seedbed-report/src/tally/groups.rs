@@ -6,7 +6,9 @@ use super::saved::Saved;
 use crate::status::Status;
 use crate::text::{clipped, command, counted, grouped, within};
 use seedbed_format::encoding::tagged;
-use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
+use seedbed_format::{
+    Digest, Failure, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace,
+};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -130,8 +132,6 @@ pub(crate) struct FailureGroup {
     pub known: Option<String>,
     /// The id of its followers' [wide group](FailureSummary::wide_group), if it has followers.
     pub wide_id: Option<GroupId>,
-    /// An id in the list of known failures that earlier releases gave it, and that no longer covers it.
-    pub refused_id: Option<GroupId>,
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
@@ -166,20 +166,25 @@ impl FailureGroup {
         }
     }
 
+    /// For a panic, the id that has no word of its message.
+    pub fn site_id(&self) -> Option<GroupId> {
+        let is_panic =
+            [Failure::NO_PANIC, Failure::SCENARIO_COMPLETES].contains(&self.signature.check.as_str());
+        self.signature.site_group().filter(|_| is_panic)
+    }
+
     /// The ids by which it can be listed as known, as a phrase.
     pub fn ids(&self) -> String {
         let mut text = self.id.to_string();
-        if self.signature.is_vague() {
-            return text
-                + "; it cannot be listed as known, since this build cannot tell its place from others: see \"Unknown \
-                   sites\" in docs/failures.md";
-        }
         if let Some(wide) = self.wide_id {
             text += &format!(", or {wide} for this check and cause whenever they follow another failure");
         }
-        if let Some(refused) = self.refused_id {
-            text +=
-                &format!("; the listed {refused} no longer covers it, since other failures had that id too");
+        if let Some(site) = self.site_id() {
+            text += &format!(", or {site} with a `message` pattern for this place");
+        }
+        if self.signature.is_vague() {
+            text += "; failures of other places may have its id, so its entry needs `wide = true`: see \"Shared sites\" in \
+                     docs/failures.md";
         }
         text
     }
@@ -205,28 +210,19 @@ impl FailureGroups {
         for (index, failure) in saved.verdict.failures.iter().enumerate() {
             let reason = known.entry_for(&saved.run.scenario, failure).map(|entry| entry.reason.as_str());
             let is_counted = !counted.insert(failure.group());
-            if let Some(group) = self.add_to(saved, index, reason, is_counted) {
-                let is_listed = |&id: &GroupId| known.find(&saved.run.scenario, id).is_some();
-                group.refused_id = group.refused_id.or(failure.refused_groups().into_iter().find(is_listed));
-            }
+            self.add_to(saved, index, reason, is_counted);
         }
     }
 
     /// Adds a failure to its group, and the run too unless it `is_counted` there already.
-    pub(super) fn add_to(
-        &mut self,
-        saved: Saved<'_>,
-        index: usize,
-        reason: Option<&str>,
-        is_counted: bool,
-    ) -> Option<&mut FailureGroup> {
+    pub(super) fn add_to(&mut self, saved: Saved<'_>, index: usize, reason: Option<&str>, is_counted: bool) {
         let failure = &saved.verdict.failures[index];
         let id = failure.group();
         if !self.by_id.contains_key(&id) {
             let made = if reason.is_some() { &mut self.known_made } else { &mut self.new_made };
             if *made >= GROUPS_MAX {
                 self.ungrouped += u64::from(reason.is_none() && !is_counted);
-                return None;
+                return;
             }
             *made += 1;
         }
@@ -238,7 +234,6 @@ impl FailureGroups {
             runs_by_scenario: BTreeMap::new(),
             known: reason.map(String::from),
             wide_id: None,
-            refused_id: None,
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
             sample: BTreeMap::new(),
@@ -251,7 +246,7 @@ impl FailureGroups {
         }
         group.wide_id = group.wide_id.or(failure.wide_group());
         if is_counted {
-            return Some(group);
+            return;
         }
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
@@ -263,7 +258,7 @@ impl FailureGroups {
         }
         if reason.is_some() && group.known.is_none() {
             group.known_runs += 1;
-            return Some(group);
+            return;
         }
         if group.first_runs.keys().nth(LISTED_MAX - 1).is_none_or(|&last| saved.number < last) {
             group.first_runs.insert(saved.number, Example::of(saved, index));
@@ -281,7 +276,6 @@ impl FailureGroups {
         {
             group.smallest = Example::of(saved, index);
         }
-        Some(group)
     }
 
     /// Counts the run once for each group out of which shrinking has moved it.

@@ -2,7 +2,7 @@
 
 use super::groups::FailureGroup;
 use super::saved::Saved;
-use super::state::{KEPT_MAX, Tally};
+use super::state::Tally;
 use seedbed_format::{GroupId, KnownFailure, KnownFailures};
 use std::collections::BTreeSet;
 
@@ -12,22 +12,12 @@ pub(crate) struct Known {
     pub list: KnownFailures,
     /// Positions in the list.
     matched: BTreeSet<usize>,
-    /// The first ids of earlier releases that have excused a failure, each with that failure's own id.
-    pub outdated: BTreeSet<(GroupId, GroupId)>,
 }
 
 impl Known {
     pub fn add(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
         for failure in &verdict.failures {
-            let listed = self.list.entry_for(&run.scenario, failure).map(|entry| entry.group);
-            let old =
-                listed.filter(|id| self.outdated.len() < KEPT_MAX && failure.outdated_groups().contains(id));
-            self.outdated.extend(old.map(|old| (old, failure.group())));
-        }
-        for group in verdict.failures.iter().flat_map(|failure| failure.covering_groups()) {
-            let entries = self.list.0.iter().enumerate();
-            self.matched
-                .extend(entries.filter(|(_, entry)| entry.covers(&run.scenario, group)).map(|(at, _)| at));
+            self.matched.extend(self.list.entries_for(&run.scenario, failure).map(|(at, _)| at));
         }
     }
 }

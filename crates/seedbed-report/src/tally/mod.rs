@@ -14,6 +14,7 @@ mod objections;
 mod polishing;
 mod saved;
 mod state;
+mod unmatched;
 
 pub use ends::UnreachedEnd;
 pub(crate) use groups::{Example, FailureGroup};

@@ -37,7 +37,7 @@ fn known(extent: Extent) -> Verdict {
 
 fn list() -> KnownFailures {
     let group = known(Extent::Whole).failures[0].group();
-    KnownFailures(vec![KnownFailure { group, reason: "later".into(), scenario: None, ends_run: false }])
+    KnownFailures(vec![KnownFailure::new(group, "later")])
 }
 
 fn verdict_for(kind: ObjectionKind) -> Verdict {

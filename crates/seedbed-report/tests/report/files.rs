@@ -90,12 +90,7 @@ fn the_page_counts_known_failures_apart() {
     let trace = crate::fixture::trace("race", 0, crate::fixture::failed("race", 0));
     let (mut verdict, _) = trace.verdict();
     verdict.extent = seedbed_format::Extent::Whole;
-    let entry = KnownFailure {
-        group: verdict.failures[0].signature().group(),
-        reason: "old".into(),
-        scenario: None,
-        ends_run: false,
-    };
+    let entry = KnownFailure::new(verdict.failures[0].signature().group(), "old");
     let output = Output { sweep: None, json: false, folder: Some(folder.path().into()) };
     let mut reporter = Reporter::start(Tally::new(1).with_known(KnownFailures(vec![entry])), output);
     reporter

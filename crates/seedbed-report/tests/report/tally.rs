@@ -229,12 +229,7 @@ fn a_sometimes_that_a_missing_run_might_have_met_is_neither_a_failure_nor_green(
 #[test]
 fn known_groups_leave_room_for_a_new_one() {
     let verdicts = Vec::from_iter((0..1100).map(|index| failure(&format!("cause {index}"), 2)));
-    let listed = verdicts[..1099].iter().map(|it| KnownFailure {
-        group: it.failures[0].group(),
-        reason: "later".into(),
-        scenario: None,
-        ends_run: false,
-    });
+    let listed = verdicts[..1099].iter().map(|it| KnownFailure::new(it.failures[0].group(), "later"));
     let mut tally = Tally::new(1100).with_known(KnownFailures(listed.collect()));
     verdicts.iter().zip(0..).for_each(|(verdict, number)| _ = record(&mut tally, number, "network", verdict));
     assert!(tally.to_string().contains(&verdicts[1099].failures[0].group().to_string()));

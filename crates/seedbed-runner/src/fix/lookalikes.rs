@@ -54,8 +54,8 @@ impl Runner {
     /// The finding, unless it lacks the failure and a lookalike was seen. A user can accept one only by listing it as
     /// known, so that the tests are rightly green whichever bug it is.
     pub(super) fn unless_alike(&self, wanted: &Wanted<'_>, finding: Finding) -> Finding {
-        let accepted =
-            wanted.artifact.acceptance.as_ref().map(|it| it.hiders.as_ref().unwrap_or(&self.known));
+        let known = self.known.ids();
+        let accepted = wanted.artifact.acceptance.as_ref().map(|it| it.hiders.as_ref().unwrap_or(&known));
         let is_open = |it: &&Signature| !accepted.is_some_and(|accepted| accepted.contains(&it.group()));
         match (finding, wanted.lookalikes.iter().find(is_open)) {
             (found @ Finding::Found(_), _) => found,

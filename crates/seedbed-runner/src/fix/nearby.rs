@@ -30,8 +30,6 @@ use crate::{Error, Runner};
 const MOVING_EVENTS: u64 = 50_000;
 /// The same for other outcomes of its crashes.
 const CRASH_EVENTS: u64 = 600_000;
-/// The first revision of the rules whose builds can draw those.
-const SALTED_RULES: u32 = 2;
 /// What starting an attempt costs, in events.
 const ATTEMPT_COST: u64 = 600;
 
@@ -46,7 +44,6 @@ impl Runner {
         // The others give up soon after the time of the failure, which may now come much later.
         let (whole, mut rng) = (wanted.whole(), Rng::with_seed(wanted.run.seed));
         let ending = self.try_near(&whole)?;
-        let has_salts = ending.rules >= SALTED_RULES;
         if let Some(found) = self.replay_if_own(wanted, &whole, ending, &mut 0)? {
             return Ok(Finding::Found(found.into()));
         }
@@ -56,7 +53,7 @@ impl Runner {
         if found.is_none() {
             found = self.search_retimed(wanted)?;
         }
-        if found.is_none() && has_salts && wanted.keeps_writes() {
+        if found.is_none() && wanted.keeps_writes() {
             found = self.first_failing(wanted, (1..).map(|salt| wanted.other_crashes(salt)), CRASH_EVENTS)?;
         }
         if let Some(found) = found {

@@ -82,7 +82,7 @@ impl Fresh {
         };
         let is_reworded = |failure: &&Failure| {
             failure.check == wanted.stored.failure.check
-                && failure.stored_check_and_cause() != wanted.stored.failure.stored_check_and_cause()
+                && !wanted.is_namesake(failure)
                 && !was_seen(name(failure).group())
                 && !wanted.known.contains(&failure.signature().group())
         };
@@ -170,7 +170,7 @@ impl Runner {
         let (due, acceptance) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.as_ref());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
         let (mut hiders, mut reworded, mut events) = (BTreeMap::<_, u32>::new(), BTreeSet::new(), 0);
-        let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known));
+        let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known.ids()));
         let activity = self.options.activity.clone();
         let excuses = siblings.excuses();
         let ended = self.execute_each(

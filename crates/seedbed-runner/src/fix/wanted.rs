@@ -65,10 +65,10 @@ impl<'a> Wanted<'a> {
     pub fn of(run: &'a Run, trace: &'a Trace, build: &Build) -> Result<Self, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let seen = artifact.rate.iter().flat_map(|rate| rate.hiders.keys());
-        let listed = trace.known.iter().chain(seen).copied().collect();
+        let listed = trace.known.ids().iter().chain(seen).copied().collect();
         Ok(Self {
             listed,
-            known: trace.known.clone(),
+            known: trace.known.ids(),
             has_same_sites: trace.build == build.digest(),
             ..Self::new(run, artifact)
         })
@@ -81,19 +81,19 @@ impl<'a> Wanted<'a> {
 
     /// The failure of `ending` that has the wanted signature.
     pub fn failure_in<'e>(&self, ending: &'e Ending) -> Option<&'e Failure> {
-        let earlier = ending.conclusion.earlier_failures().iter().map(|failure| (failure, None));
-        let last = ending.conclusion.failure().map(|failure| (failure, ending.former.as_ref()));
-        earlier
-            .chain(last)
-            .filter(|(failure, _)| !self.is_elsewhere(failure))
-            .find(|(failure, former)| self.stored.is_like(failure, *former, ending.rules))
-            .map(|it| it.0)
+        let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
+        failures.filter(|it| !self.is_elsewhere(it)).find(|it| self.stored.is_like(it, ending.rules))
     }
 
-    /// Whether a failure has the wanted check and cause, and no other site.
+    /// Whether a failure has the wanted check and cause.
+    pub fn is_namesake(&self, failure: &Failure) -> bool {
+        let (check, cause) = failure.stored_check_and_cause();
+        self.stored.failure.signature().is_named_like(&Signature { check, cause, ..failure.signature() })
+    }
+
+    /// The same, if it has no other site.
     pub fn is_akin(&self, failure: &Failure) -> bool {
-        failure.stored_check_and_cause() == self.stored.failure.stored_check_and_cause()
-            && !self.has_other_site(&failure.signature())
+        self.is_namesake(failure) && !self.has_other_site(&failure.signature())
     }
 
     /// Whether a user has accepted that fresh runs lack this check, rule, `sometimes` or output.
@@ -185,7 +185,7 @@ impl<'a> Wanted<'a> {
                 }
             }
         }
-        Attempt { crash_salt: Attempt::CRASH_SALT_MIN + number, ..self.attempt(Choices::Recorded(schedule)) }
+        Attempt { crash_salt: number, ..self.attempt(Choices::Recorded(schedule)) }
     }
 
     /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.

@@ -18,8 +18,8 @@ pub struct Sources {
     /// Whether it is the test target's, which is compiled last and so is up to date.
     pub is_test: bool,
     /// Each file's path and table. A row is for some tokens of one statement on one line, and is little-endian. It has four
-    /// bytes each for the line, the digest (0 for an unknown site) and the first token's number, one for the count of tokens,
-    /// and four for each token: its column as a panic counts it, and as line tables do.
+    /// bytes each for the line, the digest and the first token's number, one that is 1 if their sites are shared, one for the
+    /// count of tokens, and four for each token: its column as a panic counts it, and as line tables do.
     pub files: &'static [(&'static str, &'static [u8])],
     /// The compiler's flags that decide what they mean.
     pub flags: &'static [&'static str],
@@ -31,10 +31,23 @@ const IN_BYTES: usize = 1;
 struct Token {
     digest: u32,
     number: u32,
+    is_shared: bool,
     /// As a panic counts it.
     column: u32,
     /// As line tables do.
     byte: u32,
+}
+
+impl Token {
+    /// The name of a place that is this many columns behind its start. Nothing is known of a place between tokens.
+    fn name(&self, offset: u32) -> String {
+        let Self { digest, number, .. } = self;
+        match offset {
+            0 if !self.is_shared => format!("{digest:08x}:{number}"),
+            0 => format!("{}{digest:08x}:{number}", Failure::SHARED),
+            _ => format!("{}{digest:08x}:{number}+{offset}", Failure::SHARED),
+        }
+    }
 }
 
 impl Sources {
@@ -48,7 +61,7 @@ impl Sources {
         let mut files = self.files.iter().filter(|(file, _)| Path::new(file) == path).map(|(_, lines)| lines);
         let mut table = *files.next().filter(|&table| files.all(|other| other == table))?;
         let (wanted, mut found) = (u16::try_from(at.column).ok().filter(|&it| it < u16::MAX)?, None);
-        while let Some((&[ref fields @ .., count], rest)) = table.split_first_chunk::<13>() {
+        while let Some((&[ref fields @ .., is_shared, count], rest)) = table.split_first_chunk::<14>() {
             let [line, digest, first] = [0, 1, 2].map(|it| u32::from_le_bytes(fields.as_chunks().0[it]));
             let tokens;
             (tokens, table) = rest.split_at(4 * usize::from(count));
@@ -56,7 +69,7 @@ impl Sources {
                 let columns = [[a, b], [c, d]].map(u16::from_le_bytes);
                 if line == at.line && columns[counting] <= wanted {
                     let [column, byte] = columns.map(u32::from);
-                    found = Some(Token { digest, number, column, byte });
+                    found = Some(Token { digest, number, is_shared: is_shared != 0, column, byte });
                 }
             }
         }
@@ -83,40 +96,42 @@ pub fn name_of(at: &Location) -> Option<String> {
 }
 
 fn name_by(at: &Location, token_at: impl Fn(&Location, usize) -> Option<Token>) -> Option<String> {
-    let shown = token_at(at, AS_SHOWN);
-    if shown.as_ref().is_none_or(|it| it.column != at.column)
-        && let Some(name) = name_in_bytes(at, token_at(at, IN_BYTES))
-    {
-        return name;
-    }
-    match shown {
-        Some(Token { digest: 0, .. }) => None,
-        Some(Token { digest, number, column, .. }) if column == at.column => {
-            Some(format!("{digest:08x}:{number}"))
-        }
-        // Two columns never get one name, even if the compiler counts otherwise, as it does for wide characters.
-        Some(Token { digest, number, column, .. }) => {
-            Some(format!("{digest:08x}:{number}+{}", at.column - column))
-        }
-        None => Some(format!("{}:{}:{}", at.downloaded_file()?, at.line, at.column)),
+    match (token_at(at, AS_SHOWN), behind_narrow_tabs(at, token_at(at, IN_BYTES))) {
+        (Some(usual), _) if usual.column == at.column => Some(usual.name(0)),
+        (_, Some(narrow)) => Some(narrow.name(0)),
+        (Some(usual), None) => Some(usual.name(at.column - usual.column)),
+        (None, None) => Some(format!("{}:{}:{}", at.downloaded_file()?, at.line, at.column)),
     }
 }
 
-/// In code that another crate instantiates, the compiler counts a tab as one column. A location does not say that it has,
-/// so the name of a `token` that begins there by that count is kept apart from those of the usual one.
-fn name_in_bytes(at: &Location, token: Option<Token>) -> Option<Option<String>> {
-    let Token { digest, number, .. } = token.filter(|it| it.byte == at.column && it.byte < it.column)?;
-    Some((digest != 0).then(|| format!("{digest:08x}:{number}t")))
+/// The `token`, if it begins at the location when a tab is one column. The compiler counts so in code that another crate
+/// instantiates, and a location does not say that it has.
+fn behind_narrow_tabs(at: &Location, token: Option<Token>) -> Option<Token> {
+    token.filter(|it| it.byte == at.column && it.byte < it.column)
+}
+
+/// The name of a location at which a token begins by each count of its tabs. Line tables count in bytes, so the stack may tell
+/// which is meant. Otherwise the site is shared, and is that of the whole statement.
+fn name_of_either(
+    at: &Location,
+    token_at: impl Fn(&Location, usize) -> Option<Token>,
+    column_on_stack: impl FnOnce() -> Option<u32>,
+) -> Option<String> {
+    let narrow = behind_narrow_tabs(at, token_at(at, IN_BYTES))?;
+    let usual = token_at(at, AS_SHOWN).filter(|it| it.column == at.column)?;
+    Some(match column_on_stack() {
+        Some(byte) if byte == narrow.byte => narrow.name(0),
+        Some(byte) if byte == usual.byte => usual.name(0),
+        _ if usual.digest == narrow.digest => format!("{}{:08x}", Failure::SHARED, usual.digest),
+        _ => format!("{}{:08x} or {:08x}", Failure::SHARED, usual.digest, narrow.digest),
+    })
 }
 
 /// Adds the site of a panic to its circumstances.
 pub fn add_panic(failure: &mut Failure, location: Option<&Location>, message: &str, code: &dyn Code) {
     let (origin, words) = (location.and_then(|at| code.origin(at)), super::words(message, code));
-    // A token may begin there by either count. Line tables count in bytes, so the stack can tell which one is meant.
-    let in_bytes = origin.as_ref().and_then(|at| {
-        name_in_bytes(at, token_at(at, IN_BYTES))?.filter(|_| code.column_on_stack(at) == Some(at.column))
-    });
-    match in_bytes {
+    let own = origin.as_ref().filter(|&at| Some(at) == location);
+    match own.and_then(|at| name_of_either(at, token_at, || code.column_on_stack(at))) {
         Some(site) => add_named(failure, &site, &words),
         None => add_saying(failure, origin.as_ref(), &words),
     }
@@ -153,19 +168,31 @@ mod tests {
     /// One statement of three tokens, at 0, 2 and 9 characters: behind three tabs on line 1, and behind four on line 2.
     #[rustfmt::skip]
     static TABS: Sources = Sources { root: "/", is_test: true, flags: &[], files: &[("/tabs.rs", &[
-        1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 3, 13, 0, 4, 0, 15, 0, 6, 0, 22, 0, 13, 0,
-        2, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 3, 17, 0, 5, 0, 19, 0, 7, 0, 26, 0, 14, 0,
+        1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 3, 13, 0, 4, 0, 15, 0, 6, 0, 22, 0, 13, 0,
+        2, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 3, 17, 0, 5, 0, 19, 0, 7, 0, 26, 0, 14, 0,
     ])] };
 
+    fn name(line: u32, column: u32, on_stack: Option<u32>) -> Option<String> {
+        let at = Location { file: "tabs.rs".into(), line, column };
+        let token_at = |at: &Location, how| TABS.token(at, how);
+        name_of_either(&at, token_at, || on_stack).or_else(|| name_by(&at, token_at))
+    }
+
     #[test]
-    fn a_place_whose_tabs_were_counted_as_one_column_has_a_name_and_shares_it_with_no_other() {
-        let name = |line, column| {
-            name_by(&Location { file: "tabs.rs".into(), line, column }, |at, how| TABS.token(at, how))
-        };
-        for (shallow, deep) in [(4, 5), (6, 7), (15, 19), (22, 26)] {
-            assert!(name(1, shallow).is_some() && name(1, shallow) == name(2, deep), "{shallow}");
+    fn a_place_has_its_tokens_name_however_its_tabs_were_counted() {
+        for (line, column, token) in
+            [(1, 4, 0), (2, 5, 0), (1, 6, 1), (2, 7, 1), (2, 14, 2), (1, 15, 1), (2, 26, 2)]
+        {
+            assert_eq!(name(line, column, None), Some(format!("00000007:{token}")));
         }
-        let names = Vec::from_iter((1..40).filter_map(|column| name(1, column)));
-        assert_eq!(std::collections::BTreeSet::from_iter(&names).len(), names.len(), "{names:?}");
+    }
+
+    #[test]
+    fn a_place_that_may_be_either_of_two_tokens_is_shared_unless_the_stack_tells() {
+        assert_eq!(name(1, 13, Some(4)).unwrap(), "00000007:0");
+        assert_eq!(name(1, 13, Some(13)).unwrap(), "00000007:2");
+        for on_stack in [None, Some(6)] {
+            assert_eq!(name(1, 13, on_stack).unwrap(), "shared 00000007");
+        }
     }
 }

@@ -173,7 +173,7 @@ impl<E: 'static> Monitors<E> {
             match request {
                 Request::SetAlarm(alarm, purpose) => self.alarms.set(alarm, purpose),
                 Request::CancelAlarm(alarm) => self.alarms.cancel(alarm),
-                Request::Fail(failed) => world.fail_and_go_on_as(failed.0, failed.1),
+                Request::Fail(failure) => world.fail_and_go_on(*failure),
                 Request::Log(name, kind) if world.conclusion.is_none() => world.record_check(&name, kind),
                 Request::Log(..) => {}
                 Request::Subscribe(number) => self.subscribe(number),

@@ -1,4 +1,4 @@
-//! What a missed wait is called if the scenario has not named it. Its group's id comes from that.
+//! What a missed wait is called if the scenario has not named it.
 
 use crate::condition::outline::outline;
 use seedbed_format::Location;
@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 pub struct WrittenWait {
     pub file: &'static str,
     pub line: u32,
-    /// The source of its condition, without the choice of nodes.
-    pub text: &'static str,
-    /// The patterns, calls and names in that. A variable has none.
+    /// The patterns, calls and names in its condition. A variable has none.
     pub parts: &'static [&'static str],
 }
 
@@ -29,15 +27,8 @@ impl WrittenWait {
 /// The places of the unnamed waits.
 pub(super) struct WaitNames {
     written: &'static [WrittenWait],
-    /// For each outline, the places that have had it, in the order in which they were first reached. Each comes with the
-    /// description that it first had.
-    reached: BTreeMap<String, Vec<(Location, String)>>,
-}
-
-pub(super) struct WaitName {
-    pub name: String,
-    /// Whether no wait at an earlier place has its description, which is what release 0.2.0 called it.
-    pub is_described_uniquely: bool,
+    /// For each outline, the places that have had it, in the order in which they were first reached.
+    reached: BTreeMap<String, Vec<Location>>,
 }
 
 impl WaitNames {
@@ -46,33 +37,30 @@ impl WaitNames {
     }
 
     /// Notes that a wait has been reached.
-    pub fn add(&mut self, outline: &str, description: &str, location: &Location) {
+    pub fn add(&mut self, outline: &str, location: &Location) {
         let places = self.reached.entry(outline.into()).or_default();
-        if places.iter().all(|(place, _)| place != location) {
-            places.push((location.clone(), description.into()));
+        if !places.contains(location) {
+            places.push(location.clone());
         }
     }
 
     /// Waits that have one outline are numbered: in the scenario's function as they are written, and elsewhere as they
     /// are reached.
-    pub fn name(&self, outline: &str, description: &str, location: &Location) -> WaitName {
+    pub fn name(&self, outline: &str, location: &Location) -> String {
         let own = self.written.iter().find(|wait| wait.is_at(location));
         let is_twin = |wait: &&WrittenWait| own.is_some_and(|own| wait.line != own.line && wait.is_like(own));
         // A variable may hold any condition, so its wait counts unless the run has shown it to be another.
         let unlike =
             self.reached.iter().filter(|(other, _)| *other != outline).flat_map(|(_, places)| places);
         let is_unlike =
-            |wait: &WrittenWait| wait.parts.is_empty() && unlike.clone().any(|(place, _)| wait.is_at(place));
+            |wait: &WrittenWait| wait.parts.is_empty() && unlike.clone().any(|place| wait.is_at(place));
         let twins = Vec::from_iter(self.written.iter().filter(is_twin).filter(|wait| !is_unlike(wait)));
         let written = twins.iter().filter(|twin| twin.line < location.line);
-        let reached = self.reached[outline].iter().take_while(|(place, _)| place != location);
-        let is_described_uniquely = reached.clone().all(|(_, other)| other != description)
-            && written.clone().all(|twin| own.is_some_and(|own| own.text != twin.text));
-        let others = reached.filter(|(place, _)| !twins.iter().any(|twin| twin.is_at(place)));
-        let name = match written.count() + others.count() {
+        let reached = self.reached[outline].iter().take_while(|&place| place != location);
+        let others = reached.filter(|place| !twins.iter().any(|twin| twin.is_at(place)));
+        match written.count() + others.count() {
             0 => format!("wait for {outline}"),
             earlier => format!("wait for {outline} (number {} of its kind)", earlier + 1),
-        };
-        WaitName { name, is_described_uniquely }
+        }
     }
 }

@@ -8,7 +8,7 @@ use crate::halts::Awaited;
 use crate::interest::Interest;
 use crate::process::Launch;
 use crate::record::RecordKind;
-use seedbed_format::{Failure, Former, Location, NodeId, VirtualTime};
+use seedbed_format::{Failure, Location, NodeId, VirtualTime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -135,7 +135,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let Self { sim, name, is_named, condition, location } = self;
         note!(sim, "wait({}).within({limit:?})", condition.in_full());
         let outline = (!is_named).then(|| condition.outline());
-        outline.iter().for_each(|outline| sim.wait_names.add(outline, &name, &location));
+        outline.iter().for_each(|outline| sim.wait_names.add(outline, &location));
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let watch = sim.begin_wait(&name, condition, &location);
         if let Some(output) = sim.await_watch(&name, &watch, sim.now() + limit)? {
@@ -144,15 +144,14 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let (reason, subject) = sim.explain_miss(&mut *watch.0.borrow_mut().condition.inner, command);
         let threads = sim.describe_threads(&watch.0.borrow().condition.inner.interests());
         let mut message = format!("not within {limit:?}; {reason}{threads}");
-        let own_name = outline.map(|outline| sim.wait_names.name(&outline, &name, &location));
-        let (mut check, mut former) = (name, None);
-        if let Some(own) = own_name.filter(|own| own.name != check) {
+        let mut check = name;
+        let own_name = outline.map(|outline| sim.wait_names.name(&outline, &location));
+        if let Some(own_name) = own_name.filter(|own| *own != check) {
             let description = watch.0.borrow().condition.inner.describe();
-            if !own.name.contains(&description) {
+            if !own_name.contains(&description) {
                 message = format!("{description}: {message}");
             }
-            let check = std::mem::replace(&mut check, own.name);
-            former = Some(Former { check, cause: MISSED.into(), is_accepted: own.is_described_uniquely });
+            check = own_name;
         }
         let subject = subject.map(|position| position as u64);
         let mut failure = Failure { subject, ..failure(&check, MISSED, message, location) };
@@ -160,7 +159,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
             let origin = failure.location.clone();
             crate::panics::sites::add_to(&mut failure, origin.as_ref());
         }
-        sim.world.fail_as(failure, former);
+        sim.world.fail(failure);
         Err(Stopped(()))
     }
 

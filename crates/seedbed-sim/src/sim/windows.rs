@@ -13,7 +13,7 @@ use crate::monitor::{Happening, Monitor, Review, Seen, unseen};
 use crate::process::Launch;
 use crate::record::RecordKind;
 use crate::view::View;
-use seedbed_format::{Coverage, Failure, Former, Location, NodeId, VirtualTime};
+use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::ops::{Bound, ControlFlow, Range, RangeBounds};
 use std::time::Duration;
@@ -295,12 +295,7 @@ impl<E: Message> Guard<E> {
             let sort = self.violation.inner.sort_held(alternative, &Self::names_of(seen));
             let cause =
                 if sort.is_empty() { HAPPENED.into() } else { format!("{HAPPENED}: {}", sort.join(", ")) };
-            let former = (!sort.is_empty()).then(|| Former {
-                check: self.name.clone(),
-                cause: HAPPENED.into(),
-                is_accepted: false,
-            });
-            review.fail_as(self.failure(&cause, message, nodes), former);
+            review.fail_with(self.failure(&cause, message, nodes));
             self.has_failed = true;
         }
         if self.has_failed {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::Sighting;
-use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Former, Signature, Until, Vec1};
+use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Signature, Until, Vec1};
 
 /// How long a node stays down after a panic, as if a supervisor restarted it.
 pub(super) const DOWNTIME_AFTER_PANIC: Duration = Duration::from_secs(1);
@@ -32,7 +32,6 @@ pub(crate) struct Failures {
 pub(super) struct Distinct {
     pub(super) failure: Failure,
     pub(super) signature: Signature,
-    pub(super) former: Option<Former>,
     pub(super) instances: u64,
 }
 
@@ -40,11 +39,6 @@ impl Failures {
     /// How often each distinct failure has happened.
     pub fn instances(&self) -> Vec<u64> {
         self.distinct.iter().map(|each| each.instances).collect()
-    }
-
-    /// What earlier releases called the last distinct failure.
-    pub fn former(&self) -> Option<Former> {
-        self.distinct.last()?.former.clone()
     }
 
     /// How far the attempt got, given what ended it. Nothing did if the scenario returned and every window closed.

@@ -10,29 +10,24 @@ use super::turns::{Handled, InputKind};
 use crate::dice::{Branch, follow};
 use crate::record::{NO_NODE, RecordKind, SEND_TAG};
 use seedbed_format::protocol::Sighting;
-use seedbed_format::{Extent, Failure, Former, LogSummary, Until};
+use seedbed_format::{Extent, Failure, LogSummary, Until};
 
 impl World {
     /// Ends the scenario with a failure that its code cannot go on from, unless the run has ended already.
     pub fn fail(&mut self, failure: Failure) {
-        self.fail_as(failure, None);
-    }
-
-    /// Like [`fail`](Self::fail), for a failure that earlier releases may have called something else.
-    pub fn fail_as(&mut self, failure: Failure, former: Option<Former>) {
         if self.conclusion.is_none() {
             let (check, cause) = failure.stored_check_and_cause();
             self.failures.ended_by.get_or_insert(Extent::ended_by(&check, &cause));
-            self.failures.stops_with_scenario = Some(self.record_failure(failure, former));
+            self.failures.stops_with_scenario = Some(self.record_failure(failure));
             self.failures.has_ended_scenario = true;
             self.conclusion = self.failures.conclusion();
         }
     }
 
     /// Like [`fail`](Self::fail), for a failure that leaves the nodes or the monitors in no state to go on.
-    pub fn fail_for_good(&mut self, failure: Failure, former: Option<Former>) {
+    pub fn fail_for_good(&mut self, failure: Failure) {
         if self.conclusion.is_none() {
-            self.fail_as(failure, former);
+            self.fail(failure);
             self.failures.stops_with_scenario = None;
         }
     }
@@ -51,21 +46,20 @@ impl World {
     }
 
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
-    /// Earlier releases may have called it something else.
-    pub fn fail_and_go_on_as(&mut self, mut failure: Failure, former: Option<Former>) {
+    pub fn fail_and_go_on(&mut self, mut failure: Failure) {
         // A failure with no place in the user's source is a kit's, which knows better what matters in its protocol.
         if failure.location.is_some() {
             failure.circumstances.extend(self.last_input());
         }
-        self.fail_without_input(failure, former);
+        self.fail_without_input(failure);
     }
 
     /// The same for a failure that has nothing to do with the present turn.
-    pub(super) fn fail_without_input(&mut self, failure: Failure, former: Option<Former>) {
+    pub(super) fn fail_without_input(&mut self, failure: Failure) {
         if self.conclusion.is_some() {
             return;
         }
-        self.failures.could_go_on = self.record_failure(failure, former);
+        self.failures.could_go_on = self.record_failure(failure);
         if self.failures.could_go_on || self.failures.is_full() {
             self.conclusion = self.failures.conclusion();
         }
@@ -81,11 +75,10 @@ impl World {
             Failure::NO_DEADLOCK => return self.exit(node, id, KILLED),
             _ => {}
         }
-        let former = crate::panics::former(&failure);
         if failure.check != Failure::NO_PANIC {
-            return self.fail_for_good(failure, former);
+            return self.fail_for_good(failure);
         }
-        self.fail_and_go_on_as(failure, former);
+        self.fail_and_go_on(failure);
         if self.conclusion.is_none() {
             let crash = follow(id, Branch::End, 1);
             self.kill(node, crash, false);
@@ -120,9 +113,9 @@ impl World {
     }
 
     /// Counts a failure, logs it if it is the first with its signature, and says whether the attempt is to stop at it.
-    fn record_failure(&mut self, failure: Failure, former: Option<Former>) -> bool {
+    fn record_failure(&mut self, failure: Failure) -> bool {
         let signature = failure.signature();
-        let is_wanted = self.failures.until.stops_at_failure(&failure, former.as_ref());
+        let is_wanted = self.failures.until.stops_at(&signature);
         self.failures.is_told_to_stop |= is_wanted;
         if let Some(earlier) = self.failures.distinct.iter_mut().find(|each| each.signature == signature) {
             earlier.instances += 1;
@@ -138,9 +131,9 @@ impl World {
             self.host.failed(&failure, log_hash);
         }
         if self.failures.until == Until::End {
-            self.failures.sightings.push(Sighting { log: self.log_summary(), former: former.clone() });
+            self.failures.sightings.push(Sighting { log: self.log_summary() });
         }
-        self.failures.distinct.push(Distinct { failure, signature, former, instances: 1 });
+        self.failures.distinct.push(Distinct { failure, signature, instances: 1 });
         is_wanted
     }
 }

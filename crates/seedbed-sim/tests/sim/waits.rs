@@ -76,10 +76,9 @@ fn sometimes_holds_if_it_ever_did() {
     assert_eq!(ending.coverage.sometimes, [("once".into(), true), ("not".into(), false)].into());
 }
 
-/// The check that fails, and whether the id that release 0.2.0 gave it still counts, if that differs.
-fn missed(script: Script) -> (String, Option<bool>) {
-    let ending = play(script);
-    (ending.conclusion.failure().unwrap().check.clone(), ending.former.map(|former| former.is_accepted))
+/// The check that fails.
+fn missed(script: Script) -> String {
+    fails(script).check
 }
 
 #[test]
@@ -88,8 +87,8 @@ fn a_missed_wait_has_one_name_whatever_its_count_and_its_variables() {
         |sim| sim.wait(event!(Event::Got(part) if *part > 1).times(3)).within(secs(1)).map(drop),
         |sim| sim.wait(event!(Event::Got(n) if *n > 1).times(8)).within(secs(1)).map(drop),
     ];
-    let expected = ("wait for Event::Got(a) if *a > 1 enough times".to_owned(), Some(true));
-    assert_eq!(scripts.map(missed), [expected.clone(), expected]);
+    let expected = "wait for Event::Got(a) if *a > 1 enough times";
+    assert_eq!(scripts.map(missed), [expected, expected]);
     assert!(fails(scripts[1]).message.starts_with("Event::Got(n) if *n > 1 8 times: not within 1s"));
 }
 
@@ -103,17 +102,14 @@ fn two_waits_with_one_text_have_two_names() {
         }
         sim.wait(event!(Event::Synced)).within(secs(1)).map(drop)
     }
-    assert_eq!(missed(script::<1>), ("wait for Event::Synced".into(), None));
-    assert_eq!(missed(script::<2>), ("wait for Event::Synced (number 2 of its kind)".into(), Some(false)));
+    assert_eq!(missed(script::<1>), "wait for Event::Synced");
+    assert_eq!(missed(script::<2>), "wait for Event::Synced (number 2 of its kind)");
 }
 
 #[test]
-fn two_panics_of_a_scenario_have_two_causes_and_not_their_former_id() {
+fn two_panics_of_a_scenario_have_two_causes() {
     let scripts: [Script; 2] = [|_| panic!("the first report"), |_| panic!("the second report is 117")];
-    let causes = scripts.map(|script| {
-        assert_eq!(missed(script).1, Some(false));
-        fails(script).cause
-    });
+    let causes = scripts.map(|script| fails(script).cause);
     assert_eq!(
         causes,
         [

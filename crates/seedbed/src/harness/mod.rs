@@ -182,7 +182,7 @@ impl Test {
     ) -> Result<(), Red> {
         let instead = match stopped_at {
             Some(JudgedRun { verdict, trace, .. }) => {
-                let of_check = || verdict.failures.iter().filter(|failure| failure.is_of(check));
+                let of_check = || verdict.failures.iter().filter(|failure| failure.check == check);
                 if of_check().any(|failure| !JUDGED_NOTHING.contains(&failure.cause.as_str())) {
                     return Ok(());
                 }

@@ -33,8 +33,8 @@ impl Test {
             let artifact = trace.artifact().ok_or_else(|| Red(kept::untried(file, "it holds no failure")))?;
             // A like failure that is listed by now is another bug.
             let mut trace = trace.clone();
-            let listed = environment.kept.known.ids_for(self.scenario);
-            trace.known.extend(listed.into_iter().filter(|&id| id != artifact.group()));
+            let listed = environment.kept.known.symptoms_for(self.scenario);
+            trace.known.0.extend(listed.0.into_iter().filter(|it| it.group != artifact.group()));
             let trace = &trace;
             let regression = Regression { test: self, environment, fails, file, trace, artifact };
             match regression.find_fault() {
@@ -171,7 +171,7 @@ impl Regression<'_> {
     /// Whether a failure is expected or known.
     fn excuses(&self, artifact: &Artifact) -> bool {
         let failure = &FailureSummary::from(artifact);
-        if self.fails.is_some_and(|check| failure.is_of(check)) {
+        if self.fails.is_some_and(|check| failure.check == check) {
             return true;
         }
         let entry = self.environment.kept.known.entry_for(self.test.scenario, failure);

@@ -146,7 +146,7 @@ fn a_list_of_known_failures_changes_no_shrunk_schedule() {
                 let essence = |of: &Artifact| (of.shrunk.log.hash, of.is_follower, of.group());
                 let is_covered = |of: &Artifact, is_follower| {
                     let summary = FailureSummary { is_follower, ..of.into() };
-                    summary.covering_groups().iter().any(|id| listed.known.contains(id))
+                    listed.known.cover(&summary)
                 };
                 let is_masked =
                     is_wide && is_covered(expected, expected.is_follower) && !is_covered(expected, false);

@@ -151,6 +151,6 @@ fn the_addresses_of_the_scenario_and_its_checks_are_the_same_in_a_run_its_log_an
         let run = Run { seed, strategy, ..run("addresses_after_each_action", &[]) };
         assert_eq!(events(&mut runner, &run).0.log_hash, attempt(&mut runner, &run).log_hash, "seed {seed}");
         let verdict = runner.run(&run).unwrap().verdict;
-        assert!(verdict.outcome == Fail && verdict.failures[0].is_of("it fails on purpose"), "{verdict:?}");
+        assert!(verdict.outcome == Fail && verdict.failures[0].check == "it fails on purpose", "{verdict:?}");
     }
 }

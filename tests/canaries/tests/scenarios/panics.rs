@@ -125,7 +125,7 @@ fn twins(sim: &mut Sim<Twins>) -> Outcome {
 }
 
 #[test]
-fn crashes_with_one_message_are_told_apart_by_their_functions_and_lose_their_former_id() {
+fn crashes_with_one_message_are_told_apart_by_their_functions() {
     for (aborts, opening) in
         [("false", "a node panicked in panics.rs: called"), ("true", "a node aborted the process")]
     {
@@ -134,10 +134,8 @@ fn crashes_with_one_message_are_told_apart_by_their_functions_and_lose_their_for
                 &mut runner(),
                 &run("twins", &[("evicts", evicts), ("aborts", aborts)]),
             );
-            let (cause, former) =
-                (&ending.conclusion.failure().unwrap().cause, ending.former.as_ref().unwrap());
+            let cause = &ending.conclusion.failure().unwrap().cause;
             assert!(cause.starts_with(opening) && cause.contains(function), "{cause}");
-            assert!(cause.starts_with(&format!("{} [", former.cause)) && !former.is_accepted, "{former:?}");
         }
     }
 }

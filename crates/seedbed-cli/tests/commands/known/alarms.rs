@@ -58,7 +58,7 @@ fn alarms_of<T>(
 #[track_caller]
 fn has_raised_both(strategy: Strategy, known: &[&str]) {
     let alarms = alarms_of(|runner, on_alarm| {
-        runner.set_known(known.iter().map(|id| id.parse().unwrap()).collect());
+        runner.set_known(known.iter().map(|id| id.parse::<seedbed_format::GroupId>().unwrap()).collect());
         runner.try_run_with_alarms(&run(strategy, true), on_alarm)
     });
     let [(first, _), (_, later)] = &alarms[..] else { panic!("{alarms:?}") };

@@ -36,7 +36,7 @@ fn a_known_failure_is_shrunk_as_without_a_list_and_one_that_was_counted_serves_e
     assert_eq!(verdict["log_hash"], red.last("verdict")["log_hash"]);
     let bytes = fs::read(project.path(verdict["artifact"].as_str().unwrap())).unwrap();
     assert_eq!(verdict["checksum"], Digest::of(&bytes).to_string());
-    assert_eq!(Trace::decode(&bytes).unwrap().known.len(), 2);
+    assert_eq!(Trace::decode(&bytes).unwrap().known.0.len(), 2);
     for group in green.all("group") {
         let example = Trace::read(&project.path(group["artifact"].as_str().unwrap())).unwrap();
         assert!(!example.artifact().unwrap().is_unpolished());
@@ -255,7 +255,7 @@ fn a_listed_follower_that_polishing_frees_is_red_in_every_run_that_has_it() {
 fn a_stored_verdict_whose_example_is_polished_into_an_unlisted_failure_turns_red() {
     let (project, trace) = with_followers_known();
     let known = KnownFailures::read(&project.path("known.toml")).unwrap();
-    let trace = Trace { known: known.ids_for("freed_by_polishing"), ..trace };
+    let trace = Trace { known: known.symptoms_for("freed_by_polishing"), ..trace };
     let mut tally = Tally::new(1).with_known(known);
     tally.record(Saved { number: 0, run: &trace.run, verdict: &trace.verdict().0, artifact: None });
     assert_eq!(tally.status(), Status::Passed);
@@ -419,7 +419,7 @@ fn a_polished_example_keeps_its_runs_list() {
     let group = &project.run("coincidence --seed 1 --known known.toml").all("group")[0];
     let file = group["artifact"].as_str().unwrap();
     assert!(file.contains("polished"));
-    assert_eq!(seedbed_format::Trace::read(&project.path(file)).unwrap().known.len(), 1);
+    assert_eq!(seedbed_format::Trace::read(&project.path(file)).unwrap().known.0.len(), 1);
 }
 
 #[test]

@@ -73,8 +73,14 @@ fn group_of(project: &Project, bug: u8) -> String {
 }
 
 fn run_knowing(project: &Project, group: &str, bugs: &str) -> crate::fixture::Said {
-    fs::write(project.path("known.toml"), format!("[[known]]\ngroup = '{group}'\nreason = 'later'")).unwrap();
+    list(project, group, "");
     project.run(&format!("alike_failures --seed 0 --known known.toml --set bugs={bugs}"))
+}
+
+/// Writes `known.toml`, with one entry that has these further lines.
+fn list(project: &Project, group: &str, rest: &str) {
+    let entry = format!("[[known]]\ngroup = '{group}'\nreason = 'later'\n{rest}");
+    fs::write(project.path("known.toml"), entry).unwrap();
 }
 
 #[test]
@@ -101,8 +107,8 @@ fn an_id_of_release_0_3_0_excuses_nothing_and_its_successor_is_named() {
     let old = seedbed_format::Signature { check, cause, circumstances: Vec::new() }.group();
     run_knowing(&project, &old.to_string(), "3")
         .exits(100)
-        .says(&format!("the listed {old} no longer covers it"))
-        .says(&group_of(&project, 3));
+        .says(&format!("no run had the known failure {old}"))
+        .says(&format!("may now be called {}", group_of(&project, 3)));
 }
 
 #[test]
@@ -111,15 +117,18 @@ fn an_entry_that_matches_nothing_is_not_called_fixed_while_a_new_panic_may_be_it
     run_knowing(&project, "0123456789", "3")
         .exits(100)
         .says(&format!("may now be called {}", group_of(&project, 3)));
-    project.run("lucky --seed 0 --known known.toml").exits(0).says("remove it if it is fixed");
+    project.run("lucky --seed 0 --known known.toml").exits(0).says("only once its bug is fixed");
 }
 
 /// An optimised build of this package has no line tables.
 #[cfg(not(debug_assertions))]
 #[test]
-fn an_id_that_cannot_tell_calls_apart_excuses_nothing() {
+fn an_id_that_cannot_tell_calls_apart_excuses_only_if_it_is_wide() {
     let project = Project::new();
-    run_knowing(&project, &group_of(&project, 9), "9").exits(100).says("cannot be listed as known");
+    let group = group_of(&project, 9);
+    run_knowing(&project, &group, "9").exits(100).says("add `wide = true`");
+    list(&project, &group, "wide = true\nends_run = true");
+    project.run("alike_failures --seed 0 --known known.toml --set bugs=9").exits(0);
 }
 
 /// A function that is indented with tabs.
@@ -140,4 +149,85 @@ fn tabs_do_not_move_a_panic_to_another_token() {
         let group = Project::new().run(&format!("panics_behind_tabs --seed {seed}")).exits(100).last("group");
         assert!(group["circumstances"].to_string().contains(token), "{group}");
     }
+}
+
+struct Talker;
+
+/// Reaches one message by two different calls.
+macro_rules! look_up {
+    ($words:expr) => {
+        black_box($words != "one").then_some(()).unwrap();
+        Option::expect(
+            black_box($words != "two").then_some(()),
+            "called `Option::unwrap()` on a `None` value",
+        );
+    };
+}
+
+impl Node for Talker {
+    type Config = ();
+    type Command = String;
+    type Event = ();
+
+    fn boot((): &(), _: &mut Context<()>) -> Self {
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_command(&mut self, _: &mut Context<()>, words: String) {
+        look_up!(words);
+        panic!("{words}");
+    }
+}
+
+/// Its node panics with each of the messages.
+#[seedbed::scenario(params(says = "lost_carol"))]
+fn panics_in_words(sim: &mut Sim<Talker>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for words in sim.param::<String>("says")?.split('+') {
+        sim.command(ada, words.replace('_', " "));
+        sim.run_for(secs(2))?;
+    }
+    Ok(())
+}
+
+fn says(project: &Project, words: &str) -> crate::fixture::Said {
+    project.run(&format!("panics_in_words --seed 0 --known known.toml --set says={words}"))
+}
+
+#[test]
+fn a_sites_id_and_a_pattern_cover_a_panic_whichever_name_it_has_and_no_other_words() {
+    let project = Project::new();
+    list(&project, "0123456789", "");
+    let [carol, mallory] =
+        ["lost_carol", "lost_mallory"].map(|it| says(&project, it).exits(100).last("group"));
+    let site = carol["site_id"].as_str().unwrap();
+    assert_eq!(mallory["site_id"], site);
+
+    list(&project, site, "");
+    says(&project, "lost_carol").exits(100).says("add `message = \"lost carol\"`");
+    list(&project, site, "message = 'lost *'");
+    says(&project, "lost_carol+lost_mallory+lost_17").exits(0);
+    says(&project, "table_corrupt").exits(100).says("does not match \"table corrupt\"");
+    let both = says(&project, "lost_carol+table_corrupt").exits(100).all("group");
+    assert_eq!(Vec::from_iter(both.iter().map(|it| it["known"] == true)), [false, true]);
+
+    list(&project, carol["id"].as_str().unwrap(), "");
+    says(&project, "lost_carol").exits(0);
+    says(&project, "lost_mallory").exits(100);
+}
+
+#[test]
+fn a_panic_in_a_macro_hides_another_only_if_its_entry_is_wide() {
+    let project = Project::new();
+    list(&project, "0123456789", "");
+    let group = says(&project, "one").exits(100).says("needs `wide = true`").last("group");
+    let id = group["id"].as_str().unwrap();
+    list(&project, id, "");
+    says(&project, "two").exits(100).says("add `wide = true`");
+    assert_eq!(group["needs_wide"], true);
+    list(&project, id, "wide = true");
+    says(&project, "one+two").exits(0);
+    says(&project, "one+three").exits(100);
 }

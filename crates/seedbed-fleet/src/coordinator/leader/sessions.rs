@@ -103,7 +103,7 @@ impl Leader {
             job,
             build,
             build_file,
-            known: submission.sweep.spec.known.ids_for(&run.scenario),
+            known: submission.sweep.spec.known.symptoms_for(&run.scenario),
             run,
             wall_limit,
             memory_limit,

@@ -591,8 +591,7 @@ fn a_retried_submission_may_have_another_time_limit_but_no_other_tables() {
 #[test]
 fn a_submission_with_other_known_failures_is_no_repeat() {
     let group = "0123456789".parse().unwrap();
-    let known =
-        vec![seedbed_format::KnownFailure { group, reason: "old".into(), scenario: None, ends_run: false }];
+    let known = vec![seedbed_format::KnownFailure::new(group, "old")];
     let listing = SweepSpec { known: seedbed_format::KnownFailures(known).into(), ..spec() };
     let mut ledger = Memory::with_sweep(listing.clone(), 1);
 

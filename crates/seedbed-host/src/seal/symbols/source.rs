@@ -44,8 +44,8 @@ impl DebugInfo {
         Some(Self { lines: addr2line::Context::from_arc_dwarf(dwarf.clone()).ok()?, dwarf, file })
     }
 
-    /// Addresses of the code at these lines, and of what it calls inline, in the files with this name.
-    fn addresses_of(&self, file_name: &str, lines: &[u64]) -> gimli::Result<Vec<u64>> {
+    /// Addresses of the code at this line, and of what it calls inline, in the files with this name.
+    fn addresses_of(&self, file_name: &str, wanted: u64) -> gimli::Result<Vec<u64>> {
         let (mut addresses, mut units) = (Vec::new(), self.dwarf.units());
         while let Some(header) = units.next()? {
             let unit = self.dwarf.unit(header)?;
@@ -61,9 +61,7 @@ impl DebugInfo {
             }
             let mut rows = program.rows();
             while let Some((_, row)) = rows.next_row()? {
-                if files.contains(&row.file_index())
-                    && row.line().is_some_and(|line| lines.contains(&line.get()))
-                {
+                if files.contains(&row.file_index()) && row.line().is_some_and(|line| line.get() == wanted) {
                     addresses.push(row.address());
                 }
             }
@@ -72,7 +70,7 @@ impl DebugInfo {
                 if let Some(AttributeValue::FileIndex(file)) = entry.attr_value(gimli::DW_AT_call_file)
                     && let Some(AttributeValue::Udata(line)) = entry.attr_value(gimli::DW_AT_call_line)
                     && files.contains(&file)
-                    && lines.contains(&line)
+                    && line == wanted
                 {
                     addresses.extend(self.dwarf.die_ranges(&unit, entry)?.next()?.map(|range| range.begin));
                 }
@@ -337,24 +335,14 @@ fn calls_directly(caller: usize, callee: usize) -> bool {
     }
 }
 
-/// The name of the function around each of these places, whose files have one name.
-pub(crate) fn functions_around(places: &[Location]) -> Vec<Option<String>> {
-    let frames = || {
-        let (info, name) =
-            (DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?, places.first()?.file.rsplit('/').next()?);
-        let addresses =
-            info.addresses_of(name, &Vec::from_iter(places.iter().map(|at| at.line.into()))).ok()?;
-        Some(Vec::from_iter(
-            addresses.into_iter().flat_map(|address| frames_at(&info.lines, address as usize)),
-        ))
-    };
-    let frames = frames().unwrap_or_default();
-    let around = |place: &Location| {
-        // A line may hold a closure as well.
-        let on_line = frames.iter().filter(|(at, _)| is_on_line(at, place));
-        on_line.map(|(at, name)| (at.column.abs_diff(place.column), name)).min()?.1.clone()
-    };
-    places.iter().map(around).collect()
+/// The name of the function around a place.
+pub(crate) fn function_around(place: &Location) -> Option<String> {
+    let (info, name) = (DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?, place.file.rsplit('/').next()?);
+    let addresses = info.addresses_of(name, place.line.into()).ok()?;
+    let frames = addresses.into_iter().flat_map(|address| frames_at(&info.lines, address as usize));
+    // A line may hold a closure as well.
+    let on_line = frames.filter(|(at, _)| is_on_line(at, place));
+    on_line.map(|(at, name)| (at.column.abs_diff(place.column), name)).min()?.1
 }
 
 /// Whether a frame, whose path is absolute, is on the line of `place`.

@@ -121,23 +121,23 @@ fn buggy(sim: &mut Sim<Buggy>) -> Outcome {
 }
 
 #[test]
-fn each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values() {
+fn each_panic_of_a_node_has_an_id_of_its_own_whatever_its_values() {
     let mut runner = runner();
-    let causes = Vec::from_iter((0..BUGS).map(|bug| {
-        let causes = ["ada", "bob", "1", "Timeout"].map(|value| {
+    let signatures = Vec::from_iter((0..BUGS).map(|bug| {
+        let all = ["ada", "bob", "1", "Timeout"].map(|value| {
             let ending = attempt(&mut runner, &run("buggy", &[("bug", &bug.to_string()), ("value", value)]));
-            ending.conclusion.failure().unwrap().cause.clone()
+            ending.conclusion.failure().unwrap().signature()
         });
-        assert!(causes.iter().all(|cause| *cause == causes[0]), "{causes:#?}");
-        causes[0].clone()
+        assert!(all.iter().all(|it| *it == all[0]), "{all:#?}");
+        all[0].clone()
     }));
-    assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
-    for (cause, detail) in causes.iter().zip(["[in `evict`, at column 9]", "[in `compact`, at column 9]"]) {
-        assert!(cause.ends_with(detail), "{cause}");
-    }
-    // With the count in it, no like place that is added or optimised away can take a listed id.
-    for (cause, number) in causes[2..].iter().zip(["number 1 of 2]", "number 2 of 2]"]) {
-        assert!(cause.ends_with(number), "{cause}");
+    assert_eq!(
+        BTreeSet::from_iter(signatures.iter().map(|it| it.group())).len(),
+        signatures.len(),
+        "{signatures:#?}"
+    );
+    for (signature, detail) in signatures.iter().zip(["[in `evict`]", "[in `compact`]"]) {
+        assert!(signature.cause.ends_with(detail), "{signature}");
     }
 }
 
@@ -157,10 +157,9 @@ fn an_id_without_a_digit_is_a_value_and_a_word_is_not() {
 }
 
 #[test]
-fn the_id_that_release_0_3_0_printed_is_recognised_and_refused() {
+fn the_id_that_release_0_3_0_printed_covers_nothing() {
     let verdict = runner().run(&run("buggy", &[("bug", "10")])).unwrap().verdict;
-    let (failure, old) = (&verdict.failures[0], "57bdb8da71".parse().unwrap());
-    assert!(failure.refused_groups().contains(&old) && !failure.covering_groups().contains(&old));
+    assert!(!verdict.failures[0].covering_groups().contains(&"57bdb8da71".parse().unwrap()));
 }
 
 /// Each wait but the one that is `missed` is skipped in odd seeds.
@@ -210,18 +209,11 @@ fn each_wait_of_a_scenario_has_one_name_whichever_others_a_run_reaches() {
         let ending =
             attempt(&mut runner, &Run { seed, ..run("like_waits", &[("missed", &wait.to_string())]) });
         let failure = ending.conclusion.failure().unwrap();
-        (
-            format!("{}: {}", failure.check, failure.cause),
-            ending.former.is_none_or(|former| former.is_accepted),
-        )
+        format!("{}: {}", failure.check, failure.signature().group())
     };
-    let (names, keeps_former_id): (Vec<_>, Vec<_>) = (0..10).map(|wait| miss(wait, 0)).unzip();
+    let names = Vec::from_iter((0..10).map(|wait| miss(wait, 0)));
     assert_eq!(BTreeSet::from_iter(&names).len(), names.len(), "{names:#?}");
-    assert_eq!(keeps_former_id, [true, true, false, true, true, true, true, false, false, false]);
-    for wait in 0..6 {
-        assert_eq!(miss(wait, 1), (names[usize::from(wait)].clone(), keeps_former_id[usize::from(wait)]));
-    }
-    assert_eq!([6, 7].map(|wait| miss(wait, 1).0), names[6..8]);
+    assert_eq!(Vec::from_iter((0..8).map(|wait| miss(wait, 1))), names[..8]);
 }
 
 #[seedbed::scenario]

@@ -1,9 +1,0 @@
-#!/usr/bin/env bash
-# shellcheck source-path=SCRIPTDIR
-# TL5. Two lines that panic inside the standard library must have different ids.
-source "$(dirname "$0")/../common.sh"
-binary=$(build durations) || exit 2
-id() { [ "$(run panics --build "$binary" --seeds 0..1 --set "bug=$1")" = 100 ] && group; }
-one=$(id 0) && other=$(id 1) || broken "no failure"
-[ "$one" != "$other" ] || wrong "both are $one"
-finish

@@ -45,6 +45,18 @@ impl BuildArgs {
         self.package.is_some() || self.test.is_some() || self.build.is_some() || self.chooses_features()
     }
 
+    /// The options that say the same to another command.
+    pub fn words(&self) -> Vec<String> {
+        let build = self.build.as_ref().map(|path| path.display().to_string());
+        let values = [("package", &self.package), ("test", &self.test), ("build", &build)];
+        let values =
+            values.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value.as_ref()?)));
+        let flags =
+            [("--all-features", self.all_features), ("--no-default-features", self.no_default_features)];
+        let flags = flags.into_iter().filter(|&(_, is_set)| is_set).map(|(name, _)| name.into());
+        values.chain(self.features.iter().map(|it| format!("--features={it}"))).chain(flags).collect()
+    }
+
     /// Whether the user said anything about features.
     pub fn chooses_features(&self) -> bool {
         self.features() != Features::default()

@@ -63,7 +63,8 @@ impl Args {
             return Err(BadInput(format!("there are no events to show: {why}")).into());
         }
 
-        let (html, out) = (page(&trace, &self.file, &timelines), self.out.display().to_string());
+        let html = page(&trace, &self.file, &self.build.words(), &timelines);
+        let out = self.out.display().to_string();
         write_whole(&self.out, 0o666, |file| file.write_all(html.as_bytes()))
             .with_context(|| format!("cannot write {out}"))?;
         say(&format!("Wrote {out}"));

@@ -5,7 +5,7 @@
 mod fixture;
 
 use fixture::{ADA, BOB, Log};
-use seedbed_format::log::{Loss, What};
+use seedbed_format::log::{Datagram, Loss, What};
 use seedbed_format::schedule::{Impairment, MachineChange};
 use seedbed_format::{Artifact, Evidence, NodeId, Reproduction, VirtualTime};
 use seedbed_report::view::{Excerpt, Timeline, page, page_of_report};
@@ -23,7 +23,7 @@ fn main() -> std::io::Result<()> {
         let timelines = [("shrunk", 0), ("original", 498)]
             .map(|(name, bystanders)| timeline(name, fixture::race(bystanders, word), &[], 0));
         let trace = fixture::trace(word, 137, fixture::failed(word, 0));
-        fs::write(folder.join("failure.html"), page(&trace, Path::new(word), &timelines))?;
+        fs::write(folder.join("failure.html"), page(&trace, Path::new(word), &[], &timelines))?;
 
         let (reproduction, log) = fixture::race(0, word);
         let file = File::create(folder.join("failure.pcapng"))?;
@@ -44,16 +44,19 @@ fn main() -> std::io::Result<()> {
         let timelines = [shrunk, timeline("original", fixture::missed_deadline(498), nodes, from)];
         fs::write(
             root.join(format!("plain/{name}.html")),
-            page(&trace, Path::new("a b.seedbed"), &timelines),
+            page(&trace, Path::new("a b.seedbed"), &[], &timelines),
         )?;
     }
     write_follower(&root)?;
     for (name, from) in [("disturbed", 0), ("disturbed-late", 60)] {
         let timelines = [timeline("shrunk", disturbed(), &[], from)];
-        fs::write(root.join(format!("plain/{name}.html")), page(&trace, Path::new("a"), &timelines))?;
+        fs::write(root.join(format!("plain/{name}.html")), page(&trace, Path::new("a"), &[], &timelines))?;
     }
     let timelines = [timeline("shrunk", quiet_node_isolated(), &[], 0)];
-    fs::write(root.join("plain/isolated.html"), page(&trace, Path::new("a"), &timelines))?;
+    fs::write(root.join("plain/isolated.html"), page(&trace, Path::new("a"), &[], &timelines))?;
+    let timelines = [timeline("shrunk", two_requests(), &[], 0)];
+    let build = ["--build=my build".to_owned()];
+    fs::write(root.join("plain/two-requests.html"), page(&trace, Path::new("a"), &build, &timelines))?;
     // Shrinking has left out the node that Ada writes to, and she starts the failure's subject while dealing with it.
     let (mut of, mut log) = fixture::missed_deadline(1);
     of.participants.truncate(2);
@@ -70,7 +73,7 @@ fn main() -> std::io::Result<()> {
     }
     fs::write(
         root.join("plain/absent.html"),
-        page(&trace, Path::new("a"), &[timeline("shrunk", (of, log), &[], 0)]),
+        page(&trace, Path::new("a"), &[], &[timeline("shrunk", (of, log), &[], 0)]),
     )
 }
 
@@ -98,6 +101,40 @@ fn disturbed() -> (Reproduction, Log) {
     log.at(70).then(second, What::Deliver);
     log.add(None, What::CheckFailed("mixed".into()));
     (of.log.time, of.failure.nodes) = (VirtualTime(70_000_000), Vec::new());
+    (of, log)
+}
+
+/// Bob answers two of Ada's requests in parts that name no request. One is lost, so she asks again, and mixes the two answers.
+/// Before that, she loses datagrams to far lanes and to nobody, and a node is killed and wiped.
+fn two_requests() -> (Reproduction, Log) {
+    let (mut of, mut log) = (fixture::race(2, "mixed").0, Log::default());
+    (0..4).for_each(|node| log.at(0).boot(NodeId(node)));
+    for to in [Some(NodeId(3)), None] {
+        let ping = log.at(1).send(ADA, NodeId(3), fixture::label("Ping"));
+        let lost = log.then(ping, |datagram| What::Drop(Datagram { to, ..datagram }, Loss::Unreachable));
+        log.entries[lost].node = to;
+    }
+    for what in [What::Crash, What::Killed(0), What::Wipe] {
+        log.at(2).add(NodeId(2), what);
+        log.decided();
+    }
+    of.failure.subject = Some(log.at(5).add(ADA, What::Output("asking".into())) as u64);
+    for (time, request, parts) in [(10, 1, 2), (20, 2, 3), (30, 1, 2)] {
+        let ask = log.at(time).send(ADA, BOB, fixture::label("FindNodes").request(request));
+        log.at(time + 1).then(ask, What::Deliver);
+        let sends = Vec::from_iter(
+            (1..=parts).map(|part| log.send(BOB, ADA, fixture::label("Nodes").part(part, parts))),
+        );
+        log.at(time + 2).then(sends[0], What::Deliver);
+        if time == 10 {
+            log.then(sends[1], |datagram| What::Drop(datagram, Loss::Dropped));
+            log.decided();
+        } else if time == 20 {
+            sends[1..].iter().for_each(|&send| _ = log.then(send, What::Deliver));
+        }
+    }
+    log.add(None, What::CheckFailed("mixed".into()));
+    of.log.time = VirtualTime(32_000_000);
     (of, log)
 }
 

@@ -2,7 +2,8 @@
 //!
 //! An event's cause is the input that its node was handling. A delivery's is its send, a sync's the input that asked
 //! for it, and a reboot's the crash. A datagram that was slowed or lost also has the fault that did it. The earlier
-//! parts of a split message are causes of its last part. A failure has two more kinds of cause:
+//! parts of a split message, and of other answers to its request, are causes of its last part.
+//! A failure has two more kinds of cause:
 //!
 //! - **Its subject** is the earlier event that it is about. For a stock check, that is the start of the request or
 //!   lookup, the record that a number fell from, or the event from which a deadline ran. For a wait, it is the matching
@@ -86,7 +87,7 @@ impl Causes {
                     && !is_for_removed_node(entry)
         };
         if let Some(last) = self.links[end].and_then(|at| last_part(entries, &self.links, at)) {
-            let others = (start..last).filter(|&at| is_of_one_message(&entries[at], &entries[last]));
+            let others = (start..last).filter(|&at| are_of_one_message(entries, &self.links, [at, last]));
             self.factors[last].extend(others);
         }
         self.factors[end] = (0..end).filter(|at| Some(*at) == self.subject || mattered(at)).collect();
@@ -99,15 +100,25 @@ fn last_part(entries: &[Entry], links: &[Option<usize>], at: usize) -> Option<us
     matches!(&entries[input].what, What::Deliver(datagram) if datagram.label.parts > 1).then_some(input)
 }
 
-/// Whether two entries deliver parts that their receiver may take for one message, even from two boots of the sender.
-fn is_of_one_message(one: &Entry, other: &Entry) -> bool {
-    let message = |entry: &Entry| match entry.what {
-        What::Deliver(Datagram { from, to, label, .. }) if label.parts > 1 => {
-            Some((from, to, label.kind, label.request))
-        }
+/// Whether two entries deliver parts of one message, or of answers to one request, even from two boots of the sender.
+fn are_of_one_message(entries: &[Entry], links: &[Option<usize>], both: [usize; 2]) -> bool {
+    let route = |at: usize| match entries[at].what {
+        What::Deliver(Datagram { from, to, label, .. }) => Some((from, to, label.kind, label.request)),
         _ => None,
     };
-    message(one) == message(other)
+    let is_part = |at: usize| entries[at].what.datagram().is_some_and(|it| it.label.parts > 1);
+    let Some((.., request)) = route(both[1]).filter(|&it| route(both[0]) == Some(it) && is_part(both[0]))
+    else {
+        return false;
+    };
+    // A part that names no request belongs to the input that its sender was handling.
+    let is_flight =
+        |at: &usize| matches!(entries[*at].what, What::Send(..) | What::Duplicate(_) | What::Forge(..));
+    let inputs = both.map(|at| std::iter::successors(links[at], |&at| links[at]).find(|at| !is_flight(at)));
+    let asked =
+        |input: usize| route(input).map(|(from, to, _, request)| (from, to, request)).filter(|it| it.2 != 0);
+    request != 0
+        || matches!(inputs, [Some(one), Some(other)] if one == other || asked(one).is_some() && asked(one) == asked(other))
 }
 
 /// Whether shrinking left few decisions. Where it left many, most have nothing to do with the failure.

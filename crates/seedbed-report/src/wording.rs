@@ -285,6 +285,11 @@ pub(crate) fn peer(entry: &Entry) -> Option<NodeId> {
     if is_arrival(entry) { Some(datagram.from) } else { datagram.to }
 }
 
+/// Each decision has one star, since `--without` counts them. A wipe or a kill is part of the restart whose crash has it.
+pub(crate) fn is_starred(entry: &Entry) -> bool {
+    entry.decided && !matches!(entry.what, What::Wipe | What::Killed(_))
+}
+
 /// Whether an entry is a partition with some of `nodes` on each side. For a single node, either side will do.
 pub(crate) fn separates(entry: &Entry, nodes: &[NodeId]) -> bool {
     let What::Partition { from, to, .. } = &entry.what else { return false };

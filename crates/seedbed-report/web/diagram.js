@@ -218,9 +218,15 @@ class Diagram {
     });
   }
 
-  /** @param {LogEvent} event */
+  /**
+   * A loss is marked just short of its receiver's lane, so that it is on no other node's. If it has no receiver, it is marked
+   * beside its sender's.
+   * @param {LogEvent} event
+   */
   markX({ kind, node, peer }) {
-    return kind === "drop" ? (this.x(node) * 2 + this.x(peer)) / 3 : this.x(node);
+    if (kind !== "drop") return this.x(node);
+    const side = node === null || peer === null ? 1 : Math.sign(this.x(peer) - this.x(node));
+    return this.x(node ?? peer) + (side * this.laneWidth) / 3;
   }
 
   /**
@@ -259,7 +265,7 @@ class Diagram {
    */
   markPlaces(index) {
     const event = this.timeline.events[index];
-    if (event.node !== null) return [this.markX(event)];
+    if (event.node !== null || event.kind === "drop") return [this.markX(event)];
     const partition = this.partitions.find(({ from, to }) => index === from || index === to);
     const named = index === this.timeline.focus && event.kind === "fail" ? this.timeline.concerned : [];
     const lanes = named.filter((node) => this.lanes.own.includes(node)).map((node) => this.x(node));

@@ -1,6 +1,6 @@
 // The text around the diagram: the selected event's panel, the statement of what the page leaves out, and the legend.
 /* global MARKS, causesOf, effectsOf, formatTime, fragmentOf */
-/* exported byId, describeEvent, describeGaps, describeMissing, fillLegend, withText */
+/* exported byId, describeEvent, describeGaps, describeLack, describeMissing, fillLegend, withText */
 
 /** How many of an event's causes, or effects, the panel lists. */
 const LISTED_MAX = 40;
@@ -103,9 +103,17 @@ function pairFile(names) {
  * @param {string[]} missing
  */
 function describeMissing(missing) {
-  byId("astray").hidden = missing.length === 0;
+  describeLack(missing.length === 0 ? "" : `The link names ${missing.join(" and ")}, which this page does not hold.`);
+}
+
+/**
+ * Says what the reader asked for in vain, if anything, and how to make a page that has it.
+ * @param {string} sentence
+ */
+function describeLack(sentence) {
+  byId("astray").hidden = sentence === "";
   byId("astray").replaceChildren(
-    withText("b", `The link names ${missing.join(" and ")}, which this page does not hold.`),
+    withText("b", sentence),
     " For a page of both schedules, run ",
     withText("code", `${byId("gaps").dataset.view} --out=failure.html`, "command"),
     ", and choose its events with --node, --from and --to.",

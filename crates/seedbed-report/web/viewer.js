@@ -1,6 +1,6 @@
 // The failure page's state and controls.
 /* global Diagram, ROW, acrossBoots, byId, causesOf, describeEvent, describeGaps, effectsOf, fillLegend, fragmentOf, matches */
-/* global describeMissing, missingFrom, parsePlace, pickLanes, pickRows, withText */
+/* global describeLack, describeMissing, missingFrom, parsePlace, pickLanes, pickRows, withText */
 
 /** @type {Timeline[]} */
 const timelines = JSON.parse(byId("timelines").textContent ?? "");
@@ -16,9 +16,10 @@ let diagram;
  * The fragment of the reader's last place in each timeline, by its name. The history keeps them through a reload.
  * @type {Map<string, string>}
  */
-const lastPlaces = new Map(history.state);
+const lastPlaces = new Map(history.state?.places);
 /**
  * The events from which the reader has gone to a cause, the latest last, so that those steps can be retraced.
+ * The history keeps them too.
  * @type {number[]}
  */
 let trail = [];
@@ -57,9 +58,13 @@ function layOut(next) {
 /** Goes to the place in the address. If the page lacks it, the address stays, so that it can be used on another page. */
 function followAddress() {
   const [fragment, next] = [location.hash, parsePlace(timelines, location.hash)];
-  trail = [];
-  layOut(next);
   const missing = missingFrom(next, fragment);
+  /** @type {number[]} */
+  const kept = history.state?.trail ?? [];
+  layOut(next);
+  // The file may have been written again since.
+  trail = kept.every((index) => index < next.timeline.events.length) ? kept : [];
+  showSelection();
   describeMissing(missing);
   if (missing.length > 0) history.replaceState(history.state, "", fragment);
 }
@@ -79,7 +84,7 @@ function showSelection() {
   const [top, bottom] = diagram.edges(place.selected);
   scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, bottom + ROW - scroller.clientHeight), top - ROW);
   lastPlaces.set(place.timeline.name, fragmentOf(place));
-  history.replaceState([...lastPlaces], "", fragmentOf(place));
+  history.replaceState({ places: [...lastPlaces], trail }, "", fragmentOf(place));
   describeMissing([]);
   describeEvent(place);
   redraw();
@@ -185,6 +190,11 @@ function switchTo(timeline) {
   go(parsePlace(timelines, lastPlaces.get(timeline.name) ?? `schedule=${timeline.name}`));
 }
 
+function switchToNext() {
+  if (timelines.length > 1) switchTo(timelines[(timelines.indexOf(place.timeline) + 1) % timelines.length]);
+  else describeLack("This page holds only one schedule.");
+}
+
 function toggleRoutine() {
   go({ routine: !place.routine });
 }
@@ -216,7 +226,7 @@ const keys = new Map([
   ["d", selectPreviousDecision],
   ["c", toggleRoutine],
   ["p", followSelectedPair],
-  ["s", () => switchTo(timelines[(timelines.indexOf(place.timeline) + 1) % timelines.length])],
+  ["s", switchToNext],
   ["/", () => searchBox.select()],
   ["?", () => void byId("legend").togglePopover()],
 ]);
@@ -232,8 +242,10 @@ function clickedEvent({ target }) {
 
 document.addEventListener("keydown", (press) => {
   const action = keys.get(press.key);
-  const isTyping = press.target === searchBox || press.target instanceof HTMLSelectElement;
-  if (press.key === "Escape" && press.target instanceof HTMLSelectElement) press.target.blur();
+  // A menu keeps the focus after a choice, and would take these keys for another.
+  const leavesMenu = ["Escape", "ArrowLeft", "ArrowRight"].includes(press.key);
+  if (leavesMenu && press.target instanceof HTMLSelectElement) press.target.blur();
+  const isTyping = press.target === searchBox || document.activeElement instanceof HTMLSelectElement;
   if (byId("legend").matches(":popover-open") && press.key !== "?") return;
   if (!action || isTyping || press.ctrlKey || press.metaKey || press.altKey) return;
   press.preventDefault();

@@ -43,10 +43,10 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let mut totals = tally.totals_after_audits();
     // A red count of failures would contradict a green status.
     let known = tally.known_runs().min(totals.fail);
-    totals.fail -= known;
+    let cut_short = tally.cut_short_runs().min(totals.fail - known);
+    totals.fail -= known + cut_short;
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
-    let known = (known > 0).then(|| ("known".into(), known));
-    let not_started = Some(("not started".into(), tally.left_out.not_started)).filter(|(_, runs)| *runs > 0);
+    let if_any = |name: &str, runs| (runs > 0).then(|| (name.into(), runs));
     let finding = |example: &Example, title, subtitle| Finding {
         status: example.status(),
         known: None,
@@ -88,14 +88,24 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         tally,
         totals: totals
             .into_iter()
-            .chain(known)
+            .chain(if_any("known", known))
+            .chain(if_any("cut short", cut_short))
             .chain([("pending".into(), tally.pending())])
-            .chain(not_started)
+            .chain(if_any("not started", tally.left_out.not_started))
             .collect(),
         findings,
         plots: sweep.plots.draw(tally.planned, sweep.elapsed),
     };
     report.render().expect("writing to memory does not fail")
+}
+
+/// The colour of one of the totals.
+fn tone(name: &str) -> &str {
+    match name {
+        "cut short" => "inconclusive",
+        "not started" => "pending",
+        outcome => outcome,
+    }
 }
 
 /// What to say of an empty list of things that no run reached.

@@ -31,7 +31,9 @@ impl<'a> OpenedArtifact<'a> {
             .sorted()
             .into_iter()
             .map(|group| (&group.smallest, (group.known.is_some(), group.why_folded().is_some())));
-        let examples = groups.chain(tally.undecided().into_iter().map(|example| (example, (false, false))));
+        // The failures of a run that was cut short are all known, and its page may be a known group's too.
+        let undecided = tally.undecided().into_iter().map(|it| (it, (it.shortfall.is_some(), false)));
+        let examples = groups.chain(undecided);
         let files =
             examples.filter_map(|(example, kind)| Some((example, example.artifact.as_deref()?, kind)));
         let read = |(example, file, (is_known, is_folded))| {

@@ -5,7 +5,7 @@ use super::repetition::Repetition;
 use crate::causes::{Causes, has_few_decisions};
 use crate::routine;
 use crate::text::{clipped, counted};
-use crate::wording::{Names, is_among, is_arrival};
+use crate::wording::{Names, is_among, is_arrival, is_starred};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, Failure, Reproduction};
 use std::cmp::Reverse;
@@ -81,11 +81,6 @@ pub(super) fn tell(artifact: &Artifact) -> String {
     let notes: String =
         untold.into_iter().chain(states).chain(unarrived).map(|note| format!("  note: {note}\n")).collect();
     if notes.is_empty() { text } else { format!("{text}\n{notes}") }
-}
-
-/// Each decision has one star, since `--without` counts them. A wipe is part of the restart whose crash has it.
-fn is_starred(entry: &Entry) -> bool {
-    entry.decided && entry.what != What::Wipe
 }
 
 /// The positions of the entries to show, in order.

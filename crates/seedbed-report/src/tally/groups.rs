@@ -31,11 +31,13 @@ pub(crate) struct Example {
     pub outcome: RunOutcome,
     /// Why it is not green, if it had known failures only.
     pub shortfall: Option<String>,
+    /// Why its last attempt did not finish, if it is inconclusive.
+    pub reason: Option<String>,
     /// The processor time of its own attempt.
     #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub cpu: Duration,
     /// How many datagrams its run sent.
-    datagrams: u64,
+    pub(super) datagrams: u64,
     /// The failure that it is an example of.
     pub failure: Option<FailureSummary>,
     /// Which of the run's failures that is, from 0.
@@ -72,6 +74,7 @@ impl Example {
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
             shortfall: None,
+            reason: None,
             cpu: saved.verdict.cpu,
             datagrams: saved.verdict.datagrams,
             failure: saved.verdict.failures.get(index).map(clip),
@@ -97,8 +100,9 @@ impl Example {
         }
     }
 
+    /// Its failure's message, or why it is inconclusive.
     pub fn message(&self) -> &str {
-        self.failure.as_ref().map_or("", |failure| &failure.message)
+        self.failure.as_ref().map(|failure| &failure.message).or(self.reason.as_ref()).map_or("", |it| it)
     }
 
     /// The command that shows it again: a replay, of a file that must first be fetched if it is not here.

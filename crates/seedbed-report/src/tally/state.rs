@@ -90,11 +90,13 @@ pub(crate) struct ScenarioTally {
 }
 
 impl ScenarioTally {
-    /// How many of its runs passed, failed, had known failures only, diverged and were inconclusive.
+    /// How many of its runs passed, failed, had known failures only, were cut short after those, diverged and were
+    /// inconclusive.
     #[cfg(feature = "cli")]
-    pub fn counts(&self) -> [u64; 5] {
+    pub fn counts(&self) -> [u64; 6] {
         let Totals { pass, fail, diverged, inconclusive } = self.totals;
-        [pass, fail - self.known_runs, self.known_runs, diverged, inconclusive]
+        let (known, cut_short) = (self.known_runs, self.cut_short_runs);
+        [pass, fail - known - cut_short, known, cut_short, diverged, inconclusive]
     }
 }
 
@@ -116,6 +118,8 @@ pub struct Tally {
     pub(crate) ends: ends::Ends,
     pub(crate) left_out: left_out::LeftOut,
     pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
+    /// Why the latest attempt did not finish, for each run that has had such an attempt and has no verdict yet.
+    pub(super) latest_reasons: BTreeMap<u64, String>,
     pub(crate) audits: Audits,
     pub(crate) mismatch_count: u64,
     /// The first mismatches: each run's number and the difference.
@@ -187,6 +191,8 @@ impl Tally {
         if let (RunOutcome::Inconclusive, Extent::CutShort(why)) = (verdict.outcome, &verdict.extent) {
             self.unfinished(number, why);
         }
+        let reason =
+            self.latest_reasons.remove(&number).filter(|_| verdict.outcome == RunOutcome::Inconclusive);
         self.totals.add(verdict.outcome);
         self.planned += u64::from(self.is_open_ended);
         self.datagrams += verdict.datagrams;
@@ -214,7 +220,7 @@ impl Tally {
         }
         scenario.cut_short_runs += u64::from(self.known.list.lists_all(&run.scenario, verdict));
         if scenario.listed.len() < LISTED_MAX {
-            scenario.listed.push(Example::of_first_new(saved, &self.known.list));
+            scenario.listed.push(Example { reason, ..Example::of_first_new(saved, &self.known.list) });
         }
         true
     }
@@ -222,6 +228,14 @@ impl Tally {
     /// Notes that an attempt of run `number` did not finish, and why.
     pub fn unfinished(&mut self, number: u64, reason: &str) {
         let mut reason = clipped(reason, MESSAGE_MAX);
+        // The news may come after the run's verdict.
+        let mut listed = self.scenarios.values_mut().flat_map(|scenario| &mut scenario.listed);
+        if let Some(example) = listed.find(|it| it.number == number && it.outcome == RunOutcome::Inconclusive)
+        {
+            example.reason = Some(reason.clone());
+        } else {
+            self.latest_reasons.insert(number, reason.clone());
+        }
         if self.unfinished.len() >= KEPT_MAX && !self.unfinished.contains_key(&reason) {
             reason = "other reasons".into();
         }

@@ -11,9 +11,9 @@ pub use timeline::Timeline;
 use crate::file_names::HTML;
 use crate::status::Status;
 use crate::story::{commands, shrinking_caveat};
-use crate::text::{command, printable, run_title};
+use crate::text::{command, printable, run_title, shell_word};
 use askama::Template;
-use seedbed_format::{Failure, Trace};
+use seedbed_format::{Extent, Failure, Trace};
 use std::path::Path;
 
 const STYLE: &str = concat!(include_str!("../../web/page.css"), include_str!("../../web/viewer.css"));
@@ -36,6 +36,8 @@ struct Page<'a> {
     is_known: bool,
     /// Why the schedule may hold more than the failure needs.
     caveat: Option<String>,
+    /// Why the run was not judged to its end, if it was not.
+    shortfall: Option<&'a str>,
     /// The name of each timeline, and the words on its tab.
     tabs: Vec<(&'static str, &'static str)>,
     commands: Vec<(&'static str, String)>,
@@ -45,12 +47,13 @@ struct Page<'a> {
     json: String,
 }
 
-/// The page for the trace in `file`. It opens on the first timeline that has events.
+/// The page for the trace in `file`. It opens on the first timeline that has events. Each of its commands ends in
+/// `build_options`, the words that name the build.
 ///
 /// # Panics
 /// If there is no timeline.
-pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
-    render(trace, file, timelines, None, false)
+pub fn page(trace: &Trace, file: &Path, build_options: &[String], timelines: &[Timeline]) -> String {
+    render(trace, file, build_options, timelines, None, false)
 }
 
 /// The page of the events that a trace stores, for a sweep's folder. It links to the report there.
@@ -58,12 +61,13 @@ pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
 /// # Panics
 /// If the trace stores no events.
 pub fn page_of_report(trace: &Trace, file: &Path, is_known: bool) -> String {
-    render(trace, file, &Timeline::stored(trace), Some(HTML), is_known)
+    render(trace, file, &[], &Timeline::stored(trace), Some(HTML), is_known)
 }
 
 fn render(
     trace: &Trace,
     file: &Path,
+    build_options: &[String],
     timelines: &[Timeline],
     report: Option<&str>,
     is_known: bool,
@@ -76,19 +80,26 @@ fn render(
         "shrunk" if is_unshrunk => (timeline.name, "not shrunk"),
         name => (name, name),
     };
+    let with_build =
+        |command: String| build_options.iter().fold(command, |all, word| all + " " + &shell_word(word));
     let page = Page {
         status: trace.outcome().into(),
         run: run_title(&trace.run),
         failure: trace.artifact().map(|artifact| &artifact.shrunk.failure),
         is_known,
         caveat: trace.artifact().and_then(shrinking_caveat),
+        shortfall: match &trace.extent {
+            Extent::CutShort(why) => Some(why),
+            _ => None,
+        },
         tabs: timelines.iter().map(tab).collect(),
         // A report's page holds only the stored events, so `view` would show more.
         commands: commands(trace, file)
             .into_iter()
             .filter(|&(name, _)| name != "view" || report.is_some())
+            .map(|(name, command)| (name, with_build(command)))
             .collect(),
-        view_command: printable(&command("view", file)),
+        view_command: printable(&with_build(command("view", file))),
         report,
         // Inside a script element only `<` can start markup, and in JSON it occurs only within strings.
         json: json.replace('<', "\\u003c"),

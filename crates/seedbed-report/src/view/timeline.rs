@@ -5,7 +5,7 @@ use crate::causes::{Causes, has_few_decisions};
 use crate::routine;
 use crate::story::{unseen_difference, where_they_differ};
 use crate::text::{clipped, counted, printable, shell_word, to_the_microsecond};
-use crate::wording::{Names, is_arrival, kind, payload, peer};
+use crate::wording::{Names, is_arrival, is_starred, kind, payload, peer};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{
     Divergence, Evidence, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
@@ -155,7 +155,7 @@ impl Timeline {
                 note: None,
                 cause,
                 factors: causes.factors[at].clone(),
-                decision: entry.decided,
+                decision: is_starred(entry),
                 routine: (routine[at] || involves_absent_node) && Some(at) != causes.subject,
                 details: details(entry, earlier),
             }

@@ -100,3 +100,37 @@ fn the_page_counts_known_failures_apart() {
     let page = std::fs::read_to_string(folder.path().join("report.html")).unwrap();
     assert!(page.contains("<dt>fail</dt><dd>0</dd>") && page.contains("<dt>known</dt><dd>1</dd>"));
 }
+
+#[test]
+fn the_page_of_a_sweep_that_is_only_inconclusive_shows_no_failure_and_gives_each_reason() {
+    use seedbed_format::{Evidence, Extent, KnownFailure, KnownFailures};
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut traces =
+        [failed("race", 0), Evidence::Inconclusive(vec!["it hung".into()])].map(|it| trace("race", 0, it));
+    traces[0].extent = Extent::CutShort("it ran out of memory".into());
+    let listed = traces[0].artifact().unwrap().group();
+    let unseen = (0..27).map(|number| format!("{number:010}").parse().unwrap());
+    let list = KnownFailures(unseen.chain([listed]).map(|group| KnownFailure::new(group, "old")).collect());
+    let output = Output { sweep: None, json: false, folder: Some(folder.path().into()) };
+    let mut reporter = Reporter::start(Tally::new(2).with_known(list), output);
+    reporter.unfinished(1, "it hung");
+    for (trace, number) in traces.iter().zip(0..) {
+        let (verdict, file) = (&trace.verdict().0, trace.save_in(folder.path()).unwrap());
+        reporter
+            .verdict(seedbed_report::Saved { number, run: &trace.run, verdict, artifact: Some(&file) })
+            .unwrap();
+    }
+    reporter.finish().unwrap();
+
+    let [report, page] =
+        ["report.html", "run-0.html"].map(|it| fs::read_to_string(folder.path().join(it)).unwrap());
+    for text in
+        ["<dt>fail</dt><dd>0</dd>", "<dt>cut short</dt><dd>1</dd>", "<p class=\"message\">it hung</p>"]
+    {
+        assert!(report.contains(text), "{text}");
+    }
+    assert_eq!(report.matches("class=\"unmatched\"").count(), 1);
+    assert!(report.contains("no run had 27 of the known failures, in 2 runs"));
+    assert!(page.contains("<title>KNOWN") && page.contains("not judged to its end: it ran out of memory"));
+}

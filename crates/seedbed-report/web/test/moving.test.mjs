@@ -80,3 +80,27 @@ test("the link to an event is copied", async (t) => {
   const link = await page.evaluate(() => navigator.clipboard.readText());
   assert.equal(await selected(await open(t, "plain/deadline.html", new URL(link).hash)), "crashed");
 });
+
+test("a reload changes no step along the causes", async (t) => {
+  const walk = async (/** @type {boolean} */ reloads) => {
+    const [page, path] = [await open(t, "plain/two-requests.html"), /** @type {unknown[]} */ ([])];
+    for (let step = 0; step < 6; step++) {
+      await page.keyboard.press("ArrowLeft");
+      path.push(await selected(page));
+      if (reloads) await page.reload();
+    }
+    return path;
+  };
+  const path = await walk(false);
+  assert.ok(path.includes("Nodes part 2/2 dropped"), String(path));
+  assert.deepEqual(await walk(true), path);
+});
+
+test("Left goes to the cause after a node is chosen in a menu", async (t) => {
+  const page = await open(t, "plain/two-requests.html");
+  await page.locator("#pair-1").focus();
+  await page.locator("#pair-1").selectOption("n2");
+  await page.keyboard.press("ArrowLeft");
+  assert.match(page.url(), /node=ada&node=n2/);
+  assert.equal(await selected(page), "Nodes part 1/2 delivered");
+});

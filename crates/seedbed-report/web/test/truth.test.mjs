@@ -1,7 +1,7 @@
 // A page says nothing that is false: not by a word, by where it draws a mark, or by what it shows in place of another thing.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { button, lanes, open, selected } from "./fixture.mjs";
+import { button, lanes, open, rows, selected } from "./fixture.mjs";
 
 test("the failure's mark is on the lane of the node that it names", async (t) => {
   const page = await open(t, "plain/follower.html", "#show=all");
@@ -125,4 +125,33 @@ test("a partition has a wall and a mark although the node that it isolates is in
   const page = await open(t, "plain/isolated.html", "#show=all&routine=on");
   assert.ok((await page.locator("#diagram .wall").count()) > 0);
   assert.ok((await page.locator(".row.partition .mark").count()) > 0);
+});
+
+test("the parts behind a failure are those of its own request, though no part names one", async (t) => {
+  const page = await open(t, "plain/two-requests.html");
+  await button(page, "Causes").click();
+  const causes = await rows(page);
+  assert.equal(causes.filter((row) => row === "Nodes part 1/2 delivered").length, 2);
+  assert.deepEqual(causes.filter((row) => /req=2|\/3/.test(row)), []);
+});
+
+test("a loss is marked between its ends, on no lane", async (t) => {
+  const page = await open(t, "plain/two-requests.html", "#show=all&routine=on&event=0");
+  const places = (/** @type {string} */ what) => page.locator(what).evaluateAll((all) => all.map((it) => Number(it.getAttribute("x"))));
+  const [heads, losses] = [await places(".head"), await places(".row.drop .mark")];
+  assert.deepEqual(losses.map((x) => heads.findIndex((head) => head > x)), [3, 1, 1]);
+  assert.ok(!losses.some((x) => heads.includes(x)));
+});
+
+test("a restart has one star, whatever it does to the disk", async (t) => {
+  const page = await open(t, "plain/two-requests.html", "#show=all&routine=on&event=0");
+  assert.deepEqual(await page.locator(".row.decision .what").allTextContents(), ["crashed", "Nodes part 2/2 dropped"]);
+});
+
+test("every command names the build that made the page, and `s` says that there is no other schedule", async (t) => {
+  const page = await open(t, "plain/two-requests.html");
+  await page.keyboard.press("s");
+  assert.match(await page.locator("#astray:visible").innerText(), /only one schedule/);
+  const commands = await page.locator(".command").allTextContents();
+  assert.ok(commands.length >= 3 && commands.every((it) => it.includes(" '--build=my build'")), String(commands));
 });

@@ -6,7 +6,8 @@
 //!
 //! A leader can keep its majority and still be out of a worker's or client's reach. So while the link hears no
 //! leader, it asks the followers in turn to forward a session. It moves to that session only if the leader is still
-//! unheard when the session is ready, and moves back once a direct connection works again.
+//! unheard when the session is ready, and moves back once a direct connection works again, unless that keeps
+//! [stalling](super::detour).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 
+use super::detour::Detour;
 use super::endpoint::Endpoint;
 use super::frame::{BEAT_INTERVAL, QUIET_AFTER};
 use super::role::{CoordinatorId, Service};
@@ -51,6 +53,7 @@ pub struct LeaderLink<In, Out> {
     has_delivered: bool,
     /// When the last session ended, or the link was made.
     lost_at: Instant,
+    detour: Detour,
     coordinators: BTreeMap<CoordinatorId, Contact>,
     forwarding_due: Interval,
     tasks: JoinSet<()>,
@@ -78,6 +81,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
             session: None,
             has_delivered: false,
             lost_at: Instant::now(),
+            detour: Detour::default(),
             coordinators: BTreeMap::new(),
             forwarding_due,
             tasks: JoinSet::new(),
@@ -180,7 +184,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         // Without a session any term is accepted, because a cluster restored from backups starts at an old one.
         let Some((_, current)) = &self.session else { return true };
         // A client's move begins its reply again. On a direct link that keeps stalling, none would ever arrive.
-        let may_move_back = self.has_delivered || self.service != Service::Sweeps;
+        let may_move_back = (self.has_delivered || self.service != Service::Sweeps) && self.detour.may_end();
         let is_better_route = (matches!(route, Route::Direct(_)) && may_move_back) || self.is_cut_off();
         offered.term > current.term || (offered.term == current.term && is_better_route)
     }
@@ -188,9 +192,14 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
     fn move_to(&mut self, route: Route, session: Session<Out>) {
         let term = session.term;
         self.has_delivered = false;
-        if let Some((_, previous)) = self.session.replace((route, session))
+        if let Some((left, previous)) = self.session.replace((route, session))
             && previous.term == term
         {
+            match (left, route) {
+                (Route::Direct(_), Route::Forwarded(_)) => self.detour.begin(),
+                (Route::Forwarded(_), Route::Direct(_)) => self.detour.end(),
+                _ => {}
+            }
             // If the leader saw the old session end before the new one began, it would give a worker's jobs away.
             self.tasks.spawn(async move {
                 sleep(QUIET_AFTER).await;

@@ -5,6 +5,7 @@
 //! caller's code only if that role may use that service, and both sides have one [`ClusterIdentity`]. Messages
 //! travel in frames of at most [`FRAME_BYTES_MAX`].
 
+mod detour;
 mod directory;
 mod distance;
 mod endpoint;

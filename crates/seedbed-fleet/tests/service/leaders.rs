@@ -225,6 +225,49 @@ fn a_client_leaves_a_follower_for_the_leader_only_after_a_whole_reply() {
 }
 
 #[test]
+fn a_worker_stays_with_a_follower_once_its_direct_link_has_stalled_twice() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let [mut leader, mut follower] = [1, 2].map(|id| {
+            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            endpoint.listen(config.listen).unwrap()
+        });
+        let mut link = TestLink::new(&cluster.worker_endpoint(), Service::Work);
+        let mut tasks = tokio::task::JoinSet::new();
+        // Each direct session falls silent at once, as it does behind a large packet that is always lost.
+        tasks.spawn(async move {
+            let mut stalled = Vec::new();
+            loop {
+                let mut connection = leader.accept().await.connection;
+                let _it_may_have_been_hung_up_on = connection.send(&LeaderStatus::Leading { term: 1 }).await;
+                stalled.push(connection);
+            }
+        });
+        // A forwarded one takes longer to deliver a message than a move back would leave it.
+        tasks.spawn(async move {
+            loop {
+                let Accepted { mut connection, service, .. } = follower.accept().await;
+                tokio::spawn(async move {
+                    let following =
+                        LeaderStatus::Following { leader: 1, addresses: vec![], has_slow_disks: false };
+                    let is_forwarded = service == Service::Forward;
+                    connection
+                        .send(&if is_forwarded { LeaderStatus::Leading { term: 1 } } else { following })
+                        .await?;
+                    for _ in 0..30 {
+                        tokio::time::sleep(5 * POLL).await;
+                        connection.sender.beat().await?;
+                    }
+                    if is_forwarded { connection.send(&"a large message").await } else { Ok(()) }
+                });
+            }
+        });
+
+        while !matches!(link.next().await, LeaderEvent::Message(_)) {}
+    });
+}
+
+#[test]
 fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
     story(async {
         let cluster = Cluster::configure(1);

@@ -20,6 +20,22 @@ const BUILD_FAILED: u8 = 101;
 #[error("{0}")]
 pub struct BadInput(pub String);
 
+/// A signal has stopped a command that judges runs.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted{0}")]
+pub struct Interrupted(pub String);
+
+/// The status of a command that has `ended` so, and then `reported` on its runs. An interruption hides no failure.
+pub fn after_report(ended: anyhow::Result<()>, reported: io::Result<Status>) -> anyhow::Result<ExitCode> {
+    match (ended, reported) {
+        (Err(error), Ok(status)) if error.is::<Interrupted>() && status >= Status::Failed => {
+            say(&format!("error: {error}"));
+            Ok(status.into())
+        }
+        (ended, reported) => ended.and_then(|()| Ok(reported?.into())),
+    }
+}
+
 /// Prints `error`, and chooses the status by the outermost of its causes that has one.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     // `seedbed log | head` is no mistake, though the command did not finish.

@@ -8,15 +8,15 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
 use futures_util::FutureExt;
 use seedbed_format::{KnownFailures, Plan, RaisedLimits, RunOutcome, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Subject, Tally, say};
-use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, RunNews};
 use tokio::sync::mpsc;
 
 use crate::args::{BuildArgs, LimitArgs, SetArgs, positive_duration};
 use crate::compare::subject;
+use crate::exit::{Interrupted, after_report};
 use crate::fleet::stop_signal;
 use crate::out::OutFolder;
 
@@ -146,13 +146,18 @@ impl Args {
                 Ok(())
             },
         );
-        let ended = if reporter.tally().totals().done() == 0 { Ok(ended?) } else { ended };
+        let is_blank = reporter.tally().totals().done() == 0 && reporter.tally().failing().is_empty();
+        let ended = if is_blank { Ok(ended?) } else { ended };
         match &ended {
             Err(error) => reporter.fail(error),
             Ok(Ended::Interrupted) if reporter.tally().totals().done() == planned => {
                 reporter.fail(&"interrupted")
             }
             Ok(_) => {}
+        }
+        if matches!(ended, Ok(Ended::Finished)) {
+            // With fewer jobs, the seeds behind the one that stopped it would not have started.
+            reporter.forget_failing();
         }
         if (!matches!(ended, Ok(Ended::Finished)) || has_failed_fast)
             && reporter.tally().totals().done() < planned
@@ -167,9 +172,11 @@ impl Args {
         if self.out.is_none() {
             build.prune(folder.path());
         }
-        let status = reporter.finish();
-        ensure!(ended? == Ended::Finished, "interrupted");
-        Ok(status?.into())
+        let ended = ended.and_then(|ended| match ended {
+            Ended::Finished => Ok(()),
+            Ended::Interrupted => Err(Interrupted(String::new()).into()),
+        });
+        after_report(ended, reporter.finish())
     }
 
     fn seeds(&self) -> Seeds {
@@ -183,7 +190,6 @@ impl Args {
     }
 }
 
-#[derive(PartialEq)]
 enum Ended {
     Finished,
     Interrupted,
@@ -201,20 +207,27 @@ async fn execute_until_stopped(
     mut on_verdict: impl FnMut(&mut Reporter, u64, JudgedRun) -> anyhow::Result<()>,
 ) -> anyhow::Result<Ended> {
     let mut stop = pin!(stop_signal()?);
-    let (build, (sender, mut verdicts)) = (build.clone(), mpsc::channel(jobs.count.get()));
-    let send = move |number, judged| sender.blocking_send((number, judged)).map_err(|_| Error::Cancelled);
+    let (sender, mut news) = mpsc::channel(jobs.count.get());
+    let send = move |number, news| sender.blocking_send((number, news)).map_err(|_| Error::Cancelled);
     let (progress, long_runs) = std::sync::mpsc::channel();
     let options = Options { progress: Some(progress), ..options };
     let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
     let (count, digest, time_limit) = (jobs.count, build.digest(), jobs.time_limit);
-    let executing = thread::spawn(move || jobs.execute(&build, &options, &plan, send));
+    let executing = thread::spawn({
+        let (build, plan) = (build.clone(), plan.clone());
+        move || jobs.execute_with_news(&build, &options, &plan, send)
+    });
     loop {
         tokio::select! {
             biased;
             () = &mut stop => return Ok(Ended::Interrupted),
             _ = ticks.tick() => reporter.long_runs(&long_runs.try_iter().collect()),
-            verdict = verdicts.recv() => match verdict {
-                Some((number, judged)) => match on_verdict(reporter, number, judged) {
+            news = news.recv() => match news {
+                Some((number, RunNews::Failing(failing))) => {
+                    let run = plan.run(number).expect("only planned runs are executed");
+                    folder.report_failing(reporter, number, &run, failing, build);
+                }
+                Some((number, RunNews::Judged(judged))) => match on_verdict(reporter, number, *judged) {
                     // The signal also ends a write to a stalled reader, and the reports are still due.
                     Err(_) if stop.as_mut().now_or_never().is_some() => return Ok(Ended::Interrupted),
                     reported => reported?,

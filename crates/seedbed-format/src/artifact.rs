@@ -22,7 +22,7 @@ use crate::until::Until;
 use crate::verdict::{FailureSummary, Shrunk};
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written, unless it
-/// [was only counted](Self::is_counted).
+/// [was only seen](Self::is_counted).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Artifact {
     /// The decisions that the strategy made.
@@ -54,8 +54,8 @@ pub struct Artifact {
     /// Present if a user has confirmed its fix.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acceptance: Option<Acceptance>,
-    /// Whether it is a known failure that release 0.4.0 neither replayed nor shrank. Its shrunk schedule is then the
-    /// original.
+    /// Whether it was neither replayed nor shrunk, as when its command was stopped. Its shrunk schedule is then the
+    /// original. Release 0.4.0 stored known failures so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_counted: bool,
     /// Whether shrinking stopped early to save time, so that polishing may make it smaller.

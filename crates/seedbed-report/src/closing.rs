@@ -26,14 +26,23 @@ impl Tally {
             0 => String::new(),
             count => format!(", {} known", grouped(count)),
         };
+        let [failing, perhaps_known] = self.count_failing();
+        let unshrunk = match failing {
+            0 => String::new(),
+            count => format!(" ({} not yet shrunk)", grouped(count)),
+        };
+        let known = match perhaps_known {
+            0 => known,
+            count => format!("{known}, {} failing that may be known", grouped(count)),
+        };
         format!(
-            "{}: {} passed, {} failed{cut_short}{known}, {} diverged{in_audits}, {} inconclusive, {} pending{}",
+            "{}: {} passed, {} failed{unshrunk}{cut_short}{known}, {} diverged{in_audits}, {} inconclusive, {} pending{}",
             counted(self.planned, "run"),
             grouped(totals.pass),
-            grouped(totals.fail - self.known_runs()),
+            grouped(totals.fail - self.known_runs() + failing),
             grouped(self.diverged()),
             grouped(totals.inconclusive),
-            grouped(self.pending()),
+            grouped(self.pending().saturating_sub(failing + perhaps_known)),
             self.left_out_clause(),
         )
     }
@@ -165,6 +174,7 @@ impl fmt::Display for Tally {
         if self.groups.ungrouped > 0 {
             writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
         }
+        write_some(f, self.failing().into_iter(), |f, failing| writeln!(f, "{}\n", failing.lines()))?;
         for (scenario, name) in self.unmet() {
             let waiver = printable(&waiver_of(name));
             let (id, name, scenario) = (GroupId::of_sometimes(name), printable(name), printable(scenario));

@@ -211,6 +211,8 @@ pub struct SummaryLine<'a> {
     diverged: u64,
     inconclusive: u64,
     pending: u64,
+    /// Those of them that have failed a check.
+    failing: usize,
     not_started: u64,
     tables_not_run: Vec<usize>,
     stopped_by: Option<&'a str>,
@@ -250,6 +252,7 @@ impl<'a> SummaryLine<'a> {
             diverged: tally.totals.diverged,
             inconclusive: tally.totals.inconclusive,
             pending: tally.pending(),
+            failing: tally.failing.len(),
             not_started: tally.left_out.not_started,
             tables_not_run: tally.tables_not_run(),
             stopped_by: tally.left_out.stopped_by,

@@ -56,6 +56,8 @@ pub use status::Status;
 pub use story::{difference, parting, story};
 #[cfg(feature = "cli")]
 pub use streams::stop_waiting_for_readers;
-pub use tally::{Audits, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals, UnreachedEnd};
+pub use tally::{
+    Audits, FailingRun, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals, UnreachedEnd,
+};
 pub use text::shell_word;
 pub use wording::Names;

@@ -77,7 +77,13 @@ impl Progress {
         self.bar.set_position(totals.done());
         // Audits are worth a mention only once they are all that is left to wait for.
         let audits = if tally.pending() == 0 { tally.audits.pending } else { 0 };
-        let counts = [totals.fail, totals.diverged, totals.inconclusive, tally.unfinished_attempts(), audits];
+        let counts = [
+            totals.fail + tally.failing.len() as u64,
+            totals.diverged,
+            totals.inconclusive,
+            tally.unfinished_attempts(),
+            audits,
+        ];
         if self.shown.replace(counts) != Some(counts) {
             let names = ["failed", "diverged", "inconclusive", "requeued", "audits pending"];
             let parts = counts.into_iter().zip(names).filter(|&(count, name)| count > 0 || name == "failed");

@@ -10,10 +10,10 @@ use crate::progress::{Progress, say};
 use crate::record::Subject;
 use crate::status::Status;
 use crate::story;
-use crate::tally::{Audits, Example, GroupExample, Saved, Tally};
+use crate::tally::{Audits, Example, FailingRun, GroupExample, Saved, Tally};
 use crate::text::printable;
-use seedbed_format::{RunOutcome, Trace, VirtualTime};
-use std::collections::BTreeMap;
+use seedbed_format::{Run, RunOutcome, Trace, VirtualTime};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -41,6 +41,8 @@ pub struct Reporter {
     subject: Option<Subject>,
     progress: Progress,
     announced: usize,
+    /// The checks whose failure has been told before its verdict.
+    told_early: BTreeSet<String>,
     started: Instant,
     plots: Plots,
     measurements: Measurements,
@@ -62,7 +64,17 @@ impl Reporter {
         let progress = Progress::start(&tally);
         let (started, plots) = (Instant::now(), Plots::default());
         let measurements = Measurements::default();
-        Self { tally, output, subject: None, progress, announced: 0, started, plots, measurements }
+        Self {
+            tally,
+            output,
+            subject: None,
+            progress,
+            announced: 0,
+            told_early: BTreeSet::new(),
+            started,
+            plots,
+            measurements,
+        }
     }
 
     /// Says what the reports are about. Without this there is no `report.json`.
@@ -78,8 +90,34 @@ impl Reporter {
         &self.tally
     }
 
+    /// Counts a run that has failed a check and has no verdict yet, and tells the first of each check. Its unshrunk `file`
+    /// is removed when its verdict's comes.
+    pub fn failing(&mut self, number: u64, run: &Run, check: &str, file: Option<&Path>) {
+        let Some(failing) = self.tally.add_failing(number, run, check, file) else { return };
+        // A failure that looks like a known one gets no file.
+        let notice = (!failing.may_be_known || file.is_some()).then(|| failing.notice());
+        self.progress.update(&self.tally);
+        if let Some(notice) = notice
+            && self.told_early.len() < ANNOUNCED_MAX
+            && self.told_early.insert(check.into())
+        {
+            self.say(&notice);
+        }
+    }
+
+    /// Forgets the failing runs, for when the result is complete without them.
+    pub fn forget_failing(&mut self) {
+        std::mem::take(&mut self.tally.failing).values().for_each(remove_unshrunk);
+    }
+
     /// Counts and prints a verdict, unless its run has been reported already.
     pub fn verdict(&mut self, saved: Saved<'_>) -> io::Result<()> {
+        self.tally
+            .failing
+            .get(&saved.number)
+            .filter(|_| saved.artifact.is_some())
+            .into_iter()
+            .for_each(remove_unshrunk);
         let groups = self.tally.groups.count_new();
         if !self.tally.record(saved) {
             return Ok(());
@@ -251,4 +289,9 @@ impl Reporter {
         }
         Err(failed)
     }
+}
+
+fn remove_unshrunk(failing: &FailingRun) {
+    // A file that stays is still a true record of its run.
+    _ = failing.file.as_ref().map(std::fs::remove_file);
 }

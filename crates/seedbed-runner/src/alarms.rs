@@ -6,10 +6,13 @@ use seedbed_format::protocol::SentFailure;
 use seedbed_format::{Digest, Strategy, Trace, Until, Verdict};
 
 use crate::tries::{FailureAlarm, LaterFailure};
+use crate::unshrunk::Failing;
 
 /// The alarms of one try.
 pub(crate) struct Alarms<'a> {
     raise: &'a mut dyn FnMut(&FailureAlarm, Vec<LaterFailure>),
+    /// Gets the try's first unshrunk file, if that is wanted.
+    on_unshrunk: Option<&'a dyn Fn(Failing)>,
     /// That of the first failure.
     first: Option<FailureAlarm>,
     /// The distinct failures so far.
@@ -18,7 +21,21 @@ pub(crate) struct Alarms<'a> {
 
 impl<'a> Alarms<'a> {
     pub fn new(raise: &'a mut dyn FnMut(&FailureAlarm, Vec<LaterFailure>)) -> Self {
-        Self { raise, first: None, raised: Vec::new() }
+        Self { raise, on_unshrunk: None, first: None, raised: Vec::new() }
+    }
+
+    pub fn with_unshrunk(self, on_unshrunk: &'a dyn Fn(Failing)) -> Self {
+        Self { on_unshrunk: Some(on_unshrunk), ..self }
+    }
+
+    /// Passes on the file that `make` gives, unless none is wanted or the try has given one.
+    pub fn offer_unshrunk(&mut self, make: impl FnOnce() -> Option<Failing>) {
+        if let Some(on_unshrunk) = self.on_unshrunk
+            && let Some(failing) = make()
+        {
+            on_unshrunk(failing);
+            self.on_unshrunk = None;
+        }
     }
 
     pub fn first(&self) -> Option<&FailureAlarm> {

@@ -16,6 +16,16 @@ use crate::options::Options;
 use crate::repeats::Repeats;
 use crate::runner::Runner;
 use crate::server::Cancel;
+use crate::unshrunk::Failing;
+
+/// What there is to tell of a run.
+#[derive(Debug)]
+pub enum RunNews {
+    /// It has failed a check, and has no verdict yet.
+    Failing(Failing),
+    /// Its verdict, after which nothing more is told of it.
+    Judged(Box<JudgedRun>),
+}
 
 /// How to work through a plan.
 #[derive(Clone, Debug)]
@@ -55,6 +65,20 @@ impl Jobs {
         plan: &Plan,
         mut on_verdict: impl FnMut(u64, JudgedRun) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.execute_with_news(build, options, plan, |index, news| match news {
+            RunNews::Failing(_) => Ok(()),
+            RunNews::Judged(judged) => on_verdict(index, *judged),
+        })
+    }
+
+    /// Like [`execute`](Self::execute), and passes on each failure as it happens, in no order.
+    pub fn execute_with_news<E: From<Error>>(
+        &self,
+        build: &Build,
+        options: &Options,
+        plan: &Plan,
+        mut on_news: impl FnMut(u64, RunNews) -> Result<(), E>,
+    ) -> Result<(), E> {
         // With fewer runs than jobs, the runs share the cores that would be idle.
         let share =
             NonZeroUsize::new(self.count.get() / plan.len().max(1) as usize).unwrap_or(NonZeroUsize::MIN);
@@ -82,7 +106,8 @@ impl Jobs {
                     })?;
                     repeats.check(&mut runner, index, judged, None)?
                 } else {
-                    match repeats.run(&mut runner, index, &run) {
+                    let on_failing = |failing| _ = sender.send(Ok((index, Ok(RunNews::Failing(failing)))));
+                    match repeats.run(&mut runner, index, &run, &on_failing) {
                         // An earlier seed may yet fail, and then this one would not have been run with one job.
                         Err(error) if self.fail_fast => {
                             next.store(plan.len(), Ordering::Relaxed);
@@ -95,22 +120,26 @@ impl Jobs {
                 if self.stops_at(&judged) {
                     next.store(plan.len(), Ordering::Relaxed);
                 }
-                sender.send(Ok((index, Ok(judged)))).map_err(|_| Error::Cancelled)?;
+                sender.send(Ok((index, Ok(RunNews::Judged(judged.into()))))).map_err(|_| Error::Cancelled)?;
             }
         };
         let collect = move || {
             let mut early = BTreeMap::new();
             let mut delivered = 0;
             for result in results {
-                let (index, judged): (u64, Result<_, Error>) = result?;
-                early.insert(index, judged);
+                let (index, news): (u64, Result<_, Error>) = result?;
+                match news {
+                    Ok(RunNews::Judged(judged)) => _ = early.insert(index, Ok(judged)),
+                    Ok(failing) => on_news(index, failing)?,
+                    Err(error) => _ = early.insert(index, Err(error)),
+                }
                 while let Some(first) =
                     early.first_entry().filter(|e| !self.fail_fast || *e.key() == delivered)
                 {
                     let (index, judged) = first.remove_entry();
-                    let judged: JudgedRun = judged?;
+                    let judged = judged?;
                     let stop = self.stops_at(&judged);
-                    on_verdict(index, judged)?;
+                    on_news(index, RunNews::Judged(judged))?;
                     if stop {
                         return Ok(());
                     }

@@ -22,6 +22,7 @@ use crate::later_failures::extent_of;
 use crate::runner::{On, Runner, decided};
 use crate::shrink::Separation;
 use crate::tries::{FailureAlarm, LaterFailure, Tries};
+use crate::unshrunk::Failing;
 
 /// A run that has a verdict, with the trace that supports it.
 #[derive(Clone, Debug)]
@@ -46,15 +47,29 @@ impl From<Trace> for JudgedRun {
 impl Runner {
     /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`](crate::TRIES) tries finishes.
     pub fn run(&mut self, run: &Run) -> Result<JudgedRun, Error> {
+        self.run_telling(run, &drop)
+    }
+
+    /// Like [`run`](Self::run), and tells `on_failing` of each failure long before the verdict.
+    pub(crate) fn run_telling(
+        &mut self,
+        run: &Run,
+        on_failing: &dyn Fn(Failing),
+    ) -> Result<JudgedRun, Error> {
         let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
             let (mut raised, mut later) = (None, Vec::new());
-            let on_alarm = |alarm: &FailureAlarm, seen| {
+            let mut on_alarm = |alarm: &FailureAlarm, seen: Vec<LaterFailure>| {
+                let checks = alarm.check.iter().chain(seen.iter().map(|it| &it.check));
+                checks.for_each(|check| on_failing(Failing { check: check.clone(), unshrunk: None }));
                 raised = Some(alarm.clone());
                 later.extend(seen);
             };
-            let tried = self.try_run_with_notices(run, on_alarm, |log_hash| tries.passes.push(log_hash));
+            let tried =
+                self.try_once(run, &mut Alarms::new(&mut on_alarm).with_unshrunk(on_failing), |log_hash| {
+                    tries.passes.push(log_hash)
+                });
             tries.alarm = tries.alarm.or_else(|| raised.clone());
             tries.later.extend(later);
             let admitted = tried.and_then(|judged| {
@@ -113,9 +128,17 @@ impl Runner {
         mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
         on_pass: impl FnOnce(Digest),
     ) -> Result<JudgedRun, Error> {
+        self.try_once(run, &mut Alarms::new(&mut on_alarm), on_pass)
+    }
+
+    fn try_once(
+        &mut self,
+        run: &Run,
+        alarms: &mut Alarms<'_>,
+        on_pass: impl FnOnce(Digest),
+    ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
-        let alarms = &mut Alarms::new(&mut on_alarm);
         if run.strategy == Strategy::Exhaustive {
             let judged = self.try_search(run, alarms)?;
             if let Evidence::Passed(log) = &judged.trace.evidence {
@@ -143,6 +166,7 @@ impl Runner {
                 }
             }
             Some(alarm) => {
+                alarms.offer_unshrunk(|| self.unshrunk(run, &ending));
                 let (confirmed, other_log) =
                     self.noting_differences(|runner| runner.confirm_all(&attempt, ending, alarms));
                 if confirmed.is_err() && other_log.is_some() {

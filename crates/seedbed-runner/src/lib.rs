@@ -49,6 +49,7 @@ mod tries;
 mod trust;
 mod uncalled;
 mod unshared;
+mod unshrunk;
 
 pub use activity::Activity;
 pub use build::Build;
@@ -56,7 +57,7 @@ pub use cargo::{Features, Package, Target, command_of_this_test, recipe_of_this_
 pub use dispute::{Dispute, DisputeRole};
 pub use error::Error;
 pub use fix::{Adapted, Presence, RuledOut, Staleness};
-pub use jobs::Jobs;
+pub use jobs::{Jobs, RunNews};
 pub use judge::JudgedRun;
 pub use options::Options;
 pub use polishing::Polishing;
@@ -68,3 +69,4 @@ pub use server::Cancel;
 pub use tries::{FailureAlarm, LaterFailure, TRIES, Tries};
 pub use trust::UNTRUSTED;
 pub use uncalled::Uncalled;
+pub use unshrunk::Failing;

@@ -18,6 +18,7 @@ use crate::judge::JudgedRun;
 use crate::runner::{On, Runner, decided};
 use crate::tries::{FailureAlarm, Tries};
 use crate::unshared::{SHORT_EVENTS, is_short};
+use crate::unshrunk::Failing;
 
 /// The first run, and one in this many after it, is repeated whatever that costs.
 const REPEAT_EVERY: u64 = 20;
@@ -41,11 +42,17 @@ impl Repeats {
     }
 
     /// Executes the run at `index` to a verdict, and repeats it if it passes and is chosen.
-    pub(crate) fn run(&self, runner: &mut Runner, index: u64, run: &Run) -> Result<JudgedRun, Error> {
+    pub(crate) fn run(
+        &self,
+        runner: &mut Runner,
+        index: u64,
+        run: &Run,
+        on_failing: &dyn Fn(Failing),
+    ) -> Result<JudgedRun, Error> {
         let (judged, repeat) = if index == 0 && self.has_spare_core {
-            runner.run_beside_repeat(run)?
+            runner.run_beside_repeat(run, on_failing)?
         } else {
-            (runner.run(run)?, None)
+            (runner.run_telling(run, on_failing)?, None)
         };
         self.check(runner, index, judged, repeat)
     }
@@ -70,11 +77,15 @@ impl Repeats {
 
 impl Runner {
     /// Executes `run` to a verdict, and once more at the same time. The repeat is `None` if it did not finish.
-    fn run_beside_repeat(&mut self, run: &Run) -> Result<(JudgedRun, Option<Ending>), Error> {
+    fn run_beside_repeat(
+        &mut self,
+        run: &Run,
+        on_failing: &dyn Fn(Failing),
+    ) -> Result<(JudgedRun, Option<Ending>), Error> {
         let mut other = Runner::start(&self.build, self.options.clone())?;
         thread::scope(|scope| {
             let repeat = scope.spawn(|| other.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop));
-            let judged = self.run(run)?;
+            let judged = self.run_telling(run, on_failing)?;
             match repeat.join().expect("an attempt does not panic") {
                 Ok(ending) => Ok((judged, Some(ending))),
                 Err(Error::Unfinished(_)) => Ok((judged, None)),

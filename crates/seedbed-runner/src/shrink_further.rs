@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use seedbed_format::{Artifact, Attempt, Ending, Evidence, Reproduction, StoredSchedule, Trace};
 
-use crate::confirm::{Confirmed, replay_of};
+use crate::confirm::replay_of;
 use crate::dispute::expect_log;
 use crate::replay::only_failures;
 use crate::runner::On;
@@ -22,18 +22,6 @@ const POLISHING_DIVISOR: u64 = 16;
 const BRIEF_DIVISOR: u64 = 200;
 
 impl Runner {
-    /// Replays and shrinks the first failure of `trace`, if release 0.4.0 only counted it. The result is what its run gives
-    /// without a list.
-    pub fn shrink_if_counted(&mut self, trace: &mut Trace) -> Result<(), Error> {
-        let Some(Artifact { original, is_counted: true, .. }) = trace.artifact() else { return Ok(()) };
-        self.adopt(trace)?;
-        match self.confirm_counted(&trace.run, original)? {
-            Confirmed::Failure(shrunk) => *trace.artifact_mut().expect("it has a failure") = *shrunk,
-            Confirmed::Diverged(both) => expect_log(both.first.log.hash, both.second.log.hash)?,
-        }
-        Ok(())
-    }
-
     /// A trace of the first failure of `trace` alone, with all the passes that its run spared it. They leave it in its
     /// group, unless they free a follower that is not listed by its own id.
     pub fn polish(&mut self, trace: &Trace) -> Result<Trace, Error> {

@@ -7,7 +7,6 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{AuditFinding, Sweep, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::TooLittleMemory;
@@ -16,10 +15,12 @@ use seedbed_format::protocol::Limits;
 use seedbed_format::{Artifact, Plan, RaisedLimits, RunOutcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Status, Subject, Tally, say};
 
+use super::failing::Witness;
 use super::files::Files;
 use super::process::stop_signal;
 use super::target::SweepArgs;
 use crate::compare::subject;
+use crate::exit::{Interrupted, after_report};
 use crate::out::OutFolder;
 use crate::polish::Polisher;
 
@@ -53,7 +54,7 @@ impl WaitArgs {
         following.trust = if self.trust_build { Trust::Any } else { Trust::Key(self.target.cluster.key()?) };
         let ended = tokio::select! {
             biased;
-            () = stop => Err(anyhow!("interrupted; sweep {id} goes on")),
+            () = stop => Err(Interrupted(format!("; sweep {id} goes on")).into()),
             ended = following.follow(&mut client, ReadUntil::Ended) => ended,
         };
         following.report(ended)
@@ -97,13 +98,24 @@ pub struct Following<'a> {
     uncounted: Option<Arc<Plan>>,
     /// Why a line could not be printed.
     print_error: Option<io::Error>,
+    witness: Option<Witness<'a>>,
 }
 
 impl<'a> Following<'a> {
     pub fn new(id: SweepId, files: Option<Files<'a>>, json: bool) -> Self {
         let is_own = files.as_ref().is_some_and(|files| files.local_build.is_some());
         let trust = if is_own { Trust::Any } else { Trust::None };
-        Self { id, files, json, trust, reporter: None, last: None, uncounted: None, print_error: None }
+        Self {
+            id,
+            files,
+            json,
+            trust,
+            reporter: None,
+            last: None,
+            uncounted: None,
+            print_error: None,
+            witness: None,
+        }
     }
 
     /// Makes sure that there will be a report on `plan`, even if no verdict is ever read.
@@ -131,6 +143,8 @@ impl<'a> Following<'a> {
         let reporter = self.reporter.as_mut().expect("it was just started");
         if let Some(files) = &self.files {
             files.folder.remove_other_builds(sweep.spec.build)?;
+            let own = files.local_build.filter(|build| build.digest() == sweep.spec.build);
+            self.witness = own.map(|build| Witness::start(files.folder, build, &sweep.spec));
         }
         let is_trusted = match self.trust {
             Trust::None => false,
@@ -152,6 +166,12 @@ impl<'a> Following<'a> {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error.into()),
                 printed => self.print_error = self.print_error.take().or(printed.err()),
             }
+            for (number, check) in &update.failing {
+                let run = plan.run(*number).expect("the ledger has only planned runs");
+                reporter.failing(*number, &run, check, None);
+                self.witness.iter_mut().for_each(|witness| witness.ask(*number, &run, check));
+            }
+            self.witness.iter().for_each(|witness| witness.report(reporter));
             if update.load.workers > update.load.workers_benched || !update.verdicts.is_empty() {
                 had_workers_at = Some(Instant::now());
             } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
@@ -171,6 +191,7 @@ impl<'a> Following<'a> {
         if let Some(files) = &mut self.files {
             files.save_examples(client, self.id, reporter).await?;
         }
+        self.witness.take().iter().for_each(|witness| witness.report(reporter));
         let why_not = match &self.files {
             // An upgrade or a restore leaves no submitter. The build may well be this key's, and starts in a sandbox.
             Some(Files { folder, .. }) if is_trusted || sweep.spec.submitter.is_none() => {
@@ -187,6 +208,7 @@ impl<'a> Following<'a> {
         let Some(mut reporter) = self.reporter else {
             return Err(ended.expect_err("following starts a report before it can end well"));
         };
+        self.witness.into_iter().for_each(|witness| witness.report(&mut reporter));
         if let Some(last) = &self.last {
             if let Some(plan) = &self.uncounted {
                 // The command has ended with an error already.
@@ -200,12 +222,9 @@ impl<'a> Following<'a> {
             reporter.fail(error);
         }
         let status = reporter.finish();
-        ended?;
-        match status? {
-            // What the runs showed matters more than a missing file, which the reports mention.
-            status @ (Status::Failed | Status::Diverged) => Ok(status.into()),
-            status => saved.map(|()| status.into()),
-        }
+        // What the runs showed matters more than a missing file, which the reports mention.
+        let is_red = matches!(status, Ok(Status::Failed | Status::Diverged));
+        after_report(if is_red { ended } else { ended.and(saved) }, status)
     }
 }
 

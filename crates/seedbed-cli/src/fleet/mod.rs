@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod coordinator;
+mod failing;
 mod fetch;
 mod files;
 mod follow;

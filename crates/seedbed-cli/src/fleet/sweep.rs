@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use seedbed_fleet::client::{Client, ReadUntil, first_runs};
 use seedbed_fleet::config::ClientConfig;
@@ -25,7 +25,7 @@ use super::files::Files;
 use super::follow::Following;
 use super::process::stop_signal;
 use crate::args::{BuildArgs, LimitArgs, positive_duration};
-use crate::exit::BadInput;
+use crate::exit::{BadInput, Interrupted};
 use crate::out::OutFolder;
 
 /// The most time spent on checking parameters' values before submitting.
@@ -137,7 +137,7 @@ impl Args {
             Some(ended) => following.report(ended),
             None => {
                 following.start_report(&self.spec(&suite, &build), plan);
-                following.report(Err(self.interruption(id)))
+                following.report(Err(self.interruption(id).into()))
             }
         }
     }
@@ -165,15 +165,15 @@ impl Args {
         }
     }
 
-    fn interruption(&self, id: SweepId) -> anyhow::Error {
+    fn interruption(&self, id: SweepId) -> Interrupted {
         let Some(cluster) = &self.cluster else {
-            return anyhow!("interrupted; the local cluster has been stopped");
+            return Interrupted("; the local cluster has been stopped".into());
         };
-        anyhow!(
-            "interrupted; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, and \
+        Interrupted(format!(
+            "; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, and \
              `seedbed cancel` ends it",
             shell_word(&cluster.to_string_lossy())
-        )
+        ))
     }
 
     /// Only a scenario knows which values its parameters take, so this starts each table's first run, and

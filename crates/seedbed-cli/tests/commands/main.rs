@@ -5,6 +5,7 @@
 mod compare;
 mod cut_short;
 mod edits;
+mod failing;
 mod false_fixes;
 mod features;
 mod first_process;

@@ -18,6 +18,9 @@ use crate::protocol::sweeps::{ClientReply, ClientRequest, PAGE_LENGTH};
 /// Unfinished attempts have no such order and are read whole, so not more often than this.
 const UNFINISHED_INTERVAL: Duration = Duration::from_secs(3);
 
+/// The same for the runs that are failing.
+const FAILING_INTERVAL: Duration = Duration::from_millis(500);
+
 /// How far to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadUntil {
@@ -38,6 +41,8 @@ pub struct SweepUpdate {
     pub verdicts: Vec<SavedVerdict>,
     /// Unfinished attempts not given before.
     pub unfinished: Vec<UnfinishedAttempt>,
+    /// Checks that have failed in runs which have no verdict yet, each with its run. They may have been given before.
+    pub failing: Vec<(u64, String)>,
     /// Audits that did not match, in the last update only. There are at most [`PAGE_LENGTH`].
     pub mismatches: Vec<Audit>,
 }
@@ -56,6 +61,7 @@ pub struct Follower {
     is_held_up: bool,
     unfinished_given: HashSet<(u64, u64)>,
     unfinished_read: Instant,
+    failing_read: Option<Instant>,
 }
 
 impl Follower {
@@ -71,6 +77,7 @@ impl Follower {
             is_held_up: false,
             unfinished_given: HashSet::new(),
             unfinished_read: Instant::now(),
+            failing_read: None,
         }
     }
 
@@ -79,9 +86,14 @@ impl Follower {
         if self.done {
             return Ok(None);
         }
-        let request =
-            ClientRequest::Verdicts { sweep: self.sweep, cursor: self.cursor, wait_past: self.caught_up };
-        let ClientReply::Verdicts { sweep, verdicts, load } = client.call(request).await? else {
+        let with_failing = self.failing_read.is_none_or(|time| time.elapsed() > FAILING_INTERVAL);
+        let request = ClientRequest::Verdicts {
+            sweep: self.sweep,
+            cursor: self.cursor,
+            wait_past: self.caught_up,
+            with_failing,
+        };
+        let ClientReply::Verdicts { sweep, verdicts, load, failing } = client.call(request).await? else {
             return Err(UNEXPECTED_REPLY);
         };
         let cursor = self.cursor + verdicts.len() as u64;
@@ -100,7 +112,7 @@ impl Follower {
         }
 
         let mut update =
-            SweepUpdate { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
+            SweepUpdate { sweep, load, verdicts, failing, unfinished: Vec::new(), mismatches: Vec::new() };
         let totals = update.sweep.totals;
         if done && totals.audit_mismatches > 0 {
             let ClientReply::Mismatches(audits) = client.call(ClientRequest::Mismatches(self.sweep)).await?
@@ -121,6 +133,7 @@ impl Follower {
                 return Err(ClientError::ExtraVerdict(saved.run));
             }
         }
+        self.failing_read = with_failing.then(Instant::now).or(self.failing_read);
         self.cursor = cursor;
         self.caught_up = caught_up;
         self.done = done;

@@ -30,6 +30,8 @@ use crate::wire::{Connection, KeyId, encoded_size};
 const REQUESTS_AT_ONCE: usize = 6;
 /// A reply stops growing at this size.
 const REPLY_BYTES: usize = 4 << 20;
+/// The most failed checks of runs without a verdict in one reply.
+const FAILING_MAX: usize = 1024;
 /// A client that has caught up waits at least this long, which spares the leader a read for each commit.
 const LINGER_MIN: Duration = Duration::from_millis(20);
 const LINGER_MAX: Duration = Duration::from_secs(1);
@@ -116,7 +118,7 @@ impl Session<'_> {
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await
             }
-            ClientRequest::Verdicts { sweep, cursor, wait_past } => {
+            ClientRequest::Verdicts { sweep, cursor, wait_past, with_failing } => {
                 if let Some(stale) = wait_past {
                     let mut changes = self.term.ledger.changes();
                     let update = async { changes.wait_for(|position| *position > stale).await.map(drop) };
@@ -125,7 +127,8 @@ impl Session<'_> {
                 let load = self.term.load();
                 self.read(move |view| {
                     let verdicts = one_reply_of(view.verdicts_from(sweep, cursor)?.take(PAGE_LENGTH))?;
-                    Ok(ClientReply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load })
+                    let failing = if with_failing { view.failing(sweep, FAILING_MAX)? } else { Vec::new() };
+                    Ok(ClientReply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load, failing })
                 })
                 .await
             }

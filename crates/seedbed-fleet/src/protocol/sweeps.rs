@@ -69,6 +69,9 @@ pub enum ClientRequest {
         cursor: u64,
         /// Makes this a long poll: the answer waits a moment for the ledger to move past this position.
         wait_past: Option<Position>,
+        /// Asks for the checks that have failed in runs which have no verdict yet.
+        #[serde(default)]
+        with_failing: bool,
     },
     /// The traces of these runs, or of as many from the front as suit one message: [`ClientReply::Files`].
     Traces(SweepId, Vec<u64>),
@@ -102,7 +105,13 @@ pub enum ClientReply {
     Done,
     Files(Vec<Bytes>),
     Opened(Sweep, Plan),
-    Verdicts { sweep: Sweep, verdicts: Vec<SavedVerdict>, load: FleetLoad },
+    Verdicts {
+        sweep: Sweep,
+        verdicts: Vec<SavedVerdict>,
+        load: FleetLoad,
+        #[serde(default)]
+        failing: Vec<(u64, String)>,
+    },
     Unfinished(Vec<UnfinishedAttempt>),
     Mismatches(Vec<Audit>),
     Sweeps(Vec<Sweep>),

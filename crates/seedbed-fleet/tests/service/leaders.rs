@@ -74,8 +74,10 @@ fn a_doubled_verdict_is_an_error_and_is_not_skipped() {
         let answer = async {
             let mut connection = lead(&corrupt, 1, 1).await;
             connection.recv::<RequestEnvelope>().await.unwrap();
-            let response: Response =
-                Ok((ClientReply::Verdicts { sweep, verdicts, load }, Position::default()));
+            let response: Response = Ok((
+                ClientReply::Verdicts { sweep, verdicts, load, failing: Vec::new() },
+                Position::default(),
+            ));
             connection.send(&response).await.unwrap();
             connection
         };

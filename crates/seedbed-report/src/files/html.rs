@@ -82,6 +82,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         tally.undecided().into_iter().map(|example| finding(example, example.title(), String::new()));
     let mut findings: Vec<_> = failures.chain(undecided).collect();
     findings.sort_by_key(|finding| finding.known.is_some());
+    let failing = tally.failing.len() as u64;
     let report = ReportPage {
         style: concat!(include_str!("../../web/page.css"), include_str!("../../web/report.css")),
         sweep,
@@ -90,7 +91,8 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
             .into_iter()
             .chain(if_any("known", known))
             .chain(if_any("cut short", cut_short))
-            .chain([("pending".into(), tally.pending())])
+            .chain(if_any("failing", failing))
+            .chain([("pending".into(), tally.pending().saturating_sub(failing))])
             .chain(if_any("not started", tally.left_out.not_started))
             .collect(),
         findings,

@@ -40,6 +40,9 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         ]
     });
     text += &table("Failures", ["Runs", "Group", "Cause", "Smallest example", "Command"], new);
+    let failing =
+        tally.failing().into_iter().map(|it| [code(&it.title()), code(&it.command_in(sweep.folder))]);
+    text += &table("Failures without a verdict", ["Run", "Command"], failing);
     let pairs = |(scenario, name)| [code(scenario), code(name)];
     text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
     let undecided = tally

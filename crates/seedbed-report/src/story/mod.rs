@@ -174,8 +174,7 @@ fn failure(artifact: &Artifact) -> String {
         text += &format!("  {}\n", printable(line));
     }
     if artifact.is_counted {
-        return text
-            + "\nIt is a known failure, so it was only counted. A replay with --shrunk shrinks it first.\n";
+        return text + "\nIt was saved before it had been shrunk. A replay with --shrunk shrinks it first.\n";
     }
     let [before, after] = [&artifact.original, &artifact.shrunk].map(|reproduction| {
         let decisions = reproduction.schedule.decisions();

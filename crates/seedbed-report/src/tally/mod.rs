@@ -7,6 +7,7 @@
 mod counted;
 mod coverage;
 mod ends;
+mod failing;
 mod groups;
 mod known;
 mod left_out;
@@ -17,6 +18,7 @@ mod state;
 mod unmatched;
 
 pub use ends::UnreachedEnd;
+pub use failing::FailingRun;
 pub(crate) use groups::{Example, FailureGroup};
 pub(crate) use objections::waiver_of;
 pub use objections::{Objection, ObjectionKind};

@@ -7,6 +7,7 @@ use seedbed_format::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::ends::UnreachedEnd;
+use super::failing::FailingRun;
 use super::state::Tally;
 use crate::status::Status;
 use crate::text::counted;
@@ -19,6 +20,8 @@ pub enum ObjectionKind {
     DivergedRuns,
     /// Runs have a failure that is not known.
     FailedRuns,
+    /// Runs have failed a check, and were not shrunk.
+    FailingRuns,
     /// Runs have the verdict `inconclusive`.
     InconclusiveRuns,
     /// Runs had known failures only, but were not judged to their end.
@@ -53,7 +56,7 @@ impl ObjectionKind {
     pub fn status(self) -> Status {
         match self {
             Self::DivergedRuns | Self::Mismatch => Status::Diverged,
-            Self::FailedRuns | Self::UnmetSometimes => Status::Failed,
+            Self::FailedRuns | Self::FailingRuns | Self::UnmetSometimes => Status::Failed,
             _ => Status::Inconclusive,
         }
     }
@@ -161,6 +164,17 @@ impl Tally {
             "audit",
             "more gave another hash",
         ));
+        let failing = Vec::from_iter(self.failing().into_iter().map(FailingRun::lines)).join("\n");
+        all.extend(
+            Objection::counting(
+                FailingRuns,
+                "unshrunk failures",
+                self.count_failing()[0],
+                "run",
+                "failed a check, with no time to shrink it",
+            )
+            .map(|it| it.with(failing)),
+        );
         all.extend(Objection::counting(PendingRuns, "pending runs", self.pending(), "run", "did not finish"));
         all.extend(Objection::counting(
             UnfinishedAudits,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
 
 use super::coverage::Reached;
+use super::failing::FailingRun;
 use super::groups::{Example, FailureGroups, MESSAGE_MAX};
 use super::saved::Saved;
 use super::{counted, coverage, ends, known, left_out};
@@ -114,6 +115,7 @@ pub struct Tally {
     pub(crate) totals: Totals,
     pub(crate) scenarios: BTreeMap<String, ScenarioTally>,
     pub(crate) groups: FailureGroups,
+    pub(crate) failing: BTreeMap<u64, FailingRun>,
     pub(crate) known: known::Known,
     pub(crate) ends: ends::Ends,
     pub(crate) left_out: left_out::LeftOut,
@@ -158,7 +160,7 @@ impl Tally {
 
     /// Notes that the runs were stopped before their time was up, so that at least one more was due.
     pub fn stop_early(&mut self) {
-        self.planned += u64::from(self.is_open_ended);
+        self.planned += if self.is_open_ended { self.failing.len().max(1) as u64 } else { 0 };
     }
 
     /// Stops an unmet `sometimes` from counting, for when one seed of a larger sweep is run again.
@@ -183,6 +185,7 @@ impl Tally {
             return false;
         }
         *word |= bit;
+        self.failing.remove(&number);
         if verdict.outcome == RunOutcome::Fail {
             *self.failed.entry(number / 64).or_default() |= bit;
         }

@@ -204,6 +204,7 @@ impl Runner {
                 attempts.add(ending.as_ref().ok());
                 let Ok(ending) = ending else { continue };
                 findings.add(attempt, ending);
+                alarms.offer_unshrunk(|| self.unshrunk(run, ending));
                 let raise = || _ = alarms.raise_difference(ending.log_hash);
                 let (before, can_afford) = (self.usage.cpu, allowance.can_afford_repeat(self));
                 if may_be_green(ending)

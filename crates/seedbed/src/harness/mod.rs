@@ -10,13 +10,14 @@ mod kept;
 mod red;
 mod regressions;
 mod test;
+mod unshrunk;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use seedbed_format::{Artifact, Parameter, Plan, Seeds, Series, Strategy, Trace};
 use seedbed_report::{ObjectionKind, Saved, Tally, shell_word, story, without_ci_commands};
-use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, Runner, command_of_this_test};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, RunNews, Runner, command_of_this_test};
 
 use crate::discovery::Network;
 use environment::Environment;
@@ -26,6 +27,7 @@ pub use seedbed_host::{is_literal, linkme, register};
 pub use seedbed_sim::panics::sites::{SOURCES, Sources};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
 pub use test::Test;
+use unshrunk::Unshrunk;
 
 /// The seeds of a test that names none.
 pub const SEEDS_DEFAULT: Range<u64> = 0..100;
@@ -71,15 +73,19 @@ impl Test {
             let jobs = Jobs { fail_fast: true, ..Jobs::new(environment.jobs) };
             match fails {
                 // The declared seeds are the claim being tested, so the environment cannot change them.
-                Some(check) => {
-                    self.expect(environment, check, self.explore(environment, declared, strategy, &jobs)?.1)
-                }
+                Some(check) => self.expect(
+                    environment,
+                    check,
+                    self.explore(environment, declared, strategy, &jobs, None)?.1,
+                ),
                 None => {
                     let known = environment.kept.known.of_scenario(self.scenario);
                     // Only a shrunk failure can be recognised as a known one.
                     let stop_at_alarm = !environment.shrinks && known.0.is_empty();
                     let jobs = Jobs { known, stop_at_alarm, ..jobs };
-                    let (tally, stopped_at, examples) = self.explore(environment, seeds, strategy, &jobs)?;
+                    let mut unshrunk = Unshrunk::default();
+                    let (tally, stopped_at, examples) =
+                        self.explore(environment, seeds, strategy, &jobs, Some(&mut unshrunk))?;
                     self.judge(environment, path, &tally, stopped_at)?;
                     self.polish_known(environment, path, &tally, &examples)
                 }
@@ -92,24 +98,38 @@ impl Test {
         conclude(self, |environment| self.try_regressions(environment, fails));
     }
 
-    /// Runs seeds in order, up to the first that neither passes nor has known failures only.
+    /// Runs seeds in order, up to the first that neither passes nor has known failures only. A failure that is expected
+    /// needs no `unshrunk` file.
     fn explore(
         self,
         environment: &Environment,
         seeds: Seeds,
         strategy: Strategy,
         jobs: &Jobs,
+        mut unshrunk: Option<&mut Unshrunk>,
     ) -> Result<(Tally, Option<JudgedRun>, Examples), Red> {
         let plan = Plan::new(vec![Series { strategy, ..Series::new(self.scenario, seeds) }])?;
         let (mut tally, mut stopped_at) = (Tally::new(plan.len()).with_known(jobs.known.clone()), None);
         let (options, mut examples) = (Options::from_environment(), Examples::default());
-        jobs.execute(&environment.build, &options, &plan, |number, judged| {
+        jobs.execute_with_news(&environment.build, &options, &plan, |number, news| {
+            let judged = match (news, &mut unshrunk) {
+                (RunNews::Judged(judged), _) => *judged,
+                (RunNews::Failing(_), None) => return Ok(()),
+                (RunNews::Failing(failing), Some(unshrunk)) => {
+                    let run = plan.run(number).expect("only planned runs are executed");
+                    unshrunk.add(environment, &mut tally, number, &run, failing);
+                    return Ok(());
+                }
+            };
             tally.record(Saved { number, run: &judged.trace.run, verdict: &judged.verdict, artifact: None });
             examples.offer(&tally, number, &judged.trace);
             if let Some(search) = &judged.verdict.coverage.search {
                 warn(&format!("{} seed {}: {search}", self.scenario, judged.trace.run.seed));
             }
             stopped_at = Some(judged).filter(|judged| !jobs.known.accepts(self.scenario, &judged.verdict));
+            if let (None, Some(unshrunk)) = (&stopped_at, &mut unshrunk) {
+                unshrunk.remove(number);
+            }
             Ok::<_, Error>(())
         })?;
         // Another test of the same build may be the one that calls a function, so this is shown only with the test's output.

@@ -172,6 +172,25 @@ impl<'a> LedgerView<'a> {
         Ok(row.alarm.filter(|raised| row.cursor.is_none() && !raised.by_audit).map(|raised| raised.alarm))
     }
 
+    /// Up to `limit` of the checks that have failed in runs which have no verdict, each with its run.
+    pub fn failing(&self, id: SweepId, limit: usize) -> Result<Vec<(u64, String)>, QueryError> {
+        let rows = self.pending(id)?.runs.into_iter().flat_map(|runs| {
+            let rows = self.rows.rows_from(schema::runs(id), runs.start);
+            rows.take_while(move |row| !matches!(row, Ok((run, _)) if *run >= runs.end))
+        });
+        let mut failing = Vec::new();
+        for row in rows {
+            let (run, RunRow { alarm, later_alarms, .. }) = row?;
+            let later = later_alarms.into_iter().flat_map(|raised| raised.later).map(|later| later.check);
+            let checks = alarm.and_then(|raised| raised.alarm.check).into_iter().chain(later);
+            failing.extend(checks.map(|check| (run, check)).take(limit - failing.len()));
+            if failing.len() == limit {
+                break;
+            }
+        }
+        Ok(failing)
+    }
+
     /// The results of one run's early audits.
     pub fn early_results(&self, id: SweepId, run: u64) -> Result<Vec<EarlyResult>, QueryError> {
         Ok(self.run(id, run)?.1.early_results)

@@ -1,0 +1,102 @@
+//! The runs that have failed a check and have no verdict yet, since their failures are being replayed and shrunk.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use seedbed_format::Run;
+
+use super::groups::MESSAGE_MAX;
+use super::state::Tally;
+use crate::status::Status;
+use crate::text::{clipped, command, printable, shell_word, within};
+
+/// One such run.
+#[derive(Debug)]
+pub struct FailingRun {
+    number: u64,
+    run: Run,
+    checks: BTreeSet<String>,
+    /// Whether its scenario has known failures. Only shrinking shows whether this is one of them.
+    pub(crate) may_be_known: bool,
+    /// Its unshrunk file, if that is on this machine.
+    pub(crate) file: Option<PathBuf>,
+}
+
+impl FailingRun {
+    /// What it makes of the exit status.
+    pub(crate) fn status(&self) -> Status {
+        if self.may_be_known { Status::Inconclusive } else { Status::Failed }
+    }
+
+    pub(crate) fn title(&self) -> String {
+        let Self { number, run: Run { scenario, seed, .. }, .. } = self;
+        let checks = clipped(&Vec::from_iter(self.checks.iter().map(String::as_str)).join(", "), MESSAGE_MAX);
+        let doubt = if self.may_be_known { ", so it may be a known failure" } else { "" };
+        format!("{checks} in run {number}: {scenario}, seed {seed}, not yet shrunk{doubt}")
+    }
+
+    /// The command that shows it again, to be typed in `folder`.
+    pub(crate) fn command_in(&self, folder: &Path) -> String {
+        if let Some(file) = &self.file {
+            return command("replay", within(folder, file));
+        }
+        let Run { scenario, seed, strategy, parameters } = &self.run;
+        let settings = parameters
+            .iter()
+            .map(|(name, value)| format!(" --set {}", shell_word(&format!("{name}={value}"))));
+        let [scenario, strategy] = [scenario, strategy.name()].map(shell_word);
+        format!("seedbed run {scenario} --seed {seed} --strategy {strategy}{}", String::from_iter(settings))
+    }
+
+    /// What to say as soon as it has failed.
+    pub fn notice(&self) -> String {
+        let file = self.file.as_ref().map(|file| format!("; it is saved as {}", file.display()));
+        printable(&format!("A check has failed: {}{}", self.title(), file.unwrap_or_default()))
+    }
+
+    /// Its status, title and command, in two lines for a terminal.
+    pub(crate) fn lines(&self) -> String {
+        let [title, command] = [self.title(), self.command_in(Path::new(""))].map(|it| printable(&it));
+        format!("{} {title}\n  {command}", self.status().word())
+    }
+}
+
+impl Tally {
+    /// Notes that a run has failed a check, and perhaps its unshrunk `file`. The run stays pending until its verdict is
+    /// recorded, and nothing is noted after that.
+    pub fn add_failing(
+        &mut self,
+        number: u64,
+        run: &Run,
+        check: &str,
+        file: Option<&Path>,
+    ) -> Option<&FailingRun> {
+        if self.has_verdict(number) {
+            return None;
+        }
+        let may_be_known = self.known.list.0.iter().any(|entry| entry.applies_to(&run.scenario));
+        let new =
+            || FailingRun { number, run: run.clone(), checks: BTreeSet::new(), may_be_known, file: None };
+        let failing = self.failing.entry(number).or_insert_with(new);
+        failing.checks.insert(check.into());
+        failing.file = file.map(Into::into).or(failing.file.take());
+        Some(failing)
+    }
+
+    /// The runs that have failed a check and have no verdict, by number. Those that may be known come last.
+    pub fn failing(&self) -> Vec<&FailingRun> {
+        let mut all = Vec::from_iter(self.failing.values());
+        all.sort_by_key(|failing| failing.may_be_known);
+        all
+    }
+
+    /// How many of them cannot be known failures, and how many may be.
+    pub(crate) fn count_failing(&self) -> [u64; 2] {
+        [false, true].map(|doubt| self.failing.values().filter(|it| it.may_be_known == doubt).count() as u64)
+    }
+
+    /// Whether the run with this number has been counted.
+    pub fn has_verdict(&self, number: u64) -> bool {
+        self.counted.get(&(number / 64)).is_some_and(|word| word >> (number % 64) & 1 == 1)
+    }
+}

@@ -6,15 +6,19 @@
 mod doubts;
 mod growth;
 mod hidden;
+mod seeds;
 mod share;
+#[cfg(test)]
+mod tests;
 
 use crate::measurements::ComparedMeasurement;
 use crate::record::{GroupRecord, Subject, SweepRecord};
 use crate::status::Status;
 use crate::text::{command, counted, grouped, printable};
 use growth::{Growth, Tests};
-use hidden::{Findings, HiddenBug, Untried};
+use hidden::{Findings, HiddenBug, NewlyFailing, Untried};
 use seedbed_format::{GroupId, Signature};
+use seeds::SharedRuns;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::fmt;
@@ -136,6 +140,7 @@ impl Comparison {
         let all = in_new.chain(only_in_old.map(|group| (group, old)));
         let all = Vec::from_iter(all.map(|(group, sweep)| (group, sweep, Tests::of(group.id, records))));
         let test_count = all.iter().map(|(.., tests)| tests.count()).sum();
+        let shared = SharedRuns::of(&old.record, &new.record);
         let compare = |(group, sweep, tests): (&GroupRecord, &SweepFolder, Tests)| {
             let file = group.artifact.as_ref().map(|name| sweep.path.join(name));
             let lacking = [old, new].into_iter().find(|other| other.record.group(group.id).is_none());
@@ -146,8 +151,11 @@ impl Comparison {
                 Some(file) => try_example(file.clone(), other, Search::Wide),
                 None => Trial::Untried("the group has no artifact".into()),
             });
-            let findings = Findings::of(group.id, [old, new], &mut try_example);
-            let file = findings.bug().map(|bug| bug.example.clone()).or(file);
+            let findings = match trial {
+                None | Some(Trial::Fails) => Findings::of(group.id, [old, new], &shared, &mut try_example),
+                Some(_) => Findings::default(),
+            };
+            let file = findings.example().cloned().or(file);
             ComparedGroup::new(group, records, tests.growth(test_count), trial, findings, file)
         };
         let mut groups: Vec<_> = all.into_iter().map(compare).collect();
@@ -247,11 +255,7 @@ impl ComparedGroup {
     /// Whether it has grown, or its status rests on examples that could not be tried, or that showed nothing.
     fn is_in_doubt(&self) -> bool {
         let may_be_gone = self.runs == 0 && matches!(self.trial, Some(Trial::Untried(_)));
-        may_be_gone
-            || self.status == Change::Undecided
-            || self.has_grown
-            || self.findings.possible_bug.is_some()
-            || self.findings.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
+        may_be_gone || self.status == Change::Undecided || self.has_grown || self.findings.are_doubtful()
     }
 }
 
@@ -334,9 +338,28 @@ impl fmt::Display for ComparedGroup {
             let so = if *may_hide_bug { ", so a new bug may share this group" } else { "" };
             writeln!(f, "  {count} of {total} were not tried on the other build{so}: {}", printable(reason))?;
         }
+        if let Some(NewlyFailing { runs, missed, untried, .. }) = self.findings.newly_failing {
+            writeln!(
+                f,
+                "  a new bug may share this group: of {} that may have begun to fail, {missed} do not fail on the old \
+                 build and {untried} were not tried there",
+                counted(runs, "seed"),
+            )?;
+        }
+        match self.findings.hiding_share.filter(|_| self.status == Change::Still) {
+            Some(0.0) => writeln!(f, "  each of its examples fails on the old build too")?,
+            Some(share) => writeln!(
+                f,
+                "  its seeds are fresh, so a new bug could hide in {} of this group",
+                percent(share)
+            )?,
+            None => {}
+        }
         match &self.artifact {
             Some(file)
-                if self.status <= Change::Undecided || self.size_changed || self.findings.bug().is_some() =>
+                if self.status <= Change::Undecided
+                    || self.size_changed
+                    || self.findings.example().is_some() =>
             {
                 writeln!(f, "  {} --shrunk", printable(&command("replay", file.as_ref())))
             }
@@ -365,265 +388,5 @@ impl fmt::Display for Comparison {
             0 => Ok(()),
             count => write!(f, ", {count} undecided"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use seedbed_format::{KnownFailure, Plan};
-    use serde_json::{Value, json};
-
-    /// A sweep whose one group is known, and has twenty examples that are named by their numbers.
-    fn sweep(build: &str) -> SweepFolder {
-        let examples = Vec::from_iter((0..20).map(|number| number.to_string()));
-        let group = json!({
-            "id": "0123456789", "check": "check", "cause": "", "circumstances": [], "runs": {"network": 20},
-            "known": "later", "artifact": "0", "examples": examples,
-        });
-        let subject = Subject {
-            limits: Default::default(),
-            date: String::new(),
-            build: build.into(),
-            provenance: Default::default(),
-            plan: Plan::new(Vec::new()).unwrap(),
-        };
-        let (runs, groups) = ([("network".into(), 20)].into(), vec![serde_json::from_value(group).unwrap()]);
-        SweepFolder {
-            path: build.into(),
-            record: SweepRecord {
-                version: 2,
-                status: None,
-                objections: Some(Vec::new()),
-                cut_short: Default::default(),
-                unfinished: 0,
-                not_started: 0,
-                tables_not_run: Vec::new(),
-                unreached_ends: Some(Vec::new()),
-                unfinished_audits: 0,
-                ungrouped: 0,
-                unmet: Vec::new(),
-                subject,
-                runs,
-                groups,
-                known: Default::default(),
-                measurements: Vec::new(),
-            },
-        }
-    }
-
-    /// The group's JSON line, if the last examples of each sweep have these results on the other build.
-    fn compared(of_old: &[Trial], of_new: &[Trial]) -> Value {
-        let comparison = Comparison::new(&sweep("old"), &sweep("new"), |file, other, search| {
-            assert!(search == Search::Close && !file.starts_with(&other.path));
-            let number: usize = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
-            let results = if file.starts_with("old") { of_old } else { of_new };
-            results.get(19 - number).cloned().unwrap_or(Trial::Fails)
-        });
-        serde_json::to_value(&comparison.groups[0]).unwrap()
-    }
-
-    #[test]
-    fn a_known_group_is_new_if_many_of_its_examples_fail_only_on_the_new_build() {
-        let line = compared(&[], &vec![Trial::Passes; 8]);
-        assert_eq!((&line["status"], &line["artifact"]), (&json!("new"), &json!("new/12")));
-        assert_eq!(line["hidden_bug"]["only_on_new"], json!({"count": 8, "total": 20}));
-    }
-
-    #[test]
-    fn examples_that_miss_both_ways_or_seldom_or_were_not_tried_show_no_new_bug() {
-        let (misses, untried) = (vec![Trial::Passes; 8], vec![Trial::Untried("no build".into()); 20]);
-        let none = &[][..];
-        for (of_old, of_new) in [
-            (&misses[..6], &misses[..]),
-            (&misses, none),
-            (none, &misses[..2]),
-            (none, &untried),
-            (&untried, &misses),
-        ] {
-            assert_eq!(compared(of_old, of_new)["status"], "still", "{of_old:?}, {of_new:?}");
-        }
-    }
-
-    #[test]
-    fn examples_that_were_not_tried_are_told_and_are_no_pass_if_they_could_show_a_new_bug() {
-        for (count, status) in [(0, Status::Passed), (2, Status::Passed), (20, Status::Inconclusive)] {
-            let comparison = Comparison::new(&sweep("old"), &sweep("new"), |file, _, _| {
-                let number: usize = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
-                if file.starts_with("new") && number < count {
-                    Trial::Untried("no build".into())
-                } else {
-                    Trial::Fails
-                }
-            });
-            assert_eq!(
-                (comparison.status(), comparison.to_string().contains("no build")),
-                (status, count > 0)
-            );
-        }
-    }
-
-    #[test]
-    fn many_misses_both_ways_are_no_pass_since_a_new_bug_may_have_replaced_an_old_one() {
-        for (misses, status) in [(6, Status::Passed), (7, Status::Inconclusive), (20, Status::Inconclusive)] {
-            let comparison = Comparison::new(&sweep("old"), &sweep("new"), |file, _, _| {
-                let number: usize = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
-                if number < misses { Trial::Passes } else { Trial::Fails }
-            });
-            assert_eq!(comparison.status(), status, "{comparison}");
-            assert_eq!(comparison.to_string().contains("an old one's place"), status != Status::Passed);
-        }
-    }
-
-    #[test]
-    fn one_example_that_fails_only_on_the_new_build_is_no_pass() {
-        let trial = |file: PathBuf, _, _| if file.ends_with("new/7") { Trial::Passes } else { Trial::Fails };
-        assert_eq!(Comparison::new(&sweep("old"), &sweep("new"), trial).status(), Status::Inconclusive);
-    }
-
-    #[test]
-    fn the_seeds_that_have_begun_to_fail_are_tried_however_large_their_group_is() {
-        let night = |build, runs: u64| {
-            let mut night = sweep(build);
-            let group = &mut night.record.groups[0];
-            group.example_runs = (0..runs).map(|run| run.to_string()).collect();
-            group.examples = group.example_runs.iter().map(PathBuf::from).collect();
-            night
-        };
-        for (added, status) in [(0, Status::Passed), (1, Status::Inconclusive), (38, Status::Failed)] {
-            let comparison = Comparison::new(&night("old", 500), &night("new", 500 + added), |file, _, _| {
-                let run: u64 = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
-                if run < 500 { Trial::Fails } else { Trial::Passes }
-            });
-            assert_eq!(comparison.status(), status, "{comparison}");
-        }
-    }
-
-    #[test]
-    fn a_group_is_new_unless_the_old_list_had_it_for_its_scenario() {
-        for (scenario, status) in [("network", Status::Passed), ("another", Status::Failed)] {
-            let mut old = sweep("old");
-            let group = old.record.groups.remove(0).id;
-            old.record
-                .known
-                .0
-                .push(KnownFailure { scenario: Some(scenario.into()), ..KnownFailure::new(group, "later") });
-            let new = sized(&[("network", 2, 20)]);
-            assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), status);
-        }
-    }
-
-    fn compare(old: &SweepFolder, new: &SweepFolder) -> Comparison {
-        Comparison::new(old, new, |_, _, _| Trial::Fails)
-    }
-
-    /// A sweep whose group has this many of so many runs in each scenario.
-    fn sized(sizes: &[(&str, u64, u64)]) -> SweepFolder {
-        let mut sweep = sweep("same");
-        sweep.record.groups[0].runs = sizes.iter().map(|&(name, count, _)| (name.into(), count)).collect();
-        sweep.record.runs = sizes.iter().map(|&(name, _, total)| (name.into(), total)).collect();
-        sweep
-    }
-
-    #[test]
-    fn a_group_that_grows_beyond_chance_is_no_pass_even_in_one_small_scenario() {
-        let old = sized(&[("large", 5000, 10_000), ("small", 10, 100)]);
-        for (small, status) in [(0, Status::Passed), (16, Status::Passed), (60, Status::Inconclusive)] {
-            let comparison = compare(&old, &sized(&[("large", 5000, 10_000), ("small", small, 100)]));
-            assert_eq!(comparison.status(), status, "{comparison}");
-            assert_eq!(comparison.to_string().contains("MORE"), status != Status::Passed);
-        }
-        let added = sized(&[("large", 5000, 10_000), ("small", 10, 100), ("added", 9000, 9000)]);
-        assert_eq!(compare(&old, &added).status(), Status::Passed);
-    }
-
-    #[test]
-    fn it_says_how_small_a_share_it_could_have_noticed() {
-        let said = |count| {
-            let sweep = sized(&[("network", count, 400)]);
-            compare(&sweep, &sweep).to_string()
-        };
-        assert!(
-            said(281).contains("0.25% of the runs in a group of its own, and 11% inside"),
-            "{}",
-            said(281)
-        );
-        assert!(said(400).contains("and no share inside"), "{}", said(400));
-    }
-
-    #[test]
-    fn a_sweep_that_lacks_evidence_is_no_pass() {
-        let gaps: [fn(&mut SweepRecord); _] = [
-            |record| record.status = Some(106),
-            |record| record.status = Some(107),
-            |record| (record.status, record.objections) = (Some(100), None),
-            |record| record.unfinished_audits = 1,
-            |record| record.ungrouped = 1,
-            |record| record.unreached_ends = Some(vec!["network".into()]),
-            |record| record.unreached_ends = None,
-            |record| record.unmet = vec![("network".into(), "a retry".into())],
-        ];
-        assert_eq!(compare(&sweep("old"), &sweep("new")).status(), Status::Passed);
-        for (number, make_gap) in gaps.into_iter().enumerate() {
-            let mut new = sweep("new");
-            make_gap(&mut new.record);
-            assert_eq!(compare(&sweep("old"), &new).status(), Status::Inconclusive, "{number}");
-        }
-    }
-
-    #[test]
-    fn a_red_sweep_that_was_cut_is_no_pass_on_either_side() {
-        type Cut = fn(&mut SweepRecord);
-        let cuts: [(Cut, u64, _); _] = [
-            (|record| record.not_started = 9000, 600, Status::Passed),
-            (|_| {}, 400, Status::Passed),
-            (|record| record.not_started = 9000, 400, Status::Inconclusive),
-            (|record| record.tables_not_run = vec![2], 1000, Status::Inconclusive),
-            (|record| record.unfinished = 9000, 1000, Status::Inconclusive),
-        ];
-        for (number, (cut, runs, status)) in cuts.into_iter().enumerate() {
-            let [whole, mut part] = [1000, runs].map(|runs| sized(&[("network", runs / 10, runs)]));
-            part.record.status = Some(100);
-            cut(&mut part.record);
-            assert_eq!(
-                [compare(&whole, &part).status(), compare(&part, &whole).status()],
-                [status; 2],
-                "{number}"
-            );
-        }
-    }
-
-    #[test]
-    fn a_sweep_that_dropped_a_scenario_is_no_pass() {
-        let (both, one) = (sized(&[("network", 5, 20), ("storm", 0, 2)]), sized(&[("network", 5, 20)]));
-        let comparison = compare(&both, &one);
-        assert_eq!(comparison.status(), Status::Inconclusive);
-        assert!(comparison.to_string().contains("judged no run of storm"), "{comparison}");
-        assert_eq!(compare(&one, &both).status(), Status::Passed);
-    }
-
-    #[test]
-    fn a_like_panic_at_another_site_is_not_taken_for_the_old_one() {
-        let at = |site: &str| {
-            let mut sweep = sized(&[("network", 1, 400)]);
-            let group = &mut sweep.record.groups[0];
-            group.signature.circumstances = vec![format!("at site {site}")];
-            group.id = group.signature.group();
-            sweep
-        };
-        assert_eq!(compare(&at("one"), &at("one")).status(), Status::Passed);
-        assert_eq!(compare(&at("one"), &at("other")).status(), Status::Inconclusive);
-    }
-
-    #[test]
-    fn an_old_sweep_that_diverged_vouches_for_no_group() {
-        let (mut old, mut new) = (sweep("old"), sweep("new"));
-        old.record.status = Some(107);
-        assert_eq!(compare(&old, &new).status(), Status::Inconclusive);
-        new.record.groups.clear();
-        assert_eq!(
-            Comparison::new(&old, &new, |_, _, _| Trial::RuledOut(String::new())).status(),
-            Status::Passed
-        );
     }
 }

@@ -5,8 +5,10 @@
 
 use crate::file_names::RECORD;
 use crate::measurements::Distribution;
-use crate::tally::{Objection, Tally};
-use seedbed_format::{GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
+use crate::tally::{Objection, Tally, hash_of_run};
+use seedbed_format::{
+    Digest, GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Run, Signature,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -96,6 +98,15 @@ pub struct SweepRecord {
     pub measurements: Vec<Distribution>,
 }
 
+/// What [`GroupRecord::example_runs`] calls a run.
+pub(crate) fn name_of_run(run: &Run) -> String {
+    name_of_hash(&hash_of_run(run))
+}
+
+fn name_of_hash(hash: &Digest) -> String {
+    format!("{hash:.16}")
+}
+
 fn first_version() -> u32 {
     1
 }
@@ -144,7 +155,7 @@ impl SweepRecord {
             known: group.known.clone(),
             artifact: name(&group.smallest.artifact),
             examples: group.sample.values().map(|file| file.file_name().unwrap_or_default().into()).collect(),
-            example_runs: group.sample.keys().map(|run| format!("{run:.16}")).collect(),
+            example_runs: group.sample.keys().map(name_of_hash).collect(),
         });
         let runs = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.totals.pass + of.totals.fail));
         let cut_short = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.shortfalls));

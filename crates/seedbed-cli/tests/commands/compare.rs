@@ -234,3 +234,30 @@ fn a_table_that_was_dropped_leaves_its_group_undecided() {
         assert_eq!(statuses(&said), ["it copes undecided"]);
     }
 }
+
+/// The test below edits the last byte in a copy of this executable.
+static EDITION: [u8; 21] = *b"edition of the bugs:0";
+
+/// The edit takes the old bug out of reach of some seeds, and brings a new one to two.
+#[seedbed::scenario]
+fn two_bugs_in_one_group(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    let failing = if std::hint::black_box(&EDITION).ends_with(b"0") { 0..200 } else { 20..202 };
+    sim.check("it copes", !failing.contains(&(sim.seed() % 400)))
+}
+
+#[test]
+fn two_seeds_that_have_begun_to_fail_are_no_pass_although_as_many_others_have_stopped() {
+    let project = Project::new();
+    project.run("two_bugs_in_one_group --seeds 0..400 --out monday").exits(100);
+    project.sh("LC_ALL=C sed 's/edition of the bugs:0/edition of the bugs:1/' build > edited").exits(0);
+    project.sh("chmod +x edited && mv edited build").exits(0);
+    project.run("two_bugs_in_one_group --seeds 0..400 --out tuesday").exits(100);
+
+    let group = project.sh("seedbed compare monday tuesday --json").exits(106).last("group");
+
+    assert_eq!(group["newly_failing"], serde_json::json!({"runs": 2, "missed": 2, "untried": 0}));
+    let example = Trace::read(&project.path(group["artifact"].as_str().unwrap())).unwrap();
+    assert!(example.run.seed >= 200);
+    project.run("two_bugs_in_one_group --seeds 420..600 --out fresh").exits(100);
+    project.sh("seedbed compare monday fresh").says("its seeds are fresh, so a new bug could hide in 6.3%");
+}

@@ -3,7 +3,10 @@
 //! Two bugs that look alike from outside a node share a group. But the schedules of the old bug fail on both builds,
 //! while those of the new one fail only on the new build. A harmless edit also makes some schedules miss, and does so in
 //! both directions. So the old sweep's examples are tried on the new build, to learn how many misses mean nothing.
+//!
+//! No such allowance is made for a seed that the old sweep ran without the failure. Each is tried, and one miss is a doubt.
 
+use super::seeds::SharedRuns;
 use super::share::Share;
 use super::{Search, SweepFolder, Trial};
 use crate::record::GroupRecord;
@@ -49,6 +52,23 @@ pub(super) struct Findings {
     /// bug, or one that came as an old one was fixed.
     pub possible_bug: Option<HiddenBug>,
     pub untried: Option<Untried>,
+    /// Present if a seed has begun to fail, and is not seen to have the old build's bug.
+    pub newly_failing: Option<NewlyFailing>,
+    /// The share of the group's runs that a new bug could have although its examples show none, if it has fresh seeds.
+    pub hiding_share: Option<f64>,
+}
+
+/// The runs that both sweeps had, and that have the group only in the new one.
+#[derive(Debug, Serialize)]
+pub(super) struct NewlyFailing {
+    pub runs: u64,
+    /// How many of their examples do not fail on the old build.
+    pub missed: u64,
+    /// How many were not tried there.
+    pub untried: u64,
+    /// One of the former.
+    #[serde(skip)]
+    pub example: Option<PathBuf>,
 }
 
 /// The examples that could not be tried on the other build.
@@ -72,6 +92,36 @@ struct Tried {
 }
 
 impl Tried {
+    fn of<'a>(
+        examples: Vec<&PathBuf>,
+        [own, other]: [&'a SweepFolder; 2],
+        try_example: &mut impl FnMut(PathBuf, &'a SweepFolder, Search) -> Trial,
+    ) -> Self {
+        let mut tried = Self { total: examples.len() as u64, ..Self::default() };
+        for file in examples.iter().map(|name| own.path.join(name)) {
+            match try_example(file.clone(), other, Search::Close) {
+                Trial::Untried(why) | Trial::Prevented(why) | Trial::Unfinished(why) => {
+                    tried.untried.push(why)
+                }
+                Trial::Alike(other) => tried.untried.push(format!("it may be the same bug as {other}")),
+                Trial::OutOfTime => tried.untried.push("the time was up".into()),
+                Trial::Passes | Trial::RuledOut(_) => tried.missed.push(file),
+                Trial::Fails => {}
+            }
+        }
+        tried
+    }
+
+    /// The share of a group's `runs` that may lack the other build's bug, if these are its examples.
+    fn hiding_share(&self, runs: u64) -> f64 {
+        let unexplained = Share { count: (self.missed.len() + self.untried.len()) as u64, total: self.total };
+        match self.total {
+            0 => 1.0,
+            tried if tried >= runs => unexplained.fraction(),
+            _ => unexplained.upper_bound(),
+        }
+    }
+
     /// The misses among the examples that were tried.
     fn misses(&self) -> Share {
         Share { count: self.missed.len() as u64, total: self.total - self.untried.len() as u64 }
@@ -84,38 +134,58 @@ impl Findings {
         self.hidden_bug.as_ref().or(self.possible_bug.as_ref())
     }
 
+    /// The example that a user should read, if any is in doubt.
+    pub fn example(&self) -> Option<&PathBuf> {
+        self.bug().map(|bug| &bug.example).or(self.newly_failing.as_ref().and_then(|it| it.example.as_ref()))
+    }
+
+    /// Whether the group may have a new bug.
+    pub fn are_doubtful(&self) -> bool {
+        self.bug().is_some()
+            || self.newly_failing.is_some()
+            || self.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
+    }
+
     /// Tries each sweep's examples of a group on the other's build.
     pub fn of<'a>(
         group: GroupId,
         [old, new]: [&'a SweepFolder; 2],
+        shared: &SharedRuns,
         try_example: &mut impl FnMut(PathBuf, &'a SweepFolder, Search) -> Trial,
     ) -> Self {
-        let [Some(before), Some(after)] = [old, new].map(|sweep| sweep.record.group(group)) else {
+        let [before, after] = [old, new].map(|sweep| sweep.record.group(group));
+        let Some(after) = after.filter(|_| old.record.subject.build != new.record.subject.build) else {
             return Self::default();
         };
-        if old.record.subject.build == new.record.subject.build {
-            return Self::default();
-        }
-        let mut try_all = |examples: Vec<&PathBuf>, own: &SweepFolder, other: &'a SweepFolder| {
-            let mut tried = Tried { total: examples.len() as u64, ..Tried::default() };
-            for file in examples.iter().map(|name| own.path.join(name)) {
-                match try_example(file.clone(), other, Search::Close) {
-                    Trial::Untried(why) | Trial::Prevented(why) | Trial::Unfinished(why) => {
-                        tried.untried.push(why)
-                    }
-                    Trial::Alike(other) => tried.untried.push(format!("it may be the same bug as {other}")),
-                    Trial::OutOfTime => tried.untried.push("the time was up".into()),
-                    Trial::Passes | Trial::RuledOut(_) => tried.missed.push(file),
-                    Trial::Fails => {}
-                }
+        let mut findings = Self::default();
+        if let Some(before) = before {
+            let of_new = Tried::of(chosen(after, before), [new, old], try_example);
+            let hiding_share = of_new.hiding_share(after.runs.values().sum());
+            if !(of_new.missed.is_empty() && of_new.untried.is_empty()) {
+                findings =
+                    Self::of_samples(of_new, Tried::of(chosen(before, after), [old, new], try_example));
             }
-            tried
-        };
-        let of_new = try_all(chosen(after, before), new, old);
-        if of_new.missed.is_empty() && of_new.untried.is_empty() {
-            return Self::default();
+            findings.hiding_share = shared.has_fresh(after).then_some(hiding_share);
         }
-        let of_old = try_all(chosen(before, after), old, new);
+        if !findings.are_doubtful() {
+            let (tried, unnamed) = (
+                Tried::of(shared.newly_failing(after, before), [new, old], try_example),
+                shared.unnamed(after),
+            );
+            let (missed, untried) = (tried.missed.len() as u64, tried.untried.len() as u64 + unnamed);
+            let example = tried.missed.into_iter().next();
+            findings.newly_failing = (missed + untried > 0).then_some(NewlyFailing {
+                runs: tried.total + unnamed,
+                missed,
+                untried,
+                example,
+            });
+        }
+        findings
+    }
+
+    /// Weighs the misses of the new sweep's sample against those of the old one's.
+    fn of_samples(of_new: Tried, of_old: Tried) -> Self {
         let (only_on_new, only_on_old) = (of_new.misses(), of_old.misses());
         let bug =
             of_new.missed.first().cloned().map(|example| HiddenBug { only_on_new, only_on_old, example });
@@ -134,6 +204,6 @@ impl Findings {
         let reasons = [of_new.untried, of_old.untried].concat();
         let examples = Share { count: reasons.len() as u64, total: of_new.total + of_old.total };
         let untried = reasons.into_iter().next().map(|reason| Untried { examples, reason, may_hide_bug });
-        Self { hidden_bug: None, possible_bug, untried }
+        Self { possible_bug, untried, ..Self::default() }
     }
 }

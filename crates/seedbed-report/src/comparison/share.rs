@@ -22,6 +22,15 @@ impl Share {
         self.count as f64 / self.total as f64
     }
 
+    /// The most that the share of a whole can be, in at least 19 cases of 20, if this is that of a random sample of it.
+    /// This is Wilson's bound.
+    pub fn upper_bound(self) -> f64 {
+        const STANDARD_ERRORS: f64 = 2.0;
+        let (count, total, square) = (self.count as f64, self.total as f64, STANDARD_ERRORS.powi(2));
+        let spread = STANDARD_ERRORS * (count * (total - count) / total + square / 4.0).sqrt();
+        ((count + square / 2.0 + spread) / (total + square)).min(1.0)
+    }
+
     /// Whether this share is above `other` by more than this many standard errors. This is the two-proportion z-test
     /// with Yates's correction, which keeps it cautious when the counts are small.
     pub fn exceeds(self, other: Share, standard_errors: f64) -> bool {

@@ -20,8 +20,13 @@ pub(super) const MESSAGE_MAX: usize = 2000;
 const GROUPS_MAX: usize = 1000;
 /// How many of a group's runs are kept for its list.
 const LISTED_MAX: usize = 20;
-/// How many are kept for its sample.
-const SAMPLED_MAX: usize = 1000;
+/// How many are kept for its sample. A comparison needs every run that has begun to fail.
+const SAMPLED_MAX: usize = 100_000;
+
+/// What stands for a run in every sweep that has it.
+pub(crate) fn hash_of_run(run: &Run) -> Digest {
+    Digest::of(&tagged::encode(run))
+}
 
 /// A run that did not pass.
 #[derive(Clone, Debug)]
@@ -255,7 +260,7 @@ impl FailureGroups {
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
         if let Some(path) = saved.artifact {
-            group.sample.insert(Digest::of(&tagged::encode(saved.run)), Trace::failure_path(path, index));
+            group.sample.insert(hash_of_run(saved.run), Trace::failure_path(path, index));
         }
         if group.sample.len() > SAMPLED_MAX {
             group.sample.pop_last();

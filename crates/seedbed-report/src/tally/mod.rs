@@ -19,6 +19,8 @@ mod unmatched;
 
 pub use ends::UnreachedEnd;
 pub use failing::FailingRun;
+#[cfg(feature = "cli")]
+pub(crate) use groups::hash_of_run;
 pub(crate) use groups::{Example, FailureGroup};
 pub(crate) use objections::waiver_of;
 pub use objections::{Objection, ObjectionKind};

@@ -16,6 +16,8 @@ Status: limit
 
 **Why no fix exists.** What is left is a check that is weakened through a parameter, a downloaded crate or code that a node shares, while the log changes too or the scenario is exempt. A true fix arrives in just that way, as when a shared bound was wrong. Only the old check, run on the new nodes, could tell, and both are compiled into one executable.
 
+**What is promised.** A second reading found no rule either, so no further guard was added. The manual said that only the scenario that failed confirms a fix, and that is withdrawn. A pass now says "not found again".
+
 **Test.** `false_fixes::neither_a_weaker_check_nor_another_type_of_node_is_a_fix` and `an_item_is_the_scenarios_only_if_nothing_else_names_it`.
 
 What is left is expected to fail: `tests/open-bugs/remainders/weaker-check-is-a-fix.sh`, in which the node shares the bound and announces it.

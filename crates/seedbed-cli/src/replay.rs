@@ -38,7 +38,7 @@ const OUT_OF_TIME: &str = "the time was up before the failure was found or ruled
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// Apply a failure's schedule to changed code or parameters, to confirm a fix
+    /// Apply a failure's schedule to changed code or parameters, and look for the failure again
     #[arg(long)]
     adapt: bool,
     /// Like --adapt --shrunk, with the exit statuses of `git bisect run`: 1 if the code has this very bug, 125 if that

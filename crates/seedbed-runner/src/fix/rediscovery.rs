@@ -196,7 +196,8 @@ impl Runner {
                 reworded.extend(fresh.reworded);
                 events += fresh.events;
                 let due = due.unwrap_or_default();
-                activity.set(format!("confirming: not found in {} of at least {due} runs", ruled_out.runs));
+                activity
+                    .set(format!("looking: not found again in {} of at least {due} runs", ruled_out.runs));
                 let is_enough =
                     ruled_out.runs >= due && events >= EXTRA_EVENTS[usize::from(ruled_out.runs / 3 < due)];
                 let may_end = owed.is_empty() || ruled_out.runs / PATIENCE >= due;

@@ -25,7 +25,7 @@ pub struct RuledOut {
 
 impl fmt::Display for RuledOut {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "not found in {} runs", self.runs)?;
+        write!(f, "not found again in {} runs", self.runs)?;
         if self.other_failures > 0 {
             write!(f, ", of which {} failed in other ways", self.other_failures)?;
         }

@@ -217,24 +217,34 @@ async fn execute_until_stopped(
         let (build, plan) = (build.clone(), plan.clone());
         move || jobs.execute_with_news(&build, &options, &plan, send)
     });
-    loop {
+    let tell = |reporter: &mut Reporter, number, failing| {
+        let run = plan.run(number).expect("only planned runs are executed");
+        folder.report_failing(reporter, number, &run, failing, build);
+    };
+    let is_interrupted = loop {
         tokio::select! {
             biased;
-            () = &mut stop => return Ok(Ended::Interrupted),
+            () = &mut stop => break true,
             _ = ticks.tick() => reporter.long_runs(&long_runs.try_iter().collect()),
             news = news.recv() => match news {
-                Some((number, RunNews::Failing(failing))) => {
-                    let run = plan.run(number).expect("only planned runs are executed");
-                    folder.report_failing(reporter, number, &run, failing, build);
-                }
+                Some((number, RunNews::Failing(failing))) => tell(reporter, number, failing),
                 Some((number, RunNews::Judged(judged))) => match on_verdict(reporter, number, *judged) {
                     // The signal also ends a write to a stalled reader, and the reports are still due.
-                    Err(_) if stop.as_mut().now_or_never().is_some() => return Ok(Ended::Interrupted),
+                    Err(_) if stop.as_mut().now_or_never().is_some() => break true,
                     reported => reported?,
                 },
-                None => break,
+                None => break false,
             },
         }
+    };
+    if is_interrupted {
+        news.close();
+        while let Ok((number, unread)) = news.try_recv() {
+            if let RunNews::Failing(failing) = unread {
+                tell(reporter, number, failing);
+            }
+        }
+        return Ok(Ended::Interrupted);
     }
     let executed = executing.join().unwrap_or_else(|panic| resume_unwind(panic));
     // Ctrl-C reaches the builds too, and one's death can be heard of before the signal.

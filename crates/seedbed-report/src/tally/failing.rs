@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use seedbed_format::Run;
 
 use super::groups::MESSAGE_MAX;
-use super::state::Tally;
 use crate::status::Status;
 use crate::text::{clipped, command, printable, shell_word, within};
 
@@ -23,6 +22,15 @@ pub struct FailingRun {
 }
 
 impl FailingRun {
+    pub(super) fn new(number: u64, run: &Run, may_be_known: bool) -> Self {
+        Self { number, run: run.clone(), checks: BTreeSet::new(), may_be_known, file: None }
+    }
+
+    pub(super) fn add(&mut self, check: &str, file: Option<&Path>) {
+        self.checks.insert(check.into());
+        self.file = file.map(Into::into).or(self.file.take());
+    }
+
     /// What it makes of the exit status.
     pub(crate) fn status(&self) -> Status {
         if self.may_be_known { Status::Inconclusive } else { Status::Failed }
@@ -58,45 +66,5 @@ impl FailingRun {
     pub(crate) fn lines(&self) -> String {
         let [title, command] = [self.title(), self.command_in(Path::new(""))].map(|it| printable(&it));
         format!("{} {title}\n  {command}", self.status().word())
-    }
-}
-
-impl Tally {
-    /// Notes that a run has failed a check, and perhaps its unshrunk `file`. The run stays pending until its verdict is
-    /// recorded, and nothing is noted after that.
-    pub fn add_failing(
-        &mut self,
-        number: u64,
-        run: &Run,
-        check: &str,
-        file: Option<&Path>,
-    ) -> Option<&FailingRun> {
-        if self.has_verdict(number) {
-            return None;
-        }
-        let may_be_known = self.known.list.0.iter().any(|entry| entry.applies_to(&run.scenario));
-        let new =
-            || FailingRun { number, run: run.clone(), checks: BTreeSet::new(), may_be_known, file: None };
-        let failing = self.failing.entry(number).or_insert_with(new);
-        failing.checks.insert(check.into());
-        failing.file = file.map(Into::into).or(failing.file.take());
-        Some(failing)
-    }
-
-    /// The runs that have failed a check and have no verdict, by number. Those that may be known come last.
-    pub fn failing(&self) -> Vec<&FailingRun> {
-        let mut all = Vec::from_iter(self.failing.values());
-        all.sort_by_key(|failing| failing.may_be_known);
-        all
-    }
-
-    /// How many of them cannot be known failures, and how many may be.
-    pub(crate) fn count_failing(&self) -> [u64; 2] {
-        [false, true].map(|doubt| self.failing.values().filter(|it| it.may_be_known == doubt).count() as u64)
-    }
-
-    /// Whether the run with this number has been counted.
-    pub fn has_verdict(&self, number: u64) -> bool {
-        self.counted.get(&(number / 64)).is_some_and(|word| word >> (number % 64) & 1 == 1)
     }
 }

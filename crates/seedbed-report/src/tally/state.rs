@@ -1,9 +1,10 @@
 //! The tally itself, and how a verdict is added to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
-use seedbed_format::{Extent, GroupId, RunOutcome, Tables};
+use seedbed_format::{Extent, GroupId, Run, RunOutcome, Tables};
 
 use super::coverage::Reached;
 use super::failing::FailingRun;
@@ -226,6 +227,42 @@ impl Tally {
             scenario.listed.push(Example { reason, ..Example::of_first_new(saved, &self.known.list) });
         }
         true
+    }
+
+    /// Notes that a run has failed a check, and perhaps its unshrunk `file`. The run stays pending until its verdict is
+    /// recorded, and nothing is noted after that.
+    pub fn add_failing(
+        &mut self,
+        number: u64,
+        run: &Run,
+        check: &str,
+        file: Option<&Path>,
+    ) -> Option<&FailingRun> {
+        if self.has_verdict(number) {
+            return None;
+        }
+        let may_be_known = self.known.list.0.iter().any(|entry| entry.applies_to(&run.scenario));
+        let failing =
+            self.failing.entry(number).or_insert_with(|| FailingRun::new(number, run, may_be_known));
+        failing.add(check, file);
+        Some(failing)
+    }
+
+    /// The runs that have failed a check and have no verdict, by number. Those that may be known come last.
+    pub fn failing(&self) -> Vec<&FailingRun> {
+        let mut all = Vec::from_iter(self.failing.values());
+        all.sort_by_key(|failing| failing.may_be_known);
+        all
+    }
+
+    /// How many of them cannot be known failures, and how many may be.
+    pub(crate) fn count_failing(&self) -> [u64; 2] {
+        [false, true].map(|doubt| self.failing.values().filter(|it| it.may_be_known == doubt).count() as u64)
+    }
+
+    /// Whether the run with this number has been counted.
+    pub fn has_verdict(&self, number: u64) -> bool {
+        self.counted.get(&(number / 64)).is_some_and(|word| word >> (number % 64) & 1 == 1)
     }
 
     /// Notes that an attempt of run `number` did not finish, and why.

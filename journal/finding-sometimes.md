@@ -12,17 +12,27 @@ the last were run, and the others follow from their definitions.
 | Read only the body, and warn when a run reaches an undeclared name | 1, or 2 with paths | No run reaches these, and a helper that 0.3.0 demanded goes silent |
 | The same, but refuse that run | 1, or 2 with paths | The same. Every scenario with a helper also needs an edit |
 | Every literal of the crate must be declared by some scenario | 5 | Unrelated scenarios turn red, and a shared file's unused helper can be declared by none |
-| Demand whatever the scenario may reach, let the attribute waive, and let runs check | 5 | Chosen |
+| Demand whatever the scenario may reach, let the attribute waive, and let runs check | 5 | Chosen for 0.4.0 and 0.5.0. See below |
 
-The attribute follows each name to every function, method, macro, constant and renamed import of the crate that it could mean. It asks nothing about other users, and reads
-no other target. So its errors are red and not green, and the report prints the one edit: `sometimes_if_reached = ["name"]`. That settles what the source cannot tell,
-namely whether a shared helper's branch is meant for this scenario. A waived name that is reached must still hold in some run.
+That design followed each name to every function, method, macro, constant and import of the crate that it could mean, and then each check's name through constants, variables and arguments. A run that
+reached a literal which the attribute had not seen was refused. It erred both ways, and each repair added a rule: a namesake made a correct scenario red ([YB1](bugs/YB1-sometimes-of-a-namesake.md), AA36, SR4),
+and a name in another crate or beside another was unknown until a run reached it ([K47](bugs/K47-unmet-sometimes.md)).
 
-A name alone was too little: `sim.start(…)` meant `Cluster::start`, and so turned every scenario red ([YB1](bugs/YB1-sometimes-of-a-namesake.md)). So the attribute applies those of
-Rust's rules that need no inference. A variable or a field is no item, an item of the module that a path names hides its namesakes, and a method needs `self` and a type that the
-scenario comes upon. Another crate's trait, such as `Drop`, counts with its type. Two types that both turn up and have a method of one name still need the waiver.
+## Let the compiler say it
 
-Runs check the rest. One that would pass, but reached a name that is written in the executable and that the attribute does not know, is refused with the line to add. That covers other
-crates and names in constants. A run that fails is never refused, so no failure is lost. A name that a run makes up is on the heap, and needs no declaration.
+| Design | Why not |
+| --- | --- |
+| Refuse an undeclared name at run time | It breaks no program at compile time, but the name that matters is the one that no run reaches |
+| Accept a `&str` only in a crate that has a scenario, through a trait that the attribute implements | Not built. It closes other crates, and leaves every guess within this one |
+| List every name in the attribute, and pass tokens | Exact, but it breaks every scenario that has a `sometimes` |
+| Take a `Goal`, and let the attribute make one of each name that its function writes out | Chosen |
 
-What is left is a name that the attribute cannot see, and that no run has ever reached ([K47](bugs/K47-unmet-sometimes.md)).
+`goal!` puts its name in a table that the linker gathers, under a constant that exists only inside a scenario's function. So the compiler resolves constants, applies `cfg`s and expands macros,
+and a mistake of the attribute's is a compile error. It wraps literals, constants and each branch of an `if` or a `match`. In this repository, outside the tests of this rule, one function had to change.
+The scan for names is now used only for the hash of a scenario's source. Of 614 scenarios, all but the five that were edited kept their hashes.
+
+Three claims were narrowed, because only a guess could keep them:
+
+- A `format!` makes cases of one goal. The call is demanded, and so is each name that a run makes. Refusing it would leave no way to name a goal for each node.
+- A scenario takes on another's goals when a run enters that function. If none does, they are judged only by the other scenario's own runs.
+- A helper's `after_each` is demanded once a run reaches it, or if the attribute lists it. Giving it a token too would break every such helper, and an unreached `never` is not demanded either.

@@ -1,15 +1,11 @@
 # AA36. A library's function is taken for a helper of that name. A `Debug` that shows a capacity is refused
 
-Status: open
+Status: fixed
 
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
+Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Class: wrong failure, model-labelled.
 
-- **Class:** Wrong failure
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** No
-- **Left to try:** Resolve the path's first part
-- **Evidence:** Read
+**Cause.** Both were guesses from text: which function a name means, and whether a field that `Debug` shows is one that serde skips.
 
-No fix was built. A path's first part would have to be told from a macro's argument and from a local import, and a wrong guess there would drop a demand. The report prints the option that waives the extra one.
+**Fix.** No name is followed any more, since a helper is [given its goal](../finding-sometimes.md). Values are [compared by `PartialEq`](../equal-copies.md).
 
-A `Debug` that shows a capacity gives the same two texts as a struct with a skipped field `capacity`, which must be refused. So that half has no fix but to leave the capacity out of `Debug`.
+**Test.** `a_goal_is_demanded_of_the_scenarios_that_run_its_function_and_of_no_other`, and `messages::` in `seedbed-sim`, whose `Debug` shows an address.

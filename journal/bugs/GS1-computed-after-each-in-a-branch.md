@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It has a demand of its own, which any `after_each` with an undeclared name meets. A method of that name with fewer than three arguments is the user's own.
 
-**Test.** `the_trigger_of_an_after_each_is_demanded_like_a_sometimes` in the macros, which was not run without the fix. The case is right now.
+**Test.** `every_goal_of_a_scenario_is_unmet_until_a_run_meets_it`. Only the scenario's own function is [read now](../finding-sometimes.md#let-the-compiler-say-it), so a helper's `after_each` is demanded once a run reaches it.

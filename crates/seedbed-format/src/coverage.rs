@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attempt::Sending;
 use crate::encoding::compact;
+use crate::failure::Location;
 use crate::group::GroupId;
 use crate::ids::NodeId;
 use crate::measurement::Measurement;
@@ -21,6 +22,10 @@ pub struct Coverage {
     pub exercised: BTreeMap<String, u64>,
     /// Whether each `sometimes` held.
     pub sometimes: BTreeMap<String, bool>,
+    /// Those of them that had no occasion to hold, which `sometimes_if_reached` would waive. Each has the place that demands
+    /// it, if its name does not show that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub waivable: BTreeMap<String, Option<Location>>,
     /// The windows that were not judged in full, because a failure ended the scenario.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub open_windows: BTreeSet<String>,
@@ -47,14 +52,34 @@ impl Coverage {
     /// How many different `sometimes` a run may have. Their short names all fit in a verdict.
     pub const SOMETIMES_MAX: usize = 50_000;
 
+    /// Adds the `sometimes` of another attempt.
+    pub fn add_sometimes(&mut self, more: &Self) {
+        for (name, held) in &more.sometimes {
+            match more.waivable.get(name) {
+                None => _ = self.waivable.remove(name),
+                Some(at) if !self.sometimes.contains_key(name) => {
+                    _ = self.waivable.insert(name.clone(), at.clone())
+                }
+                Some(_) => {}
+            }
+            *self.sometimes.entry(name.clone()).or_default() |= held;
+        }
+    }
+
     /// Calls as many `sometimes` by their ids as it takes for all to fit in a verdict, since each decides whether a sweep
     /// is green. Those that held come first, because no report shows them.
     pub fn shorten_sometimes(&mut self) {
         const BYTES_MAX: usize = 640 << 10;
         let mut bytes: usize = self.sometimes.keys().map(|name| name.len() + 2).sum();
-        if bytes <= BYTES_MAX {
+        let of_places = self
+            .waivable
+            .iter()
+            .map(|(name, at)| name.len() + at.as_ref().map_or(2, |at| at.file.len() + 32));
+        if bytes + of_places.sum::<usize>() <= BYTES_MAX {
             return;
         }
+        // They serve only for advice.
+        self.waivable.clear();
         let mut all = Vec::from_iter(std::mem::take(&mut self.sometimes));
         all.sort_by_key(|&(_, held)| !held);
         for (mut name, held) in all {

@@ -10,12 +10,6 @@ use std::time::Duration;
 #[linkme::distributed_slice]
 pub static SCENARIOS: [Registered];
 
-/// Whether the text is written in the executable, and so was not made up by a run.
-#[doc(hidden)]
-pub fn is_literal(text: &str) -> bool {
-    crate::seal::symbols::executable::contains(text.as_ptr().addr())
-}
-
 /// A scenario, and where it was compiled.
 #[doc(hidden)]
 pub struct Registered {

@@ -5,12 +5,13 @@
 
 mod dependencies;
 mod flags;
+mod goals;
 mod helpers;
 mod libraries;
 mod modules;
 mod options;
+mod scan;
 mod sites;
-mod sometimes;
 mod strategy;
 mod waits;
 
@@ -53,6 +54,7 @@ fn expand(options: Tokens, item: Tokens, form: fn(Options, ItemFn) -> Result<Tok
     expanded.unwrap_or_else(|error| {
         // Keeping the function spares the user a second error for each of its imports.
         let error = error.into_compile_error();
+        let item = syn::parse2(item.clone()).map_or(item, |function| goals::declared_in(&function, ""));
         quote!(#error #[allow(dead_code)] #item)
     })
 }
@@ -93,6 +95,7 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
         let regressions = regressions_test(&test, &function, &fails);
         quote!(#(#conditions)* #regressions)
     });
+    let function = goals::declared_in(&function, &options.name);
     Ok(quote! {
         #regressions
         #[::core::prelude::v1::test]
@@ -105,7 +108,7 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
     })
 }
 
-/// The function stays as it is. Its only test tries its kept regressions.
+/// The function stays callable. Its only test tries its kept regressions.
 fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
     if let Some(span) = options.only_for_tests {
         return Err(Error::new(
@@ -115,6 +118,7 @@ fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
     }
     let (registration, test) = (register(&options, &function), describe(&options));
     let regressions = regressions_test(&test, &function, &quote!(::core::option::Option::None));
+    let function = goals::declared_in(&function, &options.name);
     Ok(quote!(#function #registration #regressions))
 }
 
@@ -152,24 +156,20 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
         ..
     } = options;
     let ident = &function.sig.ident;
-    let helpers::Reading { sometimes: found, source } = helpers::read(function);
+    let source = helpers::read(function);
     let (former, hash) = (source.former, source.hash);
     let (parts, hashes): (Vec<_>, Vec<_>) =
         libraries::parts(&source.names, &source.names_of_nodes).into_iter().unzip();
     let sim = syn::Ident::new("sim", proc_macro2::Span::mixed_site());
-    // Whoever declares any name has taken on those that cannot be read.
-    let computed =
-        (declared.len() + waived.len() > 0).then(|| quote!(::seedbed::backend::COMPUTED_SOMETIMES));
+    // Whoever lists any trigger has taken on those that cannot be read.
     let is_trigger = |name: &syn::Expr| name.to_token_stream().to_string().contains("the trigger of `");
     let has_trigger = declared.iter().chain(waived).any(is_trigger);
-    let computed =
-        computed.into_iter().chain(has_trigger.then(|| quote!(::seedbed::backend::COMPUTED_TRIGGER)));
+    let computed = has_trigger.then(|| quote!(::seedbed::harness::goals::COMPUTED_TRIGGER));
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_source(#former).with_waits(&[#(#waits),*]).play_declaring(
-            &[#(#declared,)* #(#found),*],
-            &[#(#waived,)* #(#computed),*],
-            ::seedbed::harness::is_literal,
+            &[#(#declared),*],
+            &[#(#waived,)* #computed],
             |#sim| {
                 #sim.note_source(#hash, &[#((#parts, #hashes)),*]);
                 #ident(#sim)

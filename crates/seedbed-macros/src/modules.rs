@@ -14,8 +14,6 @@ pub(crate) struct Source {
     pub path: PathBuf,
     /// The names of the modules that lead to it.
     pub module: Vec<String>,
-    /// Their `cfg` attributes.
-    pub conditions: TokenStream,
     pub code: syn::File,
 }
 
@@ -28,20 +26,19 @@ pub(crate) fn conditions(attributes: &[Attribute]) -> TokenStream {
 /// Every file of the crate that has this root, as far as it can be read.
 pub(crate) fn of_crate(root: &Path) -> Vec<Source> {
     let mut found = Vec::new();
-    add_file(root, root.parent().unwrap_or(root), &[], &TokenStream::new(), &mut found);
+    add_file(root, root.parent().unwrap_or(root), &[], &mut found);
     found
 }
 
 /// `folder` holds the files of its modules.
-fn add_file(path: &Path, folder: &Path, module: &[String], outer: &TokenStream, found: &mut Vec<Source>) {
+fn add_file(path: &Path, folder: &Path, module: &[String], found: &mut Vec<Source>) {
     let read = || Some((path.canonicalize().ok()?, syn::parse_file(&fs::read_to_string(path).ok()?).ok()?));
     let Some((path, code)) = read().filter(|(path, _)| found.iter().all(|it| it.path != *path)) else {
         return;
     };
-    let (own, items) = (conditions(&code.attrs), code.items.clone());
-    let (conditions, beside) = (quote!(#outer #own), path.with_file_name(""));
-    found.push(Source { path: path.clone(), module: module.into(), conditions: conditions.clone(), code });
-    add_modules(&items, [&path, &beside, folder], module, &conditions, found);
+    let (items, beside) = (code.items.clone(), path.with_file_name(""));
+    found.push(Source { path: path.clone(), module: module.into(), code });
+    add_modules(&items, [&path, &beside, folder], module, found);
 }
 
 /// The items are in `file`, and a `#[path]` counts from `beside`.
@@ -49,7 +46,6 @@ fn add_modules(
     items: &[Item],
     [file, beside, folder]: [&Path; 3],
     parent: &[String],
-    outer: &TokenStream,
     found: &mut Vec<Source>,
 ) {
     for item in items {
@@ -57,43 +53,34 @@ fn add_modules(
             && item.mac.path.is_ident("include")
             && let Ok(path) = item.mac.parse_body::<LitStr>()
         {
-            let own = conditions(&item.attrs);
-            add_file(&file.with_file_name(path.value()), folder, parent, &quote!(#outer #own), found);
+            add_file(&file.with_file_name(path.value()), folder, parent, found);
         }
         let Item::Mod(item) = item else { continue };
-        let (own, inner) = (conditions(&item.attrs), folder.join(item.ident.unraw().to_string()));
-        let (mut conditions, module) = (quote!(#outer #own), [parent, &[item.ident.to_string()]].concat());
+        let inner = folder.join(item.ident.unraw().to_string());
+        let module = [parent, &[item.ident.to_string()]].concat();
         if let Some((_, items)) = &item.content {
-            add_modules(items, [file, &inner, &inner], &module, &conditions, found);
+            add_modules(items, [file, &inner, &inner], &module, found);
             continue;
         }
-        let paths = Vec::from_iter(item.attrs.iter().filter_map(|it| path_in(&it.meta)));
-        for (path, predicate) in &paths {
+        for path in item.attrs.iter().filter_map(|it| path_in(&it.meta)) {
             let path = beside.join(path);
-            add_file(
-                &path,
-                &path.with_file_name(""),
-                &module,
-                &quote!(#conditions #[cfg(#predicate)]),
-                found,
-            );
+            add_file(&path, &path.with_file_name(""), &module, found);
         }
-        conditions.extend(paths.iter().map(|(_, predicate)| quote!(#[cfg(not(#predicate))])));
         for path in [inner.with_extension("rs"), inner.join("mod.rs")] {
-            add_file(&path, &inner, &module, &conditions, found);
+            add_file(&path, &inner, &module, found);
         }
     }
 }
 
-/// The file that an attribute gives a module, and the predicate under which it does.
-fn path_in(attribute: &Meta) -> Option<(String, TokenStream)> {
+/// The file that an attribute gives a module, under any `cfg`.
+fn path_in(attribute: &Meta) -> Option<String> {
     match attribute {
         Meta::NameValue(it) if it.path.is_ident("path") => {
-            Some((syn::parse2::<LitStr>(it.value.to_token_stream()).ok()?.value(), quote!(all())))
+            Some(syn::parse2::<LitStr>(it.value.to_token_stream()).ok()?.value())
         }
         Meta::List(it) if it.path.is_ident("cfg_attr") => {
             let parts = it.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok()?;
-            Some((parts.iter().find_map(path_in)?.0, parts.first()?.to_token_stream()))
+            parts.iter().find_map(path_in)
         }
         _ => None,
     }

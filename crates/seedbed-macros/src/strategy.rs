@@ -13,7 +13,7 @@ const BUILT_IN: [&str; 5] = ["plain", "dense", "pct", "guided", "exhaustive"];
 pub(crate) fn register(options: Tokens, function: Tokens) -> Result<Tokens> {
     syn::parse2::<Nothing>(options)?;
     let function: ItemFn = syn::parse2(function)?;
-    let (sig, source) = (&function.sig, crate::helpers::read(&function).source.hash);
+    let (sig, source) = (&function.sig, crate::helpers::read(&function).hash);
     let (ident, name) = (&sig.ident, sig.ident.unraw().to_string());
     if BUILT_IN.contains(&name.as_str()) {
         return Err(Error::new(ident.span(), format!("`{name}` is the name of a built-in strategy")));

@@ -3,7 +3,7 @@
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use quote::{quote, quote_spanned};
 
-use crate::sometimes::is;
+use crate::scan::is;
 
 /// The methods that choose a condition's nodes, which its name leaves out.
 const SCOPES: [&str; 5] = ["on", "on_any", "from", "to", "between"];

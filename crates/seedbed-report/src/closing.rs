@@ -1,7 +1,7 @@
 //! The closing report, as plain text. What needs attention comes last, next to the prompt.
 
 use crate::status::Status;
-use crate::tally::{Audits, Example, FailureGroup, Tally, UnreachedEnd, waiver_of};
+use crate::tally::{Audits, Example, FailureGroup, Tally, UnreachedEnd};
 use crate::text::{counted, grouped, printable, rounded};
 use seedbed_format::{GroupId, KnownFailure};
 use std::fmt;
@@ -176,9 +176,9 @@ impl fmt::Display for Tally {
         }
         write_some(f, self.failing().into_iter(), |f, failing| writeln!(f, "{}\n", failing.lines()))?;
         for (scenario, name) in self.unmet() {
-            let waiver = printable(&waiver_of(name));
+            let advice = printable(&self.advice_on_unmet(scenario, name));
             let (id, name, scenario) = (GroupId::of_sometimes(name), printable(name), printable(scenario));
-            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n  id: {id}\n  {waiver}\n")?;
+            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n  id: {id}\n  {advice}\n")?;
         }
         write_some(f, self.undecided().into_iter(), |f, example| {
             writeln!(f, "{} {}", example.status().word(), printable(&example.title()))?;

@@ -7,7 +7,7 @@ use crate::process::Launch;
 use crate::sim::handle::{Outcome, Sim};
 use crate::sim::wait_names::WrittenWait;
 use crate::strategy::custom::StrategyError;
-use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Location, Parameter, Strategy};
+use seedbed_format::{Attempt, Choices, Ending, Failure, Location, Parameter, Strategy};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -56,31 +56,26 @@ impl Stage<'_> {
         self.play_expecting(&[], script)
     }
 
-    /// Like [`play`](Self::play), given the names of the scenario's [`sometimes`](Sim::sometimes) checks. One
-    /// that no run reaches then counts as unmet.
+    /// Like [`play`](Self::play), given further names of [`sometimes`](Sim::sometimes) checks. One that no run
+    /// reaches then counts as unmet.
     pub fn play_expecting<L: Launch>(
         self,
         sometimes: &[&str],
         script: impl FnOnce(&mut Sim<L>) -> Outcome,
     ) -> Ending {
-        self.play_declaring(sometimes, &[], |_| false, script)
+        self.play_declaring(sometimes, &[], script)
     }
 
-    /// The same, but it does not expect the `waived` ones, and it refuses a run that reaches a literal name which was not declared.
+    /// The same, but no run needs to reach the `waived` ones.
     #[doc(hidden)]
     pub fn play_declaring<L: Launch>(
         self,
         demanded: &[&str],
         waived: &[&str],
-        is_literal: fn(&str) -> bool,
         script: impl FnOnce(&mut Sim<L>) -> Outcome,
     ) -> Ending {
-        // A schedule that is replayed or shrunk is asked only whether it fails.
-        let is_own_run =
-            self.attempt.choices == Choices::Strategy || self.attempt.run.strategy == Strategy::Exhaustive;
         let (scenario, faults) = (self.scenario.name, self.scenario.faults);
         let mut sim = ManuallyDrop::new(Sim::new(self));
-        sim.declare_sometimes(demanded, waived, is_literal);
         let played = catch_unwind(AssertUnwindSafe(|| {
             sim.use_scenarios_heap(true);
             sim.note_call(None, || format!("allow({faults:?})"));
@@ -119,12 +114,7 @@ impl Stage<'_> {
         }
         sim.world.judge_stuck_nodes();
         let mut ending = sim.ending();
-        // A run that failed is green too, if its failures are known.
-        if let (true, Conclusion::Passed | Conclusion::Failed(_)) = (is_own_run, &ending.conclusion)
-            && let Some(advice) = sim.undeclared_sometimes(&[demanded, waived].concat(), scenario)
-        {
-            ending.conclusion = Conclusion::Rejected(advice);
-        }
+        sim.settle_goals(&mut ending.coverage, scenario, demanded, waived);
         ending.coverage.shorten_sometimes();
         ending
     }

@@ -59,9 +59,50 @@ pub use seedbed_node::{
     Context, Kind, Message, Misconduct, Node, TimerId, VirtualTime, kinds, micros, millis, secs,
 };
 // Writing a scenario.
+/// ```
+/// use seedbed::prelude::*;
+///
+/// fn note_a_restart<N: Node>(sim: &mut Sim<N>, node: NodeId, goal: Goal) {
+///     sim.sometimes(goal, sim.view().boots(node) > 1);
+/// }
+///
+/// # struct Peer;
+/// # impl Node for Peer {
+/// #     type Config = ();
+/// #     type Command = ();
+/// #     type Event = ();
+/// #     fn boot(_: &(), _: &mut Context<()>) -> Self { Peer }
+/// #     fn on_datagram(&mut self, _: &mut Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+/// # }
+/// #[seedbed::scenario(faults = [restart])]
+/// fn restarts(sim: &mut Sim<Peer>) -> Outcome {
+///     let ada = sim.start("ada", ());
+///     sim.run_for(secs(60))?;
+///     note_a_restart(sim, ada, goal!("ada restarts"));
+///     Ok(())
+/// }
+/// # fn main() {}
+/// ```
+///
+/// A helper can neither give a plain name nor make a goal, since no scenario would know of it:
+///
+/// ```compile_fail,E0277
+/// # use seedbed::prelude::*;
+/// fn note<N: Node>(sim: &mut Sim<N>) {
+///     sim.sometimes("ada restarts", true);
+/// }
+/// ```
+///
+/// ```compile_fail,E0425
+/// # use seedbed::prelude::*;
+/// fn note<N: Node>(sim: &mut Sim<N>) {
+///     sim.sometimes(goal!("ada restarts"), true);
+/// }
+/// ```
+pub use seedbed_sim::goal;
 pub use seedbed_sim::{
-    Action, Bounds, Dice, DiskFault, Exit, Families, Faults, Gate, Group, Launch, LinkQuality, Links,
-    Outcome, Parameter, Place, Setup, Signal, Sim, Stopped, View, Wait, Watch, Window,
+    Action, Bounds, Declared, Dice, DiskFault, Exit, Families, Faults, Gate, Goal, GoalCase, Group, Launch,
+    LinkQuality, Links, Outcome, Parameter, Place, Setup, Signal, Sim, Stopped, View, Wait, Watch, Window,
 };
 // A hostile network and unreliable machines.
 pub use seedbed_sim::{
@@ -94,8 +135,8 @@ pub mod strategy {
 /// What it takes to host a new kind of node, or to execute a scenario without a runner. Tests do not need it.
 pub mod backend {
     pub use seedbed_sim::{
-        Activation, COMPUTED_SOMETIMES, COMPUTED_TRIGGER, Host, HostedBoot, Input, Port, Process, Program,
-        Scenario, Stage, Unsealed, WrittenWait, execute,
+        Activation, Host, HostedBoot, Input, Port, Process, Program, Scenario, Stage, Unsealed, WrittenWait,
+        execute,
     };
 }
 
@@ -147,8 +188,8 @@ pub use seedbed_macros::scenario;
 /// | `exhaustive` | Short for `strategy = exhaustive`, which tries every order with one seed. See [`Sim::search_within`] | |
 /// | `params(nodes = 50, duration = "60s")` | Parameters and their defaults, for [`Sim::param`] | None |
 /// | `params(nodes = 8, ..list())` | Also those of a `Vec<Parameter>`; a named default wins | |
-/// | `sometimes = ["a retry"]` | Further `sometimes` checks, such as another crate's, so that one that no run reaches is unmet | Those with literal names in the function, and in each item of its crate that it mentions |
-/// | `sometimes_if_reached = ["a retry"]` | Those that no run needs to reach, such as a shared helper's | None |
+/// | `sometimes = ["a retry"]` | Further names that must hold in some run, such as the trigger of a helper's `after_each` | The [goals](Goal) and triggers that the function names |
+/// | `sometimes_if_reached = ["a retry"]` | Those that no run needs to reach, such as one that a parameter turns off | None |
 /// | `name = "joins"` | What commands and suites call it | The function's name |
 /// | `fails = "reply-whole"` | Green only if a seed fails this check, which shows that it can | |
 ///
@@ -166,7 +207,8 @@ pub use seedbed_macros::test;
 /// Import this, not `seedbed::*`, whose `test` would clash with the language's own.
 pub mod prelude {
     pub use crate::{
-        Condition, Context, Families, Faults, Label, Node, NodeId, Outcome, Packets, Place, Sim, VirtualTime,
-        agreed, delivered, event, kinds, micros, millis, packet, published, secs, sent, state,
+        Condition, Context, Families, Faults, Goal, Label, Node, NodeId, Outcome, Packets, Place, Sim,
+        VirtualTime, agreed, delivered, event, goal, kinds, micros, millis, packet, published, secs, sent,
+        state,
     };
 }

@@ -252,16 +252,16 @@ fn untaken(sim: &mut Sim<Asker>) -> Outcome {
     sim.start("ada", Flaw::None);
     if sim.now() > VirtualTime::ZERO {
         sim.sometimes("the branch is taken", true);
-        note_a_retry(sim);
-        crate::size::note_a_late_reply(sim);
+        note(sim, goal!("a retry completes"));
+        note(sim, goal!("a late reply comes"));
     }
     #[cfg(not(test))]
     sim.sometimes("it is compiled out", true);
     sim.run_for(secs(1))
 }
 
-fn note_a_retry(sim: &mut Sim<Asker>) {
-    sim.sometimes("a retry completes", true);
+fn note(sim: &mut Sim<Asker>, goal: Goal) {
+    sim.sometimes(goal, true);
 }
 
 /// Fails at any restart, but has none in its first ten seconds. Then it allows them, or declares one.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seedbed::{Launch, Outcome, Sim};
+use seedbed::{Outcome, Sim};
 use seedbed_format::log::Entry;
 use seedbed_format::{Artifact, Digest, GroupId, StoredSchedule, Trace, Which};
 use seedbed_runner::{Build, Options, Runner};
@@ -129,11 +129,6 @@ fn a_divergence_among_huge_events_has_a_small_file_that_shows_it() {
     assert!(file.metadata().unwrap().len() < 1 << 20);
     let seedbed_format::Evidence::Diverged(found) = Trace::read(&file).unwrap().evidence else { panic!() };
     assert!(found.at.is_some() && found.first.entries != found.second.entries);
-}
-
-/// A helper of a scenario in another file, which no run reaches.
-pub fn note_a_late_reply<L: Launch>(sim: &mut Sim<L>) {
-    sim.sometimes("a late reply comes", true);
 }
 
 /// The first situation never comes about. Each other one does in every second seed.

@@ -8,7 +8,7 @@ use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::UseTree;
 
-use crate::sometimes::is;
+use crate::scan::is;
 
 /// The attributes that change no meaning.
 const REMARKS: [&str; 6] = ["doc", "allow", "expect", "warn", "deny", "rustfmt"];

@@ -1,4 +1,4 @@
-//! The items of a crate by name, each with the names and the checks in its code.
+//! The items of a crate by name, each with the names in its code.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -11,7 +11,7 @@ use syn::{
 };
 
 use crate::modules::{Source, conditions};
-use crate::sometimes::{Scan, is};
+use crate::scan::{Scan, is};
 
 /// A function, macro, constant, type or import.
 pub(super) struct Helper {
@@ -65,13 +65,13 @@ pub(super) struct Crate {
 impl Crate {
     pub fn new(sources: Vec<Source>) -> Self {
         let mut all = Self::default();
-        for Source { path, module, conditions, code } in sources {
-            all.add_items(&code.items, &path, &module, &conditions);
+        for Source { path, module, code } in sources {
+            all.add_items(&code.items, &path, &module);
         }
         all
     }
 
-    fn add_items(&mut self, items: &[Item], file: &Path, module: &[String], outer: &TokenStream) {
+    fn add_items(&mut self, items: &[Item], file: &Path, module: &[String]) {
         let mut functions = Vec::new();
         for item in items {
             let owner = match item {
@@ -97,7 +97,7 @@ impl Crate {
                         owner: owner.clone(),
                         hash: text.clone().map(super::hashes::exact),
                         former_hash: text.map(super::hashes::former),
-                        scan: Scan::of(quote!(#outer #own { #code }), &parameters),
+                        scan: Scan::of(quote!({ #code }), &parameters),
                     }
                 };
             let mut add = |name: &Ident, kind, attributes: &[&[Attribute]], visibility, code| {
@@ -192,8 +192,7 @@ impl Crate {
                 }
                 Item::Mod(it) => {
                     let Some((_, items)) = &it.content else { continue };
-                    let (inner, own) = ([module, &[it.ident.to_string()]].concat(), conditions(&it.attrs));
-                    self.add_items(items, file, &inner, &quote!(#outer #own));
+                    self.add_items(items, file, &[module, &[it.ident.to_string()]].concat());
                 }
                 _ => {}
             }
@@ -212,12 +211,8 @@ fn plain(code: impl ToTokens) -> Code {
 /// The signature and the body of a function.
 pub(super) fn function(Signature { generics, inputs, output, .. }: &Signature, body: &impl ToTokens) -> Code {
     let parameters = inputs.iter().filter_map(|input| match input {
-        FnArg::Typed(it) => match &*it.pat {
-            Pat::Ident(it) => Some(it.ident.to_string()),
-            // It has no name, but it has a place.
-            _ => Some(String::new()),
-        },
-        FnArg::Receiver(_) => None,
+        FnArg::Typed(it) if let Pat::Ident(it) = &*it.pat => Some(it.ident.to_string()),
+        _ => None,
     });
     let bounds = &generics.where_clause;
     (quote!(#generics (#inputs) #output #bounds; #body), parameters.collect())

@@ -12,7 +12,7 @@ use syn::ItemFn;
 
 use super::hashes;
 use super::items::{Crate, Helper, Kind, function};
-use crate::sometimes::{Form, Scan};
+use crate::scan::{Form, Scan};
 
 /// The traits that make a type a node.
 const OF_NODES: [&str; 4] = ["Node", "TokioNode", "BlockingNode", "Launch"];
@@ -34,8 +34,6 @@ pub(crate) struct Hashed {
 /// What names are followed for.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Aim<'a> {
-    /// Every `sometimes` that may be reached.
-    Checks,
     /// What a scenario may use, without entering these types of nodes, or anything of their configurations.
     Scenario { nodes: &'a BTreeSet<String>, configs: &'a BTreeSet<String> },
     /// What the nodes plainly use.
@@ -118,11 +116,10 @@ impl Crate {
         (scan, module): (&Scan, &[String]),
         types: &BTreeSet<String>,
     ) {
-        if aim != Aim::Checks && *form != Form::Method && meanings.iter().all(|it| it.hash.is_none()) {
+        if *form != Form::Method && meanings.iter().all(|it| it.hash.is_none()) {
             meanings.extend(self.written.get(name).into_iter().flatten());
         }
         match aim {
-            Aim::Checks => {}
             Aim::Scenario { nodes, configs } => {
                 let is_closed = nodes.contains(name) || configs.contains(name);
                 meanings.retain(|it| !(is_of(it, configs) || is_closed && it.kind == Kind::Type));
@@ -175,8 +172,6 @@ fn is_of(item: &Helper, types: &BTreeSet<String>) -> bool {
 mod tests {
     use std::path::Path;
 
-    use proc_macro2::TokenStream;
-
     use super::*;
     use crate::modules::Source;
 
@@ -201,9 +196,8 @@ mod tests {
         let [old, new] = [code, &code.replace(from, to)].map(|text| {
             let code = syn::parse_file(text).unwrap();
             let Some(syn::Item::Fn(scenario)) = code.items.last().cloned() else { unreachable!() };
-            let source =
-                Source { path: "0".into(), module: Vec::new(), conditions: TokenStream::new(), code };
-            Crate::new(vec![source]).read(&scenario, Path::new("0")).source.hash
+            let source = Source { path: "0".into(), module: Vec::new(), code };
+            Crate::new(vec![source]).read(&scenario, Path::new("0")).hash
         });
         old != new
     }

@@ -1,6 +1,6 @@
 //! The evidence that a scenario's passes were not empty, summed over its runs.
 
-use seedbed_format::{Coverage, GroupId};
+use seedbed_format::{Coverage, GroupId, Location};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How often a situation occurred.
@@ -27,6 +27,8 @@ pub(crate) struct Sum {
     pub unheard: BTreeMap<String, Reached>,
     /// The longest name of each, since a large run calls some by their ids, and whether it ever held.
     sometimes: BTreeMap<GroupId, (String, bool)>,
+    /// Those that every run which had them could have waived, and the places that demand them.
+    pub waivable: BTreeMap<String, Option<Location>>,
     faults: BTreeMap<String, bool>,
 }
 
@@ -38,6 +40,11 @@ impl Sum {
         merge(&mut self.unheard, &coverage.unheard, count);
         for (name, held) in &coverage.sometimes {
             let (longest, ever) = self.sometimes.entry(GroupId::of_sometimes(name)).or_default();
+            match coverage.waivable.get(name) {
+                None => _ = self.waivable.remove(longest),
+                Some(at) if longest.is_empty() => _ = self.waivable.insert(name.clone(), at.clone()),
+                Some(_) => {}
+            }
             if name.len() > longest.len() {
                 longest.clone_from(name);
             }

@@ -22,7 +22,6 @@ pub use failing::FailingRun;
 #[cfg(feature = "cli")]
 pub(crate) use groups::hash_of_run;
 pub(crate) use groups::{Example, FailureGroup};
-pub(crate) use objections::waiver_of;
 pub use objections::{Objection, ObjectionKind};
 pub use saved::{GroupExample, Saved};
 #[cfg(feature = "cli")]

@@ -131,7 +131,7 @@ impl Tally {
             all.push(
                 Objection::new(UnmetSometimes, format!("sometimes: {name}"), message)
                     .of(scenario)
-                    .with(waiver_of(name)),
+                    .with(self.advice_on_unmet(scenario, name)),
             );
         }
         for (scenario, name) in self.unmet_in_time() {
@@ -202,11 +202,16 @@ impl Tally {
         }
         all
     }
-}
 
-/// What to do about an unmet `sometimes`.
-pub(crate) fn waiver_of(name: &str) -> String {
-    format!(
-        "Run more seeds. If a helper has it only for other scenarios, add `sometimes_if_reached = [{name:?}]` to the attribute"
-    )
+    /// What to do about an unmet `sometimes`.
+    pub(crate) fn advice_on_unmet(&self, scenario: &str, name: &str) -> String {
+        let Some(place) = self.scenarios[scenario].coverage.waivable.get(name) else {
+            return "Run more seeds, or make the scenario bring it about. To accept it, list its id as a known failure".into();
+        };
+        let place = place.as_ref().map(|at| format!("It is at {at}. ")).unwrap_or_default();
+        format!(
+            "{place}No run had occasion to meet it. Run more seeds, or if none needs to, add `sometimes_if_reached = [{name:?}]` to \
+             the scenario's attribute"
+        )
+    }
 }

@@ -121,9 +121,10 @@ fn add_coverage(total: &mut Coverage, more: &Coverage) {
     ] {
         more.iter().for_each(|(name, count)| *total.entry(name.clone()).or_default() += count);
     }
-    for (total, more) in [(&mut total.sometimes, &more.sometimes), (&mut total.faults, &more.faults)] {
-        more.iter().for_each(|(name, held)| *total.entry(name.clone()).or_default() |= held);
-    }
+    total.add_sometimes(more);
+    more.faults
+        .iter()
+        .for_each(|(name, occurred)| *total.faults.entry(name.clone()).or_default() |= occurred);
     total.open_windows.extend(more.open_windows.iter().cloned());
     for (name, &measurement) in &more.measurements {
         if total.measurements.len() < Measurement::COUNT_MAX {

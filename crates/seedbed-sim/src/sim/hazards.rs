@@ -108,19 +108,17 @@ impl<L: Launch> Sim<L> {
     /// Resets the TCP connections between two nodes. The first finds them reset at once, and sends the other a
     /// [`Rst`](crate::tcp::Rst) for each. If both are one node, this resets the connections within it.
     ///
-    /// The line must find a connection in at least one run of a test or sweep, as for [`sometimes`](Self::sometimes).
+    /// A call that some run of a test or sweep reaches must find a connection in at least one, or it is an unmet
+    /// [`sometimes`](Self::sometimes).
     #[track_caller]
     pub fn reset_connections(&mut self, node: NodeId, peer: NodeId) {
         note!(self, "reset_connections({node:?}, {peer:?})");
-        let (id, line, mut has_any) = (self.action_id(), std::panic::Location::caller().line(), false);
+        let (id, at, mut has_any) = (self.action_id(), std::panic::Location::caller(), false);
         self.act(|world| has_any = world.reset_connections(node, peer, id));
         if has_any {
             self.world.turns.note_disturbance(node);
         }
-        self.inside(|sim| {
-            let demand = format!("the `reset_connections` in line {line} finds a connection");
-            *sim.coverage.sometimes.entry(demand).or_default() |= has_any;
-        });
+        self.inside(|sim| sim.note_reset(at.into(), has_any));
     }
 
     /// Crashes two nodes, and gives the next boot of each the other's address.

@@ -19,7 +19,7 @@ mod nodes;
 mod reached;
 pub(crate) mod responses;
 mod search;
-pub(crate) mod sometimes;
+mod sometimes;
 mod stepping;
 pub(crate) mod wait_names;
 pub(crate) mod waits;

@@ -1,17 +1,19 @@
-//! Which `sometimes` a run has reached.
+//! Which of its demands a run has reached.
 
-use std::collections::BTreeSet;
+use seedbed_format::Location;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The `sometimes` checks that a run has reached.
+/// What a run knows of its goals, beyond which of them have held.
+#[derive(Default)]
 pub(super) struct Reached {
+    /// Whether it has reached a `sometimes`.
     pub any: bool,
-    pub(super) literals: BTreeSet<String>,
-    /// Whether a name is written in the code. One that a run makes up cannot be declared.
-    pub(super) is_literal: fn(&str) -> bool,
-}
-
-impl Default for Reached {
-    fn default() -> Self {
-        Self { any: false, literals: BTreeSet::new(), is_literal: |_| false }
-    }
+    /// The scenarios whose functions it has entered.
+    pub scenarios: BTreeSet<&'static str>,
+    /// The `sometimes` that it has found false.
+    pub refuted: BTreeSet<String>,
+    /// The triggers of the `after_each` checks that it has reached.
+    pub triggers: BTreeSet<String>,
+    /// Where each `reset_connections` that it has reached stands, by the name of its demand.
+    pub resets: BTreeMap<String, Location>,
 }

@@ -1,11 +1,11 @@
 //! `after_each`: every time that one thing happens, another must follow in time.
 
 use super::handle::{Sim, failure};
-use super::sometimes::COMPUTED_TRIGGER;
 use crate::alarm_purpose::Purpose;
 use crate::condition::flaw::Flaw;
 use crate::condition::interface::{Alarmed, Condition};
 use crate::condition::times::Momentary;
+use crate::goals::trigger_of;
 use crate::interest::{Interest, Subscribers};
 use crate::monitor::{Monitor, Review, Seen};
 use crate::process::Launch;
@@ -57,7 +57,7 @@ where
         let Self { sim, name, location, trigger, response } = self;
         note!(sim, "after_each({name}, {}).within({limit:?})", trigger.in_full());
         sim.incomplete.pop();
-        sim.inside(|sim| sim.meet_if_undeclared(&trigger_of(&name), COMPUTED_TRIGGER));
+        sim.note_trigger(&name);
         if !sim.refuse_if_empty(&name, &trigger, &location) {
             sim.monitor(Responses {
                 name,
@@ -73,11 +73,6 @@ where
             });
         }
     }
-}
-
-/// The name under which a trigger is demanded.
-fn trigger_of(check: &str) -> String {
-    format!("the trigger of `{check}`")
 }
 
 /// The monitor of one `after_each`.

@@ -1,32 +1,33 @@
-//! Things that must be true in at least one run.
-//!
-//! A name that no run reaches is known only if the scenario's attribute has it. So runs check that declaration: once a
-//! literal name has been reached it must be declared, and it cannot go silent later.
+//! Which of its [goals](crate::goals) a run has met.
 
 use super::handle::Sim;
+use super::reached::Reached;
 use crate::Launch;
-use seedbed_format::Coverage;
-
-/// What the attribute demands if the code has a `sometimes` whose name it cannot read. Any undeclared name meets it.
-#[doc(hidden)]
-pub const COMPUTED_SOMETIMES: &str = "any `sometimes` with a computed name";
-/// The same for an `after_each`.
-#[doc(hidden)]
-pub const COMPUTED_TRIGGER: &str = "any `after_each` with a computed name";
+use crate::goals::{COMPUTED_TRIGGER, DEMANDS, Declared, trigger_of};
+use crate::panics::sites;
+use seedbed_format::{Coverage, Location};
+use std::collections::BTreeSet;
 
 impl<L: Launch> Sim<L> {
     /// Notes something that must be true in at least one run of a test or sweep.
     ///
+    /// In the scenario's own function, the goal may be just its name: a literal, a constant, or a `format!`, which makes a
+    /// [case](crate::goals::Goal::case). Any other code is given it by the scenario, which makes it with [`goal!`](crate::goal!).
+    ///
     /// # Panics
     /// If the run has over 50,000 different names, which no verdict could hold.
     #[track_caller]
-    pub fn sometimes(&mut self, name: &str, holds: bool) {
+    pub fn sometimes(&mut self, goal: impl Declared, holds: bool) {
+        let (goal, case) = goal.names();
+        let name = case.unwrap_or(goal.name());
         self.sometimes.any = true;
-        if (self.sometimes.is_literal)(name) {
-            self.sometimes.literals.insert(name.into());
+        if name != goal.name() {
+            self.coverage.sometimes.insert(goal.name().into(), true);
         }
-        self.meet_if_undeclared(name, COMPUTED_SOMETIMES);
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
+        if !holds {
+            self.sometimes.refuted.insert(name.into());
+        }
         let limit = Coverage::SOMETIMES_MAX;
         assert!(
             self.coverage.sometimes.len() <= limit,
@@ -34,36 +35,48 @@ impl<L: Launch> Sim<L> {
         );
     }
 
-    /// Meets the demand for a `computed` name, if the scenario has it, and this name is new to the run.
-    pub(super) fn meet_if_undeclared(&mut self, name: &str, computed: &str) {
-        if !self.coverage.sometimes.contains_key(name)
-            && let Some(is_met) = self.coverage.sometimes.get_mut(computed)
-        {
-            *is_met = true;
-        }
+    /// The attribute calls this first in a scenario's function, so a scenario that calls another takes on its goals.
+    #[doc(hidden)]
+    pub fn take_on_goals_of(&mut self, scenario: &'static str) {
+        self.inside(|sim| sim.sometimes.scenarios.insert(scenario));
     }
 
-    /// Notes the names that the scenario has, whether or not this run reaches them.
-    pub(crate) fn declare_sometimes(
-        &mut self,
-        demanded: &[&str],
+    pub(super) fn note_trigger(&mut self, check: &str) {
+        self.inside(|sim| sim.sometimes.triggers.insert(trigger_of(check)));
+    }
+
+    /// Demands that the `reset_connections` at this place finds a connection. Its name outlives the edits of other statements.
+    pub(super) fn note_reset(&mut self, at: Location, has_connection: bool) {
+        let site = sites::name_of(&at).unwrap_or_else(|| format!("{}:{}:{}", at.file, at.line, at.column));
+        let name = format!("the `reset_connections` at the site {site} finds a connection");
+        *self.coverage.sometimes.entry(name.clone()).or_default() |= has_connection;
+        self.sometimes.resets.insert(name, at);
+    }
+
+    /// Adds the goals that the run has not reached to its coverage, and takes out the `waived` names that it has not reached.
+    pub(crate) fn settle_goals(
+        &self,
+        coverage: &mut Coverage,
+        scenario: &str,
+        listed: &[&str],
         waived: &[&str],
-        is_literal: fn(&str) -> bool,
     ) {
-        self.sometimes.is_literal = is_literal;
-        let demanded = demanded.iter().filter(|name| !waived.contains(name));
-        self.coverage.sometimes.extend(demanded.map(|&name| (name.into(), false)));
-    }
-
-    /// Says which edit the attribute needs, if the run has reached names that it lacks.
-    pub(crate) fn undeclared_sometimes(&self, declared: &[&str], scenario: &str) -> Option<String> {
-        let names =
-            Vec::from_iter(self.sometimes.literals.iter().filter(|name| !declared.contains(&name.as_str())));
-        (!names.is_empty()).then(|| {
-            format!(
-                "`{scenario}` reaches a `sometimes` that its attribute cannot see, so nothing would notice if no run \
-                 reached it any more. Add `sometimes = {names:?}` to the attribute"
-            )
-        })
+        let Reached { scenarios, refuted, triggers, resets, .. } = &self.sometimes;
+        let own = DEMANDS.iter().filter(|(owner, _)| *owner == scenario || scenarios.contains(owner));
+        let declared =
+            BTreeSet::from_iter(own.map(|(_, name)| name()).chain(listed.iter().map(|&it| it.into())));
+        for name in &declared {
+            *coverage.sometimes.entry(name.clone()).or_default() |=
+                name == COMPUTED_TRIGGER && !triggers.is_subset(&declared);
+        }
+        // Any other that is false has had no occasion to hold, as a stock check with nothing to judge has not.
+        coverage.sometimes.retain(|name, held| {
+            let is_unreached = !*held && !refuted.contains(name) && !triggers.contains(name);
+            let is_waived = is_unreached && waived.contains(&name.as_str());
+            if is_unreached && !is_waived {
+                coverage.waivable.insert(name.clone(), resets.get(name).cloned());
+            }
+            !is_waived
+        });
     }
 }

@@ -220,26 +220,6 @@ fn a_panic_ends_only_the_process() {
 }
 
 #[test]
-fn a_run_that_fails_must_declare_its_sometimes_too() {
-    use seedbed_sim::{Faults, Scenario, Stage, Unsealed, execute};
-    let body = |stage: Stage<'_>| {
-        stage.play_declaring(
-            &[],
-            &[],
-            |_| true,
-            |sim: &mut seedbed_sim::Sim<Puppet>| {
-                sim.sometimes("a retry", true);
-                sim.check("known", false)
-            },
-        )
-    };
-    let scenario = Scenario { name: "test", parameters: Vec::new, faults: Faults::empty(), body };
-    let ending =
-        execute(&scenario, &attempt(1, Strategy::Guided, Choices::Strategy), Box::new(Unsealed(drop)));
-    assert!(matches!(ending.conclusion, seedbed_format::Conclusion::Rejected(_)), "{:?}", ending.conclusion);
-}
-
-#[test]
 fn a_value_that_stays_wrong_hides_no_other_half_of_an_or_at_any_depth() {
     use seedbed_sim::{Condition, event};
     let (ending, _) = play_until(Until::End, |sim| {

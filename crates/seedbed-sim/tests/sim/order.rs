@@ -224,7 +224,7 @@ fn only_the_scenario_ends_its_pause_even_of_a_node_that_is_down() {
         for _ in 0..20 {
             sim.run_for(secs(1))?;
             let was_up = sim.view().is_up(ada);
-            sim.sometimes(if was_up { "up" } else { "down" }, true);
+            sim.sometimes(seedbed_sim::Goal::declared(if was_up { "up" } else { "down" }), true);
             sim.pause(ada);
             let boots = sim.view().boots(ada);
             sim.run_for(secs(5))?;

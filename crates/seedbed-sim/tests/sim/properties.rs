@@ -129,6 +129,7 @@ fn so_is_a_reset_that_finds_no_connection() {
         sim.reset_connections(ada, bob);
         sim.run_for(secs(1))
     });
-    let demand = format!("the `reset_connections` in line {} finds a connection", line!() - 3);
-    assert_eq!(ending.coverage.sometimes, [(demand, false)].into());
+    let (demand, at) = ending.coverage.waivable.first_key_value().unwrap();
+    assert_eq!(at.as_ref().unwrap().line, line!() - 4);
+    assert_eq!(ending.coverage.sometimes, [(demand.clone(), false)].into());
 }

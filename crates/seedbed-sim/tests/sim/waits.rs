@@ -70,7 +70,7 @@ fn sometimes_holds_if_it_ever_did() {
     let ending = play(|sim| {
         [("once", true), ("once", false), ("not", false)]
             .into_iter()
-            .for_each(|(name, holds)| sim.sometimes(name, holds));
+            .for_each(|(name, holds)| sim.sometimes(seedbed_sim::Goal::declared(name), holds));
         Ok(())
     });
     assert_eq!(ending.coverage.sometimes, [("once".into(), true), ("not".into(), false)].into());

@@ -23,9 +23,10 @@ use crate::discovery::Network;
 use environment::Environment;
 use examples::Examples;
 use red::{Red, warn};
-pub use seedbed_host::{is_literal, linkme, register};
+pub use seedbed_host::{linkme, register};
 pub use seedbed_sim::panics::sites::{SOURCES, Sources};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
+pub use seedbed_sim::{demand, goals};
 pub use test::Test;
 use unshrunk::Unshrunk;
 

@@ -31,6 +31,7 @@ fn duplicate_overtakes_tail(sim: &mut Sim<Larkspur>) -> Outcome {
 race!(duplicate_overtakes_tail, [], a_duplicate_part_does_not_complete_a_reply, a_duplicate_part_exposes_counting_it,
     "duplicate-part-counted" => "reply-whole");
 
+#[seedbed::scenario(faults = [reorder, duplicate], params(defect = "none"))]
 fn restart_mid_reply(sim: &mut Sim<Larkspur>) -> Outcome {
     let node = quiet(sim)?;
     let mut sim = Kit::new(sim);

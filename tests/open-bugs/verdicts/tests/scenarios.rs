@@ -146,33 +146,3 @@ fn polls(sim: &mut Sim<Slow>) -> Outcome {
     sim.check("it is ready", sim.view().published(ada, "ready") == Some(true))
 }
 
-#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
-struct Buffer(Vec<u8>);
-
-impl std::fmt::Debug for Buffer {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Buffer").field("bytes", &self.0).field("capacity", &self.0.capacity()).finish()
-    }
-}
-
-struct Buffers;
-
-impl Node for Buffers {
-    type Config = usize;
-    type Command = ();
-    type Event = Buffer;
-
-    fn boot(&capacity: &usize, cx: &mut Context<Buffer>) -> Self {
-        cx.emit(&Buffer(Vec::with_capacity(capacity)));
-        Self
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<Buffer>, _: SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario(params(capacity = 0))]
-fn buffers(sim: &mut Sim<Buffers>) -> Outcome {
-    let capacity = sim.param("capacity")?;
-    sim.start("ada", capacity);
-    sim.never("it has bytes", event!(Buffer(bytes) if !bytes.is_empty())).during(secs(1))
-}

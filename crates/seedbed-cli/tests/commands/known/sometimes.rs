@@ -1,4 +1,4 @@
-//! A `sometimes` is demanded wherever it stands, and runs check what the attribute has declared.
+//! A `sometimes` is demanded however it is written, of exactly the scenarios that declare it.
 
 use seedbed::prelude::*;
 use serde_json::json;
@@ -6,78 +6,190 @@ use serde_json::json;
 use crate::fixture::Project;
 use crate::planted::{Asker, Flaw};
 
-mod helpers {
-    use super::*;
-
-    pub fn note_restart(sim: &mut Sim<Asker>, has_restarted: bool) {
-        if has_restarted {
-            sim.sometimes("renamed", true);
-        }
-    }
-
-    /// No attribute can see this name, as none can see those of another crate.
-    pub fn note_unseen(sim: &mut Sim<Asker>) {
-        const NAMES: [&str; 1] = ["unseen"];
-        sim.sometimes(NAMES[0], true);
-    }
+fn note(sim: &mut Sim<Asker>, goal: Goal) {
+    sim.sometimes(goal, true);
 }
-
-use helpers::note_restart as note;
 
 macro_rules! note_in_a_macro {
     ($sim:ident) => {
-        $sim.sometimes("in a macro", true)
+        $sim.sometimes(goal!("in a macro"), true)
     };
 }
 
-#[seedbed::scenario]
-fn hides_its_checks(sim: &mut Sim<Asker>) -> Outcome {
+mod names {
+    pub const ONE: &str = "a constant";
+    pub static MANY: [&str; 2] = ["unused", "in an array"];
+    pub const CHECK: &str = "constant";
+}
+
+#[seedbed::scenario(params(reaches = false))]
+fn writes_every_form(sim: &mut Sim<Asker>) -> Outcome {
+    fn nested(sim: &mut Sim<Asker>) {
+        sim.sometimes("in a nested function", true);
+    }
     let ada = sim.start("ada", Flaw::None);
-    sim.run_for(secs(1))?;
-    let is_down = !sim.view().is_up(ada);
-    note(sim, is_down);
-    if is_down {
+    let (reaches, is_even) = (sim.param("reaches")?, sim.seed().is_multiple_of(2));
+    sim.sometimes(if reaches && is_even { "rare" } else { "common" }, true);
+    if reaches {
+        note(sim, goal!("in a helper"));
         note_in_a_macro!(sim);
+        nested(sim);
         Sim::sometimes(sim, "by its path", true);
+        sim.sometimes(names::ONE, true);
+        sim.sometimes(names::MANY[1], true);
+        assert_eq!(sim.sometimes(concat!("in a macro's ", "arguments"), true), ());
+        sim.sometimes(&format!("seed {} is reached", sim.seed()), true);
+        for goal in [goal!("first of two"), goal!("second of two")] {
+            sim.sometimes(goal, true);
+        }
+        let up = move |_| state("up", move |view| view.is_up(ada));
+        sim.after_each(names::CHECK, event!(_), up).within(secs(1));
+        sim.after_each(&format!("computed {}", 1), event!(_), up).within(secs(1));
+        sim.command(ada, sim.view().address(ada));
     }
-    Ok(())
-}
-
-#[seedbed::scenario(sometimes_if_reached = ["renamed"])]
-fn shares_a_helper(sim: &mut Sim<Asker>) -> Outcome {
-    sim.start("ada", Flaw::None);
-    helpers::note_restart(sim, false);
-    sim.sometimes(&format!("made up in seed {}", sim.seed()), true);
-    Ok(())
+    #[cfg(not(test))]
+    sim.sometimes("compiled out", true);
+    if cfg!(not(test)) && reaches {
+        sim.sometimes("ruled out", true);
+    } else if cfg!(test) {
+        sim.sometimes("ruled in", reaches);
+    } else {
+        note(sim, goal!("ruled out by an earlier branch"));
+    }
+    sim.run_for(secs(1))
 }
 
 #[test]
-fn a_check_in_a_macro_or_behind_a_path_or_a_shared_helper_is_demanded_unless_it_is_waived() {
+fn every_goal_of_a_scenario_is_unmet_until_a_run_meets_it() {
     let project = Project::new();
-    let said = project.run("hides_its_checks --seeds 0..2").exits(100);
-    assert_eq!(said.last("summary")["unmet"], json!(["by its path", "in a macro", "renamed"]));
-    said.says(r#"`sometimes_if_reached = ["renamed"]`"#);
-    project.run("shares_a_helper --seeds 0..2").exits(0);
+    let said = project.run("writes_every_form --seeds 0..2").exits(100);
+    let unmet = [
+        "a constant",
+        "any `after_each` with a computed name",
+        "by its path",
+        "first of two",
+        "in a helper",
+        "in a macro",
+        "in a macro's arguments",
+        "in a nested function",
+        "in an array",
+        "rare",
+        "ruled in",
+        "second of two",
+        "seed {} is reached",
+        "the trigger of `constant`",
+    ];
+    assert_eq!(said.last("summary")["unmet"], json!(unmet));
+    project.run("writes_every_form --seeds 0..2 --set reaches=true").exits(0);
 }
 
 #[seedbed::scenario]
-fn reaches_an_undeclared_name(sim: &mut Sim<Asker>) -> Outcome {
-    helpers::note_unseen(sim);
+fn has_a_namesake_of_a_helper(sim: &mut Sim<Asker>) -> Outcome {
+    let note = |text: &str| text.len();
+    sim.check("long", note("hello") == 5)
+}
+
+#[seedbed::scenario(sometimes_if_reached = ["waived"], params(reaches = false))]
+fn waives_a_goal(sim: &mut Sim<Asker>) -> Outcome {
+    sim.start("ada", Flaw::None);
+    if sim.param("reaches")? {
+        sim.sometimes("waived", false);
+    }
     Ok(())
 }
 
-#[seedbed::scenario(sometimes = ["unseen"])]
-fn reaches_a_declared_name(sim: &mut Sim<Asker>) -> Outcome {
-    helpers::note_unseen(sim);
+#[seedbed::scenario(params(reaches = false))]
+fn calls_a_scenario(sim: &mut Sim<Asker>) -> Outcome {
+    waives_a_goal(sim)
+}
+
+#[seedbed::scenario]
+fn has_cases(sim: &mut Sim<Asker>) -> Outcome {
+    let goal = goal!("a seed is even");
+    sim.sometimes(goal.case(format!("seed {} is even", sim.seed())), sim.seed().is_multiple_of(2));
     Ok(())
 }
 
 #[test]
-fn a_run_that_reaches_an_undeclared_name_is_refused_with_the_edit_that_it_needs() {
+fn a_goal_is_demanded_of_the_scenarios_that_run_its_function_and_of_no_other() {
     let project = Project::new();
-    for strategy in ["guided", "exhaustive"] {
-        let run = |scenario| project.run(&format!("{scenario} --seeds 0..2 --strategy {strategy}"));
-        run("reaches_an_undeclared_name").exits(2).says(r#"Add `sometimes = ["unseen"]`"#);
-        run("reaches_a_declared_name").exits(0);
+    project.run("has_a_namesake_of_a_helper --seeds 0..2").exits(0);
+    project.run("waives_a_goal --seeds 0..2").exits(0);
+    for (run, unmet) in [
+        ("waives_a_goal --set reaches=true", "waived"),
+        ("calls_a_scenario", "waived"),
+        ("calls_a_scenario --strategy exhaustive", "waived"),
+        ("has_cases", "seed 1 is even"),
+    ] {
+        let said = project.run(&format!("{run} --seeds 0..2")).exits(100);
+        assert_eq!(said.last("summary")["unmet"], json!([unmet]), "{run}");
     }
+}
+
+/// Has a demand that nothing meets, as the discovery kit has for a node that sends no datagram.
+struct Idle;
+
+impl seedbed::Monitor<u32> for Idle {
+    fn observe(&mut self, _: &seedbed::Seen<'_, u32>, _: &mut seedbed::Review<'_>) {}
+
+    fn report(&self, coverage: &mut seedbed::Coverage) {
+        coverage.sometimes.insert("it has \"occasion\" to judge".into(), false);
+    }
+}
+
+fn has_every_kind_of_demand(sim: &mut Sim<Asker>, goals: [Goal; 2]) -> Outcome {
+    sim.start("ada", Flaw::None);
+    sim.monitor(Idle);
+    sim.after_each("never triggered", event!(_), |_| event!(_)).within(secs(1));
+    if sim.seed() == 1 {
+        sim.sometimes(goals[1], false);
+    }
+    sim.run_for(secs(1))
+}
+
+#[seedbed::scenario]
+fn needs_advice(sim: &mut Sim<Asker>) -> Outcome {
+    has_every_kind_of_demand(sim, [goal!("never reached"), goal!("never true")])
+}
+
+#[seedbed::scenario(sometimes_if_reached = [
+    "it has \"occasion\" to judge", "never reached", "never true", "the trigger of `never triggered`",
+])]
+fn waives_everything(sim: &mut Sim<Asker>) -> Outcome {
+    has_every_kind_of_demand(sim, [goal!("never reached"), goal!("never true")])
+}
+
+#[test]
+fn a_waiver_is_advised_exactly_where_it_works_and_listing_the_id_works_for_the_rest() {
+    let project = Project::new();
+    let unmet = |said: &crate::fixture::Said| -> Vec<String> {
+        serde_json::from_value(said.last("summary")["unmet"].clone()).unwrap()
+    };
+    let before = project.run("needs_advice --seeds 0..3").exits(100);
+    let after = project.run("waives_everything --seeds 0..3").exits(100).says("list its id");
+    assert_eq!(unmet(&before).len(), 4);
+    assert_eq!(unmet(&after), ["never true", "the trigger of `never triggered`"]);
+    for name in unmet(&before) {
+        let is_advised = before.stderr.contains(&format!("`sometimes_if_reached = [{name:?}]`"));
+        assert_eq!(is_advised, !unmet(&after).contains(&name), "{name}");
+    }
+    let entry = |id| format!("[[known]]\ngroup = {id}\nreason = 'accepted'\n");
+    let known = String::from_iter(after.last("summary")["unmet_ids"].as_array().unwrap().iter().map(entry));
+    std::fs::write(project.path("known.toml"), known).unwrap();
+    project.run("waives_everything --seeds 0..3 --known known.toml").exits(0);
+}
+
+#[seedbed::scenario]
+fn resets_twice_on_one_line(sim: &mut Sim<Asker>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", Flaw::None), sim.start("bob", Flaw::None));
+    _ = (sim.reset_connections(ada, bob), sim.reset_connections(bob, ada));
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn each_reset_has_a_demand_whose_name_has_no_line_and_whose_advice_has() {
+    let said = Project::new().run("resets_twice_on_one_line --seeds 0..2").exits(100);
+    let said = said.says(&format!("known/sometimes.rs:{}", line!() - 7)).says("sometimes_if_reached");
+    let unmet = said.last("summary")["unmet"].as_array().unwrap().clone();
+    assert!(unmet.len() == 2 && unmet.iter().all(|name| !name.to_string().contains(".rs")), "{unmet:?}");
 }

@@ -224,6 +224,7 @@ fn verdict(run: u64) -> Verdict {
             reached: [("a race".into(), 3)].into(),
             exercised: [("answered-once".into(), 8)].into(),
             sometimes: [("a retry".into(), true)].into(),
+            waivable: Default::default(),
         },
         ..Trace::decode(trace(run)).unwrap().verdict().0
     }

@@ -1,0 +1,207 @@
+//! Declares the names that a scenario's function gives to `sometimes` and `after_each`, each where it stands.
+//!
+//! A name that is written out is wrapped in `goal!`, and the compiler does the rest. Any other is left as it is, so a
+//! `sometimes` compiles only if it is given a `Goal`. This reads tokens, so that it also finds calls in a macro's arguments.
+
+use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
+use quote::{ToTokens, quote, quote_spanned};
+use syn::parse::{ParseStream, Parser};
+use syn::spanned::Spanned;
+use syn::{Expr, FnArg, ItemFn, Lit, Macro, Pat, Stmt, Token};
+
+use crate::scan::{is, present_statement};
+
+/// The function of the scenario that has this name, with its goals declared.
+pub(crate) fn declared_in(function: &ItemFn, scenario: &str) -> TokenStream {
+    let ItemFn { attrs, vis, sig, block, .. } = function;
+    let sim = sig.inputs.first().and_then(|input| match input {
+        FnArg::Typed(input) if let Pat::Ident(name) = &*input.pat => Some(&name.ident),
+        _ => None,
+    });
+    let (owner, entry) = (owner(scenario), sim.map(|sim| quote!(#sim.take_on_goals_of(#scenario);)));
+    let statements = rewrite(TokenStream::from_iter(block.stmts.iter().map(ToTokens::to_token_stream)));
+    let (inner, outer): (Vec<_>, Vec<_>) =
+        attrs.iter().partition(|it| matches!(it.style, syn::AttrStyle::Inner(_)));
+    let body = quote_spanned!(block.span()=> { #(#inner)* #owner #entry #statements });
+    quote!(#(#outer)* #vis #sig #body)
+}
+
+/// The constant that tells `goal!` whose goal it makes. Its name is what the compiler says where there is none.
+fn owner(scenario: &str) -> TokenStream {
+    quote!(#[allow(dead_code)] const WRITE_THE_GOAL_IN_A_SCENARIO_AND_PASS_IT_HERE: &str = #scenario;)
+}
+
+fn rewrite(code: TokenStream) -> TokenStream {
+    let tokens = Vec::from_iter(code);
+    let mut rewritten = TokenStream::new();
+    // The predicates under which an earlier branch of the present `if` is taken for certain.
+    let mut taken = Vec::new();
+    for (index, token) in tokens.iter().enumerate() {
+        let TokenTree::Group(group) = token else {
+            rewritten.extend([token.clone()]);
+            continue;
+        };
+        let (before, mut inner) = (&tokens[..index], rewrite(group.stream()));
+        match group.delimiter() {
+            Delimiter::Parenthesis => inner = with_declared_name(before, inner.clone()).unwrap_or(inner),
+            Delimiter::Brace => {
+                let terms = terms_of_if(before);
+                let needed = Vec::from_iter(terms.iter().flatten());
+                // The goals of a branch that `cfg!` rules out are nobody's.
+                if !(needed.is_empty() && taken.is_empty()) && inner.to_string().contains("goal") {
+                    let nobody = owner("");
+                    inner = quote!(#[cfg(any(#(not(#needed),)* #(#taken),*))] #nobody #inner);
+                }
+                if !tokens.get(index + 1).is_some_and(|next| is(next, "else")) {
+                    taken.clear();
+                } else if !terms.is_empty() && needed.len() == terms.len() {
+                    taken.push(quote!(all(#(#needed),*)));
+                }
+            }
+            Delimiter::Bracket | Delimiter::None => {}
+        }
+        let mut copy = Group::new(group.delimiter(), inner);
+        copy.set_span(group.span());
+        rewritten.extend([TokenTree::Group(copy)]);
+    }
+    rewritten
+}
+
+/// The arguments of a call that follows these tokens, if it is of one of the two methods.
+fn with_declared_name(before: &[TokenTree], arguments: TokenStream) -> Option<TokenStream> {
+    let [.., mark, method] = without_turbofish(before) else { return None };
+    let has_receiver = is(mark, ":");
+    let declare = match method {
+        _ if !(has_receiver || is(mark, ".")) => return None,
+        _ if is(method, "sometimes") => declare_goal,
+        _ if is(method, "after_each") => declare_trigger,
+        _ => return None,
+    };
+    let parser = |input: ParseStream<'_>| {
+        let receiver =
+            if has_receiver { Some((input.parse::<Expr>()?, input.parse::<Token![,]>()?)) } else { None };
+        let (receiver, comma) = receiver.unzip();
+        let (mut name, next) = (input.parse::<Expr>()?, input.parse::<Token![,]>()?);
+        // With fewer arguments it is a method of the user's own.
+        let ahead = input.fork();
+        if !(is(method, "after_each")
+            && ahead.parse::<Expr>().is_ok()
+            && ahead.parse::<Option<Token![,]>>().is_ok()
+            && ahead.is_empty())
+        {
+            each_value(&mut name, declare);
+        }
+        let rest = input.parse::<TokenStream>()?;
+        Ok(quote!(#receiver #comma #name #next #rest))
+    };
+    parser.parse2(arguments).ok()
+}
+
+/// Rewrites the value of an expression, or that of each of its branches.
+fn each_value(name: &mut Expr, declare: fn(&Expr) -> Option<TokenStream>) {
+    let of_block = |block: &mut syn::Block| {
+        if let Some(Stmt::Expr(value, None)) = block.stmts.last_mut() {
+            each_value(value, declare);
+        }
+    };
+    match name {
+        Expr::Group(it) => each_value(&mut it.expr, declare),
+        Expr::Paren(it) => each_value(&mut it.expr, declare),
+        Expr::Block(it) => of_block(&mut it.block),
+        Expr::If(it) => {
+            of_block(&mut it.then_branch);
+            it.else_branch.iter_mut().for_each(|(_, other)| each_value(other, declare));
+        }
+        Expr::Match(it) => it.arms.iter_mut().for_each(|arm| each_value(&mut arm.body, declare)),
+        _ => {
+            if let Some(declared) = declare(name) {
+                *name = Expr::Verbatim(declared);
+            }
+        }
+    }
+}
+
+fn declare_goal(name: &Expr) -> Option<TokenStream> {
+    if is_constant(name) {
+        return Some(quote_spanned!(name.span()=> ::seedbed::goal!(#name)));
+    }
+    let template = format_call(name)?.tokens.clone().into_iter().take_while(|it| !is(it, ","));
+    let template = TokenStream::from_iter(template);
+    Some(quote!(::seedbed::goal!(#template).case(#name)))
+}
+
+fn declare_trigger(name: &Expr) -> Option<TokenStream> {
+    let demand = if is_constant(name) {
+        quote!(::seedbed::harness::goals::trigger_of(#name))
+    } else {
+        quote!(::seedbed::harness::goals::COMPUTED_TRIGGER.into())
+    };
+    // A block would drop the name's temporaries before the call.
+    Some(quote!(({ ::seedbed::harness::demand!(#demand); }, #name).1))
+}
+
+/// Whether it is a literal or a constant. A mistake either way is the compiler's error, and never a name that goes unknown.
+fn is_constant(name: &Expr) -> bool {
+    match name {
+        Expr::Lit(it) => matches!(it.lit, Lit::Str(_) | Lit::Int(_)),
+        Expr::Path(it) => {
+            it.path.segments.last().is_some_and(|last| !last.ident.to_string().contains(char::is_lowercase))
+        }
+        Expr::Macro(it) => it.mac.path.is_ident("concat") || it.mac.path.is_ident("stringify"),
+        Expr::Index(it) => is_constant(&it.expr) && is_constant(&it.index),
+        Expr::Reference(it) => is_constant(&it.expr),
+        Expr::Group(it) => is_constant(&it.expr),
+        _ => false,
+    }
+}
+
+/// The call in `&format!(…)` or `format!(…).as_str()`.
+fn format_call(name: &Expr) -> Option<&Macro> {
+    match name {
+        Expr::Macro(it) if it.mac.path.is_ident("format") => Some(&it.mac),
+        Expr::Reference(it) => format_call(&it.expr),
+        Expr::MethodCall(it) if it.method == "as_str" => format_call(&it.receiver),
+        _ => None,
+    }
+}
+
+/// The tokens before the `::<…>` that these end with, or all of them.
+fn without_turbofish(tokens: &[TokenTree]) -> &[TokenTree] {
+    let mut depth = 0;
+    for (index, token) in tokens.iter().enumerate().rev() {
+        let before = &tokens[..index];
+        depth += i32::from(is(token, ">") && !before.last().is_some_and(|it| is(it, "-")));
+        depth -= i32::from(is(token, "<"));
+        if depth <= 0 {
+            let (rest, colons) = before.split_at(index.saturating_sub(2));
+            return if depth == 0 && is(token, "<") && colons.iter().all(|it| is(it, ":")) {
+                rest
+            } else {
+                tokens
+            };
+        }
+    }
+    tokens
+}
+
+/// For each term of `if a && b`, the predicate under which it holds, if it is `cfg!(…)` or `!cfg!(…)`.
+fn terms_of_if(before_block: &[TokenTree]) -> Vec<Option<TokenStream>> {
+    let statement = present_statement(before_block);
+    let Some(keyword) = statement.iter().rposition(|token| is(token, "if")) else { return Vec::new() };
+    let condition = &statement[keyword + 1..];
+    // A guard's `=>` ends its condition, and `||` lets the block be reached without a term.
+    if condition
+        .windows(2)
+        .any(|pair| [("|", "|"), ("=", ">")].iter().any(|(a, b)| is(&pair[0], a) && is(&pair[1], b)))
+    {
+        return Vec::new();
+    }
+    let predicate = |term: &[TokenTree]| match term {
+        [name, bang, TokenTree::Group(inner)] if is(name, "cfg") && is(bang, "!") => Some(inner.stream()),
+        [not, name, bang, TokenTree::Group(inner)] if is(not, "!") && is(name, "cfg") && is(bang, "!") => {
+            Some(quote!(not #inner))
+        }
+        _ => None,
+    };
+    condition.split(|token| is(token, "&")).filter(|term| !term.is_empty()).map(predicate).collect()
+}

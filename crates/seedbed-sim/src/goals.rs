@@ -1,0 +1,99 @@
+//! Goals: what must be true in at least one run.
+//!
+//! A `sometimes` that no run reaches leaves no trace in any run, so its name must be known beforehand. Each `goal!` puts
+//! its name and its scenario's in a table that the linker gathers. It compiles only inside a scenario's function, where the
+//! attribute defines that name. So the compiler decides what is declared, `cfg`s and macros included.
+
+/// Every name that a scenario's function declares, with the scenario's own.
+#[linkme::distributed_slice]
+pub static DEMANDS: [(&str, fn() -> String)];
+
+/// What the attribute demands for an `after_each` whose name only a run can tell. Any undeclared name meets it.
+pub const COMPUTED_TRIGGER: &str = "any `after_each` with a computed name";
+
+/// The name of the demand that an `after_each` is triggered.
+pub fn trigger_of(check: &str) -> String {
+    format!("the trigger of `{check}`")
+}
+
+/// Something that must be true in at least one run of a test or sweep. [`goal!`](crate::goal!) makes it, and
+/// [`Sim::sometimes`](crate::Sim::sometimes) judges it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Goal(&'static str);
+
+impl Goal {
+    /// Only the caller can see to it that the name is demanded of runs that do not reach it.
+    #[doc(hidden)]
+    pub fn declared(name: &'static str) -> Self {
+        Self(name)
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        self.0
+    }
+
+    /// One case of this goal, whose name a run makes up. Some run must reach a case, and each case that is reached must hold
+    /// in some run. Nothing knows of a case that no run makes, so give a goal of its own to any that must occur.
+    pub fn case(self, name: impl Into<String>) -> GoalCase {
+        GoalCase { goal: self, name: name.into() }
+    }
+}
+
+/// What [`Goal::case`] gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GoalCase {
+    goal: Goal,
+    name: String,
+}
+
+/// A [`Goal`], or a case of one.
+#[diagnostic::on_unimplemented(
+    message = "a `sometimes` needs a `Goal` here, so that its scenario knows of it even if no run reaches it",
+    label = "this is a `{Self}`",
+    note = "write `goal!(\"its name\")` in the scenario's own function, and pass that `seedbed::Goal` here",
+    note = "for names that a run makes up, pass `goal.case(name)`"
+)]
+pub trait Declared {
+    /// The goal's name, and that of the case.
+    #[doc(hidden)]
+    fn names(&self) -> (Goal, Option<&str>);
+}
+
+impl Declared for Goal {
+    fn names(&self) -> (Goal, Option<&str>) {
+        (*self, None)
+    }
+}
+
+impl Declared for GoalCase {
+    fn names(&self) -> (Goal, Option<&str>) {
+        (self.goal, Some(&self.name))
+    }
+}
+
+/// Declares a [`Goal`](crate::goals::Goal) of the scenario in whose function it stands, for a helper to judge.
+///
+/// It is unmet unless it holds in some run, whether or not any run comes to this line. Its name is a literal or a constant.
+#[macro_export]
+macro_rules! goal {
+    ($name:expr $(,)?) => {{
+        const __SEEDBED_GOAL: &str = $name;
+        $crate::demand!(__SEEDBED_GOAL.into());
+        $crate::goals::Goal::declared(__SEEDBED_GOAL)
+    }};
+}
+
+/// Adds a name to [`DEMANDS`].
+#[doc(hidden)]
+#[macro_export]
+macro_rules! demand {
+    ($name:expr) => {
+        #[$crate::goals::linkme::distributed_slice($crate::goals::DEMANDS)]
+        #[linkme(crate = $crate::goals::linkme)]
+        static __SEEDBED_DEMAND: (&str, fn() -> ::std::string::String) =
+            (WRITE_THE_GOAL_IN_A_SCENARIO_AND_PASS_IT_HERE, || $name);
+    };
+}
+
+#[doc(hidden)]
+pub use linkme;

@@ -15,6 +15,6 @@ another is dead, a third that restarts waits for the dead one, as it does beside
 
 **What remains.** In the other order, the retirement is in force before the disk fills. The retired one then stays out until sweeps are deleted or the full one is given room, and one more death stalls the rest. Nothing is lost.
 
-No fix for that was built. The full one would have to give up its vouching by a promise in place of an entry. That loosens the rule for promotions, which was to stay as strict as it is, and the rejoin rule's model would first have to show it safe.
+No fix for that was built. The full one would have to give up its vouching by a promise in place of an entry. That loosens the rule for promotions, which was to stay as strict as it is, and the rejoin rule's model would first have to show it safe. [Rejoining from three running peers](../running-majority.md) has passed a model, and would end retirement for five altogether.
 
 **Test.** The expected failure `ledger/retired-beside-a-full-follower.py` has that order.

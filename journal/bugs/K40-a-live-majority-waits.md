@@ -1,6 +1,6 @@
 # K40: A live majority stops serving after a restart
 
-Status: limit
+Status: open
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -9,8 +9,9 @@ Status: limit
 **Cause.** A coordinator that starts cannot tell whether its disk is an old copy, and the dead one may hold the only other copy of
 a verdict.
 
-**Fix.** None. It is the price of surviving an old disk, and costs time but no answer. The model has a story for each shortcut
-that was thought of, and each loses a verdict. Five coordinators are the remedy: the other three are a majority, and carry on.
+**Fix.** None is built. It costs time, and no answer. Five coordinators carry on in this case, but stall if two are down and a third restarts.
+[A design that has passed a model](../running-majority.md) would end both for a process that restarts while a peer runs. It shows why nothing can
+when all restart together beside a dead one, and a reboot there loses what the design needs.
 
 **Test.** `a_silent_peer_must_not_be_skipped` shows the loss, and `survivors_that_all_restart_wait_for_the_retired_coordinator`
 the wait.

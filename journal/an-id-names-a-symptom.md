@@ -37,6 +37,19 @@ So is a location at which no token begins, one behind characters of uncertain wi
 
 A site in a downloaded crate is not called shared, although it may be a macro's call. Most entries are for bugs upstream, and each would have needed `wide`, which would then have said nothing.
 
+## Generated cases
+
+24 generic functions of a library had two panics each, in one statement or in one macro. They were built at five indentations, with and without line tables.
+
+| Result | With line tables | Without |
+| --- | --: | --: |
+| Two panics with one id that a plain entry would list, apart from one `assert!` of two conditions | 0 | 0 |
+| Of the 24 panics outside macros, those whose site became shared behind one to four tabs | 0 | 3, 9, 10 and 8 |
+| Ids that changed in any other way | 0 | 0 |
+| Panics that were red in some build although their wide entries were listed | 0 | 0 |
+
+So GV3's remainder is common in stripped builds, and one wide entry ends it.
+
 ## What was deleted
 
 | What | Lines |

@@ -1,5 +1,7 @@
 # The site of a panic or a wait
 
+Release 0.6.0 deleted the numbering of panics and the making of `Former`, and added shared sites: see [an id names a symptom](an-id-names-a-symptom.md).
+
 Release 0.3.0 told like panics apart by their function, their column, and their number among the places that the optimiser kept. So one panic had two ids
 ([TL4](bugs/TL4-ids-differ-by-profile.md)), and two `expect`s in the same words had one. Unnamed waits were numbered, so a new one took the id of the next.
 

@@ -102,7 +102,7 @@ Ask for version 0.4.0 of every `seedbed` crate wherever your manifest names a ve
 - A scenario whose every run a known failure ends gives 106. Add seeds that get further, or `ends_run = true` to that entry.
 - Panics and unnamed waits have new ids. The old ones still count, but can cover several places, so list the ids that the report prints. The first `compare`
   with a night of 0.3.0 may take such a group for one that has grown.
-- No id excuses a panic or a crash whose [site is unknown](../../docs/failures.md#unknown-sites), as in a build without line tables. That page has the remedies.
+- No id excuses a panic or a crash whose [site is unknown](../../docs/failures.md#shared-sites), as in a build without line tables. That page has the remedies.
 - A known failure is mostly [only counted](../../docs/internals/verdicts.md#known-failures), so a script must expect `"shrunk": null`, and a failed run's checksum depends on the list.
   A stock failure's `shrunk` stops at about 12 decisions. The smallest schedule is in its `group` line's artifact.
 - A regression that an earlier release kept holds no measurement, so it is red once. Run the `seedbed keep --confirm FILE` that its test prints. For a stronger

@@ -1,5 +1,7 @@
 # Only going idle acquits a node
 
+In 0.6.0, [measured busy time](busy-time-and-returns.md) replaced what this page says of loops and exits.
+
 ## The problem
 
 Ten bugs in a row were about busy loops. The kernel guesses whose loop it is from who woke whom, and the same guess acquitted a node, so each repair of a false alarm opened a wrong pass

@@ -1,6 +1,6 @@
 # BT10. A correct node is now inconclusive if it exits by itself within 12 s of one busy wait for the thread that exits
 
-Status: fixed
+Status: limit
 
 **Found by** a tester of the fixes to stuck nodes and executables, a model. Class: wrong failure.
 
@@ -21,3 +21,7 @@ Executables are hit too (not in the script; both pass at a2b645f4): a C program 
 **Test.** `work_at_an_exit::an_exit_is_blamed_only_for_work_that_it_may_have_held_up` in the canaries, of whose 12 programs 6 were wrongly inconclusive before the fix. `a_busy_wait_that_is_over_is_not_blamed_at_an_exit` in `examples/executables` has the same for C, and was not run without this fix in its present form. The tester's case was run again, and is right.
 
 **Found since:** EB1 and EB2, which this fix caused, and EB5.
+
+**Since 0.6.0,** [the new rules](../busy-time-and-returns.md) replace that fix. The waits of 5 ms pass. One of over 20 ms in the last second or two before an exit is inconclusive again, until `sim.set_busy_bound` allows it. That is the other side of HT1.
+
+No case: `work_at_an_exit::an_exit_has_no_answer_if_it_follows_a_second_over_the_bound` in the canaries asserts it.

@@ -1,6 +1,6 @@
 # EB1. An endless loop at a plain `Mutex` now passes at an exit, if a thread other than the ender has the lock
 
-Status: open
+Status: limit
 
 **Found by** a tester of the fixes, a model. Class: wrong pass.
 
@@ -14,6 +14,8 @@ Status: open
 
 **Cause** (by reading). `waits::has_work_behind_an_ender` builds edges only from `Meaning::Lock`. It leaves out `Meaning::End`, and a holder that is `Idle` counts as able to go on, although `watch_waiting_work` has just run on and the lock never came free. Work that still waits at a known lock at the end should go to the trials, whoever has the lock (mind pools that share a `Mutex<Receiver>`, which the trials acquitted before, at a cost).
 
-**Fix.** None was tried, since there was no time to build and test one. The fix that caused it stays, since what it mended is more common.
+**Fix.** By [the new rules](../busy-time-and-returns.md), it makes no difference who has the lock, and the loop of 50 ms is inconclusive. One of under 20 ms still passes, which is [HT1](HT1-wait-or-loop-at-an-exit.md).
 
-**Case.** `tests/open-bugs/EB1/lock-of-a-third-thread.sh`.
+**Test.** The ways "joined" and "behind a third" of `work_at_an_exit::no_way_of_exiting_hides_a_loop_or_blames_a_brief_one` in the canaries.
+
+No case: HT1's shows what is left.

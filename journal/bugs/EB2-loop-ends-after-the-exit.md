@@ -1,6 +1,6 @@
 # EB2. A loop that never idles now passes, however long it has run, if it would end or panic after the process has exited
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong pass.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). A thread that ends in `run_leftovers` leaves the table with its span, so `has_just_stopped_long_work` does not see 3 s of work that has just stopped. A panic there becomes the new ender, whose work `is_work_over` leaves out. A span of `LONG` or more that is still open at the exit should go to the trials.
 
-**Fix.** None was tried, since there was no time to build and test one. The fix that caused it stays, since what it mended is more common.
+**Fix.** Nothing runs after an exit. It is judged by the busy time before it: see [the new rules](../busy-time-and-returns.md).
 
-**Case.** `tests/open-bugs/EB2/loop-ends-after-the-exit.sh`.
+**Test.** The ways "with a flag" and "with a panic" of `work_at_an_exit::no_way_of_exiting_hides_a_loop_or_blames_a_brief_one` in the canaries.

@@ -1,6 +1,6 @@
 # EB5. A correct node that exits is inconclusive for memory that its threads take after the exit
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes, a model. Class: wrong failure.
 
@@ -14,6 +14,6 @@ Status: open
 
 **Cause** (by reading). The process's memory limit applies while the leftovers run. Running on should stop, and go to the trials, when the node's memory grows by much.
 
-**Fix.** None was tried, since there was no time to build and test one.
+**Fix.** Nothing runs after an exit: see [the new rules](../busy-time-and-returns.md).
 
-**Case.** `tests/open-bugs/EB5/memory-after-the-exit.sh`.
+**Test.** The way "beside a producer" of `work_at_an_exit::no_way_of_exiting_hides_a_loop_or_blames_a_brief_one` in the canaries.

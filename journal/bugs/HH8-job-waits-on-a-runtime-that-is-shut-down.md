@@ -1,6 +1,6 @@
 # HH8. A job that is left waiting on its runtime's socket passes, although Linux would wake it with an error
 
-Status: open
+Status: fixed
 
 **Found by** a developer, a model, while fixing BT2. Class: wrong pass.
 
@@ -9,6 +9,6 @@ A timer that it had set before the return, and that is not due within the run, d
 
 **Cause.** The runtime is kept while jobs are under way, so that no task which they spawn is dropped ([BO1](BO1-job-spawns-the-server.md), [BT2](BT2-datagram-drops-the-server.md)). Such a job makes no call, and its wait looks like one on a channel.
 
-**Fix.** None has been built. Shutting the runtime down brings BO1 back, since tokio tells of a task that it drops only with `tokio_unstable`.
+**Fix.** A node that has ever started a task or a thread must declare that it may return, and is refused with those words until it does. Its runtime is then dropped as on Linux, so the job panics. See [the new rules](../busy-time-and-returns.md).
 
-**Test.** Expected to fail: `tests/open-bugs/HH8/job-waits-for-good.sh`.
+**Test.** The way `job-waits-on-a-socket` of `returns::a_declared_return_does_what_it_does_on_linux` in the canaries.

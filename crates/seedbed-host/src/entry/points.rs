@@ -17,7 +17,6 @@ use crate::seal::interruptibility::{is_in_node_code, uninterrupted};
 use crate::seal::outside::outside;
 use crate::seal::state::{seal_state, unsealed};
 use crate::seal::symbols::source::Backtrace;
-use crate::seal::traps::fault::refuse;
 
 /// A thread that passes this many basic blocks without a break may be spinning, so it gives way to the others.
 const BLOCKS_PER_SLICE: u32 = 50_000;
@@ -73,16 +72,9 @@ pub(crate) fn progress() -> Option<Progress> {
     is_in_node_code().then(|| (BREAKS.get(), BLOCKS_LEFT.get()))
 }
 
-/// Suspends a thread that spins until another has done something. Returns false if there is no other.
-pub(crate) fn wait_in_spin() -> bool {
-    uninterrupted(|| match with_kernel(|kernel, _| kernel.wait_in_spin()) {
-        Ok(false) => false,
-        Ok(true) => {
-            suspend();
-            true
-        }
-        Err(refusal) => refuse(refusal.action, || "it spins, and no other thread lets it go on".into()),
-    })
+/// See [`Kernel::wait_in_spin`](seedbed_kernel::Kernel::wait_in_spin).
+pub(crate) fn wait_in_spin(rounds: Option<u32>) -> bool {
+    uninterrupted(|| with_kernel(|kernel, _| kernel.wait_in_spin(rounds)).then(suspend).is_some())
 }
 
 /// Whether passing a point can have any effect in this turn.

@@ -50,6 +50,10 @@ pub trait BlockingNode: Sized + 'static {
     /// How many processors the node sees, from 1 to 64. Thread pools size themselves by this.
     const PROCESSORS: u32 = PROCESSORS;
 
+    /// Whether `main` may return, as that of a client or a job does. The return is then an exit, which ends the threads that
+    /// are left. Otherwise a node that has ever started one fails if it returns, unless the scenario allows exits.
+    const MAY_RETURN: bool = false;
+
     /// The node's `main`. Its return ends the process, so it must outlast the threads that serve.
     fn main(config: Self::Config, link: Link<Blocking<Self>>);
 }
@@ -71,7 +75,12 @@ impl<T: BlockingNode> Launch for Blocking<T> {
         Program::reading(&config, |config, _| {
             let function = |config: &[u8]| T::main(uninterrupted(|| decode(config)), Link::new());
             scheduler::boot(
-                Main { function, stack_size: Some(pthread::STACK_SIZE), processors: T::PROCESSORS },
+                Main {
+                    function,
+                    stack_size: Some(pthread::STACK_SIZE),
+                    processors: T::PROCESSORS,
+                    may_return: T::MAY_RETURN,
+                },
                 config,
             )
         })

@@ -20,17 +20,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const OUTPUT_TAIL: usize = 16 << 10;
 const CHUNK: usize = 64 << 10;
 
-/// Passes the child's whole frames on to `replies`, and returns the report. It also returns the time that counts against the
-/// limit, which begins with what has been `spent` already.
-pub(super) fn watch(
-    mut child: Child,
-    terms: &Terms,
-    spent: Duration,
-    replies: &mut File,
-) -> io::Result<(ProcessReport, Duration)> {
+/// Passes the child's whole frames on to `replies`, and returns the report.
+pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::Result<ProcessReport> {
     let (mut frames, mut output, mut unshown) = (Vec::new(), Vec::new(), Vec::<u8>::new());
-    let (mut meter, mut sampled, mut over_limit) =
-        (Meter { cpu: spent, ..Meter::default() }, Instant::now(), None);
+    let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
     let (mut reported, mut childrens_peak) = (Instant::now(), 0);
     // A pipe's closed end shows as a hang-up whatever is asked for, so `replies` asks for nothing.
     let mut waits = [
@@ -98,8 +91,7 @@ pub(super) fn watch(
             _ => Unfinished::Died(format!("its process ended with {status}")),
         })),
     };
-    let since_last_tick = (usage.cpu - meter.reading).min(2 * TICK);
-    Ok((ProcessReport { usage, unfinished, output }, meter.cpu + since_last_tick))
+    Ok(ProcessReport { usage, unfinished, output })
 }
 
 /// Copies whole lines of the child's output to stderr.

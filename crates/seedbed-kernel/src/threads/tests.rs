@@ -126,10 +126,7 @@ fn a_wake_at_the_deadline_is_not_lost_to_the_timeout() {
         let mut node = Node::new(2, 1);
         assert_eq!(node.wait(0, TIMEOUT), Answer::Blocked);
         node.next().unwrap();
-        assert_eq!(
-            node.kernel.threads.unmet_deadline(None, VirtualTime::ZERO),
-            Some(VirtualTime::ZERO + millis(5))
-        );
+        assert_eq!(node.kernel.threads.unmet_deadline(None), Some(VirtualTime::ZERO + millis(5)));
         node.kernel.now = VirtualTime::ZERO + millis(5);
         if is_woken {
             assert_eq!(node.wake(1), Answer::Done(1));
@@ -162,7 +159,7 @@ fn a_yield_lets_another_thread_run_and_many_let_time_pass() {
     while sleeps.len() < 12 {
         assert_eq!(alone.call(Sysno::sched_yield, [0; 6]), Answer::Blocked);
         if alone.next().is_none() {
-            let deadline = alone.kernel.threads.unmet_deadline(None, VirtualTime::ZERO).unwrap();
+            let deadline = alone.kernel.threads.unmet_deadline(None).unwrap();
             sleeps.push(deadline - std::mem::replace(&mut alone.kernel.now, deadline));
             alone.next().unwrap();
         }

@@ -80,21 +80,22 @@ fn select_reports_and_counts_only_what_is_ready() {
 }
 
 #[test]
-fn a_node_that_never_waits_is_paused_and_at_last_refused() {
+fn a_node_that_never_waits_is_paused_and_its_busy_time_is_measured() {
     let (mut node, mut reading) = (Machine::model(0), [0i64; 2]);
     let (mut now, mut free_calls) = (Duration::ZERO, 0);
-    let refusal = loop {
+    while reading[0] < 1 {
         match node
             .answer(Sysno::clock_gettime, &[CLOCK_THREAD_CPUTIME_ID as usize, &raw mut reading as usize])
         {
-            Answer::Refused(refusal) => break refusal,
+            Answer::Refused(refusal) => panic!("{}", refusal.action),
             Answer::Done(_) => free_calls += usize::from(now.is_zero()),
             _ => {
                 now += millis(1);
                 assert!(wake(&mut node, now));
             }
         }
-    };
-    assert_eq!(refusal.action, "kept its runtime busy without ever waiting");
-    assert!(free_calls >= 10_000 && (5..=10).contains(&reading[0]), "{free_calls} calls, {reading:?}");
+    }
+    assert!((10_000..10_100).contains(&free_calls), "{free_calls}");
+    // Each pause is of 200 µs at most, and took a millisecond here.
+    assert!(now > millis(5000) && now < millis(5200), "{now:?}");
 }

@@ -53,16 +53,6 @@ impl<L: Launch> Sim<L> {
         self.world.nodes.not_ours.insert(node);
     }
 
-    /// Says whether the nodes that are declared from here on may never be idle, as one is that polls a socket without
-    /// sleeping. Otherwise a node that is busy when it stops must go idle by itself within 10 s, or the run is inconclusive.
-    ///
-    /// Such a node still fails for a deadlock, for a thread's loop of 10 s, and for a loop that no input could end. Its other
-    /// endless loops cannot be told from its work, so wait for its progress.
-    pub fn allow_busy_nodes(&mut self, are_allowed: bool) {
-        note!(self, "allow_busy_nodes({are_allowed})");
-        self.world.turns.stuck.next_may_stay_busy = are_allowed;
-    }
-
     /// Ends every impairment of the node. The NAT of its [home](crate::Place::Home) stays.
     #[track_caller]
     pub fn restore(&mut self, node: NodeId) {

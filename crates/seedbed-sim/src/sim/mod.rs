@@ -3,6 +3,7 @@
 #[macro_use]
 mod script;
 
+mod busy;
 mod choices;
 mod disks;
 mod dispatch;

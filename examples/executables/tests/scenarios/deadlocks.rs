@@ -63,7 +63,7 @@ fn all_take_locks(sim: &mut Sim<Lines>) -> Outcome {
 pub const DEADLOCK: &str = "no-deadlock";
 pub const DOUBT: &str = "may be in a deadlock";
 const UNKNOWN: &str = "waited for what may be a lock at every look";
-const LOOP: &str = "was stopped in a busy loop";
+const LOOP: &str = "in a busy loop";
 pub const PASS: &str = "Passed";
 
 #[test]
@@ -204,14 +204,13 @@ fn the_waits_of_musl_are_told_apart() {
 }
 
 #[test]
-fn a_busy_wait_that_is_over_is_not_blamed_at_an_exit() {
+fn an_exit_has_no_answer_only_after_a_busy_wait_that_is_over_the_bound() {
     expect(&[
         ("c", "Z", ".....F.....x", PASS),
         ("c", "Y/Z", ".....Fx", PASS),
         ("static-c", "Y", ".....F..x", PASS),
         ("c", "Y", ".....FX", PASS),
-        ("c", "y", ".....a..x", LOOP),
-        ("c", "y", ".....aX", LOOP),
+        ("c", "y", "..............................a..x", LOOP),
     ]);
 }
 

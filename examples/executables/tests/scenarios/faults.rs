@@ -170,7 +170,7 @@ fn it_talks_to_a_rust_node_unless_they_are_cut_off(sim: &mut Sim<Lines>) -> Outc
     Ok(())
 }
 
-#[seedbed::test(seeds = 1, fails = "no-escape")]
+#[seedbed::test(seeds = 1, fails = "no-runaway")]
 fn watching_the_clock_for_ever_fails_a_short_scenario(sim: &mut Sim<Lines>) -> Outcome {
     let ada = sim.start("ada", program("c"));
     sim.command(ada, "stare".into());

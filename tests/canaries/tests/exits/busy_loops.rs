@@ -1,4 +1,4 @@
-//! A loop that only yields or spins may last for seconds. One that never ends fails, however short the scenario is.
+//! A loop that only yields or spins may last for seconds. One that never ends does not pass, however short the scenario is.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc;
@@ -12,6 +12,7 @@ use seedbed_format::schedule::{Decision, Point, Stall};
 use seedbed_format::{Attempt, Choices, Conclusion, Schedule};
 
 use crate::fixture::{run, runner};
+use crate::held_up_loops::{Answer, answer_of};
 
 /// Yields for this many milliseconds.
 struct Yielder;
@@ -48,13 +49,8 @@ fn ends_during_the_loop(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
 
 #[test]
 fn a_loop_that_outlasts_the_scenario_is_judged_to_its_end() {
-    let conclusion = |length| {
-        let ending =
-            crate::fixture::attempt(&mut runner(), &run("ends_during_the_loop", &[("length", length)]));
-        format!("{:?}", ending.conclusion)
-    };
-    assert_eq!(conclusion("5000"), "Passed");
-    assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"));
+    let answer = |length| answer_of(run("ends_during_the_loop", &[("length", length)]));
+    assert_eq!(["5000", "9900", "10100"].map(answer), [Answer::Passes, Answer::Passes, Answer::RunsAway]);
 }
 
 #[seedbed::scenario(params(length = 0, stop = ""))]
@@ -75,15 +71,10 @@ fn stopped_in_the_loop(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
 }
 
 #[test]
-fn a_node_that_is_stopped_in_its_only_loop_fails_only_if_the_loop_would_not_have_ended() {
-    let mut runner = runner();
+fn a_node_that_is_stopped_in_its_only_loop_passes_only_if_the_loop_would_have_ended() {
     for stop in ["crash", "kill", "pause", "signal"] {
-        let mut conclusion = |length| {
-            let run = run("stopped_in_the_loop", &[("length", length), ("stop", stop)]);
-            format!("{:?}", crate::fixture::attempt(&mut runner, &run).conclusion)
-        };
-        assert_eq!(conclusion("5000"), "Passed", "{stop}");
-        assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"), "{stop}");
+        let answer = |length| answer_of(run("stopped_in_the_loop", &[("length", length), ("stop", stop)]));
+        assert_eq!(["5000", "60000"].map(answer), [Answer::Passes, Answer::Unknown], "{stop}");
     }
 }
 
@@ -96,7 +87,6 @@ impl TokioNode for Waiter {
     type Event = ();
 
     async fn run(deed: String, link: Link<Self>) {
-        let ending = deed.clone();
         let worker = thread::spawn(move || match deed.as_str() {
             "work" => (0..100).for_each(|_| _ = hint::black_box(Instant::now())),
             _ => {
@@ -110,21 +100,15 @@ impl TokioNode for Waiter {
         while !worker.is_finished() {
             tokio::task::yield_now().await;
         }
-        match ending.as_str() {
-            "panic" => panic!("no command came"),
-            "exit" => std::process::exit(1),
-            _ => std::future::pending().await,
-        }
+        std::future::pending().await
     }
 }
 
 #[seedbed::test(seeds = 1)]
-fn a_stopped_loop_may_wait_for_the_disk_and_end_in_any_way(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
-    for deed in ["sync", "panic", "exit"] {
-        let node = sim.start(deed, deed.into());
-        sim.run_for(millis(300))?;
-        sim.kill(node);
-    }
+fn a_stopped_loop_may_wait_for_the_disk(sim: &mut Sim<Tokio<Waiter>>) -> Outcome {
+    let ada = sim.start("ada", "sync".into());
+    sim.run_for(millis(300))?;
+    sim.kill(ada);
     sim.run_for(secs(3))
 }
 
@@ -194,7 +178,7 @@ fn a_thread_that_spins_lets_the_others_run(sim: &mut Sim<Blocking<Spinner>>) -> 
     sim.run_for(secs(1))
 }
 
-#[seedbed::test(seeds = 1, fails = "no-escape")]
+#[seedbed::test(seeds = 1, fails = "no-runaway")]
 fn a_spin_that_nothing_ends_fails(sim: &mut Sim<Blocking<Spinner>>) -> Outcome {
     sim.start("ada", 1 << 30);
     sim.run_for(millis(300))
@@ -215,6 +199,7 @@ impl BlockingNode for Poller {
     type Config = String;
     type Command = ();
     type Event = ();
+    const MAY_RETURN: bool = true;
 
     fn main(way: String, link: Link<Blocking<Self>>) {
         static JOBS: AtomicU32 = AtomicU32::new(2);
@@ -226,7 +211,7 @@ impl BlockingNode for Poller {
                 hint::black_box(Instant::now());
             }
         };
-        let delay = || (0..30_000).for_each(|_| hint::spin_loop());
+        let delay = || (0..100_000).for_each(|_| hint::spin_loop());
         let count = || {
             let mut rounds = 0u64;
             while JOBS.load(SeqCst) < 100 {
@@ -301,7 +286,7 @@ impl TokioNode for Listener {
     }
 }
 
-#[seedbed::scenario(params(input = ""), faults = [preempt])]
+#[seedbed::scenario(params(input = ""))]
 fn killed_while_listening(sim: &mut Sim<Tokio<Listener>>) -> Outcome {
     let input = sim.param("input")?;
     let ada = sim.start("ada", input);
@@ -310,37 +295,35 @@ fn killed_while_listening(sim: &mut Sim<Tokio<Listener>>) -> Outcome {
     sim.run_for(millis(1))
 }
 
-fn listen(input: &str, decisions: Vec<Decision>) -> (Conclusion, Vec<Entry>) {
-    let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
-    let attempt = Attempt::new(run("killed_while_listening", &[("input", input)]), choices);
-    let mut log = Vec::new();
-    let ending =
-        runner().attempt(&Attempt { log: Some(Filter::default()), ..attempt }, |entry| log.push(entry));
-    (ending.unwrap().conclusion, log)
-}
-
 #[test]
 fn a_stopped_loop_that_an_input_might_have_ended_neither_fails_nor_passes() {
     for input in ["command", "datagram", "readiness", "thread"] {
-        let attempt = Attempt::new(
-            run("killed_while_listening", &[("input", input)]),
-            Choices::Recorded(Schedule::default()),
-        );
-        let why = runner().attempt(&attempt, drop).expect_err(input).to_string();
-        assert!(why.contains("ada was stopped in a busy loop"), "{input}: {why}");
+        assert_eq!(answer_of(run("killed_while_listening", &[("input", input)])), Answer::Unknown, "{input}");
     }
+}
+
+#[seedbed::scenario(faults = [preempt])]
+fn yields_for_ever(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
+    sim.start("ada", 1 << 30);
+    sim.run_for(millis(300))
 }
 
 #[test]
 fn a_stall_does_not_end_an_endless_loop() {
-    let (conclusion, log) = listen("nothing", Vec::new());
-    assert_eq!(conclusion.failure().unwrap().check, "no-escape");
-    let turn = log.iter().rfind(|entry| matches!(entry.what, What::Timer { .. })).unwrap();
+    let log_with = |decisions: Vec<Decision>| {
+        let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
+        let attempt = Attempt::new(run("yields_for_ever", &[]), choices);
+        let mut log = Vec::new();
+        let ending =
+            runner().attempt(&Attempt { log: Some(Filter::default()), ..attempt }, |entry| log.push(entry));
+        assert_eq!(ending.unwrap().conclusion.failure().unwrap().check, "no-runaway");
+        log
+    };
+    let is_last = |it: &Entry| matches!(it.what, What::Timer { .. }) && it.time.elapsed() < millis(300);
+    let turn = log_with(Vec::new()).into_iter().rfind(is_last).unwrap();
     let stall = Stall { point: Point::Call, nth: 5, duration: secs(1) };
-    let (conclusion, log) =
-        listen("nothing", vec![Decision::Stall { node: turn.node.unwrap(), event: turn.id, stall }]);
+    let log = log_with(vec![Decision::Stall { node: turn.node.unwrap(), event: turn.id, stall }]);
     assert!(log.iter().any(|entry| matches!(entry.what, What::Stall { .. })));
-    assert_eq!(conclusion.failure().expect("it still fails").check, "no-escape");
 }
 
 #[seedbed::test(seeds = 1)]
@@ -378,15 +361,13 @@ fn ends_during_calls(sim: &mut Sim<Blocking<Caller>>) -> Outcome {
 }
 
 #[test]
-fn a_short_scenario_fails_a_loop_of_calls_that_neither_ends_nor_listens() {
-    let mut runner = runner();
-    for kills in ["false", "true"] {
-        let mut fails = |length, polls| {
-            let run = run("ends_during_calls", &[("length", length), ("polls", polls), ("kills", kills)]);
-            crate::fixture::attempt(&mut runner, &run).conclusion != Conclusion::Passed
+fn a_loop_of_calls_passes_only_if_it_ends_or_is_declared() {
+    for (kills, endless) in [("false", Answer::RunsAway), ("true", Answer::Unknown)] {
+        let answer = |(length, polls)| {
+            answer_of(run("ends_during_calls", &[("length", length), ("polls", polls), ("kills", kills)]))
         };
-        let outcomes = [fails("2000", "false"), fails("60000", "true"), fails("60000", "false")];
-        assert_eq!(outcomes, [false, false, true], "{kills}");
+        let answers = [("2000", "false"), ("60000", "true"), ("60000", "false")].map(answer);
+        assert_eq!(answers, [Answer::Passes, Answer::Passes, endless], "{kills}");
     }
 }
 
@@ -423,7 +404,7 @@ fn what_a_killed_loop_would_have_written_is_not_sent(sim: &mut Sim<Tokio<LateWri
     sim.wait(event!(0)).within(secs(1)).map(drop)
 }
 
-#[seedbed::test(seeds = 1, fails = "no-escape")]
+#[seedbed::test(seeds = 1, fails = "no-runaway")]
 fn a_loop_that_ended_excuses_no_later_one(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
     let ada = sim.start("ada", 200);
     sim.run_for(millis(300))?;
@@ -574,38 +555,30 @@ fn works_in_threads(sim: &mut Sim<Blocking<Team>>) -> Outcome {
     sim.run_for(millis(length))
 }
 
-fn outcome_of_team(job: &str, length: &str, may_stay_busy: bool) -> String {
-    let run = run(
-        "works_in_threads",
-        &[("job", job), ("length", length), ("may_stay_busy", &may_stay_busy.to_string())],
-    );
-    let ending = runner().attempt(&Attempt::new(run, Choices::Recorded(Schedule::default())), drop);
-    ending.map_or_else(|why| why.to_string(), |ending| format!("{:?}", ending.conclusion))
+fn answer_of_team(job: &str, length: &str, may_stay_busy: bool) -> Answer {
+    let parameters = [("job", job), ("length", length), ("may_stay_busy", &may_stay_busy.to_string())];
+    answer_of(run("works_in_threads", &parameters))
 }
 
 #[test]
 fn listening_excuses_no_loop() {
-    for (job, may_stay_busy) in [("ends", false), ("polls", true)] {
-        assert_eq!(outcome_of_team(job, "300", may_stay_busy), "Passed", "{job}");
-    }
+    assert_eq!(answer_of_team("ends", "300", false), Answer::Passes);
     for job in ["hangs", "polls", "polls-and-hangs"] {
-        let outcome = outcome_of_team(job, "300", false);
-        assert!(outcome.contains("ada was stopped in a busy loop"), "{job}: {outcome}");
+        assert_eq!(answer_of_team(job, "300", false), Answer::RunsAway, "{job}");
     }
 }
 
 #[test]
-fn threads_that_are_busy_in_turn_are_in_no_endless_loop() {
-    for job in ["nudges", "sleeps", "locks", "is-fed", "times-out"] {
-        assert_eq!(outcome_of_team(job, "11000", true), "Passed", "{job}");
+fn a_node_that_is_declared_busy_may_never_be_idle() {
+    for job in ["polls", "nudges", "sleeps", "locks", "is-fed", "times-out", "retries-and-ticks"] {
+        assert_eq!(answer_of_team(job, "11000", true), Answer::Passes, "{job}");
     }
 }
 
 #[test]
 fn threads_that_only_wake_each_other_are_in_an_endless_loop() {
     for job in ["rallies", "retries", "retries-and-ticks"] {
-        let outcome = outcome_of_team(job, "11000", true);
-        assert!(outcome.contains("kept its runtime busy without ever waiting"), "{job}: {outcome}");
+        assert_eq!(answer_of_team(job, "300", false), Answer::RunsAway, "{job}");
     }
 }
 
@@ -619,10 +592,6 @@ fn rallies_with_stalls(sim: &mut Sim<Blocking<Team>>) -> Outcome {
 fn a_stall_does_not_end_a_loop_of_two_threads() {
     for seed in 0..3 {
         let run = seedbed_format::Run { seed, ..run("rallies_with_stalls", &[]) };
-        let ending = runner().attempt(&Attempt::new(run, Choices::Strategy), drop);
-        // Stalls can take so much of the run that it ends first, with the main thread listening.
-        let outcome = format!("{:?}", ending.map(|it| it.conclusion));
-        let verdicts = ["kept its runtime busy", "was stopped in a busy loop"];
-        assert!(verdicts.iter().any(|it| outcome.contains(it)), "seed {seed}: {outcome}");
+        assert_eq!(answer_of(run), Answer::RunsAway, "seed {seed}");
     }
 }

@@ -233,20 +233,36 @@ fn follows_a_plan(sim: &mut Sim<Blocking<Planned>>) -> Outcome {
     sim.run_for(millis(25))
 }
 
-/// Whether the run was given no answer, since its node may be in a loop. Any other end but a pass or the planned panic is an error.
-pub fn is_suspected(run: Run) -> bool {
+/// What a run says of its node's loops.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    Passes,
+    RunsAway,
+    Unknown,
+}
+
+/// Any other end but a planned panic is an error.
+pub fn answer_of(run: Run) -> Answer {
     let attempt = Attempt { until: seedbed_format::Until::End, ..Attempt::new(run, Choices::Strategy) };
     let why = match runner().attempt(&attempt, drop) {
         Err(why) => why.to_string(),
-        Ok(seedbed_format::Ending { extent: seedbed_format::Extent::CutShort(why), .. }) => why,
-        Ok(ending) => {
-            let failure = ending.conclusion.failure();
-            assert!(failure.is_none_or(|it| it.check == "no-panic"), "{failure:?}");
-            return false;
-        }
+        Ok(ending) => match (ending.conclusion.failure(), ending.extent) {
+            (Some(it), _) if it.cause == "a node was busy without ever going idle" => {
+                return Answer::RunsAway;
+            }
+            (_, seedbed_format::Extent::CutShort(why)) => why,
+            (failure, _) => {
+                assert!(failure.is_none_or(|it| it.message.contains("as told")), "{failure:?}");
+                return Answer::Passes;
+            }
+        },
     };
-    assert!(why.contains("ada was stopped in a busy loop"), "{why}");
-    true
+    assert!(why.contains("in a busy loop"), "{why}");
+    Answer::Unknown
+}
+
+pub fn is_suspected(run: Run) -> bool {
+    answer_of(run) != Answer::Passes
 }
 
 /// The plans for this work that get the other answer.
@@ -269,9 +285,12 @@ fn work_that_ends_by_itself_always_passes() {
 }
 
 #[test]
-fn a_busy_wait_that_is_over_is_not_blamed() {
-    let wrong = misjudged("waits busily at its start", 0..24, false);
-    assert!(wrong.is_empty(), "{wrong:#?}");
+fn a_busy_wait_that_is_over_is_blamed_only_if_the_node_exits_within_a_second() {
+    for seed in 0..24 {
+        let exits = !["none", "kill"].contains(&Plan::draw(seed, "").end.as_str());
+        let run = Run { seed, ..run("follows_a_plan", &[("work", "waits busily at its start")]) };
+        assert_eq!(is_suspected(run), exits, "{seed}");
+    }
 }
 
 #[test]
@@ -321,7 +340,7 @@ fn shuts_a_runtime_down(sim: &mut Sim<Tokio<Server>>) -> Outcome {
         (sim.param("length")?, sim.param("threads")?, sim.param("end")?);
     sim.allow_exits(None);
     let ada = sim.start("ada", (length, threads, end.clone()));
-    sim.run_for(millis(10))?;
+    sim.run_for(millis(if threads == 0 { 50 } else { 600 }))?;
     match end.as_str() {
         "signal" => sim.signal(ada, Signal::Terminate),
         _ => sim.command(ada, ()),
@@ -330,15 +349,12 @@ fn shuts_a_runtime_down(sim: &mut Sim<Tokio<Server>>) -> Outcome {
 }
 
 #[test]
-fn a_runtime_that_is_told_to_end_passes_only_if_its_tasks_would_have_ended() {
-    let is_suspected = |length, threads, end| {
-        is_suspected(run("shuts_a_runtime_down", &[("length", length), ("threads", threads), ("end", end)]))
-    };
+fn a_runtime_that_is_told_to_end_does_not_hide_a_task_that_keeps_it_busy() {
     for (threads, end) in [("0", "exit"), ("0", "return"), ("0", "signal"), ("2", "exit"), ("2", "signal")] {
-        assert!(!is_suspected("30", threads, end), "{threads} {end}");
-    }
-    for (threads, end) in [("0", "signal"), ("2", "exit")] {
-        assert!(is_suspected("1000000", threads, end), "{threads} {end}");
+        let answer = |length| {
+            answer_of(run("shuts_a_runtime_down", &[("length", length), ("threads", threads), ("end", end)]))
+        };
+        assert_eq!(["15", "1000000"].map(answer), [Answer::Passes, Answer::Unknown], "{threads} {end}");
     }
 }
 

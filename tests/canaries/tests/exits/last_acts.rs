@@ -12,8 +12,6 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::fixture::{attempt, run, runner};
 
-const OUTLIVED: &str = "went on after its `main` had returned";
-
 type Settings<'a> = Vec<(&'a str, &'a str)>;
 
 /// Runs a scenario with each of the settings, and lists those that do not pass, or do not fail with the given words.
@@ -78,6 +76,7 @@ fn leave_for_the_exit(act: &str) {
 struct Job;
 
 impl BlockingNode for Job {
+    const MAY_RETURN: bool = true;
     type Config = (String, String);
     type Command = ();
     type Event = ();
@@ -91,6 +90,7 @@ impl BlockingNode for Job {
 }
 
 impl TokioNode for Job {
+    const MAY_RETURN: bool = true;
     type Config = (String, String);
     type Command = ();
     type Event = ();
@@ -113,22 +113,37 @@ impl TokioNode for Job {
     }
 }
 
+/// The same with nothing left, so that it needs no declaration.
+struct LoneJob;
+
+impl BlockingNode for LoneJob {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(act: String, _: Link<Blocking<Self>>) {
+        leave_for_the_exit(&act);
+    }
+}
+
 #[seedbed::scenario(params(act = "", left = ""))]
 fn leaves_an_act(sim: &mut Sim<Tokio<Job>>) -> Outcome {
     let config: (String, String) = (sim.param("act")?, sim.param("left")?);
-    let is_blocking = config.1.starts_with("blocking");
-    let ada =
-        if is_blocking { sim.start_as::<Blocking<Job>>("ada", config) } else { sim.start("ada", config) };
+    let ada = match config.1.as_str() {
+        "undeclared" => sim.start_as::<Blocking<LoneJob>>("ada", config.0),
+        "blocking" | "blocking-thread" => sim.start_as::<Blocking<Job>>("ada", config),
+        _ => sim.start("ada", config),
+    };
     check_result(sim, ada)
 }
 
 #[test]
 fn a_return_runs_exit_handlers_and_destructors_and_flushes_streams() {
     let mut cases = Vec::new();
-    for left in ["blocking", "blocking-thread", "nothing", "pool", "ticker", "server"] {
+    for left in ["undeclared", "blocking", "blocking-thread", "nothing", "pool", "ticker", "server"] {
         cases.push((vec![("act", "panic"), ("left", left)], Some("work was left undone")));
         for act in ["handler", "stream", "local"] {
-            cases.push((vec![("act", act), ("left", left)], (left == "server").then_some(OUTLIVED)));
+            cases.push((vec![("act", act), ("left", left)], None));
         }
     }
     assert_eq!(surprises("leaves_an_act", &cases), [""; 0]);
@@ -138,6 +153,7 @@ fn a_return_runs_exit_handlers_and_destructors_and_flushes_streams() {
 struct Client;
 
 impl TokioNode for Client {
+    const MAY_RETURN: bool = true;
     type Config = String;
     type Command = ();
     type Event = ();
@@ -160,12 +176,7 @@ impl TokioNode for Client {
             "two-jobs" => drop(spawn_blocking(|| File::create("/tmp/other").unwrap().sync_all())),
             "detached" => tasks.detach_all(),
             "short-task" => drop(tokio::spawn(async move { link.emit(&()) })),
-            "task-gives-a-job" => drop(tokio::spawn(async { drop(spawn_blocking(save)) })),
-            _ => {
-                tasks.detach_all();
-                let file = File::create("/tmp/other").unwrap();
-                spawn_blocking(move || while file.set_len(1).and_then(|()| file.sync_all()).is_ok() {});
-            }
+            _ => drop(tokio::spawn(async { drop(spawn_blocking(save)) })),
         }
     }
 }
@@ -178,11 +189,10 @@ fn a_last_write_outlives_aborted_tasks(sim: &mut Sim<Tokio<Client>>) -> Outcome 
 }
 
 #[test]
-fn a_job_at_the_disk_finishes_before_the_tasks_that_are_left_are_judged() {
-    let right = ["many-aborted", "idle", "two-jobs"].map(|way| (vec![("way", way)], None));
-    let wrong = ["detached", "short-task", "task-gives-a-job", "endless-job"]
-        .map(|way| (vec![("way", way)], Some(OUTLIVED)));
-    assert_eq!(surprises("a_last_write_outlives_aborted_tasks", &[&right[..], &wrong].concat()), [""; 0]);
+fn a_job_at_the_disk_finishes_whatever_tasks_are_left() {
+    let ways = ["many-aborted", "idle", "two-jobs", "detached", "short-task", "task-gives-a-job"];
+    let cases = ways.map(|way| (vec![("way", way)], None));
+    assert_eq!(surprises("a_last_write_outlives_aborted_tasks", &cases), [""; 0]);
 }
 
 /// Asks for more memory than any node can have.

@@ -2,6 +2,7 @@
 
 mod busy_holders;
 mod busy_loops;
+mod calm_nodes;
 mod halts;
 mod held_up_loops;
 mod last_acts;

@@ -35,6 +35,7 @@ impl BlockingNode for Worker {
 
     fn main(job: String, link: Link<Blocking<Self>>) {
         link.emit(&work(&job, link));
+        link.blocking_command();
     }
 }
 

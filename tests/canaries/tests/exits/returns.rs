@@ -1,4 +1,4 @@
-//! A process ends when its `main` returns, so what the node has left running may do nothing more.
+//! A process ends when its `main` returns, so a node that has ever started a thread or a task must declare that it may.
 
 use std::fs::File;
 use std::net::UdpSocket;
@@ -6,10 +6,12 @@ use std::thread;
 
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Exit, Link, Signal, Tokio, TokioNode, exited};
-use seedbed_format::{Attempt, Choices, Conclusion, Run};
+use seedbed_format::{Conclusion, Run};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::fixture::{attempt, events, run, runner};
+
+const UNDECLARED: &str = "a node returned from `main` without declaring that it may";
 
 /// Returns at once. A thread does later what the configuration names.
 struct Leaver;
@@ -76,13 +78,12 @@ fn left_running(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
 }
 
 #[test]
-fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
+fn what_is_left_running_fails_the_run_whatever_it_would_do() {
     let mut runner = runner();
     let mut conclusion = |deed| attempt(&mut runner, &run("left_running", &[("deed", deed)])).conclusion;
-    assert_eq!(conclusion("nothing"), Conclusion::Passed);
-    for deed in ["emit", "publish", "write", "send", "task"] {
+    for deed in ["nothing", "emit", "publish", "write", "write-at-once", "send", "task"] {
         let cause = conclusion(deed).failure().expect(deed).cause.clone();
-        assert_eq!(cause, "a node went on after its `main` had returned", "{deed}");
+        assert_eq!(cause, UNDECLARED, "{deed}");
     }
 }
 
@@ -180,7 +181,7 @@ fn a_scenario_sees_a_return_as_an_exit_whether_or_not_it_allows_exits() {
         ("later is up", false),
         ("later restarts", true),
     ] {
-        for [thread, allows] in [["false", "false"], ["true", "false"], ["false", "true"], ["true", "true"]] {
+        for [thread, allows] in [["false", "false"], ["false", "true"], ["true", "true"]] {
             let settings = [("check", check), ("leaves_a_thread", thread), ("allows_exits", allows)];
             let conclusion = attempt(&mut runner, &run("gives_up", &settings)).conclusion;
             let is_right =
@@ -275,60 +276,6 @@ fn a_thread_that_is_not_joined_races_with_the_exit(sim: &mut Sim<Blocking<Leaver
     Ok(())
 }
 
-/// Leaves a task that would emit a second later, and returns straight after starting a job or a thread, which may emit too.
-struct Forgetter;
-
-impl TokioNode for Forgetter {
-    type Config = String;
-    type Command = ();
-    type Event = ();
-
-    async fn run(way: String, link: Link<Self>) {
-        let emit_later = move || (thread::sleep(millis(1500)), link.emit(&()));
-        if way == "only-a-job" {
-            return drop(tokio::task::spawn_blocking(emit_later));
-        }
-        tokio::spawn(async move { (tokio::time::sleep(secs(1)).await, link.emit(&())) });
-        match way.as_str() {
-            "job" => drop(tokio::task::spawn_blocking(emit_later)),
-            "thread" => drop(thread::Builder::new().name("tokio-main".into()).spawn(emit_later)),
-            "idle-thread" => drop(thread::spawn(thread::park)),
-            _ => drop(tokio::task::spawn_blocking(|| ())),
-        }
-        if way == "task-after-the-job" {
-            thread::sleep(millis(1));
-        }
-    }
-}
-
-#[seedbed::scenario(params(way = ""))]
-fn forgets(sim: &mut Sim<Tokio<Forgetter>>) -> Outcome {
-    let way = sim.param("way")?;
-    sim.start("ada", way);
-    sim.run_for(secs(2))
-}
-
-#[test]
-fn a_job_of_the_pool_does_not_hide_a_task_that_run_has_left() {
-    let mut runner = runner();
-    for way in ["job", "task", "task-after-the-job"] {
-        let conclusion = attempt(&mut runner, &run("forgets", &[("way", way)])).conclusion;
-        assert_eq!(conclusion.failure().expect(way).cause, "a node went on after its `main` had returned");
-    }
-}
-
-#[test]
-fn a_job_of_the_pool_outlives_a_run_that_leaves_no_task() {
-    let (ending, events) = events(&mut runner(), &run("forgets", &[("way", "only-a-job")]));
-    assert_eq!((ending.conclusion, events.len()), (Conclusion::Passed, 1));
-}
-
-#[test]
-fn a_thread_of_its_own_does_not_hide_a_task_that_run_has_left() {
-    let conclusion = attempt(&mut runner(), &run("forgets", &[("way", "idle-thread")])).conclusion;
-    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
-}
-
 /// Starts a thread that emits, and gives up because it finds no key in the place that its configuration names.
 struct Quitter;
 
@@ -357,36 +304,28 @@ fn quits(sim: &mut Sim<Tokio<Quitter>>) -> Outcome {
 fn a_run_that_gives_up_after_reading_the_disk_has_ended() {
     for place in ["file", "value"] {
         let conclusion = attempt(&mut runner(), &run("quits", &[("place", place)])).conclusion;
-        assert_eq!(conclusion.failure().expect(place).cause, "a node went on after its `main` had returned");
+        assert_eq!(conclusion.failure().expect(place).cause, UNDECLARED);
     }
 }
 
-#[test]
-fn a_writer_that_is_not_joined_fails_where_no_exit_is_allowed() {
-    let conclusion = attempt(&mut runner(), &run("left_running", &[("deed", "write-at-once")])).conclusion;
-    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
-}
-
-/// Listens for a moment and returns, with or without closing its socket.
+/// Listens and returns, with or without closing its socket.
 struct Listener;
 
-impl TokioNode for Listener {
+impl BlockingNode for Listener {
     type Config = bool;
     type Command = ();
     type Event = ();
 
-    async fn run(closes: bool, link: Link<Self>) {
-        let listener = tokio::net::TcpListener::bind(link.address()).await.unwrap();
-        let task = tokio::spawn(async move { listener.accept().await });
-        tokio::time::sleep(millis(5)).await;
-        if closes {
-            task.abort();
+    fn main(closes: bool, link: Link<Blocking<Self>>) {
+        let listener = std::net::TcpListener::bind(link.address()).unwrap();
+        if !closes {
+            std::mem::forget(listener);
         }
     }
 }
 
 #[seedbed::test(seeds = 40, faults = [preempt], params(closes = true))]
-fn a_server_may_return_once_it_has_closed_its_sockets(sim: &mut Sim<Tokio<Listener>>) -> Outcome {
+fn a_server_may_return_once_it_has_closed_its_sockets(sim: &mut Sim<Blocking<Listener>>) -> Outcome {
     let closes = sim.param("closes")?;
     sim.start("ada", closes);
     sim.run_for(secs(5))
@@ -396,19 +335,22 @@ fn a_server_may_return_once_it_has_closed_its_sockets(sim: &mut Sim<Tokio<Listen
 fn no_tcp_socket_outlives_the_return() {
     let run = run("a_server_may_return_once_it_has_closed_its_sockets", &[("closes", "false")]);
     let conclusion = attempt(&mut runner(), &run).conclusion;
-    assert_eq!(conclusion.failure().unwrap().cause, "a node returned from `main` with a TCP socket open");
+    assert_eq!(conclusion.failure().unwrap().cause, UNDECLARED);
 }
 
-#[test]
-fn a_run_that_starts_a_thread_and_gives_up_at_once_has_ended() {
-    let conclusion = attempt(&mut runner(), &run("forgets", &[("way", "thread")])).conclusion;
-    assert_eq!(conclusion.failure().unwrap().cause, "a node went on after its `main` had returned");
+/// Returns, and leaves a task, a job or a thread that does later what the configuration names.
+struct Delegator<const IS_DECLARED: bool>;
+
+struct PanicsWhenDropped;
+
+impl Drop for PanicsWhenDropped {
+    fn drop(&mut self) {
+        panic!("work was left undone")
+    }
 }
 
-/// Returns with no task, and leaves a job or a thread that does later what the configuration names.
-struct Delegator;
-
-impl TokioNode for Delegator {
+impl<const IS_DECLARED: bool> TokioNode for Delegator<IS_DECLARED> {
+    const MAY_RETURN: bool = IS_DECLARED;
     type Config = String;
     type Command = ();
     type Event = ();
@@ -416,7 +358,7 @@ impl TokioNode for Delegator {
     async fn run(way: String, link: Link<Self>) {
         use tokio::task::spawn_blocking;
         let runtime = tokio::runtime::Handle::current();
-        let server = async move { (tokio::time::sleep(millis(500)).await, link.emit(&())) };
+        let server = async move { (tokio::time::sleep(millis(500)).await, link.emit(&())).1 };
         let (rest, emit) = (|| thread::sleep(millis(100)), move || link.emit(&()));
         let own_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         if way.ends_with("in-an-old-pool") {
@@ -428,7 +370,26 @@ impl TokioNode for Delegator {
             "job-spawns-a-short-task" => {
                 drop(spawn_blocking(move || (rest(), tokio::spawn(async move { emit() }), rest())));
             }
-            "job-spawns-and-stays" => drop(spawn_blocking(|| (tokio::spawn(server), thread::park()))),
+            "nothing" => {}
+            "task" => drop(tokio::spawn(server)),
+            "finished-task" => tokio::spawn(server).await.unwrap(),
+            "local-task" => {
+                let tasks = tokio::task::LocalSet::new();
+                tasks.run_until(tasks.spawn_local(server)).await.unwrap();
+            }
+            "joined-thread" => thread::spawn(emit).join().unwrap(),
+            "task-panics-when-dropped" => {
+                let guard = PanicsWhenDropped;
+                tokio::spawn(async move { (server.await, guard) });
+            }
+            "aborted-task-beside-a-job" => {
+                tokio::spawn(server).abort();
+                spawn_blocking(move || (rest(), emit()));
+            }
+            "job-waits-on-a-socket" => {
+                let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
+                spawn_blocking(move || runtime.block_on(socket.recv(&mut [0])).unwrap());
+            }
             "job-of-a-job-spawns" => {
                 drop(spawn_blocking(move || spawn_blocking(move || (rest(), tokio::spawn(server)))));
             }
@@ -453,45 +414,76 @@ impl TokioNode for Delegator {
             })),
             other => panic!("no way is called {other}"),
         }
+        // A job that has yet to start would race with the shutdown.
+        thread::sleep(millis(1));
     }
 }
 
-#[seedbed::scenario(params(way = ""))]
-fn delegates(sim: &mut Sim<Tokio<Delegator>>) -> Outcome {
+#[seedbed::scenario(params(way = "", is_declared = false, stalls = false))]
+fn delegates(sim: &mut Sim<Tokio<Delegator<false>>>) -> Outcome {
     let way = sim.param("way")?;
-    sim.start("ada", way);
-    sim.wait(event!(())).within(secs(2))?;
+    if sim.param("stalls")? {
+        sim.allow(Faults::PREEMPT);
+    }
+    let start = if sim.param("is_declared")? { Sim::start_as::<Tokio<Delegator<true>>> } else { Sim::start };
+    let ada = start(sim, "ada", way);
+    sim.wait(exited(ada)).within(secs(3600))?;
     sim.run_for(secs(20))
 }
 
+/// Each with what Linux gives: so many events, or a panic with these words.
+const WAYS: [(&str, Result<usize, &str>); 20] = [
+    ("task", Ok(0)),
+    ("finished-task", Ok(1)),
+    ("local-task", Ok(1)),
+    ("joined-thread", Ok(1)),
+    ("task-panics-when-dropped", Err("work was left undone")),
+    ("aborted-task-beside-a-job", Ok(1)),
+    ("job-waits-on-a-socket", Err("is being shutdown")),
+    ("job-spawns", Ok(0)),
+    ("job-spawns-later", Ok(0)),
+    ("job-spawns-a-short-task", Ok(0)),
+    ("job-of-a-job-spawns", Ok(0)),
+    ("thread-spawns", Ok(0)),
+    ("thread-spawns-after-a-job", Ok(0)),
+    ("thread-emits-after-a-job", Ok(0)),
+    ("thread-emits", Ok(1)),
+    ("job-uses-the-timer", Err("is being shutdown")),
+    ("job-emits", Ok(1)),
+    ("second-job-emits", Ok(1)),
+    ("job-joins-a-thread", Ok(1)),
+    ("job-has-a-runtime", Ok(1)),
+];
+
 #[test]
-fn a_run_that_has_returned_waits_for_its_jobs_and_drops_no_task_in_silence() {
-    const OUTLIVED: Option<&str> = Some("a node went on after its `main` had returned");
+fn an_undeclared_return_is_refused_under_every_schedule_if_anything_was_ever_started() {
     let mut runner = runner();
-    for (way, cause) in [
-        ("job-spawns", OUTLIVED),
-        ("job-spawns-later", OUTLIVED),
-        ("job-spawns-a-short-task", OUTLIVED),
-        ("job-spawns-and-stays", OUTLIVED),
-        ("job-of-a-job-spawns", OUTLIVED),
-        ("thread-spawns", OUTLIVED),
-        ("thread-spawns-after-a-job", OUTLIVED),
-        ("thread-emits-after-a-job", OUTLIVED),
-        ("thread-emits", OUTLIVED),
-        ("job-uses-the-timer", Some("is being shutdown")),
-        ("job-emits", None),
-        ("second-job-emits", None),
-        ("job-joins-a-thread", None),
-        ("job-has-a-runtime", None),
-    ] {
+    for seed in 0..6 {
+        let mut conclusion = |way| {
+            let run = run("delegates", &[("way", way), ("stalls", &(seed > 0).to_string())]);
+            attempt(&mut runner, &Run { seed, ..run }).conclusion
+        };
+        assert_eq!(conclusion("nothing"), Conclusion::Passed);
+        for (way, _) in WAYS {
+            let failure = conclusion(way).failure().expect(way).clone();
+            let is_told = failure.message.contains("const MAY_RETURN: bool = true;");
+            assert!(failure.cause == UNDECLARED && is_told, "{way}, seed {seed}: {failure:?}");
+        }
+    }
+}
+
+#[test]
+fn a_declared_return_does_what_it_does_on_linux() {
+    let mut runner = runner();
+    for (way, expected) in WAYS {
         for (seed, way) in (0..6).zip([way.into(), format!("{way}-in-an-old-pool")].iter().cycle()) {
-            let conclusion =
-                attempt(&mut runner, &Run { seed, ..run("delegates", &[("way", way)]) }).conclusion;
-            let is_right = match (cause, conclusion.failure()) {
-                (Some(cause), Some(failure)) => failure.cause == cause || failure.message.contains(cause),
-                _ => cause.is_none() && conclusion == Conclusion::Passed,
+            let run = Run { seed, ..run("delegates", &[("way", way), ("is_declared", "true")]) };
+            let (ending, events) = events(&mut runner, &run);
+            let is_right = match (expected, ending.conclusion.failure()) {
+                (Err(words), failure) => failure.is_some_and(|it| it.message.contains(words)),
+                (Ok(count), failure) => failure.is_none() && count == events.len(),
             };
-            assert!(is_right, "{way}, seed {seed}: {conclusion:?}");
+            assert!(is_right, "{way}, seed {seed}: {events:?}, {:?}", ending.conclusion);
         }
     }
 }
@@ -548,85 +540,4 @@ fn a_return_has_its_place_in_the_log_and_leaves_the_power_on(sim: &mut Sim<Block
         }
     }
     Ok(())
-}
-
-/// Binds a socket, and returns with a job that has it and waits on a channel for 100 ms. The job then does what the
-/// configuration names. A node without a way sends a datagram to the other, at 20 ms.
-struct Loader;
-
-impl TokioNode for Loader {
-    type Config = Result<String, std::net::SocketAddr>;
-    type Command = ();
-    type Event = ();
-
-    async fn run(way: Self::Config, link: Link<Self>) {
-        let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
-        let way = match way {
-            Ok(way) => way,
-            Err(peer) => {
-                tokio::time::sleep(millis(20)).await;
-                socket.send_to(&[1], peer).await.unwrap();
-                return link.command().await;
-            }
-        };
-        let runtime = tokio::runtime::Handle::current();
-        let mut deadline = Box::pin(tokio::time::sleep(millis(50)));
-        if way.ends_with("beside-a-timer") {
-            _ = tokio::time::timeout(millis(1), &mut deadline).await;
-        } else if way.ends_with("beside-a-job") {
-            tokio::task::spawn_blocking(|| thread::sleep(millis(10)));
-        }
-        tokio::task::spawn_blocking(move || {
-            let receive = || _ = runtime.block_on(socket.recv_from(&mut [0; 9]));
-            if way == "receives-and-spawns" {
-                receive();
-            }
-            let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-            _ = receiver.recv_timeout(millis(100));
-            match way.as_str() {
-                "receives" => receive(),
-                "sends" => _ = runtime.block_on(socket.send_to(&[1], "10.9.9.1:1")),
-                "sets-a-timer" => runtime.block_on(async { tokio::time::sleep(secs(999)).await }),
-                "sends-by-itself" => _ = socket.into_std().unwrap().send_to(&[1], "10.9.9.1:1"),
-                _ if way.contains("spawns") => drop(tokio::spawn(async move { link.emit(&()) })),
-                _ => link.emit(&()),
-            }
-            drop(deadline);
-        });
-    }
-}
-
-#[seedbed::scenario(params(way = ""))]
-fn loads(sim: &mut Sim<Tokio<Loader>>) -> Outcome {
-    let way = sim.param("way")?;
-    let ada = sim.start("ada", Ok(way));
-    let address = sim.view().address(ada);
-    sim.start("bob", Err(address));
-    sim.run_for(secs(20))
-}
-
-#[test]
-fn only_a_timer_that_a_job_sets_ends_the_wait_for_the_jobs() {
-    let mut runner = runner();
-    let mut outcome = |way| {
-        let ending = runner.attempt(&Attempt::new(run("loads", &[("way", way)]), Choices::Strategy), drop);
-        ending.map_or_else(|error| error.to_string(), |it| format!("{:?}", it.conclusion))
-    };
-    let mut wrong = Vec::new();
-    for (way, expected) in [
-        ("spawns", "went on after"),
-        ("spawns-beside-a-timer", "went on after"),
-        ("spawns-beside-a-job", "went on after"),
-        ("receives-and-spawns", "went on after"),
-        ("receives", "one of its runtime's sockets"),
-        ("sends", "one of its runtime's sockets"),
-        ("sets-a-timer", "is being shutdown"),
-        ("emits", "Passed"),
-        ("emits-beside-a-timer", "Passed"),
-        ("emits-beside-a-job", "Passed"),
-        ("sends-by-itself", "Passed"),
-    ] {
-        wrong.extend(Some((way, outcome(way))).filter(|(_, it): &(_, String)| !it.contains(expected)));
-    }
-    assert!(wrong.is_empty(), "{wrong:#?}");
 }

@@ -105,6 +105,11 @@ fn do_job(job: &str) {
     match job {
         "works" => while start.elapsed() < millis(60) {},
         "yields a while" => {
+            while start.elapsed() < millis(9) {
+                thread::yield_now();
+            }
+        }
+        "yields for long" => {
             while start.elapsed() < secs(2) {
                 thread::yield_now();
             }
@@ -222,7 +227,7 @@ fn findings(runner: &mut Runner, seed: u64, parameters: &[(&str, &str)]) -> Resu
     }
     let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };
     let checks = failures.into_iter().map(|failure| failure.check);
-    Ok(checks.filter(|check| ["no-deadlock", "no-escape"].contains(&check.as_str())).collect())
+    Ok(checks.filter(|check| ["no-deadlock", "no-escape", "no-runaway"].contains(&check.as_str())).collect())
 }
 
 /// Those of a node that has this job among sound ones, and is stopped in the way that is this seed's turn.
@@ -283,7 +288,7 @@ fn a_node_that_never_idles_never_passes() {
     let runner = &mut runner();
     for (seed, job) in (0..).zip(LOOPS.into_iter().chain([LOOPS[0]; 8])) {
         match findings_beside_sound_jobs(runner, seed, job, &STOPS[..9]) {
-            Ok(checks) => assert_eq!(checks, ["no-escape"]),
+            Ok(checks) => assert_eq!(checks, ["no-runaway"]),
             Err(why) => assert!(why.contains("ada was stopped in a busy loop"), "{why}"),
         }
     }
@@ -296,8 +301,13 @@ fn neither_a_lock_nor_an_exit_hides_a_loop() {
     let (runner, jobs) = (&mut runner(), LOOPS_AT_LOCKS.into_iter().chain(["yields"]));
     let jobs = jobs.flat_map(|job| [job; ENDS.len()]).chain(["spins"]);
     let is_hidden = |&(seed, job): &(u64, &str)| {
-        let found = findings_beside_sound_jobs(runner, seed, job, &ENDS);
-        !found.is_err_and(|why| why.contains("ada was stopped in a busy loop"))
+        let stop = ENDS[seed as usize % ENDS.len()];
+        // An exit leaves only the past to judge by.
+        let found = match ENDS[..3].contains(&stop) {
+            true => findings(runner, seed, &[("jobs", job), ("stop", stop), ("length", "990000")]),
+            false => findings_beside_sound_jobs(runner, seed, job, &ENDS),
+        };
+        !found.map_or_else(|why| why.contains("in a busy loop"), |checks| checks == ["no-runaway"])
     };
     assert_eq!(Vec::from_iter((0..).zip(jobs).filter(is_hidden)), []);
 }
@@ -307,6 +317,15 @@ fn a_sound_node_passes_though_it_ends_at_work_or_its_workers_queue_for_a_lock() 
     let (runner, jobs) = (&mut runner(), SOUND_AT_LOCKS.into_iter().chain(["works", "yields a while"]));
     for (seed, job) in (0..).zip(jobs.flat_map(|job| [job; ENDS.len()])) {
         assert_eq!(findings_beside_sound_jobs(runner, seed, job, &ENDS), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn a_long_busy_wait_passes_unless_an_exit_cuts_it_short() {
+    let runner = &mut runner();
+    for stop in ENDS {
+        let found = findings(runner, 0, &[("jobs", "yields for long"), ("stop", stop), ("length", "90000")]);
+        assert_eq!(found.is_err(), ENDS[..3].contains(&stop), "{stop}: {found:?}");
     }
 }
 

@@ -75,6 +75,7 @@ impl TokioNode for Named {
     type Config = ();
     type Command = ();
     type Event = [Option<String>; 2];
+    const MAY_RETURN: bool = true;
 
     async fn run((): (), link: Link<Self>) {
         let other = std::thread::spawn(own_name).join().unwrap();

@@ -48,6 +48,7 @@ impl BlockingNode for Diver {
     type Config = (usize, usize, bool);
     type Command = ();
     type Event = ();
+    const MAY_RETURN: bool = true;
 
     fn main((size, depth, calls): Self::Config, link: Link<Blocking<Self>>) {
         let step = move || {
@@ -97,6 +98,7 @@ impl BlockingNode for Handler {
     type Config = (usize, usize, bool);
     type Command = ();
     type Event = ();
+    const MAY_RETURN: bool = true;
 
     fn main((depth, own_stack, is_trapped): Self::Config, _: Link<Blocking<Self>>) {
         static DEPTH: AtomicUsize = AtomicUsize::new(0);
@@ -163,6 +165,7 @@ impl BlockingNode for Relay {
     type Config = ();
     type Command = ();
     type Event = ();
+    const MAY_RETURN: bool = true;
 
     fn main((): (), link: Link<Blocking<Self>>) {
         extern "C" fn ignore(_: i32) {}

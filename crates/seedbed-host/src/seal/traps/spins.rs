@@ -77,7 +77,7 @@ pub(super) fn pause(registers: &[libc::greg_t]) -> bool {
     let digest = FixedState::with_seed(0).hash_one(state);
     let (rounds, is_waiting) = Heap::SIMULATOR.during(|| note(address, progress, digest));
     if (is_waiting || rounds.is_multiple_of(ROUNDS_PER_SUSPENSION))
-        && !points::wait_in_spin()
+        && !points::wait_in_spin((!is_waiting).then_some(ROUNDS_PER_SUSPENSION))
         && (is_waiting || rounds >= LONE_ROUNDS_MAX)
     {
         restore(address);

@@ -30,6 +30,7 @@ impl BlockingNode for Answerer {
     type Config = String;
     type Command = ();
     type Event = String;
+    const MAY_RETURN: bool = true;
 
     fn main(name: String, link: Link<Blocking<Self>>) {
         std::env::set_current_dir("/var/lib").unwrap();

@@ -70,7 +70,7 @@ const DEADLOCKS: [(&str, Main, &str); 31] = [
     ("twice", locked_twice, "thread main waits for a lock"),
     ("join", joined_under_lock, "thread main waits for the end of worker"),
     ("scope", scoped_under_lock, "thread main waits for the end of its scoped threads"),
-    ("circle", circle_of_joins, "thread main has returned"),
+    ("circle", circle_of_joins, "waits for the end of <unnamed>"),
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
@@ -157,7 +157,10 @@ fn circle_of_joins(_: ProgramLink) -> String {
         (sender, thread::spawn(move || handles.recv().unwrap().join().unwrap()))
     };
     let ((to_one, one), (to_other, other)) = (joiner(), joiner());
-    format!("{:?}", (to_one.send(other), to_other.send(one)))
+    _ = (to_one.send(other), to_other.send(one));
+    loop {
+        thread::park();
+    }
 }
 
 fn c_locked_twice(_: ProgramLink) -> String {
@@ -687,6 +690,7 @@ impl TokioNode for Relocker {
             let socket = Mutex::new(std::net::UdpSocket::bind(link.address()));
             drop((socket.lock(), socket.lock()));
         });
+        std::future::pending().await
     }
 }
 
@@ -720,7 +724,7 @@ fn the_idle_workers_of_a_runtime_hide_no_deadlock(sim: &mut Sim<Blocking<Runtime
     sim.run_for(seedbed::secs(20))
 }
 
-/// Spawns a task and returns. The task holds a lock while it joins a thread that wants the lock.
+/// Spawns a task that holds a lock while it joins a thread that wants the lock.
 struct Spawner;
 
 impl TokioNode for Spawner {
@@ -734,6 +738,7 @@ impl TokioNode for Spawner {
             let _held = LOCK.lock();
             thread::spawn(|| drop(LOCK.lock())).join()
         });
+        std::future::pending().await
     }
 }
 
@@ -744,7 +749,7 @@ fn task_joins_under_a_lock(sim: &mut Sim<Tokio<Spawner>>) -> Outcome {
 }
 
 #[test]
-fn a_task_that_blocks_after_run_has_returned_is_told_where_it_waits() {
+fn a_task_that_blocks_is_told_where_it_waits() {
     let ending = attempt(&mut runner(), &run("task_joins_under_a_lock", &[]));
     let failure = ending.conclusion.failure().unwrap();
     assert_eq!(failure.check, "no-deadlock");

@@ -17,6 +17,7 @@ impl BlockingNode for Counter {
     type Config = ();
     type Command = ();
     type Event = [i32; 4];
+    const MAY_RETURN: bool = true;
 
     fn main((): (), link: Link<Blocking<Self>>) {
         // SAFETY: the test has preloaded a function with this name and signature.

@@ -21,6 +21,7 @@ impl BlockingNode for Program {
     type Config = String;
     type Command = u32;
     type Event = String;
+    const MAY_RETURN: bool = true;
 
     fn main(name: String, link: ProgramLink) {
         let exercises = exercises::ALL.iter().map(|&(name, main, _)| (name, main));

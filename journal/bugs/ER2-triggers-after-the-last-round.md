@@ -13,6 +13,6 @@ Status: limit
 **Test.** `an_alarm_that_an_event_sets_after_the_return_is_judged` in `seedbed-sim`, which failed before the fix, and the model of scenarios.
 
 **What is left.** A heartbeat, or a tick, has a deadline pending at every moment, so a run that waited for them all would never end, and one that failed for the last would fail every correct node.
-Whatever is cut off was triggered after the scenario and all its windows had ended. The case is `tests/open-bugs/scenarios/overlapping-triggers.sh`.
+Whatever is cut off was triggered after the scenario and all its windows had ended. A report counts those deadlines under "Reached", which `the_deadlines_that_the_end_of_a_run_cuts_off_are_counted` tests. The case is `tests/open-bugs/scenarios/overlapping-triggers.sh`.
 
-Class: wrong pass.
+Class: missed catch.

@@ -59,6 +59,11 @@ impl Alarms {
         self.pending.keys().copied()
     }
 
+    /// How many deadlines for a response are pending.
+    pub fn owed(&self) -> usize {
+        self.pending.values().filter(|(_, purpose)| matches!(purpose, Purpose::Response)).count()
+    }
+
     pub fn pop(&mut self) -> Option<Alarm> {
         self.pop_first_of(VirtualTime::NEVER, |_| true)
     }

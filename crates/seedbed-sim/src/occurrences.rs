@@ -1,4 +1,4 @@
-//! Which of the allowed faults have occurred, so that a report can name one that never did.
+//! How often each fault has occurred, and which of the allowed ones a strategy has never caused.
 
 use crate::faults::Faults;
 use crate::record::{LogRecord, RecordKind};
@@ -19,14 +19,13 @@ pub(crate) struct Occurrences {
     allowed: Faults,
     /// Those among them that have not occurred since.
     awaited: Faults,
-    /// The longest base latency. A datagram that takes longer counts as delayed.
+    /// The longest base latency. A decision delays only a datagram that takes longer, since it also picks among those.
     pub base_latency_max: Duration,
-    /// How many datagrams a gate has delayed, or a decision has made slower than that. Decisions also pick among the
-    /// base latencies, which delays nothing.
-    pub delayed: u64,
+    /// How often each has occurred, whoever caused it, by the number of its bit.
+    counts: [u64; Faults::COUNTED.len()],
     /// The datagrams on their way along each link, oldest first. They are kept only until one overtakes another.
     under_way: FxHashMap<(NodeId, SocketAddr), VecDeque<UnderWay>>,
-    /// The datagrams that a decision holds. They are kept only until one counts as delayed.
+    /// The datagrams that a decision holds.
     held: FxHashSet<EventId>,
 }
 
@@ -42,59 +41,68 @@ impl Occurrences {
         faults.map(|(name, fault)| (name.to_lowercase(), !self.awaited.contains(fault))).collect()
     }
 
-    pub fn note(&mut self, fault: Faults) {
-        self.awaited -= fault;
+    /// How often each fault has occurred, by its name in a report.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        Faults::COUNTED.iter().map(|&(fault, name)| (name, self.counts[number_of(fault)]))
+    }
+
+    /// Counts one fault. `decided` says whether a decision of the schedule brought it about.
+    pub fn note(&mut self, fault: Faults, decided: bool) {
+        self.counts[number_of(fault)] += 1;
+        if decided {
+            self.awaited -= fault;
+        }
     }
 
     /// Notes the faults that a record shows. `datagram` is the one that it is about, if any.
     #[inline]
     pub fn observe(&mut self, record: &LogRecord, datagram: Option<&Datagram>) {
-        if let RecordKind::Delay(_, latency) = record.kind {
-            self.delayed += u64::from(!record.decided || latency > self.base_latency_max);
-        }
-        if self.awaited.is_empty() {
-            return;
-        }
         if let Some(datagram) = datagram {
             self.observe_datagram(record, datagram);
         }
-        if record.decided {
-            self.note(match record.kind {
-                RecordKind::Delay(_, latency) if latency > self.base_latency_max => Faults::DELAY,
-                RecordKind::Drop(_, Loss::Dropped) => Faults::DROP,
-                RecordKind::Duplicate(_) => Faults::DUPLICATE,
-                RecordKind::Pause => Faults::PAUSE,
-                RecordKind::Stall { .. } => Faults::PREEMPT,
-                RecordKind::Partition(..) => Faults::PARTITION,
-                RecordKind::Crash => Faults::RESTART,
-                RecordKind::Killed(_) => Faults::KILL,
-                RecordKind::DiskFault(fault, _) => fault.into(),
-                RecordKind::Wipe => Faults::WIPE,
-                RecordKind::Command(_) => Faults::PROMPT,
-                RecordKind::Forge(_, Forgery::Damaged(_)) => Faults::DAMAGE,
-                RecordKind::Forge(_, Forgery::From(_)) => Faults::SPOOF,
-                RecordKind::Forge(_, Forgery::To(_)) => Faults::MISDELIVER,
-                RecordKind::Machine(MachineChange::Impaired(impairment)) => Faults::of_impairment(impairment),
-                RecordKind::Machine(MachineChange::Rebound) => Faults::REBIND,
-                _ => Faults::empty(),
-            });
-        }
+        let fault = match record.kind {
+            RecordKind::Delay(_, latency) if !record.decided || latency > self.base_latency_max => {
+                Faults::DELAY
+            }
+            RecordKind::Drop(_, Loss::Dropped) => Faults::DROP,
+            RecordKind::Duplicate(_) => Faults::DUPLICATE,
+            RecordKind::Pause => Faults::PAUSE,
+            RecordKind::Stall { .. } => Faults::PREEMPT,
+            RecordKind::Partition(..) => Faults::PARTITION,
+            RecordKind::Crash => Faults::RESTART,
+            RecordKind::Killed(_) => Faults::KILL,
+            RecordKind::DiskFault(fault, _) => fault.into(),
+            RecordKind::StreamFault(_, fault) => fault.into(),
+            RecordKind::Wipe => Faults::WIPE,
+            RecordKind::Command(_) if record.decided => Faults::PROMPT,
+            RecordKind::Forge(_, Forgery::Damaged(_)) => Faults::DAMAGE,
+            RecordKind::Forge(_, Forgery::From(_)) => Faults::SPOOF,
+            RecordKind::Forge(_, Forgery::To(_)) => Faults::MISDELIVER,
+            RecordKind::Machine(MachineChange::Impaired(impairment)) => Faults::of_impairment(impairment),
+            RecordKind::Machine(MachineChange::Rebound) => Faults::REBIND,
+            RecordKind::Machine(MachineChange::Upgraded) => Faults::UPGRADE,
+            _ => return,
+        };
+        self.note(fault, record.decided);
     }
 
     /// Follows a datagram to its delivery, which shows whether it overtook another or was held for long.
+    #[inline]
     fn observe_datagram(&mut self, record: &LogRecord, datagram: &Datagram) {
+        // Only the first is counted, since finding each would slow every datagram down.
         if self.awaited.contains(Faults::REORDER) && self.overtakes(record, datagram) {
-            self.note(Faults::REORDER);
+            self.note(Faults::REORDER, true);
             self.under_way = FxHashMap::default();
         }
         match record.kind {
-            RecordKind::Hold(_) if record.decided && self.awaited.contains(Faults::DELAY) => {
-                self.held.insert(record.id);
-            }
-            RecordKind::Deliver(_)
-                if self.held.remove(&record.id) && record.time - datagram.sent > self.base_latency_max =>
+            RecordKind::Hold(_) if record.decided => _ = self.held.insert(record.id),
+            RecordKind::Deliver(_) | RecordKind::Drop(..)
+                if !self.held.is_empty() && self.held.remove(&record.id) =>
             {
-                self.note(Faults::DELAY);
+                let is_late = record.time - datagram.sent > self.base_latency_max;
+                if is_late && matches!(record.kind, RecordKind::Deliver(_)) {
+                    self.note(Faults::DELAY, true);
+                }
             }
             _ => {}
         }
@@ -119,4 +127,8 @@ impl Occurrences {
         }
         false
     }
+}
+
+fn number_of(fault: Faults) -> usize {
+    fault.bits().trailing_zeros() as usize
 }

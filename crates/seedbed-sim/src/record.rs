@@ -85,17 +85,8 @@ pub(crate) enum RecordKind {
     Return,
 }
 
-/// The names under which a run's coverage counts entries, by tag.
-pub(crate) const COUNTED: [(usize, &str); 8] = [
-    (2, "datagrams lost"),
-    (3, "datagrams duplicated"),
-    (5, "datagrams held"),
-    (12, "crashes"),
-    (13, "disks wiped"),
-    (14, "pauses"),
-    (16, "partitions"),
-    (31, "stalls"),
-];
+/// The names under which a run's coverage counts entries, by tag. Each fault has a count of its own too.
+pub(crate) const COUNTED: [(usize, &str); 2] = [(2, "datagrams lost"), (5, "datagrams held")];
 
 pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const COMMAND_TAG: usize = 8;

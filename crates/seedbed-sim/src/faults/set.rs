@@ -8,12 +8,15 @@ use std::fmt;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Faults(u64);
 
-/// Defines each fault as a constant, and lists them all by name. The `bitflags!` macro cannot be used, because
+/// Defines each fault as a constant, with what a report calls its count, and lists them all. The `bitflags!` macro cannot be used, because
 /// [`Faults::all`] must leave some out.
 macro_rules! faults {
-    ($($(#[$doc:meta])* const $name:ident = $bit:expr;)*) => {
+    ($($(#[$doc:meta])* const $name:ident = $bit:expr, $counted:literal;)*) => {
         impl Faults {
             $($(#[$doc])* pub const $name: Self = Self($bit);)*
+
+            /// Each fault, with the name under which a report counts it.
+            pub(crate) const COUNTED: &[(Self, &str)] = &[$((Self::$name, $counted)),*];
         }
 
         impl Flags for Faults {
@@ -33,77 +36,77 @@ macro_rules! faults {
 
 faults! {
     /// Lose datagrams, singly or in bursts.
-    const DROP = 1;
+    const DROP = 1, "datagrams dropped";
     /// Deliver datagrams twice.
-    const DUPLICATE = 1 << 1;
+    const DUPLICATE = 1 << 1, "datagrams duplicated";
     /// Let datagrams overtake each other. Without `DELAY`, none takes longer than the base latency may.
-    const REORDER = 1 << 2;
+    const REORDER = 1 << 2, "runs with reordered datagrams";
     /// Let datagrams take longer than the base latency.
-    const DELAY = 1 << 3;
+    const DELAY = 1 << 3, "datagrams delayed";
     /// Stop nodes for a while.
-    const PAUSE = 1 << 4;
+    const PAUSE = 1 << 4, "pauses";
     /// Cut links, in one or both directions.
-    const PARTITION = 1 << 5;
+    const PARTITION = 1 << 5, "partitions";
     /// Crash nodes and boot them again.
-    const RESTART = 1 << 6;
+    const RESTART = 1 << 6, "crashes";
     /// Let a restart empty the disk. It brings `RESTART` with it.
-    const WIPE = 1 << 7;
+    const WIPE = 1 << 7, "disks wiped";
     /// Let a restart change the address. It brings `RESTART` with it.
-    const MOVE = 1 << 8;
+    const MOVE = 1 << 8, "moves";
     /// Ask nodes for extra requests, through the scenario's [`Prompter`](crate::Prompter).
-    const PROMPT = 1 << 9;
+    const PROMPT = 1 << 9, "prompts";
     // This finds races between a node's threads. `all` omits it, since a node with one thread gains nothing. Allow it
     // for one with several. See `journal/threads.md`.
     /// Take the processor from a thread, perhaps for some virtual time.
-    const PREEMPT = 1 << 10;
+    const PREEMPT = 1 << 10, "stalls";
     // This and the next three reach a node's handling of errors. `all` omits them, since correct code may simply give
     // up at those. Allow each that the node claims to survive. The gain was not measured. See
     // `journal/a-file-system.md`.
     /// Let a restart end only the process, so that its writes stay visible and unsynced. It brings `RESTART` with it.
-    const KILL = 1 << 11;
+    const KILL = 1 << 11, "kills and exits";
     /// Fill a node's disk for a while, so that a write to a file fails with `ENOSPC` if it needs more space.
-    const FULL_DISK = 1 << 12;
+    const FULL_DISK = 1 << 12, "disks filled";
     /// Make the syncs of a node's files fail with `EIO` for a while.
-    const FAILED_SYNC = 1 << 13;
+    const FAILED_SYNC = 1 << 13, "spells of failed syncs";
     /// Make a node's sends fail.
-    const FAILED_SEND = 1 << 14;
+    const FAILED_SEND = 1 << 14, "spells of failed sends";
     // This and the faults below add hostile peers, wrong calendars and awkward networks. `all` omits them, since few
     // protocols promise to survive them all, and some excuse a node from stock checks. Allow each that yours does. See
     // `journal/hazards.md` and `journal/false-alarms.md`.
     /// Truncate, extend or corrupt datagrams, or copies of them.
-    const DAMAGE = 1 << 15;
+    const DAMAGE = 1 << 15, "datagrams damaged";
     /// Deliver a copy of a datagram from another node's address.
-    const SPOOF = 1 << 16;
+    const SPOOF = 1 << 16, "datagrams spoofed";
     /// Deliver a copy of a datagram to another node.
-    const MISDELIVER = 1 << 17;
+    const MISDELIVER = 1 << 17, "datagrams misdelivered";
     /// Step a node's calendar forward or back, and later right again.
-    const SKEW = 1 << 18;
+    const SKEW = 1 << 18, "calendars skewed";
     /// Lower the MTU of a node's path, to no less than 1,280 bytes.
-    const MTU = 1 << 19;
+    const MTU = 1 << 19, "MTUs lowered";
     /// Put a node behind a NAT.
-    const NAT = 1 << 20;
+    const NAT = 1 << 20, "nodes put behind a NAT";
     /// Make a node's NAT forget its mappings.
-    const REBIND = 1 << 21;
+    const REBIND = 1 << 21, "NATs rebound";
     /// Restart two nodes at each other's addresses.
-    const SWAP_ADDRESSES = 1 << 22;
+    const SWAP_ADDRESSES = 1 << 22, "addresses swapped";
     /// Restart a node with IPv4-mapped IPv6 addresses.
-    const MAP_ADDRESS = 1 << 23;
+    const MAP_ADDRESS = 1 << 23, "addresses mapped";
     /// Restart a node as a version that the scenario has [offered](crate::Sim::offer_upgrade).
-    const UPGRADE = 1 << 24;
+    const UPGRADE = 1 << 24, "upgrades";
     /// Deliver the bytes of one write to a TCP connection in two parts.
-    const SPLIT = 1 << 25;
+    const SPLIT = 1 << 25, "writes split";
     // These reach a node's handling of broken connections and of back-pressure. `all` omits them, since correct code may
     // give up a request at a reset, or rely on Linux's usual buffers. Allow each that the node claims to survive. See
     // `journal/tcp.md`.
     /// Reset TCP connections.
-    const RESET = 1 << 26;
+    const RESET = 1 << 26, "connections reset";
     /// Give TCP connections the smallest buffers that Linux allows.
-    const SMALL_BUFFERS = 1 << 27;
+    const SMALL_BUFFERS = 1 << 27, "connections with small buffers";
     // This reaches a node's defences. `all` omits it, since it needs a bad peer that speaks the protocol. Allow it if the
     // scenario has one. See `journal/bad-peers.md`.
     /// Tell a node that is [not ours](crate::Sim::mark_not_ours) to [misbehave](seedbed_node::Misconduct). Unlike any other
     /// fault this can last for good, since our nodes must work among peers that stay bad.
-    const MISBEHAVE = 1 << 28;
+    const MISBEHAVE = 1 << 28, "spells of misconduct";
 }
 
 impl Faults {

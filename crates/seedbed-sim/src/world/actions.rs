@@ -5,7 +5,6 @@ use super::nodes::waiting::Waiting;
 use super::scheduler::admitted::StepSource;
 use super::state::{Prompts, World};
 use crate::dice::{Branch, follow};
-use crate::faults::Faults;
 use crate::process::Program;
 use crate::record::RecordKind;
 use seedbed_format::log::Loss;
@@ -176,8 +175,7 @@ impl World {
                     self.wipe(node, id, true);
                 }
                 if moved {
-                    self.relocate(node);
-                    self.timeline.log.occurrences.note(Faults::MOVE);
+                    self.relocate(node, true);
                 }
                 if let Some(downtime) = downtime {
                     self.nodes.boot_at(now + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
@@ -242,6 +240,7 @@ impl World {
 mod tests {
     use super::*;
     use crate::Unsealed;
+    use crate::faults::Faults;
     use crate::strategy::selection::idle;
     use seedbed_format::schedule::Prompt;
     use seedbed_format::schedule::{Decision, Step};

@@ -54,14 +54,16 @@ impl World {
                 }
             }
         }
-        if downtime.is_some() {
-            self.timeline.log.occurrences.note(Faults::of_redeployment(how));
+        // An upgrade is counted by its entry.
+        if how != Redeployment::Upgrade {
+            self.timeline.log.occurrences.note(Faults::of_redeployment(how), downtime.is_some());
         }
     }
 
     /// Gives the node's next boot an address that it has never had.
-    pub fn relocate(&mut self, node: NodeId) {
+    pub fn relocate(&mut self, node: NodeId, decided: bool) {
         self.routes.relocate(node);
+        self.timeline.log.occurrences.note(Faults::MOVE, decided);
         self.leave_address(node);
     }
 

@@ -25,6 +25,7 @@ mod patterns;
 mod places;
 mod properties;
 mod races;
+mod reached;
 mod replay;
 mod scopes;
 mod sharing;

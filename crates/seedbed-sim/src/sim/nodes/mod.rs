@@ -222,7 +222,7 @@ impl<L: Launch> Sim<L> {
     pub fn relocate(&mut self, node: NodeId) {
         note!(self, "relocate({node:?})");
         self.crash(node);
-        self.world.relocate(node);
+        self.world.relocate(node, false);
     }
 
     /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of

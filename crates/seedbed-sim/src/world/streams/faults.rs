@@ -28,7 +28,6 @@ impl World {
                 && self.scheduler.admit_stream_fault(slot, fault, &self.network)
             {
                 applied.insert(fault.into());
-                self.timeline.log.occurrences.note(fault.into());
                 self.apply_stream_fault(slot, fault);
             }
         }
@@ -78,6 +77,9 @@ impl World {
                 .reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })
         };
         self.change_stack_from_afar(node, id, StreamNews::Reset, reset);
+        if has_any {
+            self.timeline.log.occurrences.note(Faults::RESET, false);
+        }
         has_any
     }
 }

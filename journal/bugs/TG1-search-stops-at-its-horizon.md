@@ -1,4 +1,4 @@
-# TG1. A "complete" search passes a bug that needs a narrow window of times
+# TG1. A search that has tried every order passes a bug that needs a narrow window of times
 
 Status: limit
 
@@ -40,5 +40,5 @@ first been visited. That could rule out an order, and is mended. No scenario was
 
 ## What is left
 
-A latency has millions of values, and code may act on any one of them with no sign on either side. So no search that only runs the code can close this. "Complete" is said of orders, and the result says how many other times were tried.
+A latency has millions of values, and code may act on any one of them with no sign on either side. So no search that only runs the code can close this. The result says "every order tried", no longer "complete", and how many other times were tried.
 `tests/open-bugs/scenarios/narrow-window.sh` shows a window of 20 µs that is missed.

@@ -293,10 +293,13 @@ impl fmt::Display for SearchSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let joined = |set: &BTreeSet<String>, by| set.iter().cloned().collect::<Vec<_>>().join(by);
         let Self { attempts, retimed, failed, faults, kinds, until, gaps, sampling } = self;
-        let (state, verb) =
-            if self.is_complete() { ("complete", "tried") } else { ("not complete", "was to try") };
+        let (state, verb) = if self.is_complete() {
+            ("ended with every order tried,", "tried")
+        } else {
+            ("is not complete", "was to try")
+        };
         let plural = if *attempts == 1 { "" } else { "s" };
-        write!(f, "The search is {state} after {attempts} attempt{plural}")?;
+        write!(f, "The search {state} after {attempts} attempt{plural}")?;
         if *retimed > 0 {
             write!(f, " and {retimed} more at other times")?;
         }

@@ -4,5 +4,5 @@
 it=$(build scenarios) || broken "it does not compile"
 case=(narrow_window --strategy exhaustive --build "$it" --seeds 0..1)
 [ "$(run "${case[@]}" --set control=true)" = 100 ] || broken "the control: $(tail -3 "$work/err")"
-[ "$(run "${case[@]}")" != 0 ] || wrong "a complete search misses a window of 20 microseconds"
+[ "$(run "${case[@]}")" != 0 ] || wrong "a search of every order misses a window of 20 microseconds"
 finish

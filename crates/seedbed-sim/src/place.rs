@@ -106,8 +106,8 @@ pub(crate) fn is_of_a_homes_nat(address: SocketAddr) -> bool {
 pub const ROUTERS: u8 = 8;
 
 const FIRST_PORT: u16 = 9000;
-/// After so many moves the addresses start again, and the port goes up by one.
-const MOVES_PER_PORT: u32 = 250;
+/// How many addresses a node has at one place.
+const ADDRESSES: u32 = 250;
 /// How far a subnet's member moves. It has no factor in common with 250, so the moves reach every address.
 const SUBNET_STRIDE: u32 = 153;
 /// What a NAT's address has in the byte that counts a node's moves.
@@ -164,7 +164,7 @@ impl Origin {
         let numbered = |high, low| NodeId(u32::from_be_bytes([0, 0, high, low]));
         let node = |node, place, host: u8| {
             let moves = u32::from(host.checked_sub(1)?);
-            (moves < MOVES_PER_PORT).then_some(Self::Node { node, place, moves })
+            (moves < ADDRESSES).then_some(Self::Node { node, place, moves })
         };
         match ip.octets() {
             [10, high, low, host] => node(numbered(high, low), Place::Lan, host),
@@ -214,22 +214,26 @@ impl Place {
 
     /// The address of a node that is this `member`, from 0, and has moved so often.
     pub(crate) fn address(self, node: NodeId, member: u8, moves: u32) -> SocketAddrV4 {
-        if matches!(self, Self::Subnet(_)) && moves >= MOVES_PER_PORT {
-            return Self::Internet.address(node, member, moves - MOVES_PER_PORT + 1);
+        if matches!(self, Self::Subnet(_)) && moves >= ADDRESSES {
+            return Self::Internet.address(node, member, moves - ADDRESSES + 1);
         }
-        let ([_, _, high, low], host) = (node.0.to_be_bytes(), 1 + (moves % MOVES_PER_PORT) as u8);
+        let ([_, _, high, low], host) = (node.0.to_be_bytes(), 1 + moves as u8);
         let ip = match self {
             Self::Lan => Ipv4Addr::new(10, high, low, host),
             Self::Subnet(number) => {
-                let host = (u32::from(member) + moves * SUBNET_STRIDE) % MOVES_PER_PORT;
+                let host = (u32::from(member) + moves * SUBNET_STRIDE) % ADDRESSES;
                 routable(FIRST_SUBNET + u32::from(number), 1 + host as u8)
             }
             Self::Internet => routable(u16::from_be_bytes([high, low]).into(), host),
             Self::Home(number) => Ipv4Addr::new(172, 16 + number % HOMES, member, host),
             Self::Loopback => Ipv4Addr::new(127, host, high, low),
         };
-        let port = u16::try_from(u32::from(FIRST_PORT) + moves / MOVES_PER_PORT);
-        SocketAddrV4::new(ip, port.expect("a node has moved so often that it has had every address"))
+        SocketAddrV4::new(ip, FIRST_PORT)
+    }
+
+    /// After how many moves a node has had every address. A subnet's member goes on to those of the internet.
+    pub(crate) fn moves_max(self) -> u32 {
+        if matches!(self, Self::Subnet(_)) { 2 * (ADDRESSES - 1) } else { ADDRESSES - 1 }
     }
 
     /// The length of the prefix of the subnet that this address has here. One from outside the place gets a /24.
@@ -272,7 +276,7 @@ mod tests {
     fn every_address_tells_whom_it_was_made_for() {
         for node in (0..NODES_MAX as u32).map(NodeId) {
             for place in [Place::Lan, Place::Internet, Place::Loopback] {
-                let moves = node.0 % MOVES_PER_PORT;
+                let moves = node.0 % ADDRESSES;
                 assert_eq!(
                     Origin::of(*place.address(node, 0, moves).ip()),
                     Some(Origin::Node { node, place, moves })

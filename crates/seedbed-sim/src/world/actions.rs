@@ -165,7 +165,9 @@ impl World {
                 self.scheduler.record_step(admitted);
                 return self.give_command(node, id, cause, &command, true);
             }
-            Action::Restart { node, downtime, wiped, moved } if self.can_restart(node, is_relied_on) => {
+            Action::Restart { node, downtime, wiped, ref mut moved }
+                if self.can_restart(node, is_relied_on) =>
+            {
                 if !wiped && self.scheduler.choose_kill(node, id) {
                     self.kill(node, id, true);
                 } else {
@@ -174,9 +176,7 @@ impl World {
                 if wiped {
                     self.wipe(node, id, true);
                 }
-                if moved {
-                    self.relocate(node, true);
-                }
+                *moved = *moved && self.relocate(node, true, is_relied_on);
                 if let Some(downtime) = downtime {
                     self.nodes.boot_at(now + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
                 } else if is_declared {

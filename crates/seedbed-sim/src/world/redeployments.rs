@@ -5,7 +5,7 @@ use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use seedbed_format::schedule::{MachineChange, Redeployment};
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{Conclusion, EventId, NodeId};
 use std::time::Duration;
 
 impl World {
@@ -60,11 +60,22 @@ impl World {
         }
     }
 
-    /// Gives the node's next boot an address that it has never had.
-    pub fn relocate(&mut self, node: NodeId, decided: bool) {
-        self.routes.relocate(node);
-        self.timeline.log.occurrences.note(Faults::MOVE, decided);
-        self.leave_address(node);
+    /// Gives the node's next boot an address that it has never had, and says whether one was left. If the scenario
+    /// relies on the move, that rejects the run.
+    pub fn relocate(&mut self, node: NodeId, decided: bool, is_relied_on: bool) -> bool {
+        let has_moved = self.routes.relocate(node);
+        if has_moved {
+            self.timeline.log.occurrences.note(Faults::MOVE, decided);
+            self.leave_address(node);
+        } else if is_relied_on {
+            let name = &self.nodes[node.index()].name;
+            let why = format!(
+                "{name} cannot move again: a node has 250 addresses, and it has had them all. Move it less often, or \
+                 start a new node in its place"
+            );
+            self.conclusion.get_or_insert(Conclusion::Rejected(why));
+        }
+        has_moved
     }
 
     /// A NAT maps private addresses, so its mappings do not follow a node to another.

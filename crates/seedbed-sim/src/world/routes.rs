@@ -116,7 +116,9 @@ impl Routes {
         let (place, member) = (self.place, member as u8);
         let (moves, mut address) = match self.chosen.get(&node) {
             Some(&address) => (0, address),
-            None => self.unused_address(node, place, member, 0),
+            None => self
+                .unused_address(node, place, member, 0)
+                .expect("the scenario has chosen every address of a node for others"),
         };
         if self.name_server == Some(node) {
             address.set_port(53);
@@ -135,15 +137,21 @@ impl Routes {
     }
 
     /// The node's first address from so many moves on that the scenario has not chosen for another, with its moves.
-    fn unused_address(&self, node: NodeId, place: Place, member: u8, moves: u32) -> (u32, SocketAddrV4) {
-        let mut addresses = (moves..).map(|moves| (moves, place.address(node, member, moves)));
+    fn unused_address(
+        &self,
+        node: NodeId,
+        place: Place,
+        member: u8,
+        moves: u32,
+    ) -> Option<(u32, SocketAddrV4)> {
+        let mut addresses =
+            (moves..=place.moves_max()).map(|moves| (moves, place.address(node, member, moves)));
         let is_foretold =
             |ip| self.promised.borrow().iter().any(|(&other, it)| other != node && *it.ip() == ip);
-        let unused = addresses.find(|&(moves, address)| {
+        addresses.find(|&(moves, address)| {
             self.given.get(address.ip()).is_none_or(|&owner| owner == node)
                 && (moves == 0 || !is_foretold(*address.ip()))
-        });
-        unused.expect("the moves have no end")
+        })
     }
 
     /// Why the node with the next number cannot be declared, if it cannot.
@@ -264,8 +272,10 @@ impl Routes {
             return Err(format!("node {} has that IP address", other.0));
         }
         // A move could take a subnet's member from its neighbours.
-        if self.sites.get(node.index()).is_some_and(|site| !matches!(site.place, Place::Subnet(_))) {
-            self.relocate(node);
+        if self.sites.get(node.index()).is_some_and(|site| !matches!(site.place, Place::Subnet(_)))
+            && !self.relocate(node)
+        {
+            return Err("the node has moved so often that it has had every address".into());
         }
         let site = self.sites.get(node.index()).copied().unwrap_or_else(|| self.future_site(node));
         self.ipv4_by_chosen.insert(ip, *site.address.ip());
@@ -278,12 +288,15 @@ impl Routes {
         Ok(())
     }
 
-    /// Gives the node an address that it has never had.
-    pub fn relocate(&mut self, node: NodeId) {
+    /// Gives the node an address that it has never had, and says whether one was left.
+    pub fn relocate(&mut self, node: NodeId) -> bool {
         let Site { place, member, moves, .. } = self.sites[node.index()];
-        let (moves, address) = self.unused_address(node, place, member, moves + 1);
+        let Some((moves, address)) = self.unused_address(node, place, member, moves + 1) else {
+            return false;
+        };
         self.sites[node.index()].moves = moves;
         self.give(node, address);
+        true
     }
 
     /// Gives a declared node an address that was made for it.

@@ -249,7 +249,7 @@ fn only_the_scenario_ends_its_pause_even_of_a_node_that_is_down() {
 fn every_move_gives_a_new_address_at_which_the_node_is_reached() {
     let log = log_of(1, Strategy::Guided, |sim| {
         let (ada, bob) = pair(sim);
-        for _ in 0..600 {
+        for _ in 0..249 {
             sim.relocate(bob);
             sim.restart(bob);
         }
@@ -257,5 +257,27 @@ fn every_move_gives_a_new_address_at_which_the_node_is_reached() {
         sim.wait(event!(Event::Got(3))).within(secs(1)).map(drop)
     });
     let address = |what: &What| if let What::Boot(address) = what { Some(*address) } else { None };
-    assert_eq!(log.iter().filter_map(|entry| address(&entry.what)).collect::<BTreeSet<_>>().len(), 602);
+    assert_eq!(log.iter().filter_map(|entry| address(&entry.what)).collect::<BTreeSet<_>>().len(), 251);
+}
+
+#[test]
+fn a_node_that_has_had_every_address_keeps_its_port() {
+    fn script<const IS_SCRIPTED: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (_, bob) = pair(sim);
+        (0..249 + u32::from(IS_SCRIPTED)).for_each(|_| sim.relocate(bob));
+        sim.restart(bob);
+        let last = sim.view().address(bob);
+        sim.allow(seedbed_sim::Faults::MOVE);
+        sim.run_for(secs(1000))?;
+        sim.check(
+            "faults restart it where it is",
+            sim.view().boots(bob) > 10 && sim.view().address(bob) == last,
+        )
+    }
+    passes(script::<false>);
+    let conclusion = play(script::<true>).conclusion;
+    assert!(
+        matches!(&conclusion, seedbed_format::Conclusion::Rejected(why) if why.contains("250 addresses")),
+        "{conclusion:?}"
+    );
 }

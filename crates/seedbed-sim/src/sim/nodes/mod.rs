@@ -218,11 +218,11 @@ impl<L: Launch> Sim<L> {
         self.act(|world| world.wipe(node, id, false));
     }
 
-    /// Crashes a node and gives its next boot another address.
+    /// Crashes a node and gives its next boot another address. A node has 250, and a move beyond those rejects the run.
     pub fn relocate(&mut self, node: NodeId) {
         note!(self, "relocate({node:?})");
         self.crash(node);
-        self.world.relocate(node, false);
+        self.world.relocate(node, false, true);
     }
 
     /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of

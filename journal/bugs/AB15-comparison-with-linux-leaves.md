@@ -1,6 +1,6 @@
 # AB15. The comparison with Linux leaves out a few corners in which it differs
 
-Status: open
+Status: limit
 
 Found in 0.4.0 by a reader of the commits and the design journal. Its class is model-labelled.
 
@@ -14,13 +14,15 @@ The test is `a_connected_socket_needs_so_broadcast_only_when_it_looks_for_a_rout
 
 **What cannot be compared.** Linux picks among sockets with `SO_REUSEPORT` by a secret hash, and what a packet takes of a receive buffer depends on the driver.
 
-**What is left.** Apart from the first, there was no time to try a fix for these:
+**Fixed later.** The model keeps the note that Linux makes of `SO_REUSEADDR` at each `bind` and `listen`, and the steps now change that option on bound TCP sockets.
+Three corners make a run inconclusive, by name: a broadcast on a connected socket that has cleared `SO_BROADCAST`, a send from 0.0.0.0 by a node without IPv4, and a refused share of a TCP port whose holder has cleared `SO_REUSEPORT`. The test is `doubts::a_corner_that_is_not_modelled_makes_the_run_inconclusive` in the canaries.
 
-- Linux also drops a socket's route for reasons that were not found, as in seed 2062 of those steps. So they still leave `SO_BROADCAST` alone after `connect`.
-- `SO_REUSEADDR` that changes on a bound TCP socket. Linux answers from what it has cached.
-- A send from 0.0.0.0 by a node without IPv4, as by a DHCP client, gives `ENETUNREACH`.
+**What is left.** No wrong answer is known.
+
+- Linux drops a socket's route for reasons that were not found, as in seed 2062 of those steps. So they still leave `SO_BROADCAST` alone after `connect`.
+- Four rules for the note of `SO_REUSEPORT` were tried against Linux 7.3. That of older sources, which lets in any socket within the latest one's address, failed five subjects at once. Letting in only where every holder had the option differed in 1 of 10,000 seeds, as did adding the latest exact address. Adding it only where the option alone had admitted that socket differed in 6 of 20,000. So the steps do not clear it on a bound socket.
 - Linux's repetitions are filtered out, so no timer is compared. The independent model of scenarios has no TCP, IPv6, multicast, homes or names.
 
-**Case.** `tests/open-bugs/scenarios/late-option.sh` shows the second.
+No case: what is left gives no verdict, or is a comparison that is not made.
 
-Class: wrong answer of a call. Trigger: rare.
+Class: no answer. Trigger: rare.

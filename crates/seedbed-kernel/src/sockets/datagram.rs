@@ -32,6 +32,8 @@ pub enum Traffic {
         /// Its bytes.
         payload: Vec<u8>,
     },
+    /// The model cannot tell what Linux would have answered, so the run has no verdict. The words follow the node's name.
+    Doubt(&'static str),
     /// It was meant for another machine at this address, and cannot leave this one. The host must report that.
     Stray(SocketAddr),
     /// A socket was bound or connected to this address of its own machine, which is a node's at `Place::Loopback`.

@@ -62,6 +62,20 @@ impl Kernel {
         }
     }
 
+    /// Reports traffic for which Linux would use the source 0.0.0.0, as for a DHCP client.
+    pub(super) fn doubt_missing_source(&mut self, bound: Ip, to: Ip, device: Option<Device>) {
+        let lacks_source = to.is_v4() && bound.is_wildcard() && !self.network.has_version_of(to);
+        if lacks_source
+            && self.network.is_group(to)
+            && device == Some(Device::Ethernet)
+            && self.setup.role == Role::Main
+        {
+            self.traffic.push_back(Traffic::Doubt(
+                "sent from 0.0.0.0, having no IPv4 address, which is not simulated",
+            ));
+        }
+    }
+
     /// Finds a socket's route, and reports traffic that has none because the machine lacks that version of IP.
     pub(super) fn route_or_report(
         &mut self,
@@ -69,6 +83,7 @@ impl Kernel {
         to: Endpoint,
         device: Option<Device>,
     ) -> Result<Route, Errno> {
+        self.doubt_missing_source(bound, to.ip, device);
         let route = self.network.route(bound, to.ip, device);
         if self.setup.role != Role::Main && !route.is_ok_and(|it| self.network.is_local(it.destination)) {
             return Err(Errno::ENETUNREACH);

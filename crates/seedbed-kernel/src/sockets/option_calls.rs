@@ -33,6 +33,7 @@ fn setsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if !options.has_level(level) {
         return Err(if options.domain == AF_UNIX { Errno::EOPNOTSUPP } else { Errno::ENOPROTOOPT }.into());
     }
+    let shared_its_port = options.is_on(SOL_SOCKET, SO_REUSEPORT);
     match (level, name) {
         (SOL_SOCKET, _) => set_general(options, given)?,
         (SOL_NETLINK, NETLINK_ADD_MEMBERSHIP | NETLINK_DROP_MEMBERSHIP) => {
@@ -44,6 +45,10 @@ fn setsockopt(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     }
     if family == Family::Inet(Protocol::Tcp) {
         kernel.configure_stream(id);
+        let socket = kernel.inet(id);
+        if shared_its_port && !socket.options.is_on(SOL_SOCKET, SO_REUSEPORT) {
+            kernel.ports.notes.entry(socket.local.port).or_default().has_stopped_sharing = true;
+        }
     }
     Ok(0)
 }

@@ -7,7 +7,9 @@ use seedbed_sim::streams::{Ends, Settings, Stack};
 use syscalls::Errno;
 
 use super::address::{Name, Protocol};
+use super::datagram::Traffic;
 use super::inet_socket::InetSocket;
+use super::port_table::PortNote;
 use crate::Kernel;
 use crate::network::{Device, Ip};
 use crate::state::object_id::ObjectId;
@@ -152,11 +154,37 @@ impl Kernel {
     }
 
     /// Whether another socket keeps this one from having `port`.
-    pub(super) fn is_taken(&self, id: ObjectId, port: u16) -> bool {
+    fn is_taken(&self, id: ObjectId, port: u16) -> bool {
         let socket = self.inet(id);
         self.sockets_on(socket.protocol, port).any(|(holder, other)| holder != id && clash(socket, other))
             || socket.is_tcp()
                 && self.stack().holders(port).any(|holder| clash_with_connection(socket, holder))
+    }
+
+    /// Checks that the socket may bind to `port`, or listen on it, and notes that it does.
+    pub(super) fn claim(&mut self, id: ObjectId, port: u16, listens: bool) -> Result<(), Errno> {
+        let socket = self.inet(id);
+        if !socket.is_tcp() {
+            return if self.is_taken(id, port) { Err(Errno::EADDRINUSE) } else { Ok(()) };
+        }
+        let is_on = |option| socket.options.is_on(libc::SOL_SOCKET, option);
+        let is_held = self.sockets_on(Protocol::Tcp, port).next().is_some()
+            || self.stack().holders(port).next().is_some();
+        let mut note = match is_held {
+            true => self.ports.notes.get(&port).copied().unwrap_or_default(),
+            false => PortNote { reuses_address: true, has_stopped_sharing: false },
+        };
+        note.reuses_address &= is_on(libc::SO_REUSEADDR) && !listens;
+        if note.reuses_address || !self.is_taken(id, port) {
+            self.ports.notes.insert(port, note);
+            return Ok(());
+        }
+        if note.has_stopped_sharing && is_on(libc::SO_REUSEPORT) {
+            self.traffic.push_back(Traffic::Doubt(
+                "asked to share a TCP port whose holder had cleared `SO_REUSEPORT`, which Linux sometimes allows",
+            ));
+        }
+        Err(Errno::EADDRINUSE)
     }
 
     /// Gives the socket the port `asked`, or any if that is zero.
@@ -165,9 +193,10 @@ impl Kernel {
             0 => self.ephemeral_port(self.inet(id).protocol, 1, |stack, port| {
                 stack.holders(port).next().is_none()
             }),
-            _ => Some(asked).filter(|&port| !self.is_taken(id, port)),
+            _ => Some(asked),
         };
         let port = port.ok_or(Errno::EADDRINUSE)?;
+        self.claim(id, port, false)?;
         self.inet_mut(id).local.port = port;
         self.ports.insert(port, id);
         Ok(())
@@ -177,6 +206,7 @@ impl Kernel {
     pub(super) fn bind_for_dial(&mut self, id: ObjectId, ends: impl Fn(u16) -> Ends) -> Option<u16> {
         if self.inet(id).local.port == 0 {
             let port = self.ephemeral_port(Protocol::Tcp, 0, |stack, port| stack.can_choose(ends(port)))?;
+            self.ports.notes.remove(&port);
             self.inet_mut(id).local.port = port;
             self.ports.insert(port, id);
         }

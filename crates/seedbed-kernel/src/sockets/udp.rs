@@ -9,7 +9,7 @@ use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};
 use super::control::Settings;
-use super::datagram::{Datagram, Returned};
+use super::datagram::{Datagram, Returned, Traffic};
 use super::envelope::Envelope;
 use super::forwarder::FORWARDER;
 use super::inet_socket::InetSocket;
@@ -92,7 +92,8 @@ fn choose_peer(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Err
     socket.take_scope(name, peer.ip, socket.device_for(peer.ip), Errno::ENETUNREACH)?;
     let (bound, device) = (socket.source_for(None, peer.ip, network), socket.device_for(peer.ip));
     socket.has_route &= !peer.ip.is_v4();
-    let route = network.route(bound, peer.ip, device)?;
+    kernel.doubt_missing_source(bound, peer.ip, device);
+    let (route, socket) = (network.route(bound, peer.ip, device)?, kernel.inet_mut(id));
     let Route { source, destination: ip, .. } = route;
     socket.check_broadcast(ip, network)?;
     (socket.peer, socket.latest_peer) = (Some(Endpoint { ip, ..peer }), Some(ip));
@@ -146,6 +147,10 @@ pub(super) fn send(
     if !is_plain || !kernel.inet(id).has_route {
         kernel.inet(id).check_broadcast(to.ip, &kernel.network)?;
         kernel.inet_mut(id).has_route |= is_plain;
+    } else if kernel.inet(id).check_broadcast(to.ip, &kernel.network).is_err() {
+        kernel.traffic.push_back(Traffic::Doubt(
+            "broadcast on a connected socket after it had cleared `SO_BROADCAST`, which Linux allows for a time that is not known",
+        ));
     }
     check_sendable(kernel, id, to, length, mtu, &settings)?;
 

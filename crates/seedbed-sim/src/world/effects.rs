@@ -9,7 +9,7 @@ use crate::effects::{Effect, Reliance};
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::HandledEvent;
-use seedbed_format::NodeId;
+use seedbed_format::{Conclusion, NodeId};
 
 impl World {
     /// Applies the turn's effects up to the next one that is logged, and says whether there was one.
@@ -97,6 +97,10 @@ impl World {
             Effect::Misplaced(address) => self.check_stray(address),
             Effect::UnknownName(name) => {
                 network.unheard.count(Kind::UnknownName, node, turns.bytes().text(name))
+            }
+            Effect::Doubt(why) => {
+                let why = format!("{} {}", nodes[node.index()].name, turns.bytes().text(why));
+                self.conclusion.get_or_insert(Conclusion::Unfinished(why));
             }
             Effect::Staged => self.commit_stream_call(node, event, cause),
             Effect::UnfinishedLine { stream, step } => {

@@ -12,9 +12,10 @@ use std::collections::BTreeMap;
 fn the_faults_of_a_script_are_counted() {
     let ending = play(|sim| {
         let (ada, bob) = pair(sim);
-        sim.forge(Packets::any().first(1), Forgery::From(bob));
+        let cy = sim.start("cy", ());
+        sim.forge(Packets::any().first(1), Forgery::From(cy));
         sim.damage(Packets::any().first(1), Damage::Truncate(1));
-        ask(sim, ada, bob);
+        (0..2).for_each(|_| ask(sim, ada, bob));
         sim.impair(ada, Impairment::Skew(5));
         sim.impair(ada, Impairment::FailedSends(SendError::NoRoute));
         sim.fill_disk(ada, secs(1));
@@ -82,7 +83,7 @@ fn the_deadlines_that_the_end_of_a_run_cuts_off_are_counted() {
         let beat = || event!(Event::Alarm(_));
         sim.after_each("it beats again", event!(Event::Alarm(true)), move |_| beat()).within(secs(2));
         (0..BEATS).for_each(|count| sim.command(ada, Command::Set(secs(count), vec![count + 1 < BEATS])));
-        Ok(())
+        sim.run_for(millis(1))
     }
     let cut_off =
         |script| play(script).coverage.reached.get("deadlines cut off by the end of the run").copied();

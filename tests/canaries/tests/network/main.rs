@@ -2,6 +2,7 @@
 
 mod classifiers;
 mod closed_ports;
+mod doubts;
 mod full_sockets;
 mod names;
 mod own_ports;

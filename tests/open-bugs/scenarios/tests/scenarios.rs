@@ -38,17 +38,6 @@ impl BlockingNode for Actor {
                 std::thread::spawn(move || (0..rounds).for_each(|_| std::hint::spin_loop())).join().unwrap();
                 report(start.elapsed() > millis(20));
             }
-            "reuses" => {
-                let name = libc::sockaddr_in { sin_family: 2, sin_port: 7000u16.to_be(), sin_addr: libc::in_addr { s_addr: 0 }, sin_zero: [0; 8] };
-                let reuse = |socket, on: i32| unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_REUSEADDR, (&raw const on).cast(), 4) };
-                let bind = || unsafe {
-                    let socket = libc::socket(libc::AF_INET, libc::SOCK_STREAM, 0);
-                    reuse(socket, 1);
-                    (libc::bind(socket, (&raw const name).cast(), 16) == 0).then_some(socket)
-                };
-                reuse(bind().unwrap(), control.into());
-                report(bind().is_none());
-            }
             "overhears" => {
                 if !control {
                     link.overhear(|_| true, |_| {});

@@ -25,8 +25,8 @@ pub(crate) fn listen(kernel: &mut Kernel, id: ObjectId, backlog: i32) -> Outcome
     }
     kernel.bind_if_unbound(id)?;
     let socket = kernel.inet(id);
-    if !socket.options.listening && kernel.is_taken(id, socket.local.port) {
-        return Err(Errno::EADDRINUSE.into());
+    if !socket.options.listening {
+        kernel.claim(id, socket.local.port, true)?;
     }
     let socket = kernel.inet_mut(id);
     (socket.career, socket.options.listening) = (Career::Listener, true);

@@ -163,7 +163,7 @@ impl Side {
                     self.wire.send(self.host, Packet::new(Kind::Datagram, from, to, payload));
                 }
                 Traffic::Staged => stack.commit(),
-                Traffic::Stray(_) | Traffic::Misplaced(_) | Traffic::Received { .. } => {}
+                Traffic::Stray(_) | Traffic::Misplaced(_) | Traffic::Doubt(_) | Traffic::Received { .. } => {}
             }
         }
         while let Some(segment) = stack.take_segment() {

@@ -117,12 +117,13 @@ fn set(side: &mut Side, socket: usize, (level, name): (i32, i32), words: &[i32])
     format!("setsockopt {:?}", call!(side.machine, setsockopt, socket, level, name, words.as_ptr(), length))
 }
 
-/// Whether Linux may go on using what it has concluded from this option, where the model looks again each time.
+/// Whether Linux may go on using what it has concluded from this option, where the model only doubts its own answer.
 fn is_remembered(side: &mut Side, socket: usize, option: (i32, i32)) -> bool {
     match option {
-        // It sums these up for all the TCP sockets on a port, as each binds.
-        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT) => {
-            side.machine.option(socket, (SOL_SOCKET, SO_PROTOCOL)) == Ok(IPPROTO_TCP)
+        // It may still let others share a TCP port whose holder clears this.
+        (SOL_SOCKET, SO_REUSEPORT) => {
+            side.machine.option(socket, option) == Ok(1)
+                && side.machine.option(socket, (SOL_SOCKET, SO_PROTOCOL)) == Ok(IPPROTO_TCP)
                 && side.machine.name(Sysno::getsockname, socket).unwrap().unwrap().port() != 0
         }
         // It checks this when it finds the route to a socket's peer, which it keeps for a while.

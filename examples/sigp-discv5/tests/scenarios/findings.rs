@@ -4,7 +4,7 @@
 //! test red. Without, it must pass, which shows that the trigger is the cause.
 
 use seedbed::discovery::kind::{Challenge, FindNodes, Handshake, Nodes, Opener, Ping};
-use seedbed::discovery::{Command, Event, Kit, Query, Reply, Ticket};
+use seedbed::discovery::{Command, Event, Kit, Query, Record, Reply, Ticket};
 use seedbed::prelude::*;
 use seedbed::{Damage, Forgery, Impairment, Misconduct};
 use seedbed_discv5::{BadPeer, BadPeerConfig};
@@ -231,10 +231,11 @@ fn a_request_in_order_behind_its_handshake_succeeds(sim: &mut Sim<Discv5>) -> Ou
     sim.check("the request succeeds", reply.is_complete())
 }
 
-/// Ada's farthest bucket is full, and one of its peers has died and failed a request. A newcomer then calls.
-fn newcomer_after_failure(sim: &mut Sim<Discv5>, was_direct: bool) -> Outcome {
+/// Ada, one of the 16 peers that fill her farthest bucket, and a newcomer to that bucket.
+fn full_bucket(sim: &mut Sim<Discv5>) -> Outcome<(Kit<'_, Discv5>, [NodeId; 3])> {
     let node = Setup::for_run(sim, 64, PLAIN);
     let mut sim = Kit::new(sim);
+    sim.faults_end_at(sim.now() + secs(30));
     let ada = sim.start("ada", &node);
     let others: Vec<_> = (1..64).map(|number| sim.start(&format!("n{number}"), &node)).collect();
     sim.run_for(secs(1))?;
@@ -245,7 +246,30 @@ fn newcomer_after_failure(sim: &mut Sim<Discv5>, was_direct: bool) -> Outcome {
         sim.wait(ping.ok()).within(secs(1))?;
     }
     sim.run_for(secs(1))?;
-    let (dead, newcomer) = (far[0], far[16]);
+    Ok((sim, [ada, far[0], far[16]]))
+}
+
+/// Bob may miss a lookup's request. A newcomer then wants a place, so Ada pings him if he did, and he answers.
+fn pong_after_failure(sim: &mut Sim<Discv5>, misses: bool) -> Outcome {
+    let (mut sim, [ada, bob, newcomer]) = full_bucket(sim)?;
+    if misses {
+        sim.drop(packet!(FindNodes).from(ada).to(bob).first(1));
+    }
+    let target = sim.record(bob).id;
+    let lookup = sim.look_up(ada, target);
+    sim.wait(lookup).within(secs(10))?;
+    sim.run_for(secs(10))?;
+
+    sim.ping(newcomer, ada);
+
+    sim.run_for(secs(350))
+}
+
+finding!(pong_after_failure, pong_revives_peer_unpinged => "upkeep-runs", a_peer_that_never_failed_is_pinged);
+
+/// One of those peers has died and failed a request. The newcomer then calls.
+fn newcomer_after_failure(sim: &mut Sim<Discv5>, was_direct: bool) -> Outcome {
+    let (mut sim, [ada, dead, newcomer]) = full_bucket(sim)?;
     sim.crash(dead);
     if was_direct {
         sim.ping(ada, dead);
@@ -305,3 +329,28 @@ fn lookups_through_a_bad_peer(sim: &mut Sim<Discv5>, lies: bool) -> Outcome {
 
 finding!(lookups_through_a_bad_peer, empty_part_hangs_lookup => "request-ends-once",
     a_lookup_ends_on_an_empty_reply_with_the_right_total);
+
+/// Ada knows only Bob, who holds Cal in his farthest bucket. The next may hold enough to fill an answer.
+fn lookup_past_full_buckets(sim: &mut Sim<Discv5>, are_full: bool) -> Outcome {
+    let node = Setup::for_run(sim, 32, PLAIN);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    let others: Vec<_> = (2..32).map(|number| sim.start(&format!("n{number}"), &node)).collect();
+    sim.run_for(secs(1))?;
+    let bobs = sim.record(bob);
+    let distance = |record: &Record| record.id.tag().log_distance(bobs.id.tag());
+    let mut records = others.into_iter().map(|other| sim.record(other));
+    let cal = records.find(|record| distance(record) == Some(256)).expect("half of all ids are there");
+    let nearer = sim.strangers(200).into_iter().filter(|record| distance(record) == Some(255));
+    let held = nearer.take(if are_full { 16 } else { 8 }).chain([cal.clone()]).collect();
+    sim.command(bob, Command::Learn(held));
+    sim.command(ada, Command::Learn(vec![bobs]));
+
+    let lookup = sim.look_up(ada, cal.id);
+
+    let found = sim.wait(lookup).within(secs(60))?;
+    sim.check("the lookup finds Cal", found.iter().any(|record| record.peer() == cal.id.tag()))
+}
+
+finding!(lookup_past_full_buckets, answer_skips_target_bucket => "the lookup finds Cal",
+    an_answer_with_room_has_the_targets_bucket);

@@ -198,23 +198,31 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
     }
     findings.exercise(Rule::ChecksPeers);
     // A tap does not show every failure, and a node may stop checking on a peer until it is back.
-    let is_owed = |peer, entry: &TableEntry| {
+    let was_never_given_up = |peer, entry: &TableEntry| {
         member.profile.reports.lookup_requests
-            || history.is_back(node, peer, entry)
             || (entry.came_by_handshake
                 && !entry.has_ever_failed
                 && history.node_of(peer).is_some_and(|peer| {
                     !history.is_excused(Excuses::UNSEEN_FAILED_CHECK, node, peer, entry.since)
                 }))
     };
-    let neglected = member.table.iter().filter(|&(peer, entry)| {
-        history.now > entry.checked_at.max(entry.stored_at) + within && is_owed(peer, entry)
+    let overdue =
+        member.table.iter().filter(|(_, entry)| history.now > entry.checked_at.max(entry.stored_at) + within);
+    let neglected = overdue.filter_map(|(peer, entry)| match was_never_given_up(peer, entry) {
+        true => Some((false, peer)),
+        false => history.is_back(node, peer, entry).then_some((entry.back_at == entry.ponged_at, peer)),
     });
-    if let Some(peer) = neglected.map(|(peer, _)| peer).min() {
+    // A list of known failures may name the peers that a pong has brought back, so any other is reported first.
+    if let Some((is_back_by_pong, peer)) = neglected.min() {
         let message = format!(
-            "{} has sent no request to {}, in its table, for {within:?}",
+            "{} has sent no request to {}, in its table, for {within:?}{}",
             member.name,
-            history.name_of(peer)
+            history.name_of(peer),
+            if is_back_by_pong {
+                ". It may have given that peer up, but then had a pong from it"
+            } else {
+                ""
+            }
         );
         let nodes = [node].into_iter().chain(history.node_of(peer));
         findings.fail(CHECK, "a node does not check on a peer", nodes, message);
@@ -334,6 +342,8 @@ mod tests {
         let back: [Step; 3] =
             [greet, pong, |it| greet(it.restart(BOB).publish(BOB, 2, "new")).store(ADA, BOB, 2)];
         back.into_iter().for_each(|step| neglected(step).fails("a node does not check on a peer"));
+        assert!(neglected(pong).message().ends_with("had a pong from it"));
+        assert!(neglected(greet).message().ends_with("for 31.5s"));
         let in_doubt: [Step; 4] =
             [|it| it, |it| fail(greet(it)), |it| greet(it).delay(ADA, BOB), |it| greet(it.delay(ADA, BOB))];
         in_doubt.into_iter().for_each(|step| neglected(step).holds());

@@ -48,7 +48,7 @@ fn rewrite(code: TokenStream) -> TokenStream {
                 let terms = terms_of_if(before);
                 let needed = Vec::from_iter(terms.iter().flatten());
                 // The goals of a branch that `cfg!` rules out are nobody's.
-                if !(needed.is_empty() && taken.is_empty()) && inner.to_string().contains("goal") {
+                if !(needed.is_empty() && taken.is_empty()) && may_make_goals(&inner) {
                     let nobody = owner("");
                     inner = quote!(#[cfg(any(#(not(#needed),)* #(#taken),*))] #nobody #inner);
                 }
@@ -65,6 +65,11 @@ fn rewrite(code: TokenStream) -> TokenStream {
         rewritten.extend([TokenTree::Group(copy)]);
     }
     rewritten
+}
+
+/// Whether braces hold statements that use a macro, and so are neither a pattern nor the arms of a `match`.
+fn may_make_goals(code: &TokenStream) -> bool {
+    code.to_string().contains('!') && syn::Block::parse_within.parse2(code.clone()).is_ok()
 }
 
 /// The arguments of a call that follows these tokens, if it is of one of the two methods.

@@ -11,8 +11,8 @@ fn note(sim: &mut Sim<Asker>, goal: Goal) {
 }
 
 macro_rules! note_in_a_macro {
-    ($sim:ident) => {
-        $sim.sometimes(goal!("in a macro"), true)
+    ($sim:ident, $name:literal) => {
+        $sim.sometimes(goal!($name), true)
     };
 }
 
@@ -32,7 +32,7 @@ fn writes_every_form(sim: &mut Sim<Asker>) -> Outcome {
     sim.sometimes(if reaches && is_even { "rare" } else { "common" }, true);
     if reaches {
         note(sim, goal!("in a helper"));
-        note_in_a_macro!(sim);
+        note_in_a_macro!(sim, "in a macro");
         nested(sim);
         Sim::sometimes(sim, "by its path", true);
         sim.sometimes(names::ONE, true);
@@ -54,7 +54,7 @@ fn writes_every_form(sim: &mut Sim<Asker>) -> Outcome {
     } else if cfg!(test) {
         sim.sometimes("ruled in", reaches);
     } else {
-        note(sim, goal!("ruled out by an earlier branch"));
+        note_in_a_macro!(sim, "ruled out by an earlier branch");
     }
     sim.run_for(secs(1))
 }

@@ -1,9 +1,11 @@
 //! `seedbed keep`.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::Context;
 use seedbed_format::{Rate, Recipe, Trace, Which};
 use seedbed_report::{Status, json, say};
 use seedbed_runner::{Build, Error, Package, Presence, Regressions, Runner, Staleness};
@@ -84,6 +86,7 @@ impl Args {
             "Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.",
             kept.display()
         ));
+        add_guard(&package)?;
         if json {
             json::print(&serde_json::json!({"type": "kept", "path": kept.to_string_lossy()}))?;
         }
@@ -130,6 +133,33 @@ impl Args {
         }
         Ok(None)
     }
+}
+
+/// Gives the package a test target that is red once no scenario is left to try its regressions.
+fn add_guard(package: &Package) -> anyhow::Result<()> {
+    const TARGET: &str = "kept_regressions";
+    if package.has_test(TARGET) {
+        return Ok(());
+    }
+    let file = package.directory().join(format!("tests/{TARGET}.rs"));
+    let remedy = if package.always_has("seedbed") {
+        if !file.exists() {
+            fs::create_dir_all(package.directory().join("tests"))
+                .and_then(|()| fs::write(&file, include_str!("../templates/kept_regressions.rs")))
+                .with_context(|| format!("cannot write {}", file.display()))?;
+            say(&format!("Commit {} too, which notices if its scenario is deleted.", file.display()));
+        }
+        if Package::find(Some(&package.name))?.has_test(TARGET) {
+            return Ok(());
+        }
+        format!("Add a `[[test]]` with `name = \"{TARGET}\"` to `Cargo.toml`")
+    } else {
+        "Make `seedbed` a plain dev-dependency, and keep it again".into()
+    };
+    say(&format!(
+        "warning: if the package loses its last scenario, no test will say that this is untried. {remedy}."
+    ));
+    Ok(())
 }
 
 /// Takes the features that its package no longer has out of a kept regression's recipe.

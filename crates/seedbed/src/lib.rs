@@ -49,6 +49,8 @@ pub mod discovery;
 #[doc(hidden)]
 pub mod harness;
 
+#[doc(inline)]
+pub use harness::assert_regressions_have_scenarios;
 pub use seedbed_format::Measurement;
 pub use seedbed_format::Strategy as StrategyName;
 pub use seedbed_format::search::SearchLimits;

@@ -54,6 +54,36 @@ fn a_kept_failure_whose_target_has_lost_its_last_scenario_is_red() {
 }
 
 #[test]
+#[ignore = "the next test runs it, as the one that `keep` writes"]
+fn guard() {
+    seedbed::assert_regressions_have_scenarios();
+}
+
+#[test]
+fn keeping_adds_a_test_that_is_red_once_no_scenario_is_left() {
+    let stub = [
+        ("stub/Cargo.toml", "package.name = 'seedbed'"),
+        ("stub/src/lib.rs", "pub fn assert_regressions_have_scenarios() {}"),
+    ];
+    let project = project(&[&stub[..], &[("tests/scenarios.rs", ""), ("tests/commands.rs", "")]].concat());
+    let (keep, written) =
+        (format!("seedbed keep {}", project.catch("").1), project.path("tests/kept_regressions.rs"));
+    project.sh(&keep).exits(0).says("Make `seedbed` a plain dev-dependency");
+    assert!(!written.exists());
+    project.sh("cargo add --offline --dev --path stub").exits(0);
+    project.sh(&keep).exits(0).says("tests/kept_regressions.rs too");
+    assert!(written.exists());
+
+    // Only the target `scenarios` is linked to this executable, so `commands`, which the file is kept for, has no scenario.
+    let test = || project.sh("cargo test -- --nocapture --include-ignored --exact layouts::guard");
+    test().exits(RED).says("the test target `commands` has no scenario");
+    project.sh("rm tests/commands.rs").exits(0);
+    test().exits(RED).says("there is no test target `commands`");
+    project.sh("cd seedbed-regressions && mv commands scenarios").exits(0);
+    test().exits(0);
+}
+
+#[test]
 fn a_kept_failure_is_tried_on_the_target_that_it_is_kept_for() {
     let project = project(&[
         ("tests/scenarios.rs", "compile_error!(\"another target\");"),

@@ -45,6 +45,9 @@ pub struct Package {
 struct CargoDependency {
     name: String,
     rename: Option<String>,
+    kind: Option<String>,
+    optional: bool,
+    target: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -158,6 +161,15 @@ impl Package {
         self.dependencies
             .iter()
             .any(|it| it.name == name && it.rename.as_ref().is_some_and(|new| new != name))
+    }
+
+    /// Whether its tests can use this package by that name, with any features and on any platform.
+    pub fn always_has(&self, name: &str) -> bool {
+        let is_plain = |it: &&CargoDependency| it.rename.is_none() && !it.optional && it.target.is_none();
+        self.dependencies
+            .iter()
+            .filter(is_plain)
+            .any(|it| it.name == name && it.kind.as_deref() != Some("build"))
     }
 
     /// Whether plain `cargo test` leaves out every target whose crate has this name, as it does one with `test = false`.

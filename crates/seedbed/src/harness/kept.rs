@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{KnownFailures, Recipe, Trace};
 use seedbed_runner::{Build, Error, Options, Package, Regressions, Runner, Target, recipe_of_this_test};
 
@@ -37,42 +36,65 @@ impl Kept {
             }
         };
         let ours: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
-        let (mut kept, mut foreign) = (Self::default(), Vec::new());
+        let mut kept = Self::default();
+        let origin =
+            &runner.scenarios().first().map(|any| Target::from(any.origin.clone())).unwrap_or_default();
         for target in &ours {
             let regressions = Regressions::of(&directory, target);
             for (file, trace) in regressions.load()? {
-                kept.add_own(runner, file, trace);
+                kept.add_own(runner, origin, file, trace);
             }
             kept.add_known(runner, &regressions)?;
         }
-        for (file, target) in Regressions::all(&directory)? {
-            match target {
-                Some(target) if ours.contains(&target) => {}
-                Some(target) => foreign.push((file, target)),
-                None => kept.complain(&file, "it is in no test target's directory. Move it into one"),
-            }
-        }
-        // Cargo is asked for the other targets only if they have files.
-        if !foreign.is_empty() {
-            match Package::find(runner.scenarios().iter().find_map(|one| one.origin.package.as_deref())) {
-                Ok(package) => foreign
-                    .iter()
-                    .for_each(|(file, target)| kept.check_foreign(runner, &package, file, target)),
-                Err(error) => kept.complain(&foreign[0].0, &format!(
-                    "only cargo can tell whether the test target `{}` tries it ({error}). Where there is no cargo, give each \
-                     executable only its own target's directory",
-                    foreign[0].1
-                )),
-            }
-        }
+        kept.check_others(&directory, &ours, origin, Some(runner))?;
         Ok(kept)
     }
 
-    fn add_own(&mut self, runner: &Runner, file: PathBuf, trace: Trace) {
+    /// The complaints of a test whose target has no scenario. Only cargo can tell it about the others, so it has none
+    /// unless cargo has started it.
+    pub fn orphans() -> Result<Vec<String>, Error> {
+        let mut kept = Self::default();
+        if let (Some(directory), Some(_)) = (package_directory(None), env::var_os("CARGO")) {
+            let origin =
+                Target { package: env::var("CARGO_PKG_NAME").ok(), debug: true, ..Target::default() };
+            kept.check_others(&directory, &BTreeSet::new(), &origin, None)?;
+        }
+        Ok(kept.untried)
+    }
+
+    /// Checks the files of all targets but `ours`. `origin` says how the running test was compiled.
+    fn check_others(
+        &mut self,
+        directory: &Path,
+        ours: &BTreeSet<&String>,
+        origin: &Target,
+        runner: Option<&Runner>,
+    ) -> Result<(), Error> {
+        let mut foreign = Vec::new();
+        for (file, target) in Regressions::all(directory)? {
+            match target {
+                Some(target) if ours.contains(&target) => {}
+                Some(target) => foreign.push((file, target)),
+                None => self.complain(&file, "it is in no test target's directory. Move it into one"),
+            }
+        }
+        // Cargo is asked for the other targets only if they have files.
+        let Some((file, target)) = foreign.first() else { return Ok(()) };
+        match Package::find(origin.package.as_deref()) {
+            Ok(package) => foreign.iter().for_each(|(file, target)| self.check_foreign(runner, origin, &package, file, target)),
+            Err(error) => self.complain(file, &format!(
+                "only cargo can tell whether the test target `{target}` tries it ({error}). Where there is no cargo, give each \
+                 executable only its own target's directory"
+            )),
+        }
+        Ok(())
+    }
+
+    fn add_own(&mut self, runner: &Runner, origin: &Target, file: PathBuf, trace: Trace) {
         let name = &trace.run.scenario;
         if runner.scenario(name).is_ok() {
             self.regressions.push((file, trace));
-        } else if !is_left_to_own_features(runner, None, &file, &trace) {
+        } else if !is_left_to_own_features(origin, &file, &trace) {
             let why = format!(
                 "there is no scenario `{name}`. If it was renamed, add `name = \"{name}\"` to its attribute; if it \
                  is now in another test target, move the file to that target's directory"
@@ -99,7 +121,14 @@ impl Kept {
         Ok(())
     }
 
-    fn check_foreign(&mut self, runner: &Runner, package: &Package, file: &Path, target: &str) {
+    fn check_foreign(
+        &mut self,
+        runner: Option<&Runner>,
+        origin: &Target,
+        package: &Package,
+        file: &Path,
+        target: &str,
+    ) {
         if !package.has_crate(target) {
             let why =
                 format!("there is no test target `{target}`. If it was renamed, rename its directory too");
@@ -114,11 +143,11 @@ impl Kept {
             Ok(trace) => trace,
             Err(error) => return self.complain(file, &error.to_string()),
         };
-        let run = &trace.run;
+        let (run, own) = (&trace.run, &Target { test: Some(target.into()), ..origin.clone() });
         let ask = || package.is_without_scenarios(target).map_err(|error| error.to_string());
         let is_bare = match self.is_bare.entry(target.into()).or_insert_with(ask).clone() {
+            Ok(true) | Err(_) if is_left_to_own_features(own, file, &trace) => return,
             Ok(is_bare) => is_bare,
-            Err(_) if is_left_to_own_features(runner, Some(target), file, &trace) => return,
             Err(error) => {
                 let why = format!(
                     "these tests leave out the target `{target}` ({error}). Give them the features that it needs"
@@ -133,7 +162,7 @@ impl Kept {
                 run.scenario
             );
             self.complain(file, &why);
-        } else if runner.scenario(&run.scenario).is_ok() {
+        } else if runner.is_some_and(|runner| runner.scenario(&run.scenario).is_ok()) {
             warn(&format!(
                 "warning: the kept regression {} is left to the test target `{target}`. If `{}` has moved here, \
                  move the file too.",
@@ -148,13 +177,10 @@ impl Kept {
     }
 }
 
-/// Whether the failure's scenario exists with its own features, in this target or another. It is then left to the tests
+/// Whether the failure's scenario exists in this target with its own features. It is then left to the tests
 /// that have them, as the scenario is.
-fn is_left_to_own_features(runner: &Runner, target: Option<&str>, file: &Path, trace: &Trace) -> bool {
-    let own = runner.scenarios().first().and_then(|any| {
-        let target = target.unwrap_or(&any.origin.target).into();
-        build_with_own_features(trace, &BuildOrigin { target, ..any.origin.clone() })
-    });
+fn is_left_to_own_features(target: &Target, file: &Path, trace: &Trace) -> bool {
+    let own = build_with_own_features(trace, target);
     let runner = own.and_then(|own| Runner::start(&own, Options::default()).ok());
     let exists = runner.is_some_and(|runner| runner.scenario(&trace.run.scenario).is_ok());
     if exists {
@@ -187,10 +213,10 @@ pub(super) fn untried(file: &Path, why: &str) -> String {
 pub(super) const REGRESSIONS: &str = "SEEDBED_REGRESSIONS";
 
 /// The present code with the features of the failure's build, if those are others than this executable's and compile.
-fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
+fn build_with_own_features(trace: &Trace, target: &Target) -> Option<Build> {
     // At a workspace's root, cargo chooses packages without a flag.
     let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
     let ours = recipe_of_this_test().as_ref().map(choices);
     let own = trace.recipe.as_ref().filter(|own| Some(choices(own)) != ours)?;
-    Target::from(origin.clone()).holding(&trace.run.scenario).compile_as(own).ok()
+    target.clone().holding(&trace.run.scenario).compile_as(own).ok()
 }

@@ -253,12 +253,27 @@ impl Test {
     }
 }
 
-/// Fails the test if `body` does. The panic hook is skipped, since its backtrace would be of this file.
+/// Fails the running test if its package has a kept regression whose test target has no scenario.
+///
+/// Every scenario's test checks that too. `seedbed keep` writes a test that calls this, for when no scenario is left.
+pub fn assert_regressions_have_scenarios() {
+    let complaints = kept::Kept::orphans().unwrap_or_else(|error| vec![format!("error: {error}")]);
+    if !complaints.is_empty() {
+        turn_red(complaints.join("\n"));
+    }
+}
+
+/// Fails the test if `body` does.
 fn conclude(test: Test, body: impl FnOnce(&Environment) -> Result<(), Red>) {
     let result =
         Environment::get(test.compiled_in).map_err(|error| Red(format!("error: {error}"))).and_then(body);
     if let Err(Red(text)) = result {
-        eprintln!("{}", without_ci_commands(&text));
-        std::panic::resume_unwind(Box::new(text));
+        turn_red(text);
     }
+}
+
+/// The panic hook is skipped, since its backtrace would be of this file.
+fn turn_red(text: String) -> ! {
+    eprintln!("{}", without_ci_commands(&text));
+    std::panic::resume_unwind(Box::new(text))
 }

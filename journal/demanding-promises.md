@@ -32,6 +32,9 @@ This is the share of default runs of `network` in 0.5.0, from 480 of the referen
 
 For recall, the lookups that are left when a run ends count as judged if they keep the promise, and cannot fail. That makes it as common as `lookup-finds-closest`.
 
-## A wrong guess
+## Wrong guesses
 
 Recall was first demanded of each type of node in every run with a calm tail. In a run of 3 s, all four probes fell on one type. It is now demanded of a type that was told to look up.
+
+Partial replies and evictions first needed only 24 nodes and faults. Of 14 such runs with `duration=10s calm=95`, none had a partial reply. They now need 5 s of faults too.
+In 14 settings of five scenarios, from 2 to 30 nodes or the default mix, every other new demand was met by at least three in four of the runs that made it.

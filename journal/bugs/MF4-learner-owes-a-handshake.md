@@ -8,4 +8,7 @@ Status: fixed
 
 **Fix.** Its handshakes are demanded only of a run with three times as many nodes as its quorum.
 
+Trying other sizes showed one more of the kind. With 30 nodes and `duration=10s`, no ping of the crate's is ever due, and `recovers/record` was unmet in 16 seeds.
+Above 16 nodes, where no run waits for the pings, it is now demanded only of a calm tail that outlasts them.
+
 **Test.** `a_node_that_must_learn_its_address_owes_a_handshake_only_where_it_has_the_votes`.

@@ -14,6 +14,10 @@ use std::time::Duration;
 const SEVERAL: u32 = 12;
 /// With fewer, it often has no table beyond one bucket's worth of peers, or no reply that loses one of its parts.
 const CROWD: u32 = 24;
+/// Nor has it, if faults occur for less time than this.
+const ROUGH: Duration = Duration::from_secs(5);
+/// The largest network in which some runs wait for the nodes' pings.
+pub(super) const LULL_NODES_MAX: u32 = 16;
 
 /// What a run offers the rules.
 pub(super) struct Room<'a> {
@@ -104,7 +108,8 @@ impl Rule {
         // A tap does not show what a node made of a reply.
         let reported_requests = requests || (lookups_ask && reports.lookup_requests);
         let outages = network.churn > 0 && network.partitions > 0 && network.calm < 100;
-        let losses = outages && network.faults.contains(Faults::DROP);
+        let rough = network.duration / 100 * (100 - network.calm);
+        let losses = outages && network.faults.contains(Faults::DROP) && rough >= ROUGH;
         // A node that must learn its address has none until enough peers vote, and so nobody dials it.
         let voters = profile.defences.address_votes.map_or(0, |votes| votes.quorum.saturating_mul(3));
         let can_learn_address = joins && network.nodes as usize >= voters;
@@ -140,7 +145,10 @@ impl Rule {
 
             _ if !self.is_stated_by(profile) => false,
             Rule::Rejoins | Rule::Joins => joins,
-            Rule::RefreshesRecords => calm && updates,
+            Rule::RefreshesRecords => {
+                let pings = upkeep.checks_peers_within.is_none_or(|within| tail > within);
+                calm && updates && (pings || network.nodes <= LULL_NODES_MAX)
+            }
             Rule::RequestIsSent => reported_requests,
             Rule::LookupResultSound => lookups,
             Rule::LookupAsksWell | Rule::LookupsWary => lookups_ask,
@@ -245,6 +253,8 @@ mod tests {
         };
         assert_eq!(left(50, secs(3600)), [Rule::SavesPeers, Rule::FetchesOnlyNewer]);
         assert!(left(50, secs(60)).contains(&Rule::RefreshesTable));
+        assert!(left(50, secs(60)).contains(&Rule::RefreshesRecords));
+        assert!(!left(16, secs(60)).contains(&Rule::RefreshesRecords));
         assert!(left(16, secs(3600)).contains(&Rule::DeadPeerEvicted));
     }
 

@@ -49,9 +49,9 @@ impl HandlerStack {
         pointer.wrapping_sub(self.start).wrapping_sub(1) < self.size
     }
 
-    /// Whether a thread whose stack pointer is here has jumped out of the handler that has this frame.
-    pub fn has_left(&self, frame: u64, pointer: u64) -> bool {
-        self.holds(frame) != self.holds(pointer) || pointer > frame + size_of::<Frame>() as u64
+    /// Whether only one of these addresses is on it.
+    pub fn separates(&self, one: u64, other: u64) -> bool {
+        self.holds(one) != self.holds(other)
     }
 
     fn seen_from(self, pointer: u64) -> Self {

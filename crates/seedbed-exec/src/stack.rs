@@ -28,6 +28,16 @@ const LIBRARIES: [&str; 3] = ["/lib/python", "/lib/ruby", "/node_modules/"];
 
 /// Where each frame is, from the innermost. The last is `None` if the stack cannot be followed to its end.
 pub(crate) fn places(process: &Process, registers: Registers) -> impl Iterator<Item = Option<Place>> {
+    frames(process, registers).map(|(_, place)| place)
+}
+
+/// Whether the stack is seen to lead past the call that pushed this return address at this place, without returning through it.
+pub(crate) fn has_jumped_out(process: &Process, registers: Registers, (at, returns_to): (u64, u64)) -> bool {
+    let beyond = frames(process, registers).filter_map(|(frame, _)| frame).find(|frame| frame[STACK] > at);
+    beyond.is_some_and(|frame| (frame[STACK], frame[INSTRUCTION]) != (at + 8, returns_to))
+}
+
+fn frames(process: &Process, registers: Registers) -> impl Iterator<Item = (Option<Frame>, Option<Place>)> {
     let Registers {
         numbered: [r8, r9, r10, r11, r12, r13, r14, r15],
         rdi,
@@ -45,13 +55,14 @@ pub(crate) fn places(process: &Process, registers: Registers) -> impl Iterator<I
         Some(Some([rax, rdx, rcx, rbx, rsi, rdi, rbp, rsp, r8, r9, r10, r11, r12, r13, r14, r15, rip]));
     (0..).map_while(move |depth| {
         let frame: Option<Frame> = next.take()?.filter(|_| depth < DEPTH_MAX);
-        Some(frame.and_then(|frame| {
+        let place = frame.and_then(|frame| {
             // A return address may already belong to the next function.
             let place = process.place(frame[INSTRUCTION].wrapping_sub(u64::from(depth > 0)))?;
             next = Some(caller(process, &place, frame))
                 .filter(|outer| outer.is_none_or(|it| it[INSTRUCTION] != 0));
             Some(place)
-        }))
+        });
+        Some((frame, place))
     })
 }
 

@@ -330,11 +330,13 @@ static void report(int number, siginfo_t *info, void *context) {
 static void reported_crash(void) { handle(SIGSEGV, report, 0), crash(); }
 static sigjmp_buf before_probe;
 static void end_probe(int number, siginfo_t *info, void *context) { siglongjmp(before_probe, 1); }
+__attribute__((noinline)) static void quit_from_below(void) { volatile char room[1 << 15]; *room = 0, _exit(*room); }
 static void probe_and_quit(void) {
   static char room[1 << 16];
   sigaltstack(&(stack_t){.ss_sp = room, .ss_size = sizeof room}, 0);
   handle(SIGSEGV, end_probe, atoi(argument) ? SA_ONSTACK : 0);
   if (!sigsetjmp(before_probe, 1)) crash();
+  if (*argument == 'd') quit_from_below();
   _exit(0);
 }
 static void *crash_there(void *none) { return reported_crash(), none; }

@@ -210,6 +210,7 @@ fn a_crash_is_no_allowed_exit() {
         ("quit 255", "3", Some("may_exit_with(255)")),
         ("probe_and_quit 0", "3", None),
         ("probe_and_quit 1", "3", None),
+        ("probe_and_quit deep", "3", None),
         ("quit 1", "1", None),
         ("quit 0", "3", None),
         ("quit 143", "3", None),

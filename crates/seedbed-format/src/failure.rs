@@ -90,18 +90,35 @@ pub struct Location {
 impl Location {
     /// The file's package, its version or revision, and its path in that, if cargo downloaded it.
     pub fn downloaded_file(&self) -> Option<String> {
-        let inner = |cache| Some(self.file.split_once(cache)?.1.split_once('/')?.1);
-        let from_git = || Some(format!("{}-{}", self.dependency()?, inner("/git/checkouts/")?));
-        inner("/registry/src/").map(String::from).or_else(from_git)
-    }
-
-    /// The package that the file belongs to, if cargo downloaded it. One from a registry is named with its version.
-    pub fn dependency(&self) -> Option<&str> {
-        match self.file.split_once("/registry/src/") {
-            Some((_, index_and_rest)) => index_and_rest.split('/').nth(1),
-            None => Some(self.file.split_once("/git/checkouts/")?.1.split('/').next()?.rsplit_once('-')?.0),
+        match self.download()? {
+            (Origin::Registry, path) => Some(path.into()),
+            (Origin::Git, path) => Some(format!("{}-{}", self.dependency()?, path.split_once('/')?.1)),
         }
     }
+
+    /// The package that the file belongs to, if cargo downloaded it. One from a registry is named with its version. With
+    /// cargo's `trim-paths`, all that names one from git is a hash of its address.
+    pub fn dependency(&self) -> Option<&str> {
+        let (origin, path) = self.download()?;
+        let folder = path.split('/').next()?;
+        Some(folder.rsplit_once('-').filter(|_| origin == Origin::Git).map_or(folder, |(name, _hash)| name))
+    }
+
+    /// Where cargo downloaded it from, and its path from the folder of its package or repository.
+    fn download(&self) -> Option<(Origin, &str)> {
+        let after =
+            |cache, trimmed| self.file.split_once(cache).map(|it| it.1).or(self.file.strip_prefix(trimmed));
+        match after("/registry/src/", "/cargo/registry/") {
+            Some(index_and_path) => Some((Origin::Registry, index_and_path.split_once('/')?.1)),
+            None => Some((Origin::Git, after("/git/checkouts/", "/cargo/git/")?)),
+        }
+    }
+}
+
+#[derive(PartialEq)]
+enum Origin {
+    Registry,
+    Git,
 }
 
 impl From<&std::panic::Location<'_>> for Location {
@@ -113,5 +130,21 @@ impl From<&std::panic::Location<'_>> for Location {
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}:{}", self.file, self.line, self.column)
+    }
+}
+
+#[test]
+fn a_dependency_is_known_whether_or_not_cargo_trims_its_paths() {
+    for (folder, expected) in [
+        ("/home/ada/.cargo/registry/src/index-19cf/a-b-1.0.0", Some(("a-b-1.0.0", "a-b-1.0.0/src/lib.rs"))),
+        ("/cargo/registry/src/index-19cf/a-b-1.0.0", Some(("a-b-1.0.0", "a-b-1.0.0/src/lib.rs"))),
+        ("/cargo/registry/19cf/a-b-1.0.0", Some(("a-b-1.0.0", "a-b-1.0.0/src/lib.rs"))),
+        ("/cargo/git/checkouts/a-b-9813/5a7c", Some(("a-b", "a-b-5a7c/src/lib.rs"))),
+        ("/cargo/git/9813/5a7c", Some(("9813", "9813-5a7c/src/lib.rs"))),
+        ("/cargo/deps/own-0.1.0", None),
+        ("/home/ada/cargo/registry/19cf/own", None),
+    ] {
+        let at = Location { file: format!("{folder}/src/lib.rs"), line: 1, column: 1 };
+        assert_eq!(at.dependency().zip(at.downloaded_file().as_deref()), expected, "{folder}");
     }
 }

@@ -150,13 +150,14 @@ fn approximate(numbers: &[f32; 8]) -> Vec<[f32; 8]> {
 struct Approximator;
 
 impl TokioNode for Approximator {
-    type Config = Vec<[f32; 8]>;
+    /// The bits of numbers, since a NaN does not equal its copy.
+    type Config = Vec<[u32; 8]>;
     type Command = ();
     type Event = Vec<u32>;
 
-    async fn run(inputs: Vec<[f32; 8]>, link: Link<Self>) {
+    async fn run(inputs: Vec<[u32; 8]>, link: Link<Self>) {
         // SAFETY: these tests need AVX.
-        let results = inputs.iter().flat_map(|numbers| unsafe { approximate(numbers) });
+        let results = inputs.iter().flat_map(|bits| unsafe { approximate(&bits.map(f32::from_bits)) });
         link.emit(&results.flatten().map(f32::to_bits).collect());
     }
 }
@@ -167,7 +168,7 @@ fn approximates(sim: &mut Sim<Tokio<Approximator>>) -> Outcome {
     let mut dice = fastrand::Rng::with_seed(1);
     let drawn = (0..40).map(|_| [(); 8].map(|()| (dice.f32() - 0.3) * 2f32.powi(dice.i32(-100..100))));
     let turned = (0..8).map(|turn| std::array::from_fn(|lane| edges[(lane + turn) % 8]));
-    sim.start("ada", turned.chain(drawn).collect());
+    sim.start("ada", turned.chain(drawn).map(|numbers| numbers.map(f32::to_bits)).collect());
     sim.wait(event!(_)).within(millis(1)).map(drop)
 }
 
@@ -210,6 +211,26 @@ fn a_pass_that_used_the_processors_entropy_is_always_repeated() {
     assert_eq!(outcomes, [RunOutcome::Pass, RunOutcome::Diverged]);
 }
 
+struct Parker;
+
+impl seedbed::BlockingNode for Parker {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), _: Link<seedbed::Blocking<Self>>) {
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
+#[seedbed::scenario]
+fn parks(sim: &mut Sim<seedbed::Blocking<Parker>>) -> Outcome {
+    sim.start("ada", ());
+    sim.run_for(millis(1))
+}
+
 #[test]
 fn a_stripped_build_has_the_same_traps_and_says_what_it_lacks() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -220,7 +241,7 @@ fn a_stripped_build_has_the_same_traps_and_says_what_it_lacks() {
     let build = seedbed_runner::Build::open(&stripped).unwrap();
     let mut stripped = seedbed_runner::Runner::start(&build, Default::default()).unwrap();
     assert_eq!(events(&mut stripped, &run("probes_the_processor", &[])).1[0], r#""false true""#);
-    let blind = stripped.run(&run("talkers", &[])).unwrap();
+    let blind = stripped.run(&run("parks", &[])).unwrap();
     assert_eq!(blind.verdict.outcome, seedbed_format::RunOutcome::Inconclusive);
     assert!(blind.unfinished[0].contains("a stripped build"), "{:?}", blind.unfinished);
     let warns =

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A writer waits for every thread that has counted itself in.
 
-**Test.** `drawn_deadlocks::c_gets_no_wrong_answer` in `examples/executables`, which failed before the fix.
+**Test.** `drawn_deadlocks::c_gets_no_wrong_answer` in `examples/executables`, which failed before the fix. Linked nodes had the same rule, and `c-beside-a-reader` among the canaries is their case.

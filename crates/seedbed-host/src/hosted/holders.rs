@@ -20,6 +20,8 @@ use crate::seal::{current, hindsight};
 /// What a writer, a reader and an upgradable reader add to the word of `parking_lot`'s lock for readers and writers.
 const WRITER: u64 = 8;
 const READERS: [u64; 2] = [16, 20];
+/// What a writer adds to the word of the C library's.
+const PTHREAD_WRITER: u64 = 2;
 /// The token with which it wakes a thread that has been given the lock.
 const HANDOFF: u64 = 1;
 /// The state of the standard library's lock for readers and writers while it is written, and of musl's.
@@ -132,13 +134,13 @@ impl Lock {
         (key == self.address && woken_with == HANDOFF && !self.has_parked(record)).then_some(wanted.max(1))
     }
 
-    /// Whether a thread can add this share just by waiting for the lock.
-    pub(super) fn is_only_a_claim(self, share: u64) -> bool {
-        self.kind == Kind::PthreadRwLock || (self.kind, share) == (Kind::ParkingRwLock, WRITER)
+    /// Whether a writer adds this share just by waiting for the lock.
+    pub(super) fn is_a_writers_claim(self, share: u64) -> bool {
+        [(Kind::PthreadRwLock, PTHREAD_WRITER), (Kind::ParkingRwLock, WRITER)].contains(&(self.kind, share))
     }
 
     /// Its word, without the bits that tell of waiters.
-    fn state(self) -> u64 {
+    pub(super) fn state(self) -> u64 {
         let word = || u64::from(read::<u32>(self.address));
         let foreign_word = || u64::from(foreign_waits::word_at(self.address));
         match self.kind {

@@ -6,7 +6,9 @@
 //! Invariant: the page is mapped before the first fork, and a server runs one attempt at a time.
 
 use std::cell::OnceCell;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::{io, ptr};
 
 use serde::Serialize;
@@ -14,10 +16,19 @@ use serde::de::DeserializeOwned;
 
 use crate::seal::state::seal_state;
 
-/// Pairs of an encoded question and its answer. `used` is written last, so a killed attempt leaves no half of one.
+const SLOTS: usize = 1 << 13;
+
+/// A hash table of the questions, and their encoded answers. A question is written last, so a killed attempt leaves no half of one.
 struct Page {
+    slots: [Slot; SLOTS],
     used: AtomicUsize,
-    bytes: [AtomicU8; 1 << 16],
+    answers: [AtomicU8; 1 << 16],
+}
+
+struct Slot {
+    /// Its hash, or 0 if the slot is free.
+    question: AtomicU64,
+    answer: [AtomicUsize; 2],
 }
 
 seal_state! {
@@ -49,21 +60,25 @@ pub(crate) fn remembered<T: Serialize + DeserializeOwned>(
     find: impl FnOnce() -> T,
 ) -> T {
     let page = PAGE.get().expect("the server has mapped it");
-    let (used, free) = page.bytes.split_at(page.used.load(Ordering::Acquire));
-    let (question, used) =
-        (encode(&question), Vec::from_iter(used.iter().map(|it| it.load(Ordering::Relaxed))));
-    let mut rest = &used[..];
-    while let Ok(((asked, answer), after)) = postcard::take_from_bytes::<(&[u8], &[u8])>(rest) {
-        if asked == question {
-            return postcard::from_bytes(answer).expect("a question has one type of answer");
-        }
-        rest = after;
+    let question = BuildHasherDefault::<DefaultHasher>::new().hash_one(encode(&question)) | 1;
+    let find_slot = || {
+        let mut slots = (0..SLOTS).map(|step| &page.slots[((question >> 1) as usize + step) % SLOTS]);
+        slots.find(|slot| [0, question].contains(&slot.question.load(Acquire)))
+    };
+    if let Some(slot) = find_slot().filter(|slot| slot.question.load(Acquire) == question) {
+        let bytes = &page.answers[slot.answer[0].load(Relaxed)..slot.answer[1].load(Relaxed)];
+        let bytes = Vec::from_iter(bytes.iter().map(|it| it.load(Relaxed)));
+        return postcard::from_bytes(&bytes).expect("a question has one type of answer");
     }
+    // Finding it may answer other questions.
     let answer = find();
-    let pair = encode(&(question, encode(&answer)));
-    if pair.len() <= free.len() {
-        free.iter().zip(&pair).for_each(|(place, &byte)| place.store(byte, Ordering::Relaxed));
-        page.used.fetch_add(pair.len(), Ordering::Release);
+    let (bytes, start) = (encode(&answer), page.used.load(Relaxed));
+    let end = start + bytes.len();
+    if let (Some(slot), Some(free)) = (find_slot(), page.answers.get(start..end)) {
+        free.iter().zip(bytes).for_each(|(place, byte)| place.store(byte, Relaxed));
+        page.used.store(end, Relaxed);
+        slot.answer.iter().zip([start, end]).for_each(|(place, at)| place.store(at, Relaxed));
+        slot.question.store(question, Release);
     }
     answer
 }

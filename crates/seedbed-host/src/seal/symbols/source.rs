@@ -2,7 +2,8 @@
 //!
 //! Only the executable's own debug information is read, so the answer is the same on any machine.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ const DEPTH_MAX: usize = 256;
 seal_state! {
     /// It is read once in an attempt, and lives on the simulator's heap.
     static DEBUG_INFO: OnceCell<Option<DebugInfo>> = OnceCell::new();
+    /// The function at each address that has been looked up, since that reads every symbol. It lives there too.
+    static NAMES: RefCell<BTreeMap<usize, Option<String>>> = RefCell::new(BTreeMap::new());
 }
 
 /// The executable's symbols and line tables.
@@ -162,17 +165,21 @@ impl Backtrace {
 
     /// The names of the functions that are not inlined, innermost first.
     pub(crate) fn function_names(&self) -> Vec<String> {
-        let bias = Executable::locate().bias();
-        let is_called = |code: &Range<usize>| self.0.iter().any(|at| code.contains(&at.wrapping_sub(bias)));
-        let info = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref();
+        let (bias, names) = (Executable::locate().bias(), &mut *NAMES.borrow_mut());
+        let mut new = Vec::from_iter(self.addresses().filter(|at| !names.contains_key(at)));
+        new.sort_unstable();
+        let is_called = |code: &Range<usize>| {
+            new.get(new.partition_point(|&at| at < bias + code.start)).is_some_and(|&at| at < bias + code.end)
+        };
+        let info = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref().filter(|_| !new.is_empty());
         let symbols = Vec::from_iter(
             info.and_then(|info| executable::symbols(&info.file, is_called)).into_iter().flatten(),
         );
-        let name_at = |&address: &usize| {
+        for &address in &new {
             let own = symbols.iter().find(|(_, code)| code.contains(&address.wrapping_sub(bias)));
-            own.map(|(name, _)| name.clone()).or_else(|| library_function_at(address))
-        };
-        self.0.iter().filter_map(name_at).collect()
+            names.insert(address, own.map(|(name, _)| name.clone()).or_else(|| library_function_at(address)));
+        }
+        self.addresses().filter_map(|at| names[&at].clone()).collect()
     }
 
     /// Whether a frame, even an inlined one, is in one of these files. Each is a dependency's name and the end of a path.
@@ -185,7 +192,7 @@ impl Backtrace {
         let is_in = |address: usize| {
             let info = || DEBUG_INFO.get_or_init(DebugInfo::read).as_ref();
             let find = || info().is_some_and(|info| frames_at(&info.lines, address).any(is_wanted));
-            remembered(("in any", files[0].1, address), find)
+            remembered(("in any", files, address), find)
         };
         self.addresses().filter(|&at| executable::contains(at)).any(|at| is_in(at - bias))
     }
@@ -438,8 +445,22 @@ fn is_file_of_plumbing(path: &str) -> bool {
         folder.rsplit_once('-').filter(|it| it.1.starts_with(char::is_numeric) && it.1.contains('.'));
     ["/rustc/", "/rust/deps/"].iter().any(|it| path.starts_with(it))
         || path.contains("/lib/rustlib/")
+        || is_beside(path, file_of_core())
         || ["tokio-1.", "mio-1."].iter().any(|it| folder.starts_with(it))
         || PACKAGES.contains(&versioned.map_or(folder, |it| it.0))
+}
+
+/// A file of the standard library, as this compiler names it. Distributions keep it in folders of their own.
+fn file_of_core() -> &'static str {
+    // A call through a pointer has no caller to tell of, so this is where the function is defined.
+    std::hint::black_box::<fn() -> &'static std::panic::Location<'static>>(std::panic::Location::caller)()
+        .file()
+}
+
+/// Whether a path is in the source tree of the compiler that has this file of `core`.
+fn is_beside(path: &str, file_of_core: &str) -> bool {
+    let rest = file_of_core.rsplit_once("library/core/").and_then(|(tree, _)| path.strip_prefix(tree));
+    rest.is_some_and(|rest| ["library/", "vendor/"].iter().any(|folder| rest.starts_with(folder)))
 }
 
 #[cfg(test)]
@@ -460,6 +481,14 @@ mod tests {
         ] {
             assert!(is_file_of_plumbing(&format!("{folder}/src/a/b.rs")), "{folder}");
         }
+    }
+
+    #[test]
+    fn the_standard_library_is_wherever_the_compiler_says() {
+        assert!(file_of_core().contains("library/core/") && is_file_of_plumbing(file_of_core()));
+        let core = "/usr/src/rustc-1.97.1/library/core/src/panic/location.rs";
+        assert!(is_beside("/usr/src/rustc-1.97.1/library/std/src/thread/mod.rs", core));
+        assert!(!is_beside("/usr/src/node/library/std/src/lib.rs", core));
     }
 
     #[test]

@@ -16,7 +16,7 @@ seal_state! {
 }
 
 /// Makes the stack that probes run on, which attempts inherit.
-pub(super) fn prepare() {
+pub(crate) fn prepare() {
     STACK_TOP.set(vec![0u128; STACK_SIZE / size_of::<u128>()].leak().as_ptr_range().end.addr());
 }
 

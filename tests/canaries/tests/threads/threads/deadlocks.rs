@@ -12,7 +12,8 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, events, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 31] = [
+const DEADLOCKS: [(&str, Main, &str); 32] = [
+    ("c-beside-a-reader", c_upgraded_beside_a_reader, "thread main waits for a lock"),
     ("parking-after-a-signal", |_| parking_after_a_signal(false), "thread <unnamed> waits for a lock"),
     ("c-after-a-signal", |link| c_condition(link, true), "thread <unnamed> waits for a lock"),
     ("c-once", c_once_within_itself, "thread main waits for a lock"),
@@ -98,7 +99,8 @@ const IDLERS: [(&str, Main); 20] = [
 ];
 
 pub fn programs() -> impl Iterator<Item = (&'static str, Main)> {
-    let failing: [(_, Main); 4] = [
+    let failing: [(_, Main); 5] = [
+        ("sent-parking-guard", sent_parking_guard),
         ("timely-signal", |_| parking_after_a_signal(true)),
         ("sent-guard", |link| map_entry_taken_twice(link, true)),
         ("panic", |_| thread::spawn(|| panic!("as planned")).join().unwrap()),
@@ -427,6 +429,16 @@ fn c_gate(link: ProgramLink) -> String {
     idle_for_good(link)
 }
 
+fn c_upgraded_beside_a_reader(link: ProgramLink) -> String {
+    let lock = Box::into_raw(Box::new(libc::PTHREAD_RWLOCK_INITIALIZER)) as usize;
+    // SAFETY: the lock is initialised, and is never freed.
+    unsafe {
+        thread::spawn(move || (libc::pthread_rwlock_rdlock(lock as _), idle_for_good(link)).1);
+        thread::sleep(seedbed::millis(1));
+        format!("{:?}", (libc::pthread_rwlock_rdlock(lock as _), libc::pthread_rwlock_wrlock(lock as _)))
+    }
+}
+
 /// A second reader idles with the lock, and the first comes back to write.
 fn late_reader(link: ProgramLink) -> String {
     static LOCK: RwLock<()> = RwLock::new(());
@@ -526,11 +538,21 @@ fn map_entry_taken_twice(link: ProgramLink, is_sent: bool) -> String {
     format!("{:?}", map.insert(1, 2))
 }
 
+/// Its release of the library has a feature that the other release in this build lacks.
+fn sent_parking_guard(link: ProgramLink) -> String {
+    static LOCK: sending_parking_lot::Mutex<()> = sending_parking_lot::Mutex::new(());
+    let guard = LOCK.lock();
+    thread::spawn(move || drop((guard, idle_for_good(link))));
+    format!("{:?}", LOCK.lock())
+}
+
 #[test]
 fn a_guard_that_may_have_been_sent_to_an_idle_thread_leaves_the_run_undecided() {
-    let judged = runner().run(&program("sent-guard", 1)).unwrap();
-    assert_eq!(judged.verdict.outcome, seedbed_format::RunOutcome::Inconclusive);
-    assert!(judged.unfinished[0].contains("thread main waits for a lock"), "{:?}", judged.unfinished);
+    for name in ["sent-guard", "sent-parking-guard"] {
+        let judged = runner().run(&program(name, 1)).unwrap();
+        assert_eq!(judged.verdict.outcome, seedbed_format::RunOutcome::Inconclusive);
+        assert!(judged.unfinished[0].contains("thread main waits for a lock"), "{:?}", judged.unfinished);
+    }
 }
 
 /// The workers hand the lock to each other for a while, before one idles with it.

@@ -43,7 +43,10 @@ fn main() {
         images.push(compile("stripped-musl", &["musl-gcc", "-O2", "-static", "-s"], "programs/musl.c"));
     }
     if let Some(node) = find("node") {
-        images.push(Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js"));
+        let image = Image::new("node").file("/bin/program", node).file("/app/echo.js", "programs/echo.js");
+        // Debian's Node.js loads some of its built-in modules from there.
+        let modules = Some("/usr/share/nodejs").filter(|it| fs::exists(it).unwrap());
+        images.push(modules.into_iter().fold(image, |image, it| image.file(it, it)));
     }
     seedbed_image::pack(images);
     // `tests/libraries.rs` calls these, and `tests/waiting_library.rs` the last. The second needs the first.

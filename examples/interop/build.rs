@@ -53,5 +53,8 @@ fn main() {
     let image =
         Image::new("chainsafe").file("/bin/node", node).file("/app/node_modules", out.join("node_modules"));
     let image = image.file("/app/driver.mjs", "driver/driver.mjs");
+    // Debian's Node.js loads some of its built-in modules from there.
+    let modules = Some("/usr/share/nodejs").filter(|it| fs::exists(it).unwrap());
+    let image = modules.into_iter().fold(image, |image, it| image.file(it, it));
     seedbed_image::pack([image.file("/app/bootnode.mjs", "driver/bootnode.mjs")]);
 }

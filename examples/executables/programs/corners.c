@@ -13,7 +13,8 @@ static void through_descriptors(void) {
   char path[40], target[PAGE] = "";
   struct stat status;
   int file = open("plain", O_RDWR | O_CREAT, 0644);
-  SHOW(fchmodat(AT_FDCWD, "plain", 0600, AT_SYMLINK_NOFOLLOW));
+  // A call that succeeds may leave any `errno`.
+  SHOW(fchmodat(AT_FDCWD, "plain", 0600, AT_SYMLINK_NOFOLLOW) ?: (errno = 0));
   SHOW(symlink("plain", "link") || fchmodat(AT_FDCWD, "link", 0644, AT_SYMLINK_NOFOLLOW));
   sprintf(path, "/proc/self/fd/%d", file);
   SHOW(readlink(path, target, sizeof target));

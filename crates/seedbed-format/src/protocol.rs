@@ -18,6 +18,7 @@
 
 mod output;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::time::Duration;
@@ -82,6 +83,9 @@ pub struct Hello {
     /// Whether it knows [`Parameter::DEFAULT_PLACE`]. Otherwise all its nodes are on loopback.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
+    /// As in [`Trace::libraries`](crate::Trace::libraries).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub libraries: BTreeMap<String, Digest>,
 }
 
 /// A function that a build has declared to be pure.
@@ -335,9 +339,7 @@ pub enum ProtocolError {
     #[error("the other process closed the connection")]
     Closed,
     /// The bytes are not a frame.
-    #[error(
-        "the program did not answer as a seedbed build; does it contain a `#[seedbed::test]`? If so, check the limits on processes and open files"
-    )]
+    #[error("the program did not answer as a seedbed build; does it contain a `#[seedbed::test]`?")]
     NotABuild,
     /// The two sides come from different releases.
     #[error("the other process speaks protocol {0} and this one {VERSION}; use one seedbed release for both")]

@@ -2,9 +2,10 @@
 //!
 //! A trace holds no event log. It holds what regenerates the log (the build's digest and the run)
 //! and what checks the result (the hash and its checkpoints). It holds nothing that varies between
-//! executions, such as a date or a processor time, so two workers that finish the same run write
-//! the same bytes.
+//! executions, such as a date or a processor time, so two workers that finish the same run, with the
+//! same shared libraries, write the same bytes.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -57,6 +58,9 @@ pub struct Trace {
     /// Whether its build had places. Otherwise all its nodes were on loopback, and stay there when other builds run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_places: bool,
+    /// The digests of the shared libraries that its build had loaded, by their names, apart from those of the C runtime.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub libraries: BTreeMap<String, Digest>,
     /// What was listed as known, if the run failed.
     #[serde(default, skip_serializing_if = "Symptoms::is_empty")]
     pub known: Symptoms,
@@ -121,6 +125,7 @@ impl Trace {
             flags: CompilerFlags::default(),
             executed: None,
             has_places: false,
+            libraries: BTreeMap::new(),
             known: Symptoms::default(),
         }
     }
@@ -183,6 +188,7 @@ impl Trace {
             recipe: self.recipe.clone(),
             flags: self.flags.clone(),
             has_places: self.has_places,
+            libraries: self.libraries.clone(),
             known: self.known.clone(),
             ..Self::new(self.build, self.run.clone(), evidence)
         }

@@ -81,7 +81,12 @@ impl Build {
     /// How it was compiled, if that is known. `origin` is that of one of its scenarios.
     pub fn recipe(&self, origin: &BuildOrigin) -> Option<Recipe> {
         let of_command = origin.features.clone().map(|features| Recipe { features, ..Recipe::default() });
-        self.compilation.recipe.clone().or(of_command)
+        let mut recipe = self.compilation.recipe.clone().or(of_command)?;
+        // Cargo's configuration can choose the profile of a command that names none.
+        if let (Some(assumed @ "test"), seen) = (recipe.profile.as_deref(), origin.flags.profile()) {
+            recipe.profile = Some(seen.unwrap_or(assumed).into());
+        }
+        Some(recipe)
     }
 
     pub(crate) fn flags(&self, origin: &BuildOrigin) -> CompilerFlags {
@@ -188,6 +193,11 @@ impl Build {
         self.is_trusted
     }
 
+    /// Whether its file has a table of scenarios, whether or not it can start here.
+    pub(crate) fn has_table_of_scenarios(&self) -> bool {
+        is_another_program(&self.path).is_ok_and(|is_another| !is_another)
+    }
+
     /// The executable's absolute path.
     pub fn path(&self) -> &Path {
         &self.path
@@ -288,5 +298,25 @@ impl Build {
             Ok(modified) if modified == self.modified => Ok(()),
             _ => Err(Error::Replaced(self.path.clone())),
         }
+    }
+}
+
+#[test]
+fn a_command_that_names_no_profile_has_the_one_that_the_build_saw() {
+    let mut build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    for (assumed, seen, expected) in
+        [("test", "fuzz", "fuzz"), ("test", "test", "test"), ("bench", "release", "bench")]
+    {
+        build.compilation.recipe = Some(Recipe { profile: Some(assumed.into()), ..Recipe::default() });
+        let flags = CompilerFlags::from_iter([format!("profile {seen}")]);
+        let origin = BuildOrigin {
+            package: None,
+            target: String::new(),
+            debug: true,
+            release: false,
+            features: None,
+            flags,
+        };
+        assert_eq!(build.recipe(&origin).unwrap().profile.as_deref(), Some(expected));
     }
 }

@@ -103,8 +103,19 @@ impl Runner {
         even_if_long: bool,
         on_alarm: impl FnOnce(&FailureAlarm),
     ) -> Result<Option<Dispute>, Error> {
+        let on_alarm = self.other_libraries(trace).is_none().then_some(on_alarm);
+        let audit = |runner: &mut Self| runner.audit_here(trace, even_if_long, on_alarm);
+        self.unless_libraries_differ(trace, Error::Unfinished, Option::is_some, audit)
+    }
+
+    fn audit_here(
+        &mut self,
+        trace: &Trace,
+        even_if_long: bool,
+        mut on_alarm: Option<impl FnOnce(&FailureAlarm)>,
+    ) -> Result<Option<Dispute>, Error> {
         self.adopt(trace)?;
-        let (verdict, mut on_alarm) = (trace.verdict().0, Some(on_alarm));
+        let verdict = trace.verdict().0;
         let on_failure = &mut |sent: &SentFailure| {
             if let Some(on_alarm) = on_alarm.take_if(|_| contradicts(sent, trace, &verdict)) {
                 on_alarm(&FailureAlarm { check: None, log_hash: sent.log_hash.unwrap_or_default() });

@@ -247,7 +247,15 @@ impl Runner {
         let recipe = origin.and_then(|it| self.build.recipe(&it.origin));
         let has_places = origin.is_some() && self.has_places();
         let flags = origin.map(|it| self.build.flags(&it.origin)).unwrap_or_default();
-        Trace { limits, recipe, flags, has_places, ..Trace::new(self.build.digest(), run.clone(), evidence) }
+        let libraries = self.libraries().clone();
+        Trace {
+            limits,
+            recipe,
+            flags,
+            has_places,
+            libraries,
+            ..Trace::new(self.build.digest(), run.clone(), evidence)
+        }
     }
 
     /// Confirms the failures of `attempt`'s run. `failed` ended at the first of them, or else at the run's end.

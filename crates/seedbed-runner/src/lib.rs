@@ -35,6 +35,7 @@ mod libraries;
 mod limits;
 mod listed;
 mod options;
+mod other_libraries;
 mod polishing;
 mod regressions;
 mod repeats;

@@ -33,6 +33,11 @@ pub struct Replay {
 impl Runner {
     /// Replays a pass from its seed, or a failure from its recorded decisions. A search that passed is made again.
     pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
+        let differs = |replay: &Replay| replay.divergence.is_some();
+        self.unless_libraries_differ(trace, Error::Input, differs, |runner| runner.replay_here(trace, which))
+    }
+
+    fn replay_here(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
         let Some(of) = trace.digested(which) else {
             let (attempt, log) = self.recorded(trace, which)?;
             let mut replay = self.replay_and_print(&attempt, log)?;
@@ -97,6 +102,17 @@ impl Runner {
     /// The hash can be checked only at the end: after [`Error::LogMismatch`], the entries that were
     /// passed on are not the trace's.
     pub fn log(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        filter: Filter,
+        on_entry: impl FnMut(Entry),
+    ) -> Result<Ending, Error> {
+        let regenerate = |runner: &mut Self| runner.log_here(trace, which, filter, on_entry);
+        self.unless_libraries_differ(trace, Error::Input, |_| false, regenerate)
+    }
+
+    fn log_here(
         &mut self,
         trace: &Trace,
         which: Which,

@@ -123,6 +123,11 @@ impl Runner {
         self.hello.shared.as_deref().unwrap_or_default()
     }
 
+    /// See [`Trace::libraries`].
+    pub(crate) fn libraries(&self) -> &std::collections::BTreeMap<String, Digest> {
+        &self.hello.libraries
+    }
+
     /// Whether the build has places. Otherwise all its nodes are on loopback.
     pub(crate) fn has_places(&self) -> bool {
         self.hello.has_places

@@ -58,6 +58,9 @@ impl Cancel {
     }
 }
 
+const DID_NOT_START: &str = "it ended before it listed its scenarios, and what it printed may say why, such as a missing shared \
+    library, a glibc that is too old, or a limit on processes or open files";
+
 /// A build that is serving. Dropping it ends its processes.
 #[derive(Debug)]
 pub(crate) struct Server {
@@ -118,6 +121,9 @@ impl Server {
             Err(ProtocolError::Closed) => Err(match address_space_advice().filter(|_| server.has_failed()) {
                 Some(advice) => Error::Unusable(build.path().into(), io::Error::other(advice)),
                 None if sandbox.is_some() => untrusted(build),
+                None if build.has_table_of_scenarios() && server.has_failed() => {
+                    Error::Protocol(build.path().into(), ProtocolError::Io(io::Error::other(DID_NOT_START)))
+                }
                 None => Error::Protocol(build.path().into(), ProtocolError::NotABuild),
             }),
             Err(ProtocolError::Io(error)) if error.kind() == io::ErrorKind::TimedOut => {

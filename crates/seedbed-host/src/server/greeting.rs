@@ -19,15 +19,17 @@ use crate::seal::{self, stop};
 pub(super) fn send(replies: &mut File, withheld: &[Guard], shared: &[SharedFunction]) -> Result<()> {
     let status = super::forks::in_fork(|| {
         let (terms, is_stripped) = (Terms::default(), executable::is_stripped());
+        let libraries = seal::memory::libraries::digests();
         // SAFETY: this is a fresh fork of the server.
         unsafe { seal::close(&terms) };
         let greet = || -> Result<()> {
             seal::begin(0, &terms);
             let (scenarios, mut frame) = (registry::listing()?, Vec::new());
             let (withheld, shared) = (withheld.into(), Some(shared.into()));
+            let libraries = libraries.clone();
             protocol::send(
                 &mut frame,
-                &Hello { scenarios, withheld, shared, is_stripped, has_places: true },
+                &Hello { scenarios, withheld, shared, is_stripped, has_places: true, libraries },
             )?;
             Ok(unsealed(|| replies.write_all(&frame))?)
         };

@@ -4,12 +4,14 @@
 //! server, and the scenario and every boot run them for themselves.
 
 use std::cell::{Cell, OnceCell};
-use std::ffi::{CStr, c_char, c_int};
+use std::collections::BTreeMap;
+use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::ops::Range;
-use std::{mem, slice};
+use std::os::unix::ffi::OsStrExt;
+use std::{fs, mem, slice};
 
 use elf::abi;
-use seedbed_format::protocol;
+use seedbed_format::{Digest, protocol};
 
 use super::layout::{self, without};
 use super::thread_record;
@@ -49,6 +51,17 @@ pub(crate) struct Private {
 seal_state! {
     /// Each comes after those that it needs.
     static PRIVATE: OnceCell<Vec<Private>> = OnceCell::new();
+}
+
+/// The digest of each library that is no part of the C runtime, by its name.
+pub(crate) fn digests() -> BTreeMap<String, Digest> {
+    let is_of_c = |it: &Library| !it.is_named(CPP_RUNTIME) && RUNTIME.iter().any(|name| it.is_named(name));
+    let digest = |library: Library| {
+        let path = library.object.path();
+        let bytes = fs::read(OsStr::from_bytes(path.to_bytes())).ok()?;
+        Some((String::from_utf8_lossy(file_name(path)).into(), Digest::of(&bytes)))
+    };
+    Library::all().filter(|it| !is_of_c(it)).filter_map(digest).collect()
 }
 
 impl Private {

@@ -130,7 +130,7 @@ variants! {
         "withholds-at-first-failure", "tap", "own", "usual", checks = "answer-true" => "answer-true";
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Config<const FIRST_SEQ: u64> {
     node: larkspur::Config,
     reports: u8,

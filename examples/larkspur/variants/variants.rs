@@ -100,6 +100,7 @@ variants! {
     a_lookup_that_asks_too_many: "lookup-too-parallel", "all", "own", "usual", checks = "lookup-sound" => "lookup-sound";
     an_old_node_that_is_impatient: "old-node-impatient", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     a_young_node_that_is_impatient: "young-node-impatient", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
+    a_ping_given_up_as_it_leaves: "expires-new-ping", "all", "own", "usual", checks = "delivery-handled" => "delivery-handled";
     forgotten_sessions_with_no_table:
         "forgets-sessions", "handshakes", "honest", "usual", checks = "sessions-sound" => "sessions-sound";
     relayed_records_ignored: "ignores-relayed,lawful-clock-seq", "all", "own", "usual", checks = "table-kept" => "table-kept";

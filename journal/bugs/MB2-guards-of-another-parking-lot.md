@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A guard counts as one that stays only if the line tables show that the wait is in 0.12 or 0.13, and seedbed's copy of that release says so. Any other may have moved, which makes the run inconclusive.
 
-**Test.** `a_guard_that_may_have_been_sent_to_an_idle_thread_leaves_the_run_undecided`.
+**Test.** `a_guard_that_may_have_been_sent_to_an_idle_thread_leaves_the_run_undecided`, which failed before the fix.

@@ -69,11 +69,17 @@ pub(super) fn has(word: usize) -> bool {
 /// Runs `code`, and then puts the counters back.
 #[inline]
 pub(crate) fn unchanged_by<R>(code: impl FnOnce() -> R) -> R {
-    // It is large, and is never moved.
-    let _saved;
-    if let Some(counters @ [_, ..]) = COUNTERS.get().map(Vec::as_slice) {
-        _saved = Saved::new(counters);
+    match COUNTERS.get().map(Vec::as_slice) {
+        Some(counters @ [_, ..]) => with_saved(counters, code),
+        _ => code(),
     }
+}
+
+/// The copies are large, and the frame of its caller may take room on the node's stack.
+#[cold]
+#[inline(never)]
+fn with_saved<R>(counters: &[usize], code: impl FnOnce() -> R) -> R {
+    let _saved = Saved::new(counters);
     code()
 }
 

@@ -2,12 +2,11 @@
 
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::thread;
 use std::time::Duration;
 
 use seedbed_format::{Recipe, Trace};
 use seedbed_report::say;
-use seedbed_runner::{Build, Error, Options, Package, Regressions, Runner, Target};
+use seedbed_runner::{Build, Cores, Error, Options, Package, Regressions, Runner, Target};
 
 use crate::args::{BuildArgs, LimitArgs, origin, positive_duration};
 
@@ -31,9 +30,7 @@ impl EffortArgs {
 
     /// A runner's options for a trial.
     pub fn options(&self, limits: &LimitArgs) -> Options {
-        let options = limits.options();
-        let cores = self.jobs.or(thread::available_parallelism().ok()).unwrap_or(options.cores);
-        Options { cores, ..options }
+        Options { cores: self.jobs.map_or_else(Cores::of_this_machine, Cores::new), ..limits.options() }
     }
 
     /// How long a command may take, given its `--for`. Whoever asks for more effort wants it spent.

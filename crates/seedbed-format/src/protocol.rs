@@ -297,6 +297,14 @@ pub struct Usage {
     pub peak_memory: u64,
 }
 
+impl Usage {
+    /// Counts another attempt.
+    pub fn add(&mut self, other: Self) {
+        self.cpu += other.cpu;
+        self.peak_memory = self.peak_memory.max(other.peak_memory);
+    }
+}
+
 /// Why an attempt has no ending.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Unfinished {

@@ -11,7 +11,7 @@ use seedbed_format::{
 
 use crate::divergence::Execution;
 use crate::ending_cache::EndingCache;
-use crate::error::Error;
+use crate::error::{Error, or_why_hopeless, unless_hopeless};
 use crate::runner::{On, Runner};
 use crate::shrink::{Effort, Separation, Shrunk, first_survey, shrink};
 use crate::stored_events::StoredEvents;
@@ -79,7 +79,7 @@ impl Runner {
         let mut unfinished_attempt = None;
         let mut try_candidate = |candidate: &Attempt| {
             let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
-            self.noting_why_hopeless(ending, &mut unfinished_attempt)
+            noting_why_hopeless(ending, &mut unfinished_attempt)
         };
         let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, is_rough } =
             shrink(&attempt.run, failed, survey, effort, separation, &mut try_candidate)?;
@@ -94,7 +94,7 @@ impl Runner {
         let shrunk_replay =
             if is_too_long { replay.clone() } else { replay_of(&attempt.run, schedule, until) };
         let twice = self.execute_twice(&shrunk_replay, "the shrunk schedule");
-        let Some((_, evidence)) = self.unless_hopeless(twice)? else {
+        let Some((_, evidence)) = unless_hopeless(twice)? else {
             // The original has been replayed, so the failure stands without a shrunk schedule.
             return Ok(unshrunk(original, comes_after_others));
         };
@@ -123,19 +123,6 @@ impl Runner {
         }
     }
 
-    /// [`unless_hopeless`](Self::unless_hopeless), which keeps the reason for an artifact.
-    pub(crate) fn noting_why_hopeless(
-        &self,
-        ending: Result<Ending, Error>,
-        reason: &mut Option<String>,
-    ) -> Result<Option<Ending>, Error> {
-        const LENGTH_MAX: usize = 300;
-        Ok(self
-            .or_why_hopeless(ending)?
-            .map_err(|why| *reason = Some(why.chars().take(LENGTH_MAX).collect()))
-            .ok())
-    }
-
     /// Lets the recorded schedule decide, when the shrunk one no longer fails as it did for the shrinker. The node is
     /// then not deterministic, so another try of the run might pass and hide the failure.
     pub(crate) fn confirm_unshrunk(
@@ -152,7 +139,7 @@ impl Runner {
                 let is_follower = replay.until != Until::FirstFailure;
                 Ok(Confirmed::Failure(Artifact { is_follower, ..artifacts.split_off_first().0 }.into()))
             }
-            (None, _) => Err(Error::Unfinished("a replay with the failure's own event log passed".into())),
+            (None, _) => Err(Error::unfinished("a replay with the failure's own event log passed")),
         }
     }
 
@@ -196,8 +183,17 @@ impl Runner {
     }
 }
 
+/// [`unless_hopeless`], which keeps the reason for an artifact.
+pub(crate) fn noting_why_hopeless(
+    ending: Result<Ending, Error>,
+    reason: &mut Option<String>,
+) -> Result<Option<Ending>, Error> {
+    const LENGTH_MAX: usize = 300;
+    Ok(or_why_hopeless(ending)?.map_err(|why| *reason = Some(why.chars().take(LENGTH_MAX).collect())).ok())
+}
+
 fn no_schedule() -> Error {
-    Error::Unfinished("no schedule was recorded".into())
+    Error::unfinished("no schedule was recorded")
 }
 
 /// A failure whose original schedule has been replayed, and stands for the shrunk one too.

@@ -162,7 +162,7 @@ impl Runner {
             None if matches!(trace.extent, Extent::CutShort(_)) => return Ok(None),
             None => {
                 let why = "only a part of the run can be compared: an earlier release of seedbed made it";
-                return Err(Error::Unfinished(why.into()));
+                return Err(Error::unfinished(why));
             }
             Some(Executed::ToFirstFailure) => return Ok(None),
             Some(Executed::Searched { .. }) => (self.search_again(trace, on_failure)?, None),

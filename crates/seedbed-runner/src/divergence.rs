@@ -11,7 +11,7 @@ use seedbed_format::encoding::tagged;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Digest, Divergence, Ending, LogSummary, Side};
 
-use crate::error::Error;
+use crate::error::{Error, Reason};
 use crate::runner::{On, Runner};
 use crate::tries::SHARING_SHOWS;
 
@@ -87,8 +87,8 @@ impl Runner {
         if matches!(second.on, On::SecondUnshared) && self.do_both_repeat(first, second)? {
             self.other_log = earlier;
             // No verdict may rest on the side that had sharing on, so this is no attempt that a run can do without.
-            self.was_interrupted = true;
-            return Err(Error::Unfinished(self.blame_sharing(&divergence.window)));
+            let text = self.blame_sharing(&divergence.window);
+            return Err(Error::Unfinished(Reason { text, is_interruption: true }));
         }
         match self.locate(&mut divergence, &first.attempt, &second.attempt, second.on) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),

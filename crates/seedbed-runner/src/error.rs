@@ -1,6 +1,7 @@
 //! Why a runner has no verdict to give. A failed check is a verdict, unless the caller chose not to confirm it.
 
 use std::io;
+use std::ops::Deref;
 use std::path::PathBuf;
 
 use seedbed_format::protocol::ProtocolError;
@@ -14,7 +15,7 @@ use crate::tries::FailureAlarm;
 pub enum Error {
     /// An attempt hung or died, for this reason. The runner is still usable, and the run may be tried again.
     #[error("the attempt did not finish: {0}")]
-    Unfinished(String),
+    Unfinished(Reason),
     /// A stored failure did not happen on another build, but that does not show that the build lacks its bug.
     #[error("the failure's schedule shows nothing: {0}")]
     Undecided(Staleness),
@@ -77,4 +78,48 @@ pub enum Error {
     /// A file or directory could not be written or listed.
     #[error("cannot use {}: {}", .0.display(), .1)]
     Io(PathBuf, io::Error),
+}
+
+impl Error {
+    /// Work that did not finish, and would not on any machine.
+    pub fn unfinished(why: impl Into<String>) -> Self {
+        Self::Unfinished(Reason { text: why.into(), is_interruption: false })
+    }
+}
+
+/// Why an attempt did not finish, as a clause.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{text}")]
+pub struct Reason {
+    pub(crate) text: String,
+    /// Whether it might have finished on a better machine, so that no verdict may do without it.
+    pub(crate) is_interruption: bool,
+}
+
+impl Deref for Reason {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.text
+    }
+}
+
+impl From<Reason> for String {
+    fn from(reason: Reason) -> Self {
+        reason.text
+    }
+}
+
+/// Gives `None` for an attempt that could not have finished on any machine. An [interrupted](crate::interruption) one
+/// stays an error.
+pub(crate) fn unless_hopeless<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    or_why_hopeless(result).map(Result::ok)
+}
+
+/// The same, with the reason in place of `None`.
+pub(crate) fn or_why_hopeless<T>(result: Result<T, Error>) -> Result<Result<T, String>, Error> {
+    match result {
+        Err(Error::Unfinished(Reason { text, is_interruption: false })) => Ok(Err(text)),
+        other => other.map(Ok),
+    }
 }

@@ -2,20 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc;
-use std::thread;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use seedbed_format::{KnownFailures, Plan};
+use seedbed_format::{KnownFailures, Plan, Run};
 
 use crate::build::Build;
 use crate::error::Error;
+use crate::executor::{Cores, Executor, Order, Priority, Worker};
 use crate::judge::JudgedRun;
 use crate::options::Options;
 use crate::repeats::Repeats;
 use crate::runner::Runner;
-use crate::server::Cancel;
 use crate::unshrunk::Failing;
 
 /// What there is to tell of a run.
@@ -30,7 +29,7 @@ pub enum RunNews {
 /// How to work through a plan.
 #[derive(Clone, Debug)]
 pub struct Jobs {
-    /// How many runs execute at once.
+    /// How many cores the runs share. With fewer runs than that, the idle cores help.
     pub count: NonZeroUsize,
     /// Whether to stop at the first run that does not pass. Verdicts then come in the plan's order,
     /// so that the run found is the same on every machine.
@@ -57,7 +56,7 @@ impl Jobs {
     }
 
     /// Executes `plan`, and passes each run's index and verdict to `on_verdict`, on this thread.
-    /// The first error, from either side, ends every run in progress. `options.cancel` is not used.
+    /// The first error, from either side, ends every run in progress. `options.cores` is not used.
     pub fn execute<E: From<Error>>(
         &self,
         build: &Build,
@@ -79,87 +78,72 @@ impl Jobs {
         plan: &Plan,
         mut on_news: impl FnMut(u64, RunNews) -> Result<(), E>,
     ) -> Result<(), E> {
-        // With fewer runs than jobs, the runs share the cores that would be idle.
-        let share =
-            NonZeroUsize::new(self.count.get() / plan.len().max(1) as usize).unwrap_or(NonZeroUsize::MIN);
-        let options =
-            &Options { cancel: Cancel::default(), cores: options.cores.max(share), ..options.clone() };
-        let (started, next) = (Instant::now(), &AtomicU64::new(0));
-        let repeats = &Repeats::new(plan.len() < self.count.get() as u64);
-        let (sender, results) = mpsc::sync_channel(self.count.get());
-
-        let job = |sender: &mpsc::SyncSender<_>| {
-            let mut runner = Runner::start(build, options.clone())?;
-            loop {
-                if self.time_limit.is_some_and(|limit| started.elapsed() >= limit)
-                    && next.load(Ordering::Relaxed) > 0
-                {
-                    return Ok(());
-                }
-                let index = next.fetch_add(1, Ordering::Relaxed);
-                let Some(run) = plan.run(index) else { return Ok(()) };
-                runner.set_known(self.known.symptoms_for(&run.scenario));
-                let judged = if self.stop_at_alarm {
-                    // The collector cancels this try, and every other, once it has the error.
-                    let judged = runner.try_run_with_alarm(&run, |alarm| {
-                        _ = sender.send(Err(Error::Unconfirmed(run.seed, alarm.clone())));
-                    })?;
-                    repeats.check(&mut runner, index, judged, None)?
-                } else {
-                    let on_failing = |failing| _ = sender.send(Ok((index, Ok(RunNews::Failing(failing)))));
-                    match repeats.run(&mut runner, index, &run, &on_failing) {
-                        // An earlier seed may yet fail, and then this one would not have been run with one job.
-                        Err(error) if self.fail_fast => {
-                            next.store(plan.len(), Ordering::Relaxed);
-                            return sender.send(Ok((index, Err(error)))).map_err(|_| Error::Cancelled);
-                        }
-                        other => other?,
-                    }
-                };
-                runner.print_run(&judged.trace)?;
-                if self.stops_at(&judged) {
-                    next.store(plan.len(), Ordering::Relaxed);
-                }
-                sender.send(Ok((index, Ok(RunNews::Judged(judged.into()))))).map_err(|_| Error::Cancelled)?;
+        let options = Options { cores: Cores::new(self.count), ..options.clone() };
+        let (started, is_stopped, repeats) = (Instant::now(), AtomicBool::new(false), Repeats::default());
+        let has_time = |index| index == 0 || self.time_limit.is_none_or(|limit| started.elapsed() < limit);
+        let indices =
+            (0..plan.len()).take_while(|&index| has_time(index) && !is_stopped.load(Ordering::Relaxed));
+        let job = |worker: &mut Worker, index, tell: &dyn Fn((u64, Result<RunNews, Error>))| {
+            let run = plan.run(index).expect("the index is in the plan");
+            let tell = |news| tell((index, news));
+            let judged =
+                worker.runner(build).and_then(|runner| self.judge(runner, &repeats, index, &run, &tell));
+            if judged.as_ref().map_or(true, |judged| self.stops_at(judged)) {
+                is_stopped.store(true, Ordering::Relaxed);
             }
+            tell(judged.map(|judged| RunNews::Judged(judged.into())));
         };
-        let collect = move || {
-            let mut early = BTreeMap::new();
-            let mut delivered = 0;
-            for result in results {
-                let (index, news): (u64, Result<_, Error>) = result?;
-                match news {
-                    Ok(RunNews::Judged(judged)) => _ = early.insert(index, Ok(judged)),
-                    Ok(failing) => on_news(index, failing)?,
-                    Err(error) => _ = early.insert(index, Err(error)),
-                }
-                while let Some(first) =
-                    early.first_entry().filter(|e| !self.fail_fast || *e.key() == delivered)
-                {
-                    let (index, judged) = first.remove_entry();
-                    let judged = judged?;
-                    let stop = self.stops_at(&judged);
-                    on_news(index, RunNews::Judged(judged))?;
-                    if stop {
-                        return Ok(());
-                    }
-                    delivered += 1;
-                }
+        let (mut early, mut delivered) = (BTreeMap::new(), 0);
+        let mut deliver = |index, news: Result<RunNews, Error>| {
+            let has_to_wait = match &news {
+                Ok(RunNews::Failing(_)) => false,
+                Ok(RunNews::Judged(_)) => self.fail_fast,
+                // An earlier seed may yet fail, and then this one would not have been run with one job.
+                Err(_) => self.fail_fast && !self.stop_at_alarm,
+            };
+            if !has_to_wait {
+                return on_news(index, news?).map(|()| false);
             }
-            Ok(())
+            early.insert(index, news);
+            while let Some(news) = early.remove(&delivered).transpose()? {
+                let stops = matches!(&news, RunNews::Judged(judged) if self.stops_at(judged));
+                on_news(delivered, news)?;
+                if stops {
+                    return Ok(true);
+                }
+                delivered += 1;
+            }
+            Ok(false)
         };
+        let take = |(index, news)| match deliver(index, news) {
+            Ok(false) => ControlFlow::Continue(()),
+            ended => ControlFlow::Break(ended.map(drop)),
+        };
+        Executor::new(options, Priority::Tasks)
+            .each_telling(indices, Order::Arrival, job, take)?
+            .unwrap_or(Ok(()))
+    }
 
-        thread::scope(|scope| {
-            for sender in std::iter::repeat_n(sender, self.count.get().min(plan.len() as usize)) {
-                // A send fails only after the collector has returned, and then its result is no longer wanted.
-                scope.spawn(move || {
-                    job(&sender).or_else(|error: Error| sender.send(Err(error)).map_err(drop))
-                });
-            }
-            let collected = collect();
-            options.cancel.cancel();
-            collected
-        })
+    /// Executes the run at `index` to its verdict, and tells what it finds before that.
+    fn judge(
+        &self,
+        runner: &mut Runner,
+        repeats: &Repeats,
+        index: u64,
+        run: &Run,
+        tell: &dyn Fn(Result<RunNews, Error>),
+    ) -> Result<JudgedRun, Error> {
+        runner.set_known(self.known.symptoms_for(&run.scenario));
+        let judged = if self.stop_at_alarm {
+            // That error ends this try, and every other.
+            let judged = runner
+                .try_run_with_alarm(run, |alarm| tell(Err(Error::Unconfirmed(run.seed, alarm.clone()))))?;
+            repeats.check(runner, index, judged, None)?
+        } else {
+            repeats.run(runner, index, run, &|failing| tell(Ok(RunNews::Failing(failing))))?
+        };
+        runner.print_run(&judged.trace)?;
+        Ok(judged)
     }
 
     /// Whether no further run starts after this one.

@@ -73,11 +73,11 @@ impl Runner {
             tries.alarm = tries.alarm.or_else(|| raised.clone());
             tries.later.extend(later);
             let admitted = tried.and_then(|judged| {
-                tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
-                tries.admit_failures(&judged.verdict).map_err(Error::Unfinished)?;
+                tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::unfinished)?;
+                tries.admit_failures(&judged.verdict).map_err(Error::unfinished)?;
                 tries
                     .admit_after_passes(&judged.verdict, |it| self.known.cover(it))
-                    .map_err(Error::Unfinished)?;
+                    .map_err(Error::unfinished)?;
                 Ok(judged)
             });
             match admitted {
@@ -85,7 +85,7 @@ impl Runner {
                     let verdict = Verdict { attempts: tries.reasons.len() as u32 + 1, ..judged.verdict };
                     return Ok(JudgedRun { verdict, unfinished: tries.reasons, ..judged });
                 }
-                Err(Error::Unfinished(reason)) => tries.reasons.push(reason),
+                Err(Error::Unfinished(reason)) => tries.reasons.push(reason.into()),
                 Err(error) => return Err(error),
             }
             cpu += self.usage.cpu;
@@ -152,7 +152,7 @@ impl Runner {
             whole.map_or_else(|| self.execute_listening(On::First, &attempt, &mut alarms.hear_each()), Ok)?;
         let log_hash = ending.sightings.first().map_or(ending.log_hash, |first| first.log.hash);
         if let Some(first) = alarms.first().filter(|first| first.log_hash != log_hash).cloned() {
-            return Err(Error::Unfinished(format!("{first}, but {}", alarms.raise_difference(log_hash))));
+            return Err(Error::unfinished(format!("{first}, but {}", alarms.raise_difference(log_hash))));
         }
         let cpu = self.usage.cpu;
         let ending = decided(ending)?;
@@ -175,7 +175,7 @@ impl Runner {
                 self.extra_cpu = Duration::ZERO;
                 return confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
-                        Error::Unfinished(format!("{alarm}, but its replay did not finish: {why}"))
+                        Error::unfinished(format!("{alarm}, but its replay did not finish: {why}"))
                     }
                     other => other,
                 });

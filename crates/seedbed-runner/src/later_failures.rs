@@ -14,7 +14,7 @@ use seedbed_format::{
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
-use crate::error::Error;
+use crate::error::{Error, or_why_hopeless};
 use crate::listed::seem_all_known;
 use crate::runner::{On, Runner};
 use crate::shrink::Separation;
@@ -79,10 +79,12 @@ impl Runner {
         run: &Run,
         on_failure: &mut dyn FnMut(&SentFailure),
     ) -> Result<Continuation, Error> {
-        let attempt = to_the_end(run);
-        let ending = self.execute_listening(On::First, &attempt, on_failure);
-        let ending = self.or_why_hopeless(ending)?;
-        Ok(Continuation { attempt, ending, failures: std::mem::take(&mut self.sent_failures) })
+        let (attempt, mut failures) = (to_the_end(run), Vec::new());
+        let ending = self.execute_listening(On::First, &attempt, &mut |sent| {
+            failures.push(sent.failure.clone());
+            on_failure(sent);
+        });
+        Ok(Continuation { attempt, ending: or_why_hopeless(ending)?, failures })
     }
 
     /// The budget in haste of a run's first failure.
@@ -101,7 +103,7 @@ impl Runner {
         // No replay covers what comes after the last failure, and a list of known failures may make this run green.
         if let Ok(whole) = &continuation.ending
             && let repeat = self.repeat_if_suspect(&continuation.attempt, whole, || ())
-            && let Some(divergence) = self.or_cut_short(repeat, &mut extent)?
+            && let Some(divergence) = or_cut_short(repeat, &mut extent)?
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
@@ -121,14 +123,14 @@ impl Runner {
             && let run = Execution::new("the run", &continuation.attempt, whole)
             // Only its events say whether it is short, so that every try and every machine decides alike.
             && let repeat = self.differs_unshared(&run, Duration::MAX, false, "its repeat")
-            && let Some(divergence) = self.or_cut_short(repeat, &mut extent)?
+            && let Some(divergence) = or_cut_short(repeat, &mut extent)?
         {
             return Ok((Evidence::Diverged(divergence), Extent::Unknown));
         }
         for position in artifacts.len()..continuation.failures.len() {
             let result = self.confirm_one(continuation, position);
             // A verdict's hash is that of its first failure, so it cannot do without that one.
-            let result = if position == 0 { Ok(result?) } else { self.or_why_hopeless(result)? };
+            let result = if position == 0 { Ok(result?) } else { or_why_hopeless(result)? };
             match result {
                 Ok(Confirmed::Failure(artifact)) => artifacts.push(*artifact),
                 Ok(Confirmed::Diverged(divergence)) => {
@@ -148,23 +150,11 @@ impl Runner {
     /// Replays and shrinks a failure that was only counted, exactly as its run would have without a list.
     pub(crate) fn confirm_counted(&mut self, run: &Run, counted: &Reproduction) -> Result<Confirmed, Error> {
         let continuation = self.go_on(run, &mut |_| {})?;
-        let whole = continuation.ending.as_ref().map_err(|why| Error::Unfinished(why.clone()))?;
+        let whole = continuation.ending.as_ref().map_err(|why| Error::unfinished(why.clone()))?;
         let position = whole.sightings.iter().position(|sighting| sighting.log.hash == counted.log.hash);
         let position =
             position.ok_or(Error::LogMismatch { expected: counted.log.hash, found: whole.log_hash })?;
         self.confirm_one(&continuation, position)
-    }
-
-    /// What a repeat of the whole run found. If it did not finish, the run's failures stand, but no list can excuse it.
-    fn or_cut_short<T>(
-        &self,
-        repeat: Result<Option<T>, Error>,
-        extent: &mut Extent,
-    ) -> Result<Option<T>, Error> {
-        Ok(self.or_why_hopeless(repeat)?.unwrap_or_else(|why| {
-            *extent = Extent::CutShort(format!("its repeat did not finish: {why}"));
-            None
-        }))
     }
 
     /// Replays and shrinks one of the failures. The effort can decide its group, so it depends on nothing but the run.
@@ -203,7 +193,7 @@ impl Runner {
             return Ok(Confirmed::Diverged(divergence));
         }
         if !ending.has_reached(&attempt.until) {
-            return Err(Error::Unfinished("it did not fail when it was repeated".into()));
+            return Err(Error::unfinished("it did not fail when it was repeated"));
         }
         self.confirm_from(
             &Execution::new("the run", &attempt, &ending),
@@ -213,6 +203,14 @@ impl Runner {
             budget,
         )
     }
+}
+
+/// What a repeat of the whole run found. If it did not finish, the run's failures stand, but no list can excuse it.
+fn or_cut_short<T>(repeat: Result<Option<T>, Error>, extent: &mut Extent) -> Result<Option<T>, Error> {
+    Ok(or_why_hopeless(repeat)?.unwrap_or_else(|why| {
+        *extent = Extent::CutShort(format!("its repeat did not finish: {why}"));
+        None
+    }))
 }
 
 /// Whether an attempt passed, or was judged so far that a list of known failures could excuse it.

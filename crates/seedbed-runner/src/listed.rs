@@ -8,7 +8,7 @@ use seedbed_format::{
     Symptoms, Trace, Until,
 };
 
-use crate::error::Error;
+use crate::error::{Error, or_why_hopeless};
 use crate::runner::Runner;
 
 fn is_listed_alone(known: &Symptoms, failure: FailureSummary) -> bool {
@@ -60,7 +60,7 @@ impl Runner {
             }
             let polished = match self.polished(trace, artifact.clone(), self.brief_budget(artifact)) {
                 Err(error @ Error::LogMismatch { .. }) => Err(error.to_string()),
-                other => self.or_why_hopeless(other)?,
+                other => or_why_hopeless(other)?,
             };
             match polished {
                 Ok(polished) if !trace.known.cover(&(&polished).into()) => *artifact = polished,

@@ -1,7 +1,6 @@
 //! The limits and settings of a runner.
 
 use std::ffi::OsString;
-use std::num::NonZeroUsize;
 use std::sync::mpsc;
 use std::sync::mpsc::{RecvTimeoutError, Sender};
 use std::thread;
@@ -11,6 +10,7 @@ use seedbed_format::VirtualTime;
 use seedbed_format::protocol::Limits;
 
 use crate::activity::{Activity, INTERVAL};
+use crate::executor::Cores;
 use crate::server::Cancel;
 use crate::uncalled::Uncalled;
 
@@ -35,8 +35,8 @@ pub struct Options {
     pub shortest_hang: Duration,
     /// A command and its first arguments, to which the build's command line is appended: a sandbox, say.
     pub wrapper: Vec<OsString>,
-    /// How many cores one run may use.
-    pub cores: NonZeroUsize,
+    /// The cores that all runners with a clone of these options share.
+    pub cores: Cores,
     /// Stops the runner from another thread.
     pub cancel: Cancel,
     /// Gets the seed and the virtual time of each long attempt, about once a second.
@@ -57,7 +57,7 @@ impl Default for Options {
             shrink_budget: 5_000_000,
             shortest_hang: Duration::from_secs(10),
             wrapper: Vec::new(),
-            cores: NonZeroUsize::MIN,
+            cores: Cores::default(),
             cancel: Cancel::default(),
             progress: None,
             activity: Activity::default(),

@@ -1,16 +1,14 @@
 //! Polishing many failures of one build, several at a time.
 
 use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc;
-use std::thread;
+use std::ops::ControlFlow;
 
 use seedbed_format::{Artifact, Trace};
 
 use crate::build::Build;
 use crate::error::Error;
+use crate::executor::{Cores, Executor, Order, Priority, Worker};
 use crate::options::Options;
-use crate::runner::Runner;
 use crate::server::Cancel;
 
 /// How to polish a sweep's examples.
@@ -26,46 +24,33 @@ pub struct Polishing {
 
 impl Polishing {
     /// Polishes each example, and passes it to `on_result`, on this thread, with `None` if it needed no polishing. `open`
-    /// gives a trace that has it as its first failure, and whether it deserves [every pass](Runner::polish).
+    /// gives a trace that has it as its first failure, and whether it deserves [every pass](crate::Runner::polish).
     pub fn execute<T: Sync>(
         &self,
         examples: &[T],
         open: impl Fn(&T) -> Result<(Trace, bool), Error> + Sync,
         mut on_result: impl FnMut(&T, Result<Option<Trace>, Error>),
     ) {
-        let (next, open, (sender, results)) = (&AtomicUsize::new(0), &open, mpsc::channel());
-        thread::scope(|scope| {
-            for sender in std::iter::repeat_n(sender, self.jobs.get().min(examples.len())) {
-                scope.spawn(move || {
-                    let mut runner = None;
-                    while let Some(example) = examples.get(next.fetch_add(1, Ordering::Relaxed)) {
-                        let polished = open(example)
-                            .and_then(|(trace, is_leading)| self.polish(&mut runner, &trace, is_leading));
-                        _ = sender.send((example, polished));
-                    }
-                });
+        let options =
+            Options { cores: Cores::new(self.jobs), cancel: self.cancel.clone(), ..Options::default() };
+        let polish = |worker: &mut Worker, example| {
+            let (trace, is_leading) = open(example)?;
+            if !trace.artifact().is_some_and(Artifact::is_unpolished) {
+                return Ok(None);
             }
-            results.into_iter().for_each(|(example, polished)| on_result(example, polished));
-        });
-    }
-
-    fn polish(
-        &self,
-        runner: &mut Option<Runner>,
-        trace: &Trace,
-        is_leading: bool,
-    ) -> Result<Option<Trace>, Error> {
-        if !trace.artifact().is_some_and(Artifact::is_unpolished) {
-            return Ok(None);
-        }
-        self.cancel.check()?;
-        let runner = match runner {
-            Some(runner) => runner,
-            None => runner.insert(Runner::start(
-                &self.build,
-                Options { cancel: self.cancel.clone(), ..Options::default() },
-            )?),
+            let runner = worker.runner(&self.build)?;
+            if is_leading { runner.polish(&trace) } else { runner.polish_briefly(&trace) }.map(Some)
         };
-        if is_leading { runner.polish(trace) } else { runner.polish_briefly(trace) }.map(Some)
+        let take = |(example, polished)| {
+            on_result(example, polished);
+            ControlFlow::<()>::Continue(())
+        };
+        // Whoever cancels it wants no more results.
+        _ = Executor::new(options, Priority::Tasks).each(
+            examples,
+            Order::Arrival,
+            |worker, it| (it, polish(worker, it)),
+            take,
+        );
     }
 }

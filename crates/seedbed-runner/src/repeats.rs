@@ -14,6 +14,7 @@ use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Run, RunOut
 use crate::alarms::contradicts;
 use crate::divergence::Execution;
 use crate::error::Error;
+use crate::executor::{Loan, Priority};
 use crate::judge::JudgedRun;
 use crate::runner::{On, Runner, decided};
 use crate::tries::{FailureAlarm, Tries};
@@ -30,17 +31,12 @@ pub(crate) const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 const REPEAT_FIRST_ATTEMPTS: u64 = 32;
 
 /// Chooses which of a plan's passes to repeat. The threads that execute the plan share it.
+#[derive(Default)]
 pub(crate) struct Repeats {
     spent_micros: AtomicU64,
-    /// Whether a core is free to repeat the first run while it executes, so that one long run takes no longer.
-    has_spare_core: bool,
 }
 
 impl Repeats {
-    pub(crate) fn new(has_spare_core: bool) -> Self {
-        Self { spent_micros: AtomicU64::new(0), has_spare_core }
-    }
-
     /// Executes the run at `index` to a verdict, and repeats it if it passes and is chosen.
     pub(crate) fn run(
         &self,
@@ -49,10 +45,11 @@ impl Repeats {
         run: &Run,
         on_failing: &dyn Fn(Failing),
     ) -> Result<JudgedRun, Error> {
-        let (judged, repeat) = if index == 0 && self.has_spare_core {
-            runner.run_beside_repeat(run, on_failing)?
-        } else {
-            (runner.run_telling(run, on_failing)?, None)
+        // A spare core repeats the first run while it executes, so that one long run takes no longer.
+        let loan = (index == 0).then(|| runner.options.cores.loan(Priority::Helping));
+        let (judged, repeat) = match loan.and_then(|mut loan| (loan.settle(1, 0) == 1).then_some(loan)) {
+            Some(loan) => runner.run_beside_repeat(run, loan, on_failing)?,
+            None => (runner.run_telling(run, on_failing)?, None),
         };
         self.check(runner, index, judged, repeat)
     }
@@ -80,11 +77,15 @@ impl Runner {
     fn run_beside_repeat(
         &mut self,
         run: &Run,
+        loan: Loan,
         on_failing: &dyn Fn(Failing),
     ) -> Result<(JudgedRun, Option<Ending>), Error> {
         let mut other = Runner::start(&self.build, self.options.clone())?;
         thread::scope(|scope| {
-            let repeat = scope.spawn(|| other.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop));
+            let repeat = scope.spawn(|| {
+                let _core = loan;
+                other.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop)
+            });
             let judged = self.run_telling(run, on_failing)?;
             match repeat.join().expect("an attempt does not panic") {
                 Ok(ending) => Ok((judged, Some(ending))),
@@ -184,7 +185,7 @@ impl Runner {
             Some(second) => match self.compare(&first, &second) {
                 Ok(Some(divergence)) => Evidence::Diverged(divergence),
                 Ok(None) => return Ok(JudgedRun { unfinished, ..judged }),
-                Err(Error::Unfinished(why)) => Evidence::Inconclusive(vec![why]),
+                Err(Error::Unfinished(why)) => Evidence::Inconclusive(vec![why.into()]),
                 Err(error) => return Err(error),
             },
             None => tries.evidence(),

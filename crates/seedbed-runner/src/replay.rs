@@ -17,7 +17,7 @@ use crate::dispute::expect_log;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::judge::JudgedRun;
-use crate::runner::{On, Runner, decided};
+use crate::runner::{Attempted, On, Runner, decided};
 
 /// What a replay showed.
 #[derive(Clone, Debug)]
@@ -60,16 +60,15 @@ impl Runner {
 
     fn replay_and_print(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
         let mut replay = self.replay_attempt(attempt, log)?;
-        if self.options.log_filter.is_some() {
-            self.print_attempt(attempt, Some(replay.ending.log_hash))?;
-            replay.output = std::mem::take(&mut self.output);
+        if let Some(output) = self.print_attempt(attempt, Some(replay.ending.log_hash))? {
+            replay.output = output;
         }
         Ok(replay)
     }
 
     fn replay_attempt(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
-        let ending = self.attempt(attempt, drop)?;
-        let output = std::mem::take(&mut self.output);
+        let Attempted { ending, output } = self.execute_printing(None, On::First, attempt, &mut drop)?;
+        let ending = decided(ending.map_err(Error::Unfinished)?)?;
         let saved = Execution::new("the trace", attempt, log.clone());
         let divergence = self.compare(&saved, &Execution::new("this replay", attempt, &ending))?;
         Ok(Replay { ending, divergence, output })
@@ -141,7 +140,7 @@ impl Runner {
     ) -> Result<Ending, Error> {
         let log_filter = self.options.log_filter.clone().filter(|_| filter.output);
         let attempt = Attempt { log: Some(filter), ..attempt };
-        decided(self.execute_printing(log_filter, On::First, &attempt, &mut on_entry)?)
+        decided(self.execute_printing(log_filter, On::First, &attempt, &mut on_entry)?.ending()?)
     }
 
     /// The nodes of a trace's log: at least those that are declared by the time `until`. A pass stores

@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{
-    Guard, Hello, News, ProtocolError, ScenarioListing, SentFailure, SharedFunction, Terms, Usage, Version,
+    AttemptResult, Guard, Hello, News, ProtocolError, ScenarioListing, SentFailure, SharedFunction, Terms,
+    Usage, Version,
 };
 use seedbed_format::{
-    Attempt, Conclusion, Digest, Ending, Failure, Parameter, RaisedLimits, Run, Strategy, Symptoms, Trace,
-    Until,
+    Attempt, Conclusion, Digest, Ending, Parameter, RaisedLimits, Run, Strategy, Symptoms, Trace, Until,
 };
 
 use crate::build::Build;
-use crate::error::Error;
+use crate::error::{Error, Reason};
 use crate::interruption::Progress;
 use crate::options::Options;
 use crate::server::Server;
@@ -33,6 +33,20 @@ pub(crate) enum On {
     SecondUnshared,
 }
 
+/// What came of an attempt.
+pub(crate) struct Attempted {
+    /// Its ending, or why it has none.
+    pub ending: Result<Ending, Reason>,
+    /// The end of what it printed.
+    pub output: String,
+}
+
+impl Attempted {
+    pub fn ending(self) -> Result<Ending, Error> {
+        self.ending.map_err(Error::Unfinished)
+    }
+}
+
 /// Executes the runs of one build, one at a time.
 #[derive(Debug)]
 pub struct Runner {
@@ -47,12 +61,6 @@ pub struct Runner {
     pub(crate) stored_limits: RaisedLimits,
     /// How much longer than its limit an attempt may compute.
     pub(crate) extra_cpu: Duration,
-    /// The end of what the latest attempt printed.
-    pub(crate) output: String,
-    /// The failures that the latest attempt sent as they happened.
-    pub(crate) sent_failures: Vec<Failure>,
-    /// Whether the latest attempt might have finished on a better machine.
-    pub(crate) was_interrupted: bool,
     /// The hash of an attempt that has differed from the one that it repeated, since this was last reset.
     pub(crate) other_log: Option<Digest>,
     /// The ids that are listed as known.
@@ -76,9 +84,6 @@ impl Runner {
             usage: Usage::default(),
             stored_limits: RaisedLimits::default(),
             extra_cpu: Duration::ZERO,
-            output: String::new(),
-            sent_failures: Vec::new(),
-            was_interrupted: false,
             other_log: None,
             known: Symptoms::default(),
             looks_back: false,
@@ -213,7 +218,7 @@ impl Runner {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
-        self.execute_printing(None, on, attempt, on_entry)
+        self.execute_printing(None, on, attempt, on_entry)?.ending()
     }
 
     /// Like [`execute`](Self::execute), and passes on each failure as it happens.
@@ -223,7 +228,7 @@ impl Runner {
         attempt: &Attempt,
         on_failure: &mut dyn FnMut(&SentFailure),
     ) -> Result<Ending, Error> {
-        let ending = self.execute_with(None, on, attempt, &mut drop, on_failure)?;
+        let ending = self.execute_with(None, on, attempt, &mut drop, on_failure)?.ending()?;
         // An attempt that stops at its first failure sends only its ending.
         if let Some(failure) = ending.conclusion.failure().filter(|_| attempt.until == Until::FirstFailure) {
             on_failure(&SentFailure { failure: failure.clone(), log_hash: Some(ending.log_hash) });
@@ -238,7 +243,7 @@ impl Runner {
         on: On,
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
-    ) -> Result<Ending, Error> {
+    ) -> Result<Attempted, Error> {
         self.execute_with(log_filter, on, attempt, on_entry, &mut |_| {})
     }
 
@@ -249,8 +254,7 @@ impl Runner {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
         on_failure: &mut dyn FnMut(&SentFailure),
-    ) -> Result<Ending, Error> {
-        self.sent_failures.clear();
+    ) -> Result<Attempted, Error> {
         let unshared = matches!(on, On::SecondUnshared) && self.hello.shared.is_some();
         let mut terms = Terms { limits: self.limits(attempt), log_filter, unshared };
         if unshared {
@@ -268,46 +272,36 @@ impl Runner {
                 // Whoever has stopped listening no longer wants to know.
                 _ = self.options.progress.as_ref().map(|listener| listener.send((attempt.run.seed, time)));
             }
-            News::Failure(sent) => {
-                on_failure(&sent);
-                self.sent_failures.push(sent.failure);
-            }
+            News::Failure(sent) => on_failure(&sent),
         });
         // An attempt that had ended before it was cancelled may have failed, and that must be heard.
         if !result.as_ref().is_ok_and(|result| result.ending.is_ok()) {
             self.options.cancel.check()?;
         }
-        self.was_interrupted = result
-            .as_ref()
-            .map_or(true, |result| result.ending.as_ref().is_err_and(|why| progress.was_interrupted(why)));
-        let result = result.map_err(|error| match error {
+        let AttemptResult { ending, uncalled, unshared, usage, output } = match result {
+            Ok(result) => result,
             // The build does not suit this runner or this machine, so another try would fail too.
-            ProtocolError::Refused(_) | ProtocolError::Malformed(_) | ProtocolError::Unfit(_) => {
-                Error::Protocol(self.build.path().into(), error)
+            Err(
+                error @ (ProtocolError::Refused(_) | ProtocolError::Malformed(_) | ProtocolError::Unfit(_)),
+            ) => {
+                return Err(Error::Protocol(self.build.path().into(), error));
             }
-            _ => Error::Unfinished(format!("lost the build's process: {error}")),
-        })?;
+            Err(error) => {
+                let lost =
+                    Reason { text: format!("lost the build's process: {error}"), is_interruption: true };
+                return Ok(Attempted { ending: Err(lost), output: String::new() });
+            }
+        };
         self.servers[slot] = Some(server);
-        self.usage.cpu += result.usage.cpu;
-        self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);
-        if result.ending.is_ok() {
-            self.options.uncalled.record(result.uncalled, result.unshared);
+        self.usage.add(usage);
+        if ending.is_ok() {
+            self.options.uncalled.record(uncalled, unshared);
         }
-        self.output = result.output;
-        result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_line_clause(&self.output))))
-    }
-
-    /// Gives `None` if the latest attempt could not have finished on any machine. An interrupted one stays an error.
-    pub(crate) fn unless_hopeless<T>(&self, result: Result<T, Error>) -> Result<Option<T>, Error> {
-        self.or_why_hopeless(result).map(Result::ok)
-    }
-
-    /// The same, with the reason in place of `None`.
-    pub(crate) fn or_why_hopeless<T>(&self, result: Result<T, Error>) -> Result<Result<T, String>, Error> {
-        match result {
-            Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
-            other => other.map(Ok),
-        }
+        let ending = ending.map_err(|why| Reason {
+            text: format!("{why}{}", last_line_clause(&output)),
+            is_interruption: progress.was_interrupted(&why),
+        });
+        Ok(Attempted { ending, output })
     }
 }
 
@@ -315,7 +309,7 @@ impl Runner {
 pub(crate) fn decided(ending: Ending) -> Result<Ending, Error> {
     match ending.conclusion {
         Conclusion::Passed | Conclusion::Failed(_) => Ok(ending),
-        Conclusion::Unfinished(reason) => Err(Error::Unfinished(reason)),
+        Conclusion::Unfinished(reason) => Err(Error::unfinished(reason)),
         Conclusion::Rejected(reason) => Err(Error::Input(reason)),
     }
 }

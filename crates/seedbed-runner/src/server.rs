@@ -94,7 +94,7 @@ impl Server {
             .stdout(stdout)
             // The sandbox lets a build print only to a pipe.
             .stderr(if sandbox.is_some() { Stdio::piped() } else { Stdio::inherit() });
-        let (mut process, _parent) = spawn(command, tether.is_some()).map_err(unstartable)?;
+        let (mut process, _parent) = spawn(command, !before.is_empty()).map_err(unstartable)?;
         let printed = process.stderr.take();
         let mut server = Self {
             requests,
@@ -199,13 +199,13 @@ fn tethered() -> io::Result<Vec<OsString>> {
     ])
 }
 
-/// Keeps alive the thread that has started a tethered process.
+/// Keeps alive the thread that has started a wrapper, which may have itself killed when its parent ends.
 type Parent = mpsc::Sender<()>;
 
 /// To the kernel a parent is a thread, and a server may outlive the one that asks for it.
-fn spawn(mut command: Command, is_tethered: bool) -> io::Result<(Child, Parent)> {
+fn spawn(mut command: Command, is_wrapped: bool) -> io::Result<(Child, Parent)> {
     let ((parent, dropped), (started, child)) = (mpsc::channel(), mpsc::channel());
-    if !is_tethered {
+    if !is_wrapped {
         return Ok((command.spawn()?, parent));
     }
     std::thread::Builder::new().spawn(move || {

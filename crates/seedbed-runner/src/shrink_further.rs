@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use seedbed_format::{Artifact, Attempt, Ending, Evidence, Reproduction, StoredSchedule, Trace};
 
-use crate::confirm::replay_of;
+use crate::confirm::{noting_why_hopeless, replay_of};
 use crate::dispute::expect_log;
 use crate::replay::only_failures;
 use crate::runner::On;
@@ -119,7 +119,7 @@ impl Runner {
                 return Ok(None);
             }
             let ending = self.execute(On::First, candidate, &mut drop);
-            self.noting_why_hopeless(ending, &mut unfinished_attempt)
+            noting_why_hopeless(ending, &mut unfinished_attempt)
         };
         let separation = &mut thorough(effort.budget);
         let shrunk =

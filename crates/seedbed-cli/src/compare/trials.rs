@@ -1,18 +1,18 @@
 //! Trying the examples of two sweeps on each other's builds, on all cores and with the most telling first.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, PoisonError, mpsc};
-use std::thread;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use seedbed_format::protocol::ProtocolError;
 use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Series, Setting, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, Trial};
-use seedbed_runner::{Activity, Build, Error, Options, Presence, Runner, Staleness};
+use seedbed_runner::{
+    Activity, Build, Error, Executor, Options, Order, Presence, Priority, Runner, Staleness, Worker,
+};
 
 use crate::changed::is_out_of_time;
 
@@ -66,7 +66,7 @@ impl Trials {
         purpose: Purpose,
         questions: &[Question<'_>],
         [old, new]: [&SweepFolder; 2],
-    ) -> Vec<((PathBuf, Search), Trial)> {
+    ) -> BTreeMap<(PathBuf, Search), Trial> {
         let what = match purpose {
             Purpose::NewGroup => "groups that only the new sweep has",
             Purpose::HiddenBug => "examples of groups that both sweeps have",
@@ -74,47 +74,24 @@ impl Trials {
         };
         let tell = |done| self.options.activity.set(format!("tried {done} of {} {what}", questions.len()));
         tell(0);
-        let (cores, next, (report, reports)) =
-            (self.options.cores.get(), &AtomicUsize::new(0), mpsc::channel());
-        // A group's trial is mostly fresh runs, which fill all cores. A rare group needs far more of them than the others.
-        let threads = if purpose == Purpose::HiddenBug { cores.min(questions.len()) } else { 1 };
-        thread::scope(|scope| {
-            for (number, report) in std::iter::repeat_n(report, threads).enumerate() {
-                let cores = NonZeroUsize::new((cores + number) / threads).unwrap_or(NonZeroUsize::MIN);
-                let options = Options { cores, activity: Activity::default(), ..self.options.clone() };
-                scope.spawn(move || {
-                    while let Some((file, other, search)) =
-                        questions.get(next.fetch_add(1, Ordering::Relaxed))
-                    {
-                        let own = if other.path == old.path { new } else { old };
-                        let trial = match self.try_on(file, [own, other], *search, options.clone()) {
-                            Ok(trial) => trial,
-                            Err(error) if is_out_of_time(&error) => Trial::OutOfTime,
-                            Err(error) if is_unfinished(&error) => Trial::Unfinished(format!("{error:#}")),
-                            Err(error) => match error.downcast_ref() {
-                                // The group itself is not there, and is not ruled out.
-                                Some(Error::Undecided(Staleness::Sibling(_))) => Trial::Passes,
-                                // Older code may never have done what the failure needs.
-                                Some(Error::Undecided(Staleness::Silenced(_)))
-                                    if purpose == Purpose::NewGroup =>
-                                {
-                                    Trial::Passes
-                                }
-                                Some(Error::Undecided(Staleness::Alike(other))) => {
-                                    Trial::Alike(other.clone())
-                                }
-                                Some(Error::Undecided(_) | Error::NoScenario(_) | Error::Input(_)) => {
-                                    Trial::Untried(format!("{error:#}"))
-                                }
-                                _ => Trial::Prevented(format!("{error:#}")),
-                            },
-                        };
-                        _ = report.send(((file.clone(), *search), trial));
-                    }
-                });
-            }
-            reports.iter().zip(1..).inspect(|(_, done)| tell(*done)).map(|(answer, _)| answer).collect()
-        })
+        let try_one = |worker: &mut Worker, (file, other, search): &Question<'_>| {
+            let own = if other.path == old.path { new } else { old };
+            let tried = self.try_on(file, [own, other], *search, worker.options().clone());
+            ((file.clone(), *search), tried.unwrap_or_else(|error| trial_after(&error, purpose)))
+        };
+        let mut answers = BTreeMap::new();
+        let take = |(question, trial)| {
+            answers.insert(question, trial);
+            tell(answers.len());
+            ControlFlow::<()>::Continue(())
+        };
+        let options = Options { activity: Activity::default(), ..self.options.clone() };
+        // This fails only when the time is up.
+        _ = Executor::new(options, Priority::Tasks).each(questions, Order::Arrival, try_one, take);
+        for (file, _, search) in questions {
+            answers.entry((file.clone(), *search)).or_insert(Trial::OutOfTime);
+        }
+        answers
     }
 
     fn build_in(&self, folder: &Path, digest: Digest) -> Result<Option<Build>, Error> {
@@ -178,6 +155,23 @@ impl Trials {
             Presence::Found => Trial::Fails,
             Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}{changes}")),
         })
+    }
+}
+
+/// What a trial that ended with this error has shown.
+fn trial_after(error: &anyhow::Error, purpose: Purpose) -> Trial {
+    match error.downcast_ref() {
+        _ if is_out_of_time(error) => Trial::OutOfTime,
+        _ if is_unfinished(error) => Trial::Unfinished(format!("{error:#}")),
+        // The group itself is not there, and is not ruled out.
+        Some(Error::Undecided(Staleness::Sibling(_))) => Trial::Passes,
+        // Older code may never have done what the failure needs.
+        Some(Error::Undecided(Staleness::Silenced(_))) if purpose == Purpose::NewGroup => Trial::Passes,
+        Some(Error::Undecided(Staleness::Alike(other))) => Trial::Alike(other.clone()),
+        Some(Error::Undecided(_) | Error::NoScenario(_) | Error::Input(_)) => {
+            Trial::Untried(format!("{error:#}"))
+        }
+        _ => Trial::Prevented(format!("{error:#}")),
     }
 }
 

@@ -151,7 +151,7 @@ fn execute(
         result.inspect(|_| *kept = Some(started)).map_err(|error| match error {
             // The build has started, and would say the same on any worker of this release.
             Error::Protocol(_, error @ (ProtocolError::Malformed(_) | ProtocolError::Refused(_))) => {
-                Error::Unfinished(format!("the worker cannot use the build: {error}"))
+                Error::unfinished(format!("the worker cannot use the build: {error}"))
             }
             other => other,
         })
@@ -209,7 +209,7 @@ fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(Alarm)) -> Result<JobR
         let reason = format!(
             "its outcome was `{outcome}`, but its file has {size} bytes and the limit is {TRACE_BYTES_MAX}"
         );
-        return Err(Error::Unfinished(reason));
+        return Err(Error::unfinished(reason));
     }
     cut_to_fit(&mut judged.verdict);
     Ok(JobResult::verdict(judged.verdict, judged.file))

@@ -1,16 +1,15 @@
 //! The attempts whose counts tune a build. They are chosen and cut off by counts, so that every machine makes the same.
 
 use std::ffi::OsString;
+use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::Mutex;
-use std::thread;
 use std::time::Duration;
 
 use seedbed_format::protocol::Limits;
 use seedbed_format::{Attempt, Choices, Run, Suite, Table, Until, VirtualTime};
 
 use crate::runner::On;
-use crate::{Build, Error, Options, Runner};
+use crate::{Build, Cores, Error, Executor, Options, Order, Priority, Runner, Worker};
 
 const RUNS: usize = 32;
 /// A run is followed until it has had this many events.
@@ -41,21 +40,23 @@ pub(super) fn sample(suite: &Suite) -> Vec<Sample> {
 /// Executes the beginning of each run. The build writes its counts to files whose paths start with `counts`.
 pub(super) fn execute(build: &Build, samples: &[Sample], counts: &Path) -> Result<(), Error> {
     let variable = OsString::from_iter(["LLVM_PROFILE_FILE=".as_ref(), counts.as_os_str()]);
-    let train = |&Sample { ref run, wall_limit, memory_limit }: &Sample| {
-        let wrapper = vec!["env".into(), variable.clone()];
-        let options = Options { wrapper, wall_limit: Some(wall_limit), memory_limit, ..Options::default() };
+    let options = Options {
+        wrapper: vec!["env".into(), variable],
+        cores: Cores::of_this_machine(),
+        ..Options::default()
+    };
+    let train = |worker: &mut Worker, &Sample { ref run, wall_limit, memory_limit }: &Sample| {
+        let options = Options { wall_limit: Some(wall_limit), memory_limit, ..worker.options().clone() };
         begin(&mut Runner::start(build, options)?, run)
     };
     let (large, usual): (Vec<_>, Vec<_>) =
         samples.iter().partition(|sample| sample.memory_limit > Limits::default().memory);
-    // The machine may not hold two of these.
-    large.into_iter().try_for_each(train)?;
-    let waiting = Mutex::new(usual.iter().copied());
-    let work = || std::iter::from_fn(|| waiting.lock().unwrap().next()).try_for_each(train);
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| {
-        let threads = Vec::from_iter((0..cores.min(usual.len())).map(|_| scope.spawn(work)));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("training does not panic"))
+    let mut executor = Executor::new(options, Priority::Tasks);
+    let until_error =
+        |trained: Result<(), Error>| trained.map_or_else(ControlFlow::Break, ControlFlow::Continue);
+    // The machine may not hold two of the large ones.
+    large.chunks(1).chain([&usual[..]]).try_for_each(|batch| {
+        executor.each(batch.iter().copied(), Order::Arrival, train, until_error)?.map_or(Ok(()), Err)
     })
 }
 

@@ -20,7 +20,7 @@ use super::stale::Staleness;
 use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::confirm::{Confirmed, replay_of};
-use crate::error::Error;
+use crate::error::{Error, unless_hopeless};
 use crate::later_failures::extent_of;
 use crate::listed::are_all_known;
 use crate::replay::only_failures;
@@ -254,7 +254,7 @@ impl Runner {
         if matches!(evidence, Evidence::Failed(_)) && !self.known.is_empty() {
             let attempt = self.as_understood(Attempt { until: Until::End, ..attempt.clone() });
             let whole = self.try_near(&attempt);
-            if let Some(whole) = self.unless_hopeless(whole)?
+            if let Some(whole) = unless_hopeless(whole)?
                 && self.is_beside(&attempt, &whole, &recorded.failure)?
             {
                 return Ok(match self.doubt_about_decisions(artifact, &attempt, &whole)? {
@@ -300,7 +300,7 @@ impl Runner {
         let decisions = schedule.decisions.stream().filter(|it| it.need().is_none()).collect();
         let choices = Choices::Recorded(Schedule { decisions, ..schedule });
         let bare = self.try_near(&Attempt { choices, horizon: None, ..attempt.clone() });
-        Ok((self.unless_hopeless(bare)?)
+        Ok((unless_hopeless(bare)?)
             .is_some_and(|it| names(&it) == names(whole) && are_all_known(&self.known, &it)))
     }
 

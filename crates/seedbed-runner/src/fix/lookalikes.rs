@@ -10,6 +10,7 @@ use super::stale::Staleness;
 use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::confirm::Confirmed;
+use crate::error::unless_hopeless;
 use crate::shrink::Separation;
 use crate::{Error, Runner};
 
@@ -46,7 +47,7 @@ impl Runner {
         }
         let shrunk = (self.try_near(replay))
             .and_then(|ending| self.confirm(replay, &ending, Some(&mut Separation::default())));
-        let Some(Confirmed::Failure(it)) = self.unless_hopeless(shrunk)? else { return Ok(None) };
+        let Some(Confirmed::Failure(it)) = unless_hopeless(shrunk)? else { return Ok(None) };
         let is_known = it.shrunk.schedule.whole().is_some() && it.shrunk.is_grouped_by_need();
         Ok((is_known && it.shrunk.needed_fault().is_none()).then(|| FailureSummary::from(&*it).signature()))
     }

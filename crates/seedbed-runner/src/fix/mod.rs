@@ -19,7 +19,6 @@ mod exposure;
 mod lookalikes;
 mod nearby;
 mod occasions;
-mod pool;
 mod rediscovery;
 mod retiming;
 mod ruled_out;

@@ -69,7 +69,7 @@ impl Runner {
     pub(super) fn first_failing(
         &mut self,
         wanted: &Wanted<'_>,
-        attempts: impl IntoIterator<Item = Attempt>,
+        attempts: impl IntoIterator<Item = Attempt, IntoIter: Send>,
         budget: u64,
     ) -> Result<Option<Attempt>, Error> {
         let mut spent = 0;

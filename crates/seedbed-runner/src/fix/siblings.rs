@@ -14,7 +14,7 @@ use super::stale::Staleness;
 use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::confirm::{Confirmed, replay_of};
-use crate::error::Error;
+use crate::error::{Error, unless_hopeless};
 use crate::runner::Runner;
 use crate::shrink::Separation;
 
@@ -120,7 +120,7 @@ impl Runner {
         let replay = self.as_understood(replay(schedule));
         let shrunk = (self.try_near(&replay))
             .and_then(|it| self.confirm(&replay, &it, Some(&mut Separation::default())));
-        Ok(match self.unless_hopeless(shrunk)? {
+        Ok(match unless_hopeless(shrunk)? {
             Some(Confirmed::Failure(artifact)) => FailureSummary::from(&*artifact).covering_groups(),
             _ => Vec::new(),
         })

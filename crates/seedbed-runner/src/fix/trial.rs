@@ -139,7 +139,7 @@ impl Runner {
                 let doubt = self.doubt_about_part(&replay.run, wanted.stored, &ending)?;
                 Ok(doubt.map_or(Finding::Found(replay), Finding::Unknown))
             }
-            Err(Error::Unfinished(why)) => Ok(Finding::Unknown(Staleness::Unfinished(why))),
+            Err(Error::Unfinished(why)) => Ok(Finding::Unknown(Staleness::Unfinished(why.into()))),
             other => other,
         }
     }

@@ -5,7 +5,7 @@
 
 use seedbed_format::{Attempt, Choices, Digest, Evidence, Trace};
 
-use crate::runner::On;
+use crate::runner::{Attempted, On};
 use crate::{Error, Runner};
 
 const CHANGED: &str = "warning: printing these log lines changed the run, so they may not show what the \
@@ -20,27 +20,28 @@ impl Runner {
         };
         let searched = trace.artifact().and_then(|artifact| trace.searched_schedule(&artifact.original));
         let choices = searched.cloned().map_or(Choices::Strategy, Choices::Recorded);
-        self.print_attempt(&Attempt::new(trace.run.clone(), choices), hash)
+        self.print_attempt(&Attempt::new(trace.run.clone(), choices), hash).map(drop)
     }
 
-    /// Executes `attempt` again to print its nodes' logs, if the options have a log filter. Warns if
-    /// the event log then has another hash than `expected`.
-    pub(crate) fn print_attempt(&mut self, attempt: &Attempt, expected: Option<Digest>) -> Result<(), Error> {
+    /// Executes `attempt` again to print its nodes' logs, if the options have a log filter, and returns the end of what it
+    /// printed. Warns if the event log then has another hash than `expected`.
+    pub(crate) fn print_attempt(
+        &mut self,
+        attempt: &Attempt,
+        expected: Option<Digest>,
+    ) -> Result<Option<String>, Error> {
         if self.options.log_filter.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let (log_filter, usage) = (self.options.log_filter.clone(), self.usage);
-        let hash = match self.execute_printing(log_filter, On::First, attempt, &mut drop) {
-            Ok(ending) => Some(ending.log_hash),
-            Err(Error::Unfinished(_)) => None,
-            Err(error) => return Err(error),
-        };
+        let Attempted { ending, mut output } =
+            self.execute_printing(log_filter, On::First, attempt, &mut drop)?;
         self.usage = usage;
-        if expected.is_some() && hash != expected {
+        if expected.is_some() && ending.ok().map(|ending| ending.log_hash) != expected {
             // The build has printed the lines to the same stream.
             let _ = std::io::Write::write_all(&mut std::io::stderr(), CHANGED.as_bytes());
-            self.output += CHANGED;
+            output += CHANGED;
         }
-        Ok(())
+        Ok(Some(output))
     }
 }

@@ -1,15 +1,14 @@
 //! From an exhaustive search to the one verdict of its run.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc;
-use std::thread;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
 use seedbed_format::log::Executed;
-use seedbed_format::protocol::{SentFailure, Usage};
+use seedbed_format::protocol::SentFailure;
 use seedbed_format::{
     Artifact, Attempt, Choices, Conclusion, Coverage, Digest, Divergence, Ending, Evidence, Extent, Failure,
     LogSummary, Measurement, Run, Schedule, Trace, Until, Vec1, Verdict,
@@ -20,11 +19,12 @@ use super::attempt_log::{AttemptLog, RELEASE};
 use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
+use crate::error::{or_why_hopeless, unless_hopeless};
 use crate::later_failures::{extent_of, may_be_green};
 use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
 use crate::shrink::Separation;
-use crate::{Error, JudgedRun, Runner};
+use crate::{Error, Executor, JudgedRun, Order, Priority, Runner};
 
 /// How many distinct failures of one search are shrunk and reported.
 const REPORTED_MAX: usize = 32;
@@ -37,6 +37,12 @@ const ALTERNATIVES_MAX: usize = 10_000;
 
 /// An attempt's ending, or why it could not have finished on any machine.
 type Finished = Result<Ending, String>;
+
+/// What an attempt of a batch tells.
+enum Searched {
+    Failure(Box<SentFailure>),
+    Ended(Box<Result<Finished, Error>>),
+}
 
 /// What the attempts of a search have found.
 #[derive(Default)]
@@ -135,10 +141,9 @@ fn add_coverage(total: &mut Coverage, more: &Coverage) {
 
 /// The time that a search may take. Host time may end a try, but it must never decide what a verdict says.
 ///
-/// It counts processor time, so that a busy or frozen machine uses none of it. The attempts' time is shared among the cores.
+/// It counts processor time, so that a busy or frozen machine uses none of it, and more cores give it no more.
 struct TimeAllowance {
     limit: Duration,
-    cores: u32,
     /// What this thread and the runner's attempts had used when the search began.
     own_before: Duration,
     attempts_before: Duration,
@@ -152,11 +157,8 @@ fn own_time() -> Duration {
 
 impl TimeAllowance {
     fn new(runner: &Runner) -> Self {
-        let (limit, cores) =
-            (runner.options.wall_limit.unwrap_or(Duration::MAX), runner.options.cores.get() as u32);
         Self {
-            limit,
-            cores,
+            limit: runner.options.wall_limit.unwrap_or(Duration::MAX),
             own_before: own_time(),
             attempts_before: runner.usage.cpu,
             repeats: Duration::ZERO,
@@ -164,7 +166,7 @@ impl TimeAllowance {
     }
 
     fn left(&self, attempts: Duration) -> Duration {
-        self.limit.saturating_sub(own_time() - self.own_before + self.counted(attempts) / self.cores)
+        self.limit.saturating_sub(own_time() - self.own_before + self.counted(attempts))
     }
 
     fn counted(&self, attempts: Duration) -> Duration {
@@ -182,7 +184,7 @@ impl TimeAllowance {
     }
 
     fn error(&self) -> Error {
-        Error::Unfinished(format!("the search took longer than its limit of {:?}", self.limit))
+        Error::unfinished(format!("the search took longer than its limit of {:?}", self.limit))
     }
 }
 
@@ -193,7 +195,7 @@ impl Runner {
         let (mut search, mut findings, mut helpers) = (
             Search::new(run.clone()).with_memory_limit(self.options.memory_limit),
             Findings::default(),
-            Vec::new(),
+            self.helpers(Priority::Helping).lasting(),
         );
         let (mut indices, mut attempts) = (0.., AttemptLog::new());
         while let batch = search.try_next_batch(|| allowance.check(self))?
@@ -279,7 +281,8 @@ impl Runner {
         self.extra_cpu = Duration::ZERO;
         let memory_limit = self.options.memory_limit.max(trace.limits.memory.unwrap_or(0));
         let mut search = Search::new(trace.run.clone()).with_memory_limit(memory_limit);
-        let (allowance, mut helpers, mut again) = (TimeAllowance::new(self), Vec::new(), AttemptLog::new());
+        let (allowance, mut helpers, mut again) =
+            (TimeAllowance::new(self), self.helpers(Priority::Helping).lasting(), AttemptLog::new());
         while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
@@ -287,7 +290,7 @@ impl Runner {
             for ending in &endings {
                 match (ending, &trace.evidence) {
                     // Every attempt of a pass has finished once, so this shows no other log, but only a lower limit.
-                    (Err(why), Evidence::Passed(_)) => return Err(Error::Unfinished(why.clone())),
+                    (Err(why), Evidence::Passed(_)) => return Err(Error::unfinished(why.clone())),
                     _ => again.add(ending.as_ref().ok()),
                 }
             }
@@ -296,7 +299,7 @@ impl Runner {
         let first = Attempt::new(trace.run.clone(), Choices::Strategy);
         let saved = Execution::new("the search, with each attempt as one event", &first, saved.clone());
         match saved.divergence_from(&Execution::new("its repeat", &first, again.0)) {
-            Some(_) if release != RELEASE => Err(Error::Unfinished(format!(
+            Some(_) if release != RELEASE => Err(Error::unfinished(format!(
                 "release {release} searched, and {RELEASE} makes other attempts, so the two cannot be compared"
             ))),
             divergence => Ok(divergence),
@@ -314,57 +317,37 @@ impl Runner {
         }
     }
 
-    /// Executes the attempts on as many cores as the options allow, and returns their endings in order. `helpers` are
-    /// the runners for the other cores, which are started as they are needed.
+    /// Executes the attempts, and returns their endings in order.
     ///
-    /// `on_failure` gets every failure, even if the batch does not finish. Every try must hear them in one order, so with
-    /// several cores it gets them when the batch ends, and otherwise as they happen.
+    /// `on_failure` gets every failure, even if the batch does not finish, and in one order on any number of cores.
     fn execute_batch(
         &mut self,
         batch: &[Attempt],
-        helpers: &mut Vec<Runner>,
+        helpers: &mut Executor,
         allowance: &TimeAllowance,
         on_failure: &mut dyn FnMut(&SentFailure),
     ) -> Result<Vec<Finished>, Error> {
-        while helpers.len() + 1 < self.options.cores.get().min(batch.len()) {
-            let mut helper = Runner::start(&self.build, self.options.clone())?;
-            helper.stored_limits = self.stored_limits;
-            helpers.push(helper);
-        }
-        let (next, left) = (&AtomicUsize::new(0), allowance.left(self.usage.cpu));
-        let work = |runner: &mut Runner, on_failure: &mut dyn FnMut(usize, &SentFailure)| {
-            let indices = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let attempts = indices.map_while(|index| Some((index, batch.get(index)?)));
+        let (left, spent_micros) = (allowance.left(self.usage.cpu), AtomicU64::new(0));
+        let execute = |runner: &mut Runner, attempt, tell: &dyn Fn(Searched)| {
             let before = runner.usage.cpu;
-            let mut execute = |index, attempt| match runner.usage.cpu - before > left {
+            let finished = match Duration::from_micros(spent_micros.load(Ordering::Relaxed)) > left {
                 true => Err(allowance.error()),
-                false => runner.execute_for_search(attempt, &mut |sent| on_failure(index, sent)),
+                false => runner
+                    .execute_for_search(attempt, &mut |sent| tell(Searched::Failure(sent.clone().into()))),
             };
-            attempts.map(|(index, attempt)| (index, execute(index, attempt))).collect::<Vec<_>>()
+            spent_micros.fetch_add((runner.usage.cpu - before).as_micros() as u64, Ordering::Relaxed);
+            tell(Searched::Ended(finished.into()));
+            Ok(())
         };
-        let (is_alone, (hold, held)) = (helpers.is_empty(), mpsc::channel());
-        let mut hold = |index, sent: &SentFailure| _ = hold.send((index, sent.clone()));
-        let mut results = thread::scope(|scope| {
-            let threads: Vec<_> =
-                helpers.iter_mut().map(|helper| scope.spawn(move || work(helper, &mut hold))).collect();
-            let mut results =
-                if is_alone { work(self, &mut |_, sent| on_failure(sent)) } else { work(self, &mut hold) };
-            results.extend(
-                threads.into_iter().flat_map(|thread| thread.join().expect("an attempt does not panic")),
-            );
-            results
-        });
-        let mut held = Vec::from_iter(held.try_iter());
-        held.sort_by_key(|(index, _)| *index);
-        held.iter().for_each(|(_, sent)| on_failure(sent));
-        for Usage { cpu, peak_memory, .. } in
-            helpers.iter_mut().map(|helper| std::mem::take(&mut helper.usage))
-        {
-            self.usage.cpu += cpu;
-            self.usage.peak_memory = self.usage.peak_memory.max(peak_memory);
-        }
-        results.sort_by_key(|(index, _)| *index);
-        results.into_iter().map(|(_, result)| result).collect()
+        let mut endings = Vec::new();
+        self.execute_on(helpers, batch, Order::Jobs, execute, |searched| {
+            match searched {
+                Searched::Failure(sent) => on_failure(&sent),
+                Searched::Ended(finished) => endings.push(*finished),
+            }
+            ControlFlow::<()>::Continue(())
+        })?;
+        endings.into_iter().collect()
     }
 
     fn execute_for_search(
@@ -372,19 +355,19 @@ impl Runner {
         attempt: &Attempt,
         on_failure: &mut dyn FnMut(&SentFailure),
     ) -> Result<Finished, Error> {
-        match self.execute_listening(On::First, attempt, on_failure) {
-            Ok(Ending { conclusion: Conclusion::Rejected(why), .. }) => Err(Error::Input(why)),
+        let mut until_last = None;
+        let ending = self.execute_listening(On::First, attempt, &mut |sent| {
+            until_last = Some(Until::reaching(&sent.failure, until_last.is_some()));
+            on_failure(sent);
+        });
+        match (or_why_hopeless(ending)?, until_last) {
+            (Ok(Ending { conclusion: Conclusion::Rejected(why), .. }), _) => Err(Error::Input(why)),
             // An attempt that dies after checks have failed is made again, and stops at the last of those failures.
-            Err(Error::Unfinished(why))
-                if !self.was_interrupted && attempt.until == Until::End && !self.sent_failures.is_empty() =>
-            {
-                let last = self.sent_failures.len() - 1;
-                let until = Until::reaching(&self.sent_failures[last], last > 0);
+            (Err(why), Some(until)) if attempt.until == Until::End => {
                 let again = self.execute_for_search(&Attempt { until, ..attempt.clone() }, on_failure)?;
                 Ok(again.map(|ending| Ending { extent: Extent::CutShort(why), ..ending }))
             }
-            Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
-            other => other.map(Ok),
+            (finished, _) => Ok(finished),
         }
     }
 
@@ -397,7 +380,7 @@ impl Runner {
                 Attempt { wants_path: false, until: Until::reaching(&failure, !is_first), ..attempt };
             let ending = self.attempt(&attempt, drop)?;
             if !ending.has_reached(&attempt.until) {
-                return Err(Error::Unfinished(format!(
+                return Err(Error::unfinished(format!(
                     "`{}` failed, but not when it was repeated",
                     failure.check
                 )));
@@ -443,7 +426,7 @@ impl Runner {
             let attempt =
                 Attempt { wants_path: false, until: Until::Failure(failure.signature()), ..attempt };
             let without = self.execute(On::First, &Attempt { choices, ..attempt.clone() }, &mut drop);
-            if self.unless_hopeless(without)?.is_none_or(|ending| ending.has_reached(&attempt.until)) {
+            if unless_hopeless(without)?.is_none_or(|ending| ending.has_reached(&attempt.until)) {
                 continue;
             }
             let attempt = Attempt { until: Until::FirstFailure, ..attempt };

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
 use seedbed_report::shell_word;
-use seedbed_runner::{Adapted, Build, Error, Options, Presence, Runner, Staleness, Target};
+use seedbed_runner::{Adapted, Build, Cores, Error, Options, Presence, Runner, Staleness, Target};
 
 use super::environment::Environment;
 use super::kept::{self, Kept};
@@ -84,7 +84,7 @@ impl Regression<'_> {
     }
 
     fn find_fault_in(&self, build: &Build) -> Result<Option<Red>, Error> {
-        let options = Options { cores: self.environment.jobs, ..Options::from_environment() };
+        let options = Options { cores: Cores::new(self.environment.jobs), ..Options::from_environment() };
         options.watch(None, warn, || self.find_fault_with(build, Runner::start(build, options.clone())?))
     }
 

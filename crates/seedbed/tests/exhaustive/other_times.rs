@@ -53,7 +53,12 @@ fn what_moves_long_after_a_part_is_tried_even_in_a_narrow_window() {
 fn a_failure_at_other_times_gives_the_same_file_on_any_number_of_cores() {
     let run = run("far_from_the_part", &[("case", "long timer"), ("wrong", "TtU")]);
     let [one, several] = [1, 3].map(|cores: usize| {
-        runner_with(Options { cores: cores.try_into().unwrap(), ..Options::default() }).run(&run).unwrap()
+        runner_with(Options {
+            cores: seedbed_runner::Cores::new(cores.try_into().unwrap()),
+            ..Options::default()
+        })
+        .run(&run)
+        .unwrap()
     });
     assert_eq!((one.verdict.outcome, &one.file), (RunOutcome::Fail, &several.file));
 }

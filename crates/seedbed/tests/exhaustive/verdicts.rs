@@ -36,7 +36,12 @@ fn six_held_datagrams_give_each_of_their_orders_once() {
 fn a_bug_in_one_order_gives_the_same_file_on_any_number_of_cores() {
     let run = run("six_letters", &[("wrong", "dbfaec")]);
     let [one, several] = [1, 3].map(|cores: usize| {
-        runner_with(Options { cores: cores.try_into().unwrap(), ..Options::default() }).run(&run).unwrap()
+        runner_with(Options {
+            cores: seedbed_runner::Cores::new(cores.try_into().unwrap()),
+            ..Options::default()
+        })
+        .run(&run)
+        .unwrap()
     });
     assert_eq!((&one.file, &one.verdict.coverage), (&several.file, &several.verdict.coverage));
     let search = one.verdict.coverage.search.unwrap();

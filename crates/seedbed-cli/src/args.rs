@@ -209,6 +209,12 @@ impl LimitArgs {
         runner.warnings().for_each(|warning| say(&warning));
         Ok(runner)
     }
+
+    /// The same for a build that is to execute new runs.
+    pub fn start_for_runs(&self, build: &Build) -> Result<Runner, Error> {
+        let runner = self.start(build)?;
+        runner.check_is_recent().map(|()| runner)
+    }
 }
 
 /// `--set KEY=VALUE`, any number of times.

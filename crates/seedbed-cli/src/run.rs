@@ -92,7 +92,7 @@ impl Args {
         let series = Series { scenario: self.scenario.clone(), seeds, strategy: self.strategy, settings };
         let plan = Plan::new(vec![series.clone()])?;
         let build = self.build.resolve()?;
-        let runner = self.limits.start(&build)?;
+        let runner = self.limits.start_for_runs(&build)?;
         runner.check_names(&series.scenario, series.settings.keys())?;
         runner.check_strategy(&series.scenario, series.strategy)?;
         for entry in &known.0 {

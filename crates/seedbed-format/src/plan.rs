@@ -74,17 +74,6 @@ impl Plan {
     /// The most runs that a plan may have. A coordinator keeps a few bytes of memory for each.
     pub const RUNS_MAX: u64 = 10_000_000;
 
-    /// The plan that release 0.1.0 made of the same suite. A version 1 build cannot tell the two apart.
-    #[must_use]
-    pub fn as_version_1_made_it(mut self) -> Self {
-        for setting in self.series.iter_mut().flat_map(|series| series.settings.values_mut()) {
-            if let Setting::Fixed(value) = setting {
-                *value = crate::v1::protocol::as_version_1_read_it(value);
-            }
-        }
-        self
-    }
-
     /// The runs of each series in turn.
     pub fn new(series: Vec<Series>) -> Result<Self, TooManyRuns> {
         let mut indices = Vec::with_capacity(series.len());

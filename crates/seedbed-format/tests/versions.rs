@@ -122,17 +122,6 @@ fn a_version_1_build_gets_numbers_as_its_own_release_wrote_them() {
 }
 
 #[test]
-fn a_plan_can_be_made_as_version_1_stored_it() {
-    let plan = |value: &str| {
-        let mut series = Series::new("echo", Seeds::only(1));
-        series.settings.insert("size".into(), seedbed_format::Setting::Fixed(value.into()));
-        seedbed_format::Plan::new(vec![series]).unwrap()
-    };
-    assert_eq!(plan(" 1_000").as_version_1_made_it(), plan("1000"));
-    assert_eq!(plan("a_b").as_version_1_made_it(), plan("a_b"));
-}
-
-#[test]
 fn what_version_1_cannot_express_is_refused_before_anything_is_sent() {
     let order = Decision::Order { oldest: EventId(1), first: Vec::new() };
     let new_decision =

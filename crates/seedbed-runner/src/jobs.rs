@@ -133,6 +133,7 @@ impl Jobs {
         run: &Run,
         tell: &dyn Fn(Result<RunNews, Error>),
     ) -> Result<JudgedRun, Error> {
+        runner.check_is_recent()?;
         runner.set_known(self.known.symptoms_for(&run.scenario));
         let judged = if self.stop_at_alarm {
             // That error ends this try, and every other.

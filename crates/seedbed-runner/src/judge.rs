@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use seedbed_format::log::Executed;
-use seedbed_format::protocol::{Usage, Version};
+use seedbed_format::protocol::Usage;
 use seedbed_format::{
     Attempt, Choices, Coverage, Digest, Divergence, Ending, Evidence, Extent, Run, Strategy, Trace, Until,
     Verdict,
@@ -18,7 +18,6 @@ use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::error::Error;
 use crate::later_failures::Continuation;
-use crate::later_failures::extent_of;
 use crate::runner::{On, Runner, decided};
 use crate::shrink::Separation;
 use crate::tries::{FailureAlarm, LaterFailure, Tries};
@@ -47,6 +46,7 @@ impl From<Trace> for JudgedRun {
 impl Runner {
     /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`](crate::TRIES) tries finishes.
     pub fn run(&mut self, run: &Run) -> Result<JudgedRun, Error> {
+        self.check_is_recent()?;
         self.run_telling(run, &drop)
     }
 
@@ -128,6 +128,7 @@ impl Runner {
         mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
         on_pass: impl FnOnce(Digest),
     ) -> Result<JudgedRun, Error> {
+        self.check_is_recent()?;
         self.try_once(run, &mut Alarms::new(&mut on_alarm), on_pass)
     }
 
@@ -185,13 +186,13 @@ impl Runner {
     }
 
     /// If there are known failures, executes `attempt` past them. It gives no ending if it did not finish behind its
-    /// failures, or if its build cannot give an alarm its hash.
+    /// failures.
     fn execute_to_the_end(
         &mut self,
         attempt: &Attempt,
         alarms: &mut Alarms<'_>,
     ) -> Result<Option<Ending>, Error> {
-        if self.known.is_empty() || self.version() < Version::Third {
+        if self.known.is_empty() {
             return Ok(None);
         }
         let whole = Attempt { until: Until::End, ..attempt.clone() };
@@ -245,7 +246,7 @@ impl Runner {
         };
         let origin = self.scenario(&run.scenario).ok().filter(|_| matches!(evidence, Evidence::Failed(_)));
         let recipe = origin.and_then(|it| self.build.recipe(&it.origin));
-        let has_places = origin.is_some() && self.has_places();
+        let has_places = origin.is_some();
         let flags = origin.map(|it| self.build.flags(&it.origin)).unwrap_or_default();
         let libraries = self.libraries().clone();
         Trace {
@@ -284,7 +285,7 @@ impl Runner {
         let (evidence, extent) = match (first.transpose()?, &continuation) {
             (Some(Confirmed::Diverged(divergence)), _) => (Evidence::Diverged(divergence), Extent::Unknown),
             (Some(Confirmed::Failure(first)), None) => {
-                (Evidence::failed(*first), stopped.as_ref().map(extent_of).unwrap_or_default())
+                (Evidence::failed(*first), stopped.as_ref().map(|it| it.extent.clone()).unwrap_or_default())
             }
             (Some(Confirmed::Failure(first)), Some(rest)) => self.confirm_rest(Some(*first), rest)?,
             (None, all) => self.confirm_rest(None, all.as_ref().expect("it did not stop, so it went on"))?,

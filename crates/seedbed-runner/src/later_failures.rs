@@ -8,8 +8,8 @@ use seedbed_format::encoding::compact;
 use seedbed_format::log::Executed;
 use seedbed_format::protocol::SentFailure;
 use seedbed_format::{
-    Artifact, Attempt, Checkpoint, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure,
-    Reproduction, Run, StoredSchedule, Until, Vec1,
+    Artifact, Attempt, Choices, Conclusion, Digest, Ending, Evidence, Extent, Failure, Reproduction, Run,
+    StoredSchedule, Until, Vec1,
 };
 
 use crate::confirm::Confirmed;
@@ -59,12 +59,7 @@ impl Continuation {
     }
 
     fn extent(&self) -> Extent {
-        self.ending.as_ref().map_or_else(|why| Extent::CutShort(why.clone()), extent_of)
-    }
-
-    /// The hash of the log up to one of the failures.
-    fn checkpoint(&self, position: usize) -> Option<&Checkpoint> {
-        self.ending.as_ref().ok()?.failure_checkpoints.get(position)
+        self.ending.as_ref().map_or_else(|why| Extent::CutShort(why.clone()), |ending| ending.extent.clone())
     }
 }
 
@@ -183,11 +178,7 @@ impl Runner {
             return self.confirm_from(run, whole, failure, Some(separation), budget);
         }
         let ending = self.attempt(&attempt, drop)?;
-        // An earlier release's build gives only a checkpoint.
-        let differing =
-            whole.filter(|_| ending.failure_checkpoints.last() != continuation.checkpoint(position));
-        if let Some(run) =
-            sighted.or(differing.map(|whole| Execution::new("the run", &continuation.attempt, whole)))
+        if let Some(run) = sighted
             && let Some(divergence) = self.compare(&run, &Execution::new("its repeat", &attempt, &ending))?
         {
             return Ok(Confirmed::Diverged(divergence));
@@ -216,26 +207,8 @@ fn or_cut_short<T>(repeat: Result<Option<T>, Error>, extent: &mut Extent) -> Res
 /// Whether an attempt passed, or was judged so far that a list of known failures could excuse it.
 pub(crate) fn may_be_green(ending: &Ending) -> bool {
     match ending.conclusion {
-        Conclusion::Failed(_) => extent_of(ending).shortfall().is_none(),
+        Conclusion::Failed(_) => ending.extent.shortfall().is_none(),
         _ => ending.conclusion == Conclusion::Passed,
-    }
-}
-
-/// How far an attempt got that failed, and was not asked to stop.
-///
-/// Builds of 0.2.0 do not say. They stopped at their 64th failure, or 500,000 entries after their first.
-pub(crate) fn extent_of(ending: &Ending) -> Extent {
-    const OLD_EVENTS_MAX: u64 = 500_000;
-    let (checkpoints, events) = (&ending.failure_checkpoints, ending.events);
-    match (&ending.extent, checkpoints.first(), checkpoints.last()) {
-        (Extent::Unknown, Some(first), Some(last))
-            if last.events < events
-                && events < first.events + OLD_EVENTS_MAX - 1
-                && checkpoints.len() < Until::FAILURES_MAX =>
-        {
-            Extent::Whole
-        }
-        (extent, ..) => extent.clone(),
     }
 }
 

@@ -162,7 +162,7 @@ impl Runner {
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
     pub fn rerun(&mut self, trace: &Trace) -> Result<JudgedRun, Error> {
         self.adopt(trace)?;
-        let judged = self.run(&trace.run)?;
+        let judged = self.run_telling(&trace.run, &drop)?;
         self.check_pass(judged, None)
     }
 

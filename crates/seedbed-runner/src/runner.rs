@@ -105,6 +105,13 @@ impl Runner {
         self.version
     }
 
+    /// Refuses a build that is too old for new runs, or for another build's failures. It can still execute its own files.
+    pub fn check_is_recent(&self) -> Result<(), Error> {
+        const TOO_OLD: &str = "the build was made with seedbed 0.4.0 or earlier, and can only replay the files that it \
+                               made; compile the tests with this release";
+        if self.version < Version::Third { Err(Error::Input(TOO_OLD.into())) } else { Ok(()) }
+    }
+
     /// The build's scenario of this name.
     pub fn scenario(&self, name: &str) -> Result<&ScenarioListing, Error> {
         self.scenarios().iter().find(|listing| listing.name == name).ok_or_else(|| {
@@ -133,15 +140,9 @@ impl Runner {
         &self.hello.libraries
     }
 
-    /// Whether the build has places. Otherwise all its nodes are on loopback.
-    pub(crate) fn has_places(&self) -> bool {
-        self.hello.has_places
-    }
-
     /// A stored run as this build must be given it, for its nodes to have the addresses that they had. A parameter that
     /// the seed now draws keeps the default that it had.
     pub(crate) fn run_of(&self, trace: &Trace) -> Run {
-        const LOOPBACK: &str = "loopback";
         let (mut run, name) = (trace.run.clone(), Parameter::DEFAULT_PLACE);
         let now = self.defaults(&run).unwrap_or_default();
         let mut former = trace
@@ -151,13 +152,8 @@ impl Runner {
             .unwrap_or_default();
         former.retain(|name, was| now.get(name).is_some_and(|is| is == Parameter::ANY && is != was));
         run.parameters.extend(former);
-        if self.scenario(&run.scenario).is_ok_and(|listing| listing.declares(name)) {
-            return run;
-        }
-        if !self.has_places() {
-            run.parameters.retain(|key, value| (key.as_str(), value.as_str()) != (name, LOOPBACK));
-        } else if !trace.has_places {
-            run.parameters.insert(name.into(), LOOPBACK.into());
+        if !trace.has_places && !self.scenario(&run.scenario).is_ok_and(|listing| listing.declares(name)) {
+            run.parameters.insert(name.into(), "loopback".into());
         }
         run
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use seedbed_format::protocol::ProtocolError;
 use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Series, Setting, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, Trial};
@@ -117,6 +117,7 @@ impl Trials {
         let subject = &sweep.record.subject;
         let build = self.build_in(&sweep.path, subject.build.parse()?)?;
         let build = build.with_context(|| format!("it is not in {}", sweep.path.join("builds").display()))?;
+        ensure!(!stored.artifact().is_some_and(|artifact| artifact.is_counted), "it was never shrunk");
         let mut trace = as_in(subject, &stored);
         // A schedule belongs to one network and workload, so in another its passing would say nothing about the code.
         let is_alike = differences(&trace.run.parameters, &stored.run.parameters) == 0;
@@ -130,14 +131,8 @@ impl Trials {
                 format!("; `{name}` was {was}, and was tried as {is}")
             }));
         let mut runner = Runner::start(&build, options.clone())?;
-        if stored.artifact().is_some_and(|artifact| artifact.is_counted) {
-            if runner.repeats_counted(&trace)? {
-                return Ok(Trial::Fails);
-            }
-            let own = own_build()?.context("it was only counted, and its own build is gone")?;
-            Runner::start(&own, options.clone())?.shrink_if_counted(&mut stored)?;
-            trace = as_in(subject, &stored);
-        }
+        // That says nothing about its code, as a missing scenario would.
+        runner.check_is_recent().map_err(|error| anyhow!("{error}"))?;
         if search == Search::Close {
             return Ok(if runner.fails_in_same_race(&trace)? { Trial::Fails } else { Trial::Passes });
         }

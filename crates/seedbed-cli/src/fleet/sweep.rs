@@ -16,7 +16,6 @@ use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::protocol::sweeps::TooLittleMemory;
 use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::worker::Capacity;
-use seedbed_format::protocol::Version;
 use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
@@ -111,7 +110,7 @@ impl Args {
             let why = "the build loads a shared library that cargo compiled, which workers do not get; link it statically";
             return Err(BadInput(why.into()).into());
         }
-        suite.check(self.limits.start(&build)?.scenarios())?;
+        suite.check(self.limits.start_for_runs(&build)?.scenarios())?;
         self.check_values(&suite, &build)?;
         if !self.detach {
             folder.check_room_for_reports()?;
@@ -245,17 +244,11 @@ impl Args {
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
         // Another cargo command may have compiled other code since the build was checked.
         ensure!(Digest::of(&executable) == build.digest(), Error::Replaced(build.path().into()));
-        // The build's own release may have submitted this suite under the same key.
-        let may_be_respelled = self.key.is_some() && self.limits.start(build)?.version() == Version::First;
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }
         let spec = self.spec(suite, build);
-        let submitted = if may_be_respelled {
-            client.submit_in_either_spelling(id, &spec, plan, &executable).await
-        } else {
-            client.submit(id, spec, plan.clone(), &executable).await
-        };
+        let submitted = client.submit(id, spec, plan.clone(), &executable).await;
         submitted.with_context(|| format!("cannot submit sweep {id}"))?;
         drop(executable);
         say(&format!("submitted sweep {id}: {} runs of build {:.12}", plan.len(), build.digest()));

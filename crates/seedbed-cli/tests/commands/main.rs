@@ -23,6 +23,7 @@ mod measurements;
 mod mistakes;
 mod nearby;
 mod network;
+mod old_builds;
 mod out;
 mod planted;
 mod pollers;

@@ -124,23 +124,6 @@ impl Client {
         self.call(submit).await.map(drop)
     }
 
-    /// Like [`submit`](Self::submit), for a version 1 build. Release 0.1.0 may have created the sweep, with its own spelling
-    /// of the plan's values, or a later one with them as written. The build reads both alike.
-    pub async fn submit_in_either_spelling(
-        &mut self,
-        id: SweepId,
-        spec: &SweepSpec,
-        plan: &Plan,
-        executable: &[u8],
-    ) -> Result<(), ClientError> {
-        match self.submit(id, spec.clone(), plan.clone().as_version_1_made_it(), executable).await {
-            Err(ClientError::Rejected(Rejection::Refused(Refusal::IdTaken(_)))) => {
-                self.submit(id, spec.clone(), plan.clone(), executable).await
-            }
-            answered => answered,
-        }
-    }
-
     /// Stores those of a build's parts that the cluster does not have from other builds.
     async fn upload(&mut self, names: &[Digest], parts: &[Bytes]) -> Result<(), ClientError> {
         let ClientReply::Missing(mut missing) = self.call(ClientRequest::Missing(names.into())).await? else {

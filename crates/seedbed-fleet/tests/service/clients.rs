@@ -27,25 +27,6 @@ fn a_retried_submission_is_one_sweep() {
 }
 
 #[test]
-fn a_sweep_of_a_version_1_build_is_found_in_either_spelling() {
-    story(async {
-        let plan = |size: &str| {
-            let suite = format!("[[runs]]\nscenario = 'echo'\nseeds = 1\nset = {{ size = '{size}' }}");
-            seedbed_format::Suite::parse("suite", &suite).unwrap().plan().clone()
-        };
-        assert_ne!(plan(" 1_000"), plan("1000"));
-        let cluster = Cluster::start(1);
-        let (mut client, spec) = (cluster.client(), SweepSpec::default);
-        for (id, stored) in [(SweepId(1), "1000"), (SweepId(2), " 1_000")] {
-            client.submit(id, spec(), plan(stored), BUILD).await.unwrap();
-            client.submit_in_either_spelling(id, &spec(), &plan(" 1_000"), BUILD).await.unwrap();
-            let other = client.submit_in_either_spelling(id, &spec(), &plan(" 2_000"), BUILD).await;
-            assert_eq!(refusal(other), Refusal::IdTaken(id));
-        }
-    });
-}
-
-#[test]
 fn a_build_of_many_messages_comes_back_whole() {
     story(async {
         let cluster = Cluster::start(1);

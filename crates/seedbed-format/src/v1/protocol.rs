@@ -32,7 +32,7 @@ pub(crate) fn request(
 }
 
 /// A version 1 build expects the command to have trimmed a parameter's value, and to have ungrouped its digits.
-pub(crate) fn as_version_1_read_it(value: &str) -> String {
+fn as_version_1_read_it(value: &str) -> String {
     let value = value.trim();
     let grouped = value.contains('_').then(|| crate::setting::whole_number(value)).flatten();
     grouped.map_or_else(|| value.to_owned(), |number| number.to_string())

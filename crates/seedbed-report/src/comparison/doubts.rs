@@ -7,9 +7,7 @@ use crate::text::{counted, grouped};
 
 /// A sentence for each doubt.
 pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
-    let mut gaps = Vec::from_iter(
-        objections(new).into_iter().chain(may_be_unpolished(new)).chain(lack_of_time(new, old)),
-    );
+    let mut gaps = Vec::from_iter(objections(new).into_iter().chain(lack_of_time(new, old)));
     let unjudged = new.unfinished + new.cut_short.values().sum::<u64>();
     for (count, before, noun, after) in [
         (unjudged, "did not judge", "run", " to the end"),
@@ -20,16 +18,8 @@ pub(super) fn of(old: &SweepRecord, new: &SweepRecord) -> Vec<String> {
     }
     let dropped = old.runs.keys().filter(|&scenario| !new.runs.contains_key(scenario));
     gaps.extend(dropped.map(|scenario| format!("judged no run of {scenario}")));
-    match &new.unreached_ends {
-        Some(titles) => {
-            gaps.extend(titles.iter().map(|it| format!("had no run that reached the end of {it}")))
-        }
-        None => gaps.extend(without_a_sure_pass(new).map(|scenario| {
-            format!(
-                "is of an earlier release, which does not say whether a run reached the end of {scenario}"
-            )
-        })),
-    }
+    let unreached = new.unreached_ends.iter().flatten();
+    gaps.extend(unreached.map(|title| format!("had no run that reached the end of {title}")));
     let unmet = new.unmet.iter().filter(|unmet| !old.unmet.contains(unmet));
     gaps.extend(
         unmet.map(|(scenario, name)| format!("had no run of {scenario} that met sometimes \"{name}\"")),
@@ -72,7 +62,10 @@ fn lack_of_time(sweep: &SweepRecord, other: &SweepRecord) -> Vec<String> {
 /// Why a sweep was not green, apart from what the comparison itself judges.
 fn objections(sweep: &SweepRecord) -> Option<String> {
     let is_compared = |kind| matches!(kind, ObjectionKind::FailedRuns | ObjectionKind::UnmetSometimes);
-    let mut others = Vec::from_iter(sweep.objections.iter().flatten().filter(|it| !is_compared(it.kind)));
+    let Some(all) = &sweep.objections else {
+        return Some("is of release 0.4.0 or earlier, which records too little".into());
+    };
+    let mut others = Vec::from_iter(all.iter().filter(|it| !is_compared(it.kind)));
     others.dedup_by_key(|objection| objection.kind);
     let others = Vec::from_iter(others.iter().map(|objection| objection.message.as_str())).join("; ");
     let mut doubtful = [Status::Inconclusive, Status::Diverged].into_iter();
@@ -83,27 +76,4 @@ fn objections(sweep: &SweepRecord) -> Option<String> {
         Some(exited) => Some(format!("{exited}, since {others}")),
         None => Some(format!("did not only fail ({others})")),
     }
-}
-
-/// Release 0.4.0 counted known failures, and does not say whether a red sweep polished them.
-fn may_be_unpolished(sweep: &SweepRecord) -> Option<String> {
-    let is_of_that_release = sweep.objections.is_none() && sweep.unreached_ends.is_some();
-    let is_polished = |group: &GroupRecord| {
-        group.artifact.as_ref().is_some_and(|file| file.to_string_lossy().ends_with(".polished.seedbed"))
-    };
-    let is_in_doubt = is_of_that_release
-        && sweep.status == Some(Status::Failed.code())
-        && sweep.groups.iter().any(|group| group.known.is_some() && !is_polished(group));
-    is_in_doubt
-        .then(|| "is of an earlier release, which does not say whether its known groups were polished".into())
-}
-
-/// The scenarios whose groups have enough runs to cover them all.
-fn without_a_sure_pass(sweep: &SweepRecord) -> impl Iterator<Item = &String> {
-    let failures = |scenario| sweep.groups.iter().filter_map(|group| group.runs.get(scenario)).sum::<u64>();
-    sweep
-        .runs
-        .iter()
-        .filter(move |&(scenario, &runs)| failures(scenario) >= runs)
-        .map(|(scenario, _)| scenario)
 }

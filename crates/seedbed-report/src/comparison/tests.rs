@@ -259,7 +259,7 @@ fn a_sweep_that_lacks_evidence_is_no_pass() {
         |record| record.unfinished_audits = 1,
         |record| record.ungrouped = 1,
         |record| record.unreached_ends = Some(vec!["network".into()]),
-        |record| record.unreached_ends = None,
+        |record| (record.objections, record.unreached_ends) = (None, None),
         |record| record.unmet = vec![("network".into(), "a retry".into())],
     ];
     assert_eq!(compare(&sweep("old"), &sweep("new")).status(), Status::Passed);

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
     Acceptance, Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Extent, Failure, Horizon, Run,
@@ -21,7 +20,6 @@ use super::trial::Finding;
 use super::wanted::Wanted;
 use crate::confirm::{Confirmed, replay_of};
 use crate::error::{Error, unless_hopeless};
-use crate::later_failures::extent_of;
 use crate::listed::are_all_known;
 use crate::replay::only_failures;
 use crate::runner::Runner;
@@ -208,7 +206,7 @@ impl Runner {
         let kind = |entry: &Entry| entry.what.datagram().map(|datagram| datagram.label.kind);
         let mut missing =
             Vec::from_iter(wanted.artifact.events().iter().filter(|it| it.decided).filter_map(kind));
-        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..wanted.whole() });
+        let logged = Attempt { log: Some(Filter::default()), ..wanted.whole() };
         self.attempt(&logged, |entry| missing.retain(|&it| Some(it) != kind(&entry)))?;
         Ok(missing.is_empty() || wanted.artifact.acceptance.is_some())
     }
@@ -247,12 +245,12 @@ impl Runner {
     ) -> Result<Adapted, Error> {
         let recorded = artifact.get(which);
         let schedule = self.schedule(trace, recorded)?;
-        let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
-        let attempt = Attempt { horizon, ..replay_of(run, schedule.clone(), recorded.until.clone()) };
+        let attempt =
+            Attempt { horizon: recorded.horizon, ..replay_of(run, schedule, recorded.until.clone()) };
         let (ending, evidence) = self.execute_twice(&attempt, "the adapted schedule")?;
         self.print_attempt(&attempt, Some(ending.log_hash))?;
         if matches!(evidence, Evidence::Failed(_)) && !self.known.is_empty() {
-            let attempt = self.as_understood(Attempt { until: Until::End, ..attempt.clone() });
+            let attempt = Attempt { until: Until::End, ..attempt.clone() };
             let whole = self.try_near(&attempt);
             if let Some(whole) = unless_hopeless(whole)?
                 && self.is_beside(&attempt, &whole, &recorded.failure)?
@@ -264,10 +262,7 @@ impl Runner {
             }
         }
         let passed = match &evidence {
-            // A build of version 1 reports only the schedule of a failure.
-            Evidence::Passed(_) => {
-                Ending { schedule: ending.schedule.clone().or(Some(schedule)), ..ending.clone() }
-            }
+            Evidence::Passed(_) => ending.clone(),
             Evidence::Failed(_) => match self.excuse(&attempt, &ending, artifact, which)? {
                 Excuse::LeftOut(whole) => *whole,
                 Excuse::Unclear(whole, _) if artifact.acceptance.is_some() => *whole,
@@ -289,7 +284,7 @@ impl Runner {
             BTreeMap::from_iter(failures.map(|it| (it.signature(), it.wording(&ending.participants))))
         };
         let may_hide = names(whole).keys().any(|it| it.check == own.check || it.check == Failure::NO_PANIC);
-        if may_hide || extent_of(whole) != Extent::Whole {
+        if may_hide || whole.extent != Extent::Whole {
             return Ok(false);
         }
         if are_all_known(&self.known, whole) {

@@ -41,7 +41,7 @@ impl Runner {
     pub(super) fn conduct(&mut self, wanted: &Wanted<'_>) -> Result<BTreeMap<String, VirtualTime>, Error> {
         let (mut conduct, mut moments, mut time) = (Conduct::default(), VecDeque::new(), VirtualTime::ZERO);
         let mut end = None;
-        let ending = self.execute(On::First, &self.as_understood(logged(wanted)), &mut |entry| {
+        let ending = self.execute(On::First, &logged(wanted), &mut |entry| {
             if matches!(&entry.what, What::CheckFailed(check) if *check == wanted.stored.failure.check) {
                 end = Some(conduct.digest()).filter(|_| entry.time == wanted.stored.log.time);
             } else if Conduct::concerns(&entry) {
@@ -70,7 +70,7 @@ impl Runner {
         let is_same =
             |conduct: &Conduct, time| old.conduct.get(&conduct.digest()).is_some_and(|&next| time < next);
         let (mut conduct, mut holds_anew, mut has_failed) = (Conduct::default(), false, false);
-        self.execute(On::First, &self.as_understood(logged(wanted)), &mut |entry| {
+        self.execute(On::First, &logged(wanted), &mut |entry| {
             has_failed |=
                 matches!(&entry.what, What::CheckFailed(check) if *check == wanted.stored.failure.check);
             holds_anew |= matches!(entry.what, What::CheckHeld(_)) && is_same(&conduct, entry.time);

@@ -22,7 +22,7 @@ impl Runner {
         attempt: Attempt,
     ) -> Result<(Tracker, Ending), Error> {
         let mut tracker = Tracker::of(&wanted.stored.failure.check);
-        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..attempt });
+        let logged = Attempt { log: Some(Filter::default()), ..attempt };
         let ending = self.execute(On::First, &logged, &mut |entry| tracker.push(&entry))?;
         Ok((tracker, ending))
     }
@@ -92,7 +92,7 @@ impl Runner {
         let mut attempt = wanted.whole();
         attempt.run.parameters.extend(former);
         // A value that the scenario now rejects has no failure.
-        let ending = self.execute(On::First, &self.as_understood(attempt), &mut drop)?;
+        let ending = self.execute(On::First, &attempt, &mut drop)?;
         let settings = wanted.failure_in(&ending).map(|_| settings.join(" and "));
         Ok(settings.map(|it| format!("it still fails with {it}, which is no longer the default")))
     }

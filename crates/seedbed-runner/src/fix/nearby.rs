@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use fastrand::Rng;
-use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Schedule, Until, Workload};
 
@@ -161,22 +160,14 @@ impl Runner {
     /// The replay of `attempt` up to its failure with the wanted signature, if it had one.
     fn replay_if_wanted(&self, wanted: &Wanted<'_>, attempt: &Attempt, ending: Ending) -> Option<Attempt> {
         let until = Until::Failure(wanted.failure_in(&ending)?.signature());
-        Some(self.as_understood(replay_of(&attempt.run, ending.schedule?, until)))
+        Some(replay_of(&attempt.run, ending.schedule?, until))
     }
 
     pub(super) fn try_near(&mut self, attempt: &Attempt) -> Result<Ending, Error> {
-        let ending = self.execute(On::First, &self.as_understood(attempt.clone()), &mut drop)?;
+        let ending = self.execute(On::First, attempt, &mut drop)?;
         match ending.conclusion {
             Conclusion::Rejected(why) => Err(Error::Input(why)),
             _ => Ok(ending),
-        }
-    }
-
-    /// The attempt without what a build of version 1 would refuse, if this is one.
-    pub(super) fn as_understood(&self, attempt: Attempt) -> Attempt {
-        match self.version() {
-            Version::First => Attempt { until: Until::FirstFailure, horizon: None, ..attempt },
-            _ => attempt,
         }
     }
 }

@@ -117,7 +117,7 @@ impl Runner {
         attempt: Attempt,
         name: fn(&What) -> Option<String>,
     ) -> Result<BTreeSet<String>, Error> {
-        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..attempt });
+        let logged = Attempt { log: Some(Filter::default()), ..attempt };
         let mut outputs = BTreeSet::new();
         self.execute(On::First, &logged, &mut |entry| outputs.extend(name(&entry.what)))?;
         Ok(outputs)

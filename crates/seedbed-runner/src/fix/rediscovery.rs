@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use seedbed_format::protocol::Version;
 use seedbed_format::{
     Attempt, Conclusion, Ending, Extent, Failure, GroupId, Rate, Signature, Strategy, Trace, Which,
 };
@@ -21,7 +22,6 @@ use super::searched::Sought;
 use super::siblings::Siblings;
 use super::trial::Finding;
 use super::wanted::Wanted;
-use crate::later_failures::extent_of;
 use crate::runner::decided;
 use crate::{Error, Runner};
 
@@ -73,7 +73,7 @@ impl Fresh {
         let suspects = failures
             .iter()
             .filter(|it| [Failure::NO_PANIC, &wanted.stored.failure.check].contains(&it.check.as_str()));
-        let last = (extent_of(ending) != Extent::Whole).then(|| failures.last());
+        let last = (ending.extent != Extent::Whole).then(|| failures.last());
         // An edit may change the circumstances of a failure that both builds have, or else the place in its cause.
         let was_seen = |id| wanted.artifact.rate.as_ref().is_some_and(|rate| rate.hiders.contains_key(&id));
         let name = |failure: &Failure| match failure.signature() {
@@ -99,6 +99,10 @@ impl Runner {
     /// schedule has its failure on this build, and ends once it has used `effort` of processor time.
     pub fn measure(&mut self, trace: &mut Trace, effort: Duration) -> Result<(), Error> {
         if trace.artifact().is_none_or(|it| it.rate.as_ref().is_some_and(|rate| rate.runs_due().is_some())) {
+            return Ok(());
+        }
+        // Release 0.1.0 could not go on past a failure.
+        if self.version() == Version::First {
             return Ok(());
         }
         let is_unedited = trace.build == self.build.digest();

@@ -84,7 +84,7 @@ impl Runner {
             ..attempt
         };
         let mut log = Vec::new();
-        self.execute(On::First, &self.as_understood(attempt), &mut |entry| {
+        self.execute(On::First, &attempt, &mut |entry| {
             if sort_of_input(&entry).is_some() || matches!(entry.what, What::Send(..)) {
                 log.push(entry);
             }

@@ -117,7 +117,7 @@ impl Runner {
         if failure.possible_groups().is_disjoint(excuses) {
             return Ok(Vec::new());
         }
-        let replay = self.as_understood(replay(schedule));
+        let replay = replay(schedule);
         let shrunk = (self.try_near(&replay))
             .and_then(|it| self.confirm(&replay, &it, Some(&mut Separation::default())));
         Ok(match unless_hopeless(shrunk)? {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_format::{Artifact, Attempt, Choices, Failure, Run, Trace, Until};
+use seedbed_format::{Attempt, Failure, Run, Trace, Until};
 
 use super::ruled_out::RuledOut;
 use super::stale::Staleness;
@@ -58,20 +58,6 @@ impl Runner {
             Finding::Unknown(why) => Err(Error::Undecided(why)),
             finding => Ok(matches!(finding, Finding::Found(_))),
         }
-    }
-
-    /// Whether the seed of a failure that was only counted gives it on this build too, at the same moment and in the same
-    /// words. That takes one attempt, where shrinking it takes hundreds. `false` shows nothing.
-    pub fn repeats_counted(&mut self, trace: &Trace) -> Result<bool, Error> {
-        let Some(Artifact { original, is_counted: true, .. }) = trace.artifact() else { return Ok(false) };
-        let (run, time) = (self.changed_run(trace, &BTreeMap::new())?, original.log.time);
-        let attempt = Attempt { give_up_at: time, ..original.attempt(&run, Choices::Strategy) };
-        let ending = match self.try_near(&attempt) {
-            Err(Error::Unfinished(_)) => return Ok(false),
-            ending => ending?,
-        };
-        let words = |failure: &Failure| (failure.signature(), failure.message.clone());
-        Ok(ending.time == time && ending.conclusion.failure().map(words) == Some(words(&original.failure)))
     }
 
     /// Looks for the failure of `trace` in `run`: near its schedule, and then in fresh runs.
@@ -151,6 +137,7 @@ impl Runner {
         changes: &BTreeMap<String, String>,
     ) -> Result<Run, Error> {
         trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
+        self.check_is_recent()?;
         self.adopt_limits(trace);
         let mut run = self.run_of(trace);
         run.parameters.extend(changes.clone());

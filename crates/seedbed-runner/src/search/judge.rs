@@ -20,7 +20,7 @@ use crate::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::error::{or_why_hopeless, unless_hopeless};
-use crate::later_failures::{extent_of, may_be_green};
+use crate::later_failures::may_be_green;
 use crate::repeats::REPEAT_ALL_FOR;
 use crate::runner::On;
 use crate::shrink::Separation;
@@ -78,12 +78,12 @@ impl Findings {
     fn add(&mut self, attempt: &Attempt, ending: &Ending) {
         self.log.get_or_insert_with(|| ending.into());
         add_coverage(&mut self.coverage, &ending.coverage);
-        self.has_reached_end |= ending.conclusion == Conclusion::Passed || extent_of(ending) == Extent::Whole;
+        self.has_reached_end |= ending.conclusion == Conclusion::Passed || ending.extent == Extent::Whole;
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
-        if let Extent::EndedBy(digests) = extent_of(ending) {
+        if let Extent::EndedBy(digests) = &ending.extent {
             self.ended_by.extend(digests);
         }
-        self.shortfalls.extend(extent_of(ending).shortfall().map(String::from));
+        self.shortfalls.extend(ending.extent.shortfall().map(String::from));
         for (place, failure) in failures.iter().enumerate() {
             let (signature, is_first) = (failure.signature(), place == 0);
             let (mut needs, mut wording) = (BTreeSet::new(), BTreeSet::new());

@@ -293,7 +293,9 @@ impl fmt::Display for ComparedGroup {
         }
         let other = if self.runs == 0 { "new" } else { "old" };
         match &self.trial {
-            Some(Trial::Fails) => writeln!(f, "  its example fails on the {other} build too")?,
+            Some(Trial::Fails) => {
+                writeln!(f, "  a failure of this group was found on the {other} build too")?
+            }
             Some(Trial::Passes) => {
                 writeln!(f, "  its example does not fail in this way on the {other} build")?
             }

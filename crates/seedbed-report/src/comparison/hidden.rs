@@ -1,4 +1,4 @@
-//! Looking for a new bug inside a group that both sweeps have.
+//! Looking for a new bug inside a group that the old build has too.
 //!
 //! Two bugs that look alike from outside a node share a group. But the schedules of the old bug fail on both builds,
 //! while those of the new one fail only on the new build. A harmless edit also makes some schedules miss, and does so in
@@ -24,9 +24,9 @@ const SAMPLED_MAX: usize = 20;
 /// How many more are tried, of runs that lack the group in the other sweep. With the same seeds, a new bug's runs are those.
 const UNSHARED_MAX: usize = 40;
 
-/// The examples of a group that are tried on the build of the sweep that has it as `other`.
-fn chosen<'a>(own: &'a GroupRecord, other: &GroupRecord) -> Vec<&'a PathBuf> {
-    let shared = BTreeSet::from_iter(&other.example_runs);
+/// The examples of a group that are tried on the build of the sweep that has it as `other`, if at all.
+fn chosen<'a>(own: &'a GroupRecord, other: Option<&GroupRecord>) -> Vec<&'a PathBuf> {
+    let shared = BTreeSet::from_iter(other.iter().flat_map(|other| &other.example_runs));
     let rest = own.examples.iter().zip(&own.example_runs).skip(SAMPLED_MAX);
     let unshared = rest.filter(|(_, run)| !shared.contains(run)).map(|(file, _)| file);
     own.examples.iter().take(SAMPLED_MAX).chain(unshared.take(UNSHARED_MAX)).collect()
@@ -157,15 +157,13 @@ impl Findings {
         let Some(after) = after.filter(|_| old.record.subject.build != new.record.subject.build) else {
             return Self::default();
         };
-        let mut findings = Self::default();
-        if let Some(before) = before {
-            let of_new = Tried::of(chosen(after, before), [new, old], try_example);
-            let hiding_share = of_new.hiding_share(after.runs.values().sum());
-            if !(of_new.missed.is_empty() && of_new.untried.is_empty()) {
-                findings =
-                    Self::of_samples(of_new, Tried::of(chosen(before, after), [old, new], try_example));
-            }
-            findings.hiding_share = shared.has_fresh(after).then_some(hiding_share);
+        let of_new = Tried::of(chosen(after, before), [new, old], try_example);
+        let hiding_share = shared.has_fresh(after).then(|| of_new.hiding_share(after.runs.values().sum()));
+        let mut findings = Self { hiding_share, ..Self::default() };
+        if !(of_new.missed.is_empty() && of_new.untried.is_empty()) {
+            let of_old = before.map(|before| chosen(before, Some(after))).unwrap_or_default();
+            findings =
+                Self { hiding_share, ..Self::of_samples(of_new, Tried::of(of_old, [old, new], try_example)) };
         }
         if !findings.are_doubtful() {
             let (tried, unnamed) = (
@@ -199,7 +197,9 @@ impl Findings {
         let possible_bug = bug.filter(|_| only_on_old.count == 0 || could_be_a_bug(only_on_new));
         // At worst, every untried example of the new sweep would have missed, and none of the old one's.
         let worst = Share { count: only_on_new.count + of_new.untried.len() as u64, total: of_new.total };
-        let may_hide_bug = could_be_a_bug(worst)
+        // Without examples of the old sweep, nothing excuses a miss.
+        let may_hide_bug = of_old.total == 0
+            || could_be_a_bug(worst)
             || worst.exceeds(Share { total: of_old.total, ..only_on_old }, STANDARD_ERRORS);
         let reasons = [of_new.untried, of_old.untried].concat();
         let examples = Share { count: reasons.len() as u64, total: of_new.total + of_old.total };

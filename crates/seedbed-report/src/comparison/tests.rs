@@ -172,12 +172,20 @@ proptest! {
 }
 
 #[test]
-fn the_seeds_of_a_group_that_the_old_night_lacked_are_tried_too() {
-    let (mut old, new) = (night("old", 0..4000, []), night("new", 0..4000, 0..3));
-    old.record.groups.clear();
-    assert_eq!(compare(&old, &new).status(), Status::Passed);
-    let trial = |file: PathBuf, _, _| if seed_of(&file) == 2 { Trial::Passes } else { Trial::Fails };
-    assert_eq!(Comparison::new(&old, &new, trial).status(), Status::Inconclusive);
+fn the_examples_of_a_group_that_the_old_night_lacked_are_tried_too() {
+    for (first, is_listed) in [(0, false), (0, true), (4000, false), (4000, true)] {
+        let (mut old, new) = (night("old", 0..4000, []), night("new", first..first + 4000, first..first + 3));
+        let group = old.record.groups.remove(0).id;
+        old.record.known.0.extend(is_listed.then(|| KnownFailure::new(group, "later")));
+        assert_eq!(compare(&old, &new).status(), Status::Passed);
+        for last in [Trial::Passes, Trial::Prevented("no build".into())] {
+            let trial =
+                |file: PathBuf, _, _| if seed_of(&file) == first + 2 { last.clone() } else { Trial::Fails };
+            let comparison = Comparison::new(&old, &new, trial);
+            assert_eq!(comparison.status(), Status::Inconclusive, "{comparison}");
+            assert_eq!(comparison.to_string().contains("could hide in 34%"), first > 0, "{comparison}");
+        }
+    }
 }
 
 #[test]
@@ -212,7 +220,8 @@ fn a_group_is_new_unless_the_old_list_had_it_for_its_scenario() {
             .0
             .push(KnownFailure { scenario: Some(scenario.into()), ..KnownFailure::new(group, "later") });
         let new = sized(&[("network", 2, 20)]);
-        assert_eq!(Comparison::new(&old, &new, |_, _, _| Trial::Passes).status(), status);
+        let trial = |_, _, search| if search == Search::Wide { Trial::Passes } else { Trial::Fails };
+        assert_eq!(Comparison::new(&old, &new, trial).status(), status);
     }
 }
 

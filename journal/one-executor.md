@@ -28,4 +28,9 @@ Three things were not obvious:
 
 ## What it cost
 
-@@FIGURES@@
+The change deleted 506 lines and added 884, tests apart. The executor has 483 of those. The review had guessed that 250 would go in all: the pools were small, and the budget, the priorities and
+results that are told during a job are new.
+
+567 fresh runs were executed by the command before and after, on the same builds: the reference node with and without a defect, the `discv5` crate, a canary, a planted race and seven searches. 230 fail.
+Every hash, file checksum and search summary is the same, on 2, 6 and 16 cores. `benches/same-endings` was not the tool for this, since it compares builds by single attempts, and no build changed.
+@@TIMES@@

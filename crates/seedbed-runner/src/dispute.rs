@@ -105,7 +105,7 @@ impl Runner {
     ) -> Result<Option<Dispute>, Error> {
         let on_alarm = self.other_libraries(trace).is_none().then_some(on_alarm);
         let audit = |runner: &mut Self| runner.audit_here(trace, even_if_long, on_alarm);
-        self.unless_libraries_differ(trace, Error::Unfinished, Option::is_some, audit)
+        self.unless_libraries_differ(trace, Error::unfinished, Option::is_some, audit)
     }
 
     fn audit_here(

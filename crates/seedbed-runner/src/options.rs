@@ -10,7 +10,7 @@ use seedbed_format::VirtualTime;
 use seedbed_format::protocol::Limits;
 
 use crate::activity::{Activity, INTERVAL};
-use crate::executor::Cores;
+use crate::executor::cores::Cores;
 use crate::server::Cancel;
 use crate::uncalled::Uncalled;
 

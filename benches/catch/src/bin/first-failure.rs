@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             _ if left.is_zero() => ("out of time", String::new()),
             Ok((Conclusion::Failed(failures), _)) => ("fail", failures.first().check.clone()),
             Ok((_, log_hash)) => ("pass", log_hash.to_string()),
-            Err(Error::Unfinished(reason)) => ("inconclusive", reason),
+            Err(Error::Unfinished(reason)) => ("inconclusive", reason.into()),
             Err(error) => return Err(error.into()),
         };
         let seconds = runner.cpu().as_secs_f64();

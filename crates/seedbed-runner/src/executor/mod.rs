@@ -3,7 +3,7 @@
 //! Each job gets a [`Worker`], and gives its results as values to the thread that asked. A job may use an executor of its
 //! own, which borrows from the same [`Cores`]. Only speed may depend on how many it gets.
 
-mod cores;
+pub(crate) mod cores;
 mod helpers;
 #[cfg(test)]
 mod tests;
@@ -17,7 +17,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use self::cores::{Cores, Loan, Priority};
-use crate::{Build, Cancel, Error, Options, Runner};
+use crate::build::Build;
+use crate::error::Error;
+use crate::options::Options;
+use crate::runner::Runner;
+use crate::server::Cancel;
 
 /// How often an executor that has no result looks for spare cores, and for being cancelled.
 const TICK: Duration = Duration::from_millis(10);

@@ -33,4 +33,12 @@ results that are told during a job are new.
 
 567 fresh runs were executed by the command before and after, on the same builds: the reference node with and without a defect, the `discv5` crate, a canary, a planted race and seven searches. 230 fail.
 Every hash, file checksum and search summary is the same, on 2, 6 and 16 cores. `benches/same-endings` was not the tool for this, since it compares builds by single attempts, and no build changed.
-@@TIMES@@
+
+| On a machine under a load of 55 to 200, alternately | Before | After |
+| --- | --- | --- |
+| Those runs on 6 cores, in core-seconds | 108, 101 | 102, 109 |
+| 1,500 runs of 3 ms on one core, in seconds | 4.5, 4.0 | 4.2, 4.6 |
+| 9,000 of them on 6 cores | 3.9, 5.7 | 3.9, 6.9 |
+| Three small searches on 8 cores | 0.54, 0.55 | 0.68, 0.71 |
+
+Only the last difference is beyond the noise. Those searches now start the build on all eight cores, and probably end before that pays.

@@ -14,7 +14,7 @@ use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, PROT_EXEC, PROT_NONE, 
 use rangemap::{RangeMap, RangeSet};
 use seedbed_host::foreign::REQUEST_MAX;
 use seedbed_kernel::{Errno, MappedFile, Memory, Sysno};
-use seedbed_sim::disk::InodeId;
+use seedbed_machine::disk::InodeId;
 
 use crate::images::{self, Image};
 use crate::mailbox::{IMAGES_DESCRIPTOR, RESERVED, SCRATCH_SIZE};

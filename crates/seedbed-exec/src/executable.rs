@@ -10,7 +10,7 @@ use std::time::Duration;
 use seedbed_host::foreign::{self, Proxy};
 use seedbed_image::index::{self, LIBRARIES};
 use seedbed_kernel::{HOME, Stream, USER_NAME};
-use seedbed_sim::disk;
+use seedbed_machine::disk;
 use serde::{Deserialize, Serialize};
 
 use crate::crashes::Crashes;

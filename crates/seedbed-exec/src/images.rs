@@ -8,7 +8,7 @@ use elf::endian::LittleEndian;
 use elf::{ElfBytes, abi};
 use seedbed_format::suggest;
 use seedbed_image::index::{self, Entry};
-use seedbed_sim::disk::Packed;
+use seedbed_machine::disk::Packed;
 
 pub(crate) type Elf<'a> = ElfBytes<'a, LittleEndian>;
 

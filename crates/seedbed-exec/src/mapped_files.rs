@@ -4,7 +4,7 @@
 //! `SIGBUS`.
 
 use seedbed_kernel::Memory;
-use seedbed_sim::disk::{InodeId, Pages};
+use seedbed_machine::disk::{InodeId, Pages};
 
 use crate::address_space::{AddressSpace, PAGE};
 

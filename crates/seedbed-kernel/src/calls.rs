@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use seedbed_sim::Port;
-use seedbed_sim::disk::Files;
-use seedbed_sim::streams::SharedStack;
+use seedbed_machine::disk::Files;
+use seedbed_machine::port::Port;
+use seedbed_machine::streams::SharedStack;
 use syscalls::{Errno, Sysno};
 
 use crate::memory::Memory;

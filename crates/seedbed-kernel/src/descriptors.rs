@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut, Range};
 
 use seedbed_format::VirtualTime;
-use seedbed_sim::prefetch::prefetch;
+use seedbed_machine::prefetch::prefetch;
 use slab::Slab;
 use syscalls::Errno;
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::Pod;
-use seedbed_sim::disk::PAGE;
+use seedbed_machine::disk::PAGE;
 use syscalls::Errno;
 
 use crate::abi::Buffer;

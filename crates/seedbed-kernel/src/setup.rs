@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use seedbed_format::NodeId;
-use seedbed_sim::{Ipv6Addresses, PowerOn, SplitMix64};
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::place::Ipv6Addresses;
+use seedbed_machine::port::PowerOn;
 
 /// What a kernel is told when it starts.
 #[derive(Clone, Copy, Debug)]

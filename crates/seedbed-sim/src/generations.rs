@@ -7,7 +7,7 @@
 use hashbrown::HashTable;
 use twox_hash::XxHash3_64;
 
-use crate::prefetch::prefetch;
+use seedbed_machine::prefetch::prefetch;
 
 /// The least and the most that a full generation takes, without the gaps in its index.
 const ROOM_MIN: usize = 256 << 10;

@@ -3,16 +3,16 @@
 //! A *position* counts the entries up to a point of the log. An entry is kept until every monitor has seen it and no
 //! later wait can see it, and then a little longer, so that a wait that fails can say what it missed.
 
-use crate::address;
-use crate::bytes::{Bytes, Span};
 use crate::dice::mix;
 use crate::flights::Flight;
 use crate::log_hash::{LogHash, fold};
-use crate::message::encode;
 use crate::occurrences::Occurrences;
 use crate::record::{LogRecord, RecordKind, TAGS};
 use seedbed_format::streams::TcpHeader;
 use seedbed_format::{Exit, VirtualTime};
+use seedbed_machine::address;
+use seedbed_machine::bytes::{Bytes, Span};
+use seedbed_machine::encoding::encode;
 use std::cell::Cell;
 use std::ops::Range;
 

@@ -1,15 +1,15 @@
 //! How a scenario lets schedules and strategies ask things of its nodes.
 
 use crate::dice::Dice;
-use crate::message::encode_command;
 use crate::monitor::Seen;
-use crate::process::Launch;
 use crate::stand_in::StandIns;
 use crate::view::View;
 use crate::world::state::{Prompts, World};
 use rustc_hash::FxHashSet;
 use seedbed_format::schedule::Prompt;
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::encoding::encode_command;
+use seedbed_machine::process::Launch;
 use std::net::SocketAddr;
 
 /// Gives meaning to the prompts of a schedule. Set it with [`Sim::prompter`](crate::Sim::prompter).

@@ -4,12 +4,12 @@
 //! its readers: into a borrowed, typed [`Seen`](crate::Seen) for monitors, and an owned
 //! [`Entry`](seedbed_format::log::Entry) for an attempt that asks for its log.
 
-use crate::bytes::Span;
 use seedbed_format::log::Loss;
 use seedbed_format::schedule::DiskFault;
 use seedbed_format::schedule::{Forgery, MachineChange};
 use seedbed_format::streams::{StreamFault, StreamNews};
 use seedbed_format::{EventId, Exit, NodeId, Signal, VirtualTime};
+use seedbed_machine::bytes::Span;
 use std::net::SocketAddr;
 use std::time::Duration;
 

@@ -3,11 +3,11 @@
 use crate::faults::Faults;
 use crate::host::{Host, panic_message};
 use crate::panics;
-use crate::process::Launch;
 use crate::sim::handle::{Outcome, Sim};
 use crate::sim::wait_names::WrittenWait;
 use crate::strategy::custom::StrategyError;
 use seedbed_format::{Attempt, Choices, Ending, Failure, Location, Parameter, Strategy};
+use seedbed_machine::process::Launch;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

@@ -3,8 +3,8 @@
 use seedbed_format::NodeId;
 use seedbed_format::schedule::Prompt;
 
-use crate::process::Launch;
 use crate::view::View;
+use seedbed_machine::process::Launch;
 
 /// Tells the shrinker which prompt has the same effect as an event. Set it with
 /// [`Sim::stand_ins`](crate::Sim::stand_ins).

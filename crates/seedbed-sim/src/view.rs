@@ -1,6 +1,5 @@
 //! What checks and prompters may know about the run besides its events.
 
-use crate::address;
 use crate::record::RecordKind;
 use crate::world::network::gate_state::Gate;
 use crate::world::nodes::past::Status;
@@ -8,6 +7,7 @@ use crate::world::nodes::table::NodeState;
 use crate::world::state::World;
 use seedbed_format::log::Datagram;
 use seedbed_format::{Exit, NodeId, VirtualTime};
+use seedbed_machine::address;
 use seedbed_node::{Message, ValueType, describe_loss};
 use std::net::SocketAddr;
 use std::panic::Location;
@@ -171,7 +171,7 @@ impl<'a> View<'a> {
         (wait.end == self.now()).then_some(wait.start)
     }
 
-    /// A few datagrams that will probably arrive next. This is only for [prefetching](crate::prefetch).
+    /// A few datagrams that will probably arrive next. This is only for [prefetching](seedbed_machine::prefetch).
     #[doc(hidden)]
     #[inline]
     pub fn upcoming_arrivals(self) -> impl Iterator<Item = &'a seedbed_format::log::Datagram> {
@@ -220,7 +220,7 @@ impl<'a> View<'a> {
     }
 
     /// The versions of IP that the node has.
-    pub fn families(self, node: NodeId) -> crate::place::Families {
+    pub fn families(self, node: NodeId) -> seedbed_machine::place::Families {
         self.0.routes.families(node)
     }
 

@@ -1,6 +1,6 @@
 //! How a scenario words its nodes' events and commands in logs.
 
-use crate::process::Launch;
+use seedbed_machine::process::Launch;
 
 /// Words events and commands in logs and stories. Set it with [`Sim::wording`](crate::Sim::wording).
 ///

@@ -6,7 +6,7 @@
 use std::mem::MaybeUninit;
 use std::slice;
 
-use seedbed_sim::prefetch::prefetch;
+use seedbed_machine::prefetch::prefetch;
 
 use crate::seal::memory::layout::Region;
 use crate::seal::memory::statics::unprotected;

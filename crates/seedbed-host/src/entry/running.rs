@@ -9,8 +9,8 @@ use std::ptr::NonNull;
 use std::time::Duration;
 
 use seedbed_kernel::{Host, Kernel, Role, Setup};
+use seedbed_machine::disk::{Files, LoneDisk};
 use seedbed_sim::Port;
-use seedbed_sim::disk::{Files, LoneDisk};
 
 use super::memory::OwnMemory;
 use crate::seal::memory::heap::Heap;

@@ -1,6 +1,6 @@
 //! Reading, writing and resizing files.
 
-use seedbed_sim::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, PAGE, Pages, SyncScope};
+use seedbed_machine::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, PAGE, Pages, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, WRITE, check_permission};

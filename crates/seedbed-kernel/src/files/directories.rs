@@ -1,7 +1,7 @@
 //! Listing directories, and the working directory.
 
-use seedbed_sim::SplitMix64;
-use seedbed_sim::disk::InodeId;
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::disk::InodeId;
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, SEARCH, check_permission, is_directory};

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use seedbed_sim::disk::{Content, Image, InodeId, Pages};
+use seedbed_machine::disk::{Content, Image, InodeId, Pages};
 use syscalls::Errno;
 
 use super::paths::{LastLink, Path};

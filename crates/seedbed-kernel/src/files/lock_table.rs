@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use seedbed_sim::disk::InodeId;
+use seedbed_machine::disk::InodeId;
 
 use crate::state::object_id::ObjectId;
 

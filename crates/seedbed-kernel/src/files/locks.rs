@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use seedbed_sim::disk::{InodeId, Pages};
+use seedbed_machine::disk::{InodeId, Pages};
 use syscalls::Errno;
 
 use super::lock_table::{Lock, Owner};

@@ -19,7 +19,7 @@ mod status;
 mod sync_table;
 mod syncs;
 
-use seedbed_sim::disk::{Files as Disk, InodeId};
+use seedbed_machine::disk::{Files as Disk, InodeId};
 use syscalls::{Errno, Sysno};
 
 pub(crate) use data::{buffers_and_offset, read, read_at, write, write_at};

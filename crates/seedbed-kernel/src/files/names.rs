@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_sim::disk::{Content, Files as Disk, InodeId, Tree};
+use seedbed_machine::disk::{Content, Files as Disk, InodeId, Tree};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, Path, Place, WRITE, check_permission, is_directory};
@@ -77,7 +77,7 @@ pub(super) fn read_link(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         let disk = kernel.disk(call.host, &path.text)?;
         let ending: &[u8] = match disk[inode].links {
             0 => b" (deleted)",
-            _ if inode == seedbed_sim::disk::InodeId::ROOT => b"/",
+            _ if inode == seedbed_machine::disk::InodeId::ROOT => b"/",
             _ => b"",
         };
         [&disk.path(inode), ending].concat()

@@ -1,7 +1,7 @@
 //! Opening and creating files.
 
 use libc::{O_CREAT, O_DIRECTORY, O_EXCL, O_NOFOLLOW, O_PATH, O_RDONLY, O_TMPFILE, O_TRUNC, O_WRONLY};
-use seedbed_sim::disk::{Attribute, Content, Files as Disk, InodeId, Pages};
+use seedbed_machine::disk::{Attribute, Content, Files as Disk, InodeId, Pages};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, Path, READ, WRITE, check_permission, is_directory};

@@ -1,6 +1,6 @@
 //! Following a path to its inode, as `path_resolution(7)` describes.
 
-use seedbed_sim::disk::{Content, Entry, Files as Disk, InodeId, Pages, Tree};
+use seedbed_machine::disk::{Content, Entry, Files as Disk, InodeId, Pages, Tree};
 use syscalls::Errno;
 
 use crate::calls::{Call, Host, Outcome};

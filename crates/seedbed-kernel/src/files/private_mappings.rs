@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_sim::disk::{InodeId, Pages};
+use seedbed_machine::disk::{InodeId, Pages};
 
 /// The files that have been mapped privately, as they were after this many of the disk's operations.
 #[derive(Default)]

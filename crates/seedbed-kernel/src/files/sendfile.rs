@@ -1,6 +1,6 @@
 //! `sendfile`, as a `write` from memory that is the file.
 
-use seedbed_sim::disk::Pages;
+use seedbed_machine::disk::Pages;
 use syscalls::Errno;
 
 use crate::abi::Buffer;

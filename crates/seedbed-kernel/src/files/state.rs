@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use seedbed_sim::disk::{Files as Disk, InodeId};
+use seedbed_machine::disk::{Files as Disk, InodeId};
 
 use super::lock_table::Locks;
 use super::mappings::table::Mappings;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use seedbed_sim::disk::{Attribute, Content, Files as Disk, InodeId, PAGE, Tree};
+use seedbed_machine::disk::{Attribute, Content, Files as Disk, InodeId, PAGE, Tree};
 use syscalls::{Errno, Sysno};
 
 use super::open::PERMISSION_BITS;

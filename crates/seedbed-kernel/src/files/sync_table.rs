@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use seedbed_sim::disk::InodeId;
+use seedbed_machine::disk::InodeId;
 use syscalls::Errno;
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 //! As on Linux since 4.13, a failure is reported once through each open file that the inode had then, whichever of them
 //! was being synced. `syncfs` reports the failures of all inodes in the same way.
 
-use seedbed_sim::disk::{Content, Files as Disk, SyncScope};
+use seedbed_machine::disk::{Content, Files as Disk, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use super::sync_table::{Sync, Syncs};

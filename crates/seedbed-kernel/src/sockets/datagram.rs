@@ -21,7 +21,7 @@ pub enum Traffic {
         /// Its bytes.
         payload: Vec<u8>,
         /// What its socket has asked for.
-        options: seedbed_sim::SendOptions,
+        options: seedbed_machine::effects::SendOptions,
     },
     /// A call has staged something in the machine's TCP, and the host must report that.
     Staged,

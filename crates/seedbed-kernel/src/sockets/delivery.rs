@@ -4,8 +4,12 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use libc::{EPOLLERR, EPOLLIN};
-use seedbed_sim::prefetch::take_first;
-use seedbed_sim::{ClosedPort, Loss, Place, SendOptions, SplitMix64};
+use seedbed_format::log::Loss;
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::effects::SendOptions;
+use seedbed_machine::place::Place;
+use seedbed_machine::prefetch::take_first;
+use seedbed_machine::process::ClosedPort;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};

@@ -4,7 +4,8 @@
 
 use std::net::IpAddr;
 
-use seedbed_sim::{NameQuery, Port};
+use seedbed_machine::names::NameQuery;
+use seedbed_machine::port::Port;
 use simple_dns::{Packet, PacketFlag, RCODE};
 
 use super::address::{Endpoint, Protocol};

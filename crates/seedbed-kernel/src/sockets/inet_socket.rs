@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
-use seedbed_sim::streams::ConnectionId;
+use seedbed_machine::streams::ConnectionId;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_sim::SplitMix64;
-use seedbed_sim::prefetch::prefetch;
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::prefetch::prefetch;
 
 use crate::setup::Setup;
 use crate::state::object_id::ObjectId;

@@ -3,7 +3,7 @@
 use std::mem::replace;
 use std::ops::RangeInclusive;
 
-use seedbed_sim::streams::{Ends, Settings, Stack};
+use seedbed_machine::streams::{Ends, Settings, Stack};
 use syscalls::Errno;
 
 use super::address::{Name, Protocol};

@@ -4,7 +4,7 @@
 //! other leaves the kernel as [`Traffic`](super::Traffic). A broadcast or a multicast may do both.
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
-use seedbed_sim::SendError;
+use seedbed_format::schedule::SendError;
 use syscalls::Errno;
 
 use super::address::{Endpoint, Name, Protocol};

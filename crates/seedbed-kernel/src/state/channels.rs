@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use seedbed_sim::disk::InodeId;
+use seedbed_machine::disk::InodeId;
 use syscalls::Errno;
 
 use super::object_id::ObjectId;

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
-use seedbed_sim::SplitMix64;
-use seedbed_sim::disk::DATE;
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::disk::DATE;
 use syscalls::Errno;
 
 use crate::setup::Setup;

@@ -1,7 +1,7 @@
 //! The calls that fail with `EINTR` once a process has been stopped and continued, although no handler runs.
 
 use seedbed_format::VirtualTime;
-use seedbed_sim::Resumption;
+use seedbed_machine::port::Resumption;
 use syscalls::Errno;
 
 use super::table::{Thread, Wait};

@@ -2,8 +2,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seedbed_format::{NodeId, VirtualTime};
+use seedbed_machine::dice::SplitMix64;
+use seedbed_machine::port::Port;
 use seedbed_node::{micros, millis};
-use seedbed_sim::{Port, SplitMix64};
 use syscalls::{Errno, Sysno};
 
 use super::*;

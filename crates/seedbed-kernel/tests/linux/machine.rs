@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_kernel::{Answer, Errno, Host, Kernel, Memory, Role, Setup, Sysno};
-use seedbed_sim::disk::{Files, LoneDisk};
-use seedbed_sim::streams::SharedStack;
-use seedbed_sim::{Input, Port};
+use seedbed_machine::disk::{Files, LoneDisk};
+use seedbed_machine::port::Port;
+use seedbed_machine::process::Input;
+use seedbed_machine::streams::SharedStack;
 use socket2::{SockAddr, SockAddrStorage};
 
 /// The address of the node that the model runs.

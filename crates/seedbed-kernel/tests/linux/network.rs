@@ -3,7 +3,7 @@
 use libc::*;
 use seedbed_format::VirtualTime;
 use seedbed_kernel::{Answer, Errno, Setup, Sysno, Traffic};
-use seedbed_sim::Input;
+use seedbed_machine::process::Input;
 
 use crate::machine::{Machine, OWN, address, call, usual_setup};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use libc::*;
 use seedbed_format::VirtualTime;
 use seedbed_kernel::{Answer, Sysno};
+use seedbed_machine::process::Input;
 use seedbed_node::millis;
-use seedbed_sim::Input;
 
 use crate::machine::{Machine, OWN, address, call};
 

@@ -29,7 +29,7 @@ const COLD: [(&str, i64); 4] =
 impl Target {
     /// Seedbed's own crates, and libraries that it alone is likely to use, each with whether a failure may name one of its
     /// lines. Users never edit them, so one codegen unit each is cheapest, and the line tables of the rest only take space.
-    pub const HARNESS_CRATES: [(&str, bool); 12] = [
+    pub const HARNESS_CRATES: [(&str, bool); 13] = [
         ("addr2line", false),
         ("annotate-snippets", false),
         ("gimli", false),
@@ -38,6 +38,7 @@ impl Target {
         ("seedbed-format", false),
         ("seedbed-host", true),
         ("seedbed-kernel", false),
+        ("seedbed-machine", false),
         ("seedbed-node", true),
         ("seedbed-report", false),
         ("seedbed-runner", false),

@@ -135,7 +135,7 @@ impl Packets {
     fn has_ends_of(&self, datagram: &Datagram, receiver: Option<NodeId>) -> bool {
         let from = datagram.from;
         // At a home's NAT it names none because any member could yet take its port.
-        let is_known = |_: &NodeId| !crate::place::is_of_a_homes_nat(datagram.destination);
+        let is_known = |_: &NodeId| !seedbed_machine::place::is_of_a_homes_nat(datagram.destination);
         let Some(to) = datagram.to.or_else(|| receiver.filter(is_known)) else {
             return self.senders.contains(from) && self.receivers.listed().is_none() && self.pairs.is_empty();
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::handle::Sim;
 use crate::Launch;
-use crate::busy::BusyTime;
+use seedbed_machine::busy::BusyTime;
 
 impl<L: Launch> Sim<L> {
     /// Says whether the nodes that are declared from here on may never be idle, as one is that polls a socket without

@@ -1,10 +1,10 @@
 //! The scenario's own actions on the nodes' disks. Shrinking never removes these actions.
 
 use super::handle::Sim;
-use crate::disk::{Tree, assert_is_file_path};
-use crate::effects::Reliance;
 use crate::{DiskFault, Launch};
 use seedbed_format::NodeId;
+use seedbed_machine::disk::assert_is_file_path;
+use seedbed_machine::effects::Reliance;
 use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
@@ -24,21 +24,18 @@ impl<L: Launch> Sim<L> {
     /// What the node would read from this file now, synced or not. The node may be down.
     /// Symbolic links are not followed.
     pub fn read_file(&self, node: NodeId, path: &str) -> Option<Vec<u8>> {
-        self.look_at_disk(node, |tree| tree.read_file(path))
+        self.world.turns.processes.read_file(node, path, self.look_at_disk(node))
     }
 
     /// The path of every regular file on the node's disk.
     pub fn files(&self, node: NodeId) -> Vec<String> {
-        self.look_at_disk(node, Tree::file_paths)
+        self.world.turns.processes.file_paths(node, self.look_at_disk(node))
     }
 
-    fn look_at_disk<R>(&self, node: NodeId, look: impl FnOnce(&Tree) -> R) -> R {
+    /// Notes that the scenario does, and returns how many of the disk's operations have happened.
+    fn look_at_disk(&self, node: NodeId) -> u64 {
         self.world.has_read_nodes.set(true);
-        self.world
-            .turns
-            .processes
-            .disk(node)
-            .look_after(self.world.nodes[node.index()].disk.operations(), look)
+        self.world.nodes[node.index()].disk.operations()
     }
 
     /// Makes the node's writes to files fail with `ENOSPC` for this long, if they need more space.
@@ -48,9 +45,9 @@ impl<L: Launch> Sim<L> {
     pub fn fill_disk(&mut self, node: NodeId, duration: Duration) {
         note!(self, "fill_disk({node:?}, {duration:?})");
         self.refuse_if_too_late(node, Reliance::DiskSpace);
-        let was_full = self.world.turns.processes.disk(node).is_full(self.now());
+        let was_full = self.world.turns.processes.is_disk_full(node, self.now());
         self.disturb_disk(node, DiskFault::Full, duration);
-        if self.world.turns.processes.disk(node).is_full(self.now()) != was_full {
+        if self.world.turns.processes.is_disk_full(node, self.now()) != was_full {
             self.world.turns.note_disturbance(node);
         }
     }

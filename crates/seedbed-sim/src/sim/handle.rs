@@ -13,9 +13,7 @@ use seedbed_format::{
 use super::reached::Reached;
 use super::{missed_events, monitors, wait_names};
 use crate::dice::{Branch, Dice, follow};
-use crate::effects::Reliance;
 use crate::entries::Entries;
-use crate::process::Launch;
 use crate::prompter::Prompting;
 use crate::record::RecordKind;
 use crate::scenario::Stage;
@@ -24,6 +22,8 @@ use crate::survey::Surveyor;
 use crate::view::View;
 use crate::wording::{DebugWording, Wording};
 use crate::world::state::World;
+use seedbed_machine::effects::Reliance;
+use seedbed_machine::process::Launch;
 
 /// The run has ended; return this with `?`. Ignoring it cannot turn a failure into a pass.
 #[derive(Debug)]

@@ -2,11 +2,11 @@
 
 use super::Gate;
 use super::handle::Sim;
-use crate::effects::Reliance;
 use crate::world::{Lasts, Treatment, World};
 use crate::{Launch, Packets};
 use seedbed_format::NodeId;
 use seedbed_format::schedule::{Damage, Forgery, Impairment, Redeployment};
+use seedbed_machine::effects::Reliance;
 
 impl<L: Launch> Sim<L> {
     /// Damages matching datagrams. Among gates, this one takes a datagram as [`drop`](Self::drop) does.

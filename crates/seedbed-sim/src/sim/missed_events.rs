@@ -1,12 +1,12 @@
 //! The events from just before a wait began, which explain a wait that came too late.
 
-use crate::bytes::{Bytes, Span};
-use crate::message::decode;
 use crate::monitor::{Happening, Seen};
 use crate::record::{LogRecord, RecordKind};
 use crate::world::state::World;
 use seedbed_format::VirtualTime;
 use seedbed_format::log::Datagram;
+use seedbed_machine::bytes::{Bytes, Span};
+use seedbed_machine::encoding::decode;
 use seedbed_node::Message;
 
 /// The log forgets these events while a long wait goes on, so they are copied out first.

@@ -8,9 +8,9 @@ use crate::condition::times::Momentary;
 use crate::goals::trigger_of;
 use crate::interest::{Interest, Subscribers};
 use crate::monitor::{Monitor, Review, Seen};
-use crate::process::Launch;
 use rustc_hash::FxHashSet;
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
+use seedbed_machine::process::Launch;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
 //! Letting the world move on, one entry of the log at a time. `docs/internals/order.md` has the rules.
 
 use super::handle::{Outcome, Sim};
-use crate::process::Launch;
 use crate::view::View;
 use crate::world::search::recorder::Basis;
 use seedbed_format::{Conclusion, VirtualTime};
+use seedbed_machine::process::Launch;
 use std::time::Duration;
 
 /// The clock ends after 584 years, and whatever a node would do beyond that would never happen.

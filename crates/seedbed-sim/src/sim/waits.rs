@@ -6,9 +6,9 @@ use super::watches::Watch;
 use crate::condition::interface::Condition;
 use crate::halts::Awaited;
 use crate::interest::Interest;
-use crate::process::Launch;
 use crate::record::RecordKind;
 use seedbed_format::{Failure, Location, NodeId, VirtualTime};
+use seedbed_machine::process::Launch;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -105,7 +105,7 @@ impl<L: Launch> Sim<L> {
         let mut nodes: Vec<_> = (0..).map(NodeId).zip(world.nodes.iter()).collect();
         nodes.sort_by_key(|(node, state)| (!awaited.contains(node), state.latest_turn));
         let described = nodes.into_iter().filter_map(|(node, state)| {
-            let lines = world.turns.processes.describe_threads(node);
+            let lines = world.turns.processes.describe_threads(node, &mut *world.host);
             (!lines.is_empty()).then(|| format!("\nin {}:\n  {}", state.name, lines.join("\n  ")))
         });
         described.take(DESCRIBED_NODES_MAX).collect()

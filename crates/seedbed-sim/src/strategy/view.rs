@@ -2,8 +2,8 @@
 
 use crate::dice::{Branch, follow};
 use crate::faults::{Faults, Links};
-use crate::points::PointCounts;
 use seedbed_format::{EventId, Label, NodeId, VirtualTime};
+use seedbed_machine::points::PointCounts;
 use std::time::Duration;
 
 /// The present state of the run, as a strategy sees it. The simulator implements this trait, which will gain methods.

@@ -5,11 +5,12 @@ use super::nodes::waiting::Waiting;
 use super::scheduler::admitted::StepSource;
 use super::state::{Prompts, World};
 use crate::dice::{Branch, follow};
-use crate::process::Program;
 use crate::record::RecordKind;
 use seedbed_format::log::Loss;
 use seedbed_format::schedule::{Action, Impairment, Redeployment, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::messages::Order;
+use seedbed_machine::process::Program;
 use std::collections::VecDeque;
 
 impl World {
@@ -20,7 +21,8 @@ impl World {
         if let (Some(recorder), Some(program)) = (&mut self.recorder, &program) {
             recorder.note_program(node, program);
         }
-        self.turns.processes.add(program);
+        let program = program.map(|program| self.turns.processes.load(program));
+        self.turns.processes.tell(node, Order::Add(program));
         let stuck = &mut self.turns.stuck;
         stuck.may_stay_busy.extend(stuck.next_may_stay_busy.then_some(node));
         node
@@ -65,7 +67,7 @@ impl World {
 
     /// Takes away the node's memory, the rest of its turn and the inputs that wait for it.
     fn end_process(&mut self, node: NodeId, waiting: VecDeque<Waiting>) {
-        self.turns.processes.crash(node);
+        self.turns.processes.tell(node, Order::Crash);
         self.record_crash(node);
         let mut commands = Vec::new();
         for unfinished in self

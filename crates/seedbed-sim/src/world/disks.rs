@@ -2,9 +2,9 @@
 
 use super::state::World;
 use crate::DiskFault;
-use crate::disk::DiskUpdate;
 use crate::record::RecordKind;
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::disk::DiskUpdate;
 use std::time::Duration;
 
 impl World {
@@ -51,7 +51,8 @@ impl World {
 
     /// What the node's calendar reads.
     fn calendar(&self, node: NodeId) -> Duration {
-        let start = (crate::disk::DATE.as_nanos() as u64).saturating_add_signed(self.impairments.skew(node));
+        let start = (seedbed_machine::disk::DATE.as_nanos() as u64)
+            .saturating_add_signed(self.impairments.skew(node));
         Duration::from_nanos(start) + self.turns.processes.calendar_lead(node) + self.now().elapsed()
     }
 
@@ -66,7 +67,7 @@ impl World {
     /// Does that. Only what lies on the way to them is synced, so a later crash can still take the node's other writes.
     pub(super) fn install_awaited_files(&mut self, node: NodeId) {
         for (path, bytes) in std::mem::take(&mut self.nodes.disk(node).awaited_files) {
-            for inode in self.turns.processes.disk(node).unsettled_along(&path) {
+            for inode in self.turns.processes.unsettled_along(node, &path) {
                 self.turns.processes.update_disk(node, self.nodes.disk(node).flush_inode(inode));
             }
             self.turns.processes.update_disk(node, DiskUpdate::Provided(path, bytes, self.calendar(node)));

@@ -5,11 +5,11 @@ use super::nodes::Timer;
 use super::state::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::Branch;
-use crate::effects::{Effect, Reliance};
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::HandledEvent;
 use seedbed_format::{Conclusion, NodeId};
+use seedbed_machine::effects::{Effect, Reliance};
 
 impl World {
     /// Applies the turn's effects up to the next one that is logged, and says whether there was one.

@@ -2,10 +2,10 @@
 
 use super::state::{LateOutput, World};
 use super::turns::Handled;
-use crate::halts::Halts;
-use crate::port::Conditions;
-use crate::turn::Turn;
 use seedbed_format::NodeId;
+use seedbed_machine::halts::Halts;
+use seedbed_machine::port::Conditions;
+use seedbed_machine::turn::Turn;
 
 impl World {
     /// Runs the node of the open turn on to its next halt.

@@ -1,11 +1,12 @@
-//! [Prefetching](crate::prefetch) the datagrams that arrive next, and the nodes that they are for.
+//! [Prefetching](seedbed_machine::prefetch) the datagrams that arrive next, and the nodes that they are for.
 //!
 //! A datagram was last touched when it was sent, thousands of events ago. `journal/one-order.md` has the measurements.
 
 use super::state::World;
 use crate::Datagram;
-use crate::prefetch::{Depth, prefetch};
 use crate::queue::{LOOKAHEAD, Task};
+use seedbed_machine::messages::Hint;
+use seedbed_machine::prefetch::{Depth, prefetch};
 
 /// With fewer nodes, looking ahead costs more than it saves.
 const NODES_MIN: usize = 32;
@@ -47,7 +48,7 @@ impl World {
             if depth == Depth::Entry {
                 prefetch(&self.nodes[node.index()]);
             }
-            self.turns.processes.prefetch(node, depth);
+            self.turns.processes.prefetch(node, Hint::Turn(depth));
         }
     }
 }

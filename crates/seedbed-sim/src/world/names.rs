@@ -6,8 +6,9 @@
 use super::name_table::{Meaning, key};
 use super::network::unheard::Kind;
 use super::state::World;
-use crate::place::Families;
 use seedbed_format::{Conclusion, NodeId};
+use seedbed_machine::names::NameAnswer;
+use seedbed_machine::place::Families;
 use seedbed_node::{Context, Node};
 use simple_dns::rdata::{OPT, RData, TXT};
 use simple_dns::{CLASS, OPCODE, Packet, PacketFlag, RCODE, ResourceRecord};
@@ -17,13 +18,6 @@ use std::net::{IpAddr, SocketAddr};
 const LIFETIME: u32 = 60;
 /// The longest answer, unless the query offers more room.
 const ANSWER_MAX: u16 = 512;
-
-seedbed_node::kinds! {
-    /// The label of a query that a node's machine forwards to the [name server](crate::Sim::name_server).
-    NameQuery,
-    /// The label of that server's answers.
-    NameAnswer,
-}
 
 /// The server's code. It is given each query's answer in place of the query.
 pub(crate) struct NameServer;

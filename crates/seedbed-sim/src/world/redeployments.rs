@@ -6,6 +6,7 @@ use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use seedbed_format::schedule::{MachineChange, Redeployment};
 use seedbed_format::{Conclusion, EventId, NodeId};
+use seedbed_machine::messages::Order;
 use std::time::Duration;
 
 impl World {
@@ -43,7 +44,8 @@ impl World {
                     if let Some(recorder) = &mut self.recorder {
                         recorder.note_program(node, &program);
                     }
-                    self.turns.processes.replace_program(node, program);
+                    let program = self.turns.processes.load(program);
+                    self.turns.processes.tell(node, Order::ReplaceProgram(program));
                     self.timeline.record(
                         id,
                         None,

@@ -3,12 +3,12 @@
 //! Most addresses [tell](Origin) whom they were made for, and need no table. One of IPv6 is looked up by the IPv4
 //! address that it goes with, which a node has here even if it cannot use it.
 
-use crate::address;
-use crate::place::{self, Origin};
-use crate::place::{Families, Ipv6Addresses, Place};
 use seedbed_format::NodeId;
 use seedbed_format::log::Datagram;
 use seedbed_format::schedule::Forgery;
+use seedbed_machine::address;
+use seedbed_machine::place::{self, Origin};
+use seedbed_machine::place::{Families, Ipv6Addresses, Place};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};

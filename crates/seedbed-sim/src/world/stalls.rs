@@ -10,11 +10,12 @@ use super::state::World;
 use super::turns::{EffectIds, Handled, InputKind};
 use crate::Faults;
 use crate::dice::Branch;
-use crate::effects::StallReport;
 use crate::queue::Task;
 use crate::record::RecordKind;
 use crate::strategy::Move;
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::effects::StallReport;
+use seedbed_machine::messages::Order;
 
 impl World {
     /// Tells the nodes where to stall threads during the turn that is about to start.
@@ -34,7 +35,7 @@ impl World {
         for stall in &mut stalls {
             stall.duration = stall.duration.min(self.scheduler.allowance.longest);
         }
-        self.turns.processes.plan_stalls(stalls);
+        self.turns.processes.tell(handled.node, Order::PlanStalls(stalls));
     }
 
     /// Records the stalls of the turn that has just run, after its `earlier` effects. They have changed what the node's code did, even if a crash cuts them off.

@@ -17,17 +17,17 @@ use super::search::recorder::Recorder;
 use super::strategy_view::StrategyView;
 use super::usage::Usage;
 use super::{impairments, routes, streams, timeline, turns};
-use crate::bytes::Span;
 use crate::faults::{Faults, Links};
 use crate::halts::Awaited;
 use crate::host::Host;
 use crate::log::Log;
-use crate::process::Program;
 use crate::questions::Questions;
 use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::interface::{Move, Strategy};
 use crate::strategy::selection::idle;
+use seedbed_machine::bytes::Span;
+use seedbed_machine::process::Program;
 
 /// What a node has printed since a halt. No entry of its own comes before that.
 pub(crate) struct LateOutput {

@@ -5,9 +5,9 @@ use super::nodes::table::NodeTable;
 use super::scheduler::state::Scheduler;
 use super::turns::{Handled, InputKind};
 use crate::faults::{Faults, Links};
-use crate::points::PointCounts;
 use crate::strategy::view::{HandledEvent, HandledInput, Outgoing, PendingCommand, PendingTimer, RunView};
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::points::PointCounts;
 use std::time::Duration;
 
 pub(super) struct StrategyView<'a> {

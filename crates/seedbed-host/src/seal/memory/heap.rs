@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::ops::{Deref, Range};
 use std::ptr;
 
-use seedbed_sim::prefetch::prefetch;
+use seedbed_machine::prefetch::prefetch;
 
 use super::allocator_counters;
 use super::layout::{self, Stripes};

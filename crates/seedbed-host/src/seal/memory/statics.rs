@@ -12,7 +12,7 @@ use std::cell::{OnceCell, RefCell};
 use std::ffi::c_int;
 use std::ops::Range;
 
-use seedbed_sim::prefetch::prefetch;
+use seedbed_machine::prefetch::prefetch;
 
 use super::heap::Heap;
 use super::layout::{self, Region, without};

@@ -416,7 +416,7 @@ impl Source {
     }
 
     fn owner(&self) -> Owner {
-        const CRATES: [&str; 10] = [
+        const CRATES: [&str; 11] = [
             "",
             "std",
             "core",
@@ -426,6 +426,7 @@ impl Source {
             "seedbed_exec",
             "seedbed_host",
             "seedbed_kernel",
+            "seedbed_machine",
             "seedbed_sim",
         ];
         match self {
@@ -439,7 +440,8 @@ impl Source {
 
 /// Only a package's own folder counts, and none above it.
 fn is_file_of_plumbing(path: &str) -> bool {
-    const PACKAGES: [&str; 4] = ["seedbed-exec", "seedbed-host", "seedbed-kernel", "seedbed-sim"];
+    const PACKAGES: [&str; 5] =
+        ["seedbed-exec", "seedbed-host", "seedbed-kernel", "seedbed-machine", "seedbed-sim"];
     let folder = path.rsplit_once("/src/").and_then(|it| it.0.rsplit('/').next()).unwrap_or_default();
     let versioned =
         folder.rsplit_once('-').filter(|it| it.1.starts_with(char::is_numeric) && it.1.contains('.'));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, PROT_WRITE};
-use seedbed_sim::disk::{PAGE, SyncScope};
+use seedbed_machine::disk::{PAGE, SyncScope};
 use syscalls::Errno;
 
 use super::table::{Mapping, Sharing};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use libc::{PROT_NONE, PROT_WRITE};
-use seedbed_sim::disk::{Files as Disk, Inode, InodeId, PAGE};
+use seedbed_machine::disk::{Files as Disk, Inode, InodeId, PAGE};
 use syscalls::Errno;
 
 use crate::memory::{Memory, MemoryChange};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use libc::PROT_WRITE;
-use seedbed_sim::disk::Files as Disk;
+use seedbed_machine::disk::Files as Disk;
 use syscalls::Errno;
 
 use super::table::{Cache, Mapping, Mappings, Sharing, fill};

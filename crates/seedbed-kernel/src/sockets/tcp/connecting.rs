@@ -1,7 +1,7 @@
 //! Dialling, and ending a connection without closing its socket.
 
-use seedbed_sim::SendError;
-use seedbed_sim::streams::{Ends, Phase};
+use seedbed_format::schedule::SendError;
+use seedbed_machine::streams::{Ends, Phase};
 use syscalls::Errno;
 
 use super::state::{EVERY_EVENT, has_ended, is_handshaking};

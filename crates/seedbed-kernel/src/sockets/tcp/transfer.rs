@@ -3,7 +3,7 @@
 //! A call moves all the bytes that it can. A runtime takes a short one to mean that it must wait for the next edge.
 
 use libc::{MSG_ERRQUEUE, MSG_MORE, MSG_NOSIGNAL, MSG_OOB, MSG_PEEK, MSG_TRUNC, MSG_WAITALL, SOL_SOCKET};
-use seedbed_sim::streams::Phase;
+use seedbed_machine::streams::Phase;
 use syscalls::{Errno, Sysno};
 
 use super::state::is_handshaking;

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 pub use namespaces::isolated;
 use seedbed_format::NodeId;
 use seedbed_kernel::{Setup, Sysno};
-use seedbed_sim::{Families, Ipv6Addresses};
+use seedbed_machine::place::{Families, Ipv6Addresses};
 pub use wire::{Wire, carry, show};
 
 use crate::machine::{Machine, usual_setup};

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
 use libc::*;
-use seedbed_sim::Families;
+use seedbed_machine::place::Families;
 use socket2::Socket;
 use syscalls::{Sysno, syscall};
 

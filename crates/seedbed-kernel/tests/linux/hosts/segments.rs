@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use seedbed_format::VirtualTime;
 use seedbed_kernel::{Errno, Sysno};
-use seedbed_sim::Input;
-use seedbed_sim::streams::Segment;
+use seedbed_machine::process::Input;
+use seedbed_machine::streams::Segment;
 
 use super::wire::Packet;
 use super::{HOSTS, host_at};

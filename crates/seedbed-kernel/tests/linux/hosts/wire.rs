@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use seedbed_format::VirtualTime;
 use seedbed_kernel::Traffic;
-use seedbed_sim::{ClosedPort, Input};
+use seedbed_machine::process::{ClosedPort, Input};
 
 use super::namespaces::Namespace;
 use super::segments::Segments;
@@ -192,7 +192,7 @@ impl Side {
             Kind::Datagram => Input::Datagram { from, to, payload: &payload },
             _ => Input::PortClosed(ClosedPort { source: to, destination: from }, &payload),
         };
-        if kernel.begin(VirtualTime::ZERO, &input) == Some(seedbed_sim::Loss::Unreachable)
+        if kernel.begin(VirtualTime::ZERO, &input) == Some(seedbed_format::log::Loss::Unreachable)
             && neighbour.is_none()
         {
             payload.truncate(if to.is_ipv4() { RETURNED_MAX.0 } else { RETURNED_MAX.1 });

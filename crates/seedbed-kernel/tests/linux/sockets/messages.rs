@@ -41,7 +41,7 @@ fn pick_control(side: &mut Side, name: &[u8], length: usize) -> Vec<u8> {
     let sources = [Ipv4Addr::UNSPECIFIED, HOSTS[side.host].ip, Ipv4Addr::LOCALHOST, NOBODY];
     // The model refuses an interface that exists, but that the route does not use.
     let interfaces: &[i32] = match name.get(4..8).filter(|_| name.len() == size_of::<sockaddr_in>()) {
-        _ if FAMILIES.get() == seedbed_sim::Families::V6 => &[0, 0, 0, 9],
+        _ if FAMILIES.get() == seedbed_machine::place::Families::V6 => &[0, 0, 0, 9],
         Some([224 | 239, ..] | [255, ..]) => &[0, 1, 2, 9],
         Some([10 | 11 | 192, ..]) => &[0, 2, 2, 9],
         _ => &[0, 0, 0, 9],

@@ -256,7 +256,7 @@ macro_rules! subjects {
         $(
             #[test]
             fn $test() {
-                $(crate::hosts::FAMILIES.set(seedbed_sim::Families::$families);)?
+                $(crate::hosts::FAMILIES.set(seedbed_machine::place::Families::$families);)?
                 isolated(|| compare_across_hosts(SEEDS, &$subject.0, $subject.1));
             }
         )*

@@ -4,12 +4,13 @@ mod names;
 mod places;
 
 use super::handle::Sim;
-use crate::effects::Reliance;
-use crate::message::encode_command;
 use crate::sim::stepping::TIME_MAX;
 use crate::world::Basis;
 use crate::{Group, Launch, Program, Setup};
 use seedbed_format::{NodeId, Signal, VirtualTime};
+use seedbed_machine::effects::Reliance;
+use seedbed_machine::encoding::encode_command;
+use seedbed_machine::messages::Order;
 use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
@@ -43,7 +44,7 @@ impl<L: Launch> Sim<L> {
             note!(self, "set_up({node:?})");
             self.act(|world| world.provide_files(node, setup.files()));
         }
-        self.world.turns.processes.set_up(node, setup);
+        self.world.turns.processes.tell(node, Order::SetUp(setup));
     }
 
     fn start_program(&mut self, name: &str, program: Program) -> NodeId {

@@ -7,13 +7,13 @@ mod nat;
 
 use super::routes::Routes;
 use super::timeline::Timeline;
-use crate::address;
 use crate::faults::Faults;
 use crate::queue::Task;
 use crate::record::RecordKind;
 use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::{Impairment, MachineChange, Nat, NatKind, SendError};
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::address;
 use seedbed_node::Misconduct;
 use std::collections::BTreeMap;
 use std::mem::discriminant;

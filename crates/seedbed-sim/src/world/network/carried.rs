@@ -1,7 +1,7 @@
 //! The segments of TCP that are in flight, or have been lost and not yet handed back.
 
-use crate::streams::Segment;
 use seedbed_format::{NodeId, VirtualTime};
+use seedbed_machine::streams::Segment;
 
 /// What a flight of TCP has besides its datagram.
 pub(crate) struct Carried {

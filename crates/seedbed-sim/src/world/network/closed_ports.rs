@@ -5,8 +5,9 @@ use crate::dice::{Branch, follow};
 use crate::flights::Flight;
 use crate::queue::Task;
 use crate::world::timeline::Timeline;
-use crate::{ClosedPort, Datagram, Loss, address};
+use crate::{ClosedPort, Datagram, Loss};
 use seedbed_format::NodeId;
+use seedbed_machine::address;
 
 /// How much of the datagram an answer has room for, over IPv4 and over IPv6.
 const RETURNED_MAX: (usize, usize) = (520, 1184);

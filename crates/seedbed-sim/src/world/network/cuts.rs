@@ -1,7 +1,7 @@
 //! Partitions: every cut that there has been, and which of them are open.
 
-use crate::address::NODES_MAX;
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::address::NODES_MAX;
 
 pub(crate) struct Cut {
     pub id: EventId,

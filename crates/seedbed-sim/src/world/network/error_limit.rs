@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
 use super::order::LinkEnds;
-use crate::process::ClosedPort;
+use seedbed_machine::process::ClosedPort;
 
 /// A machine answers one peer this often, after a burst.
 const INTERVAL: Duration = Duration::from_secs(1);

@@ -36,7 +36,8 @@ impl Network {
                     routes.same_service(node, (datagram.to, datagram.destination), Some(datagram.from));
                 // It keeps its family, and has the form in which that node knows its address.
                 let known = SocketAddr::new(routes.address(node).ip(), like.port());
-                datagram.destination = if crate::address::unmapped(known) == like { known } else { like };
+                datagram.destination =
+                    if seedbed_machine::address::unmapped(known) == like { known } else { like };
                 datagram.to = Some(node);
             }
         }

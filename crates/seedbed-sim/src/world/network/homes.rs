@@ -5,16 +5,16 @@
 //! datagrams on their way there move to that member's link, and meet its loss, its latency and its gates.
 
 use super::state::Network;
-use crate::address;
 use crate::condition::pattern::Packets;
 use crate::dice::{Branch, follow};
-use crate::place::is_of_a_homes_nat;
 use crate::world::impairments::Impairments;
 use crate::world::routes::{Routes, TakenPort};
 use crate::world::timeline::Timeline;
 use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::address;
+use seedbed_machine::place::is_of_a_homes_nat;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The datagrams of one link that have moved to another.

@@ -5,9 +5,9 @@ use super::state::{Network, TICK};
 use crate::dice::{Branch, follow};
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::{Segment, SegmentKind};
 use crate::world::timeline::Timeline;
 use seedbed_format::streams::StreamFault;
+use seedbed_machine::streams::{Segment, SegmentKind};
 
 impl Network {
     /// Whether the flight repeats a segment. A strategy has had its say on the first, which may have had the same id.

@@ -18,12 +18,12 @@ use crate::dice::{Branch, follow};
 use crate::faults::{Faults, LinkQuality, Links};
 use crate::flights::{Flight, Flights};
 use crate::log_hash::fold;
-use crate::message::encode;
 use crate::queue::Task;
 use crate::record::{NO_NODE, RecordKind};
 use crate::world::impairments::Impairments;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
+use seedbed_machine::encoding::encode;
 
 /// The smallest step of virtual time.
 pub(crate) const TICK: Duration = Duration::from_nanos(1);

@@ -1,7 +1,7 @@
 //! The count of traffic that went nowhere.
 
-use crate::address;
 use seedbed_format::{NodeId, Unheard};
+use seedbed_machine::address;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;

@@ -4,12 +4,12 @@ use super::table::NodeTable;
 use super::timers::Timer;
 use super::waiting::Waiting;
 use crate::dice::{Branch, follow};
-use crate::port::Resumption;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use crate::world::timeline::Timeline;
 use crate::world::turns::InterruptedTurn;
 use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
+use seedbed_machine::port::Resumption;
 use std::collections::VecDeque;
 
 impl NodeTable {

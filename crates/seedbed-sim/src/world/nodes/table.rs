@@ -12,14 +12,14 @@ use super::past::Status;
 use super::stalled_thread::StalledThread;
 use super::timers::{Timer, Timers};
 use super::waiting::Waiting;
-use crate::address::NODES_MAX;
 use crate::dice::{Branch, follow};
-use crate::disk::DiskLog;
 use crate::log::Log;
-use crate::port::PowerOn;
 use crate::queue::{Due, Task};
 use crate::record::{COMMAND_TAG, RecordKind};
 use crate::world::timeline::Timeline;
+use seedbed_machine::address::NODES_MAX;
+use seedbed_machine::disk::DiskLog;
+use seedbed_machine::port::PowerOn;
 
 /// No node boots sooner than this after its crash, so even a clock that counts milliseconds has moved on.
 const RESTART_TIME: Duration = Duration::from_millis(1);
@@ -41,7 +41,7 @@ pub(crate) struct NodeState {
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
     /// What its next turn is told, if it has been paused since its last.
-    pub(super) resumption: Option<(crate::port::Resumption, VirtualTime)>,
+    pub(super) resumption: Option<(seedbed_machine::port::Resumption, VirtualTime)>,
     /// Whether this boot gets a turn at the end of each pause.
     pub(super) hears_resumptions: bool,
     /// The position at which the log ended when the scenario declared it.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
-use crate::effects::LineStep;
+use seedbed_machine::effects::LineStep;
 
 pub(crate) struct Line {
     pub bytes: Vec<u8>,

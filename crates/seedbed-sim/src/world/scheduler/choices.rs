@@ -3,13 +3,13 @@
 //! A run draws them from the seed and records them. A replay reads them from its schedule.
 
 use super::state::Scheduler;
-use crate::disk::{DiskUpdate, Operation, Reach, Survivors};
 use crate::record::{NO_NODE, RecordKind};
 use crate::world::network::Network;
 use crate::world::timeline::Timeline;
 use crate::{Dice, Faults};
 use seedbed_format::schedule::{Decision, KeptWrite};
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::disk::{DiskUpdate, Operation, Reach, Survivors};
 
 impl Scheduler {
     /// Decides whether the restart with this id ends only the node's process. Half do, while kills are allowed.

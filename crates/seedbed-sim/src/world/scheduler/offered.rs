@@ -6,7 +6,7 @@ use seedbed_format::schedule::{Decision, KeptWrite};
 use seedbed_format::search::Choice;
 use seedbed_format::{EventId, NodeId};
 
-use crate::disk::Operation;
+use seedbed_machine::disk::Operation;
 
 /// A search is told of no more options of one choice than this.
 pub(super) const OPTIONS_MAX: u64 = 10_000;

@@ -4,10 +4,10 @@
 //! whether anything there listens. So the world knows nothing of groups, and a send depends on no other node's state.
 
 use crate::Datagram;
-use crate::bytes::Span;
 use crate::dice::{Branch, follow};
 use crate::world::state::World;
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::bytes::Span;
 
 impl World {
     /// Sends a datagram, whose id is `send`, to every neighbour that has its family. The other parameters are those of [`World::send`].

@@ -10,9 +10,10 @@ use super::network::unheard::Kind;
 use super::routes::TakenPort;
 use super::state::World;
 use crate::dice::Branch;
-use crate::effects::Send;
-use crate::{Datagram, Loss, address};
+use crate::{Datagram, Loss};
 use seedbed_format::{Conclusion, EventId, NodeId};
+use seedbed_machine::address;
+use seedbed_machine::effects::Send;
 use std::net::SocketAddr;
 
 impl World {

@@ -1,16 +1,18 @@
 //! How a segment reaches a machine, and how its sender learns of that.
 
 use crate::dice::{Branch, follow};
-use crate::prefetch::prefetch;
 use crate::queue::{Due, StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::{Ends, Segment, SegmentKind};
 use crate::world::network::carried::Carried;
 use crate::world::state::World;
 use crate::world::turns::{Handled, InputKind};
 use crate::{Datagram, Loss};
 use seedbed_format::NodeId;
 use seedbed_format::streams::StreamNews;
+use seedbed_machine::messages::Hint;
+use seedbed_machine::prefetch::prefetch;
+use seedbed_machine::streams::{Ends, Segment, SegmentKind, StackCall};
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// A node learns of a flight by this time after its arrival, even if the flight that was to follow at once has not.
@@ -30,11 +32,9 @@ impl World {
             local = (self.routes.address(node).ip().to_canonical(), port).into();
         }
         let ends = Ends { local, remote, is_internal: false };
-        let (mut receipt, was_tracked) = (None, self.is_tracked(node, ends));
-        let has_news = self.run_stack(node, id, |stack| {
-            stack.receive(ends, &carried.segment);
-            receipt = stack.take_receipt();
-        });
+        let was_tracked = self.is_tracked(node, ends);
+        let has_news = self.run_stack(node, id, StackCall::Receive(ends, Cow::Borrowed(&carried.segment)));
+        let receipt = self.streams.output.receipt.take();
         if self.is_tracked(node, ends) != was_tracked {
             // The NAT has seen the connection begin or end, although nothing need leave in reply.
             self.address_segment(node, &Segment::new(ends, SegmentKind::Receipt, 0, None));
@@ -73,10 +73,9 @@ impl World {
                 Some(Some(carried)) => {
                     let Datagram { from, to, .. } = self.network.flight(slot).datagram;
                     for (node, hint) in [Some(from), to].into_iter().zip(carried.segment.hints) {
-                        match (node.and_then(|node| self.turns.processes.stack(node).as_ref()), hint) {
-                            (Some(stack), _) if ahead == 2 => prefetch(&**stack),
-                            (Some(stack), Some(connection)) => stack.borrow().prefetch(connection),
-                            _ => {}
+                        let hint = if ahead == 2 { Some(Hint::Stack) } else { hint.map(Hint::Connection) };
+                        if let Some((node, hint)) = node.zip(hint) {
+                            self.turns.processes.prefetch(node, hint);
                         }
                     }
                 }
@@ -104,15 +103,14 @@ impl World {
         // What has held a segment up does not hold up its acknowledgement too.
         let way_there = self.now() - sent;
         let way_back = way_there.min(self.network.latencies_between((receiver, sender)).end);
-        self.change_stack_from_afar(sender, id, StreamNews::Acknowledgement, |stack| {
-            if let Some(receipt) = &receipt {
-                stack.receive_receipt(segment.ends, receipt, way_back);
-            }
-            if !is_head && !receipt.is_some_and(|receipt| receipt.is_selective) {
-                // No id is delivered twice.
-                segment.repeats = Some(follow(id, Branch::Copy, 0));
-                stack.landed(segment, sent, Some(way_there + way_back));
-            }
-        });
+        let is_kept = is_head || receipt.as_ref().is_some_and(|receipt| receipt.is_selective);
+        // No id is delivered twice.
+        segment.repeats = Some(follow(id, Branch::Copy, 0));
+        let call = StackCall::Delivered {
+            ends: segment.ends,
+            receipt: receipt.as_ref().map(|receipt| (Cow::Borrowed(receipt), way_back)),
+            landed: (!is_kept).then_some((segment, sent, way_there + way_back)),
+        };
+        self.change_stack_from_afar(sender, id, StreamNews::Acknowledgement, call);
     }
 }

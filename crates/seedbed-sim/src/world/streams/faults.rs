@@ -4,11 +4,12 @@ use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::record::RecordKind;
 use crate::strategy::Move;
-use crate::streams::{SegmentKind, Stack};
 use crate::world::state::World;
 use seedbed_format::schedule::Fate;
 use seedbed_format::streams::{StreamFault, StreamNews};
 use seedbed_format::{EventId, NodeId};
+use seedbed_machine::messages::Order;
+use seedbed_machine::streams::{SegmentKind, StackCall};
 
 impl World {
     /// Applies those of the moves that are faults of a stream to a segment that has just left, and only one of each kind.
@@ -45,11 +46,9 @@ impl World {
         if fault == StreamFault::SmallBuffers {
             segment.has_small_buffers = true;
             self.streams.latest_shrinking = Some(id);
-            self.with_stack(node, |stack| stack.shrink_buffers(ends));
+            self.turns.processes.tell(node, Order::ShrinkBuffers(ends));
         } else {
-            self.change_stack_from_afar(node, id, StreamNews::Reset, |stack| {
-                _ = stack.reset(|it| it == ends)
-            });
+            self.change_stack_from_afar(node, id, StreamNews::Reset, StackCall::Reset(ends));
         }
     }
 
@@ -59,24 +58,26 @@ impl World {
         self.network.segments.end_small_buffers();
         self.streams.leaving.iter_mut().for_each(|leaving| leaving.segment.has_small_buffers = false);
         for node in (0..self.nodes.len() as u32).map(NodeId) {
-            if self.turns.processes.stack(node).is_some() {
+            if self.turns.processes.has_stack(node) {
                 let cause = follow(cause, Branch::End, 2);
-                self.change_stack_from_afar(node, cause, StreamNews::Acknowledgement, Stack::restore_buffers);
+                self.change_stack_from_afar(
+                    node,
+                    cause,
+                    StreamNews::Acknowledgement,
+                    StackCall::RestoreBuffers,
+                );
             }
         }
     }
 
     /// Resets the connections that `node` has with `peer`, and says whether there are any.
     pub fn reset_connections(&mut self, node: NodeId, peer: NodeId, id: EventId) -> bool {
-        let remotes = self.with_stack(node, |stack| stack.remotes());
+        let remotes = self.turns.processes.remotes(node);
         let is_with_peer = |remote: &_| self.routes.owner_over(*remote, true) == Some(peer);
         let remotes = Vec::from_iter(remotes.into_iter().filter(is_with_peer));
-        let mut has_any = false;
-        let reset = |stack: &mut Stack| {
-            has_any = stack
-                .reset(|ends| if ends.is_internal { node == peer } else { remotes.contains(&ends.remote) })
-        };
-        self.change_stack_from_afar(node, id, StreamNews::Reset, reset);
+        let call = StackCall::ResetPeer { remotes, is_itself: node == peer };
+        self.change_stack_from_afar(node, id, StreamNews::Reset, call);
+        let has_any = self.streams.output.has_reset;
         if has_any {
             self.timeline.log.occurrences.note(Faults::RESET, false);
         }

@@ -3,21 +3,15 @@
 use crate::dice::{Branch, follow, mix};
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
-use crate::streams::Stack;
 use crate::world::nodes::Waiting;
 use crate::world::state::World;
 use crate::world::turns::InputKind;
 use seedbed_format::streams::StreamNews;
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_machine::messages::Order;
+use seedbed_machine::streams::StackCall;
 
 impl World {
-    /// Lends out the stack of a node's machine.
-    pub(super) fn with_stack<R>(&mut self, node: NodeId, code: impl FnOnce(&mut Stack) -> R) -> R {
-        let stack = self.turns.processes.stack(node);
-        let stack = stack.get_or_insert_with(|| Stack::shared(node));
-        code(stack.borrow_mut().at(self.timeline.now()))
-    }
-
     pub(super) fn has_power(&self, node: NodeId) -> bool {
         self.nodes[node.index()].up || self.network.closed_ports.is_powered(node)
     }
@@ -34,25 +28,17 @@ impl World {
         let news = match task {
             StreamTask::Loss => {
                 let lost = Vec::from_iter(self.network.segments.take_lost(node));
-                let hand_back = |stack: &mut Stack| {
-                    for (segment, sent) in lost {
-                        match segment.is_forced {
-                            true => _ = stack.take_forced_reset(&segment),
-                            false => stack.landed(segment, sent, None),
-                        }
-                    }
-                };
-                self.run_stack(node, id, hand_back).then_some(StreamNews::Reset)
+                self.run_stack(node, id, StackCall::Lost(lost)).then_some(StreamNews::Reset)
             }
             StreamTask::Alarm => {
                 if self.streams.alarms.get(&node).is_none_or(|&time| time > self.now()) {
                     return;
                 }
                 self.streams.alarms.remove(&node);
-                self.run_stack(node, id, Stack::ring).then_some(StreamNews::Timer)
+                self.run_stack(node, id, StackCall::Ring).then_some(StreamNews::Timer)
             }
             // Another turn may have told the node already.
-            StreamTask::News(news) => self.with_stack(node, |stack| stack.news_count() > 0).then_some(news),
+            StreamTask::News(news) => self.turns.processes.has_stream_news(node).then_some(news),
         };
         if let Some(news) = news {
             self.give_stream_news(node, id, news);
@@ -73,27 +59,25 @@ impl World {
         node: NodeId,
         cause: EventId,
         news: StreamNews,
-        change: impl FnOnce(&mut Stack),
+        call: StackCall<'_>,
     ) {
         let id = follow(cause, Branch::News, u64::from(node.0) << 8 | news as u64);
-        if self.run_stack_with_ids(node, cause, id, change) {
+        if self.run_stack_with_ids(node, cause, id, call) {
             self.timeline.schedule(self.now(), id, Task::Stream(node, StreamTask::News(news)));
         }
     }
 
     /// Closes the sockets of a process that has ended.
     pub(in crate::world) fn close_streams(&mut self, node: NodeId, cause: EventId) {
-        if self.turns.processes.stack(node).is_some() {
-            self.run_stack(node, cause, Stack::end_process);
+        if self.turns.processes.has_stack(node) {
+            self.run_stack(node, cause, StackCall::EndProcess);
         }
     }
 
     /// Ends a machine's connections without a word to their peers.
     pub(in crate::world) fn forget_streams(&mut self, node: NodeId) {
-        if node.index() < self.nodes.len()
-            && let Some(stack) = self.turns.processes.stack(node)
-        {
-            stack.borrow_mut().clear();
+        if node.index() < self.nodes.len() {
+            self.turns.processes.tell(node, Order::ForgetConnections);
         }
     }
 

@@ -1,24 +1,19 @@
 //! How a segment leaves its machine.
 
-use super::Leaving;
+use super::{Leaving, Streams};
 use crate::dice::{Branch, follow, mix};
 use crate::record::{LogRecord, RecordKind};
-use crate::streams::{Ends, Segment, SegmentKind, Stack};
 use crate::world::sending::Departure;
 use crate::world::state::World;
 use crate::{Datagram, Faults, Loss};
 use seedbed_format::streams::TcpHeader;
 use seedbed_format::{EventId, Label, NodeId};
+use seedbed_machine::streams::{Ends, Segment, SegmentKind, StackCall};
 
 impl World {
     /// Lets a machine's stack take `cause`, and queues what it sends. Says whether the node has more to learn than before.
-    pub(super) fn run_stack(
-        &mut self,
-        node: NodeId,
-        cause: EventId,
-        change: impl FnOnce(&mut Stack),
-    ) -> bool {
-        self.run_stack_with_ids(node, cause, cause, change)
+    pub(super) fn run_stack(&mut self, node: NodeId, cause: EventId, call: StackCall<'_>) -> bool {
+        self.run_stack_with_ids(node, cause, cause, call)
     }
 
     /// The same, with ids that descend from `root`. No root may be used twice for one node.
@@ -27,49 +22,39 @@ impl World {
         node: NodeId,
         cause: EventId,
         root: EventId,
-        change: impl FnOnce(&mut Stack),
+        call: StackCall<'_>,
     ) -> bool {
-        let (has_news, segments, alarm) = self.with_stack(node, |stack| {
-            let before = stack.news_count();
-            change(stack);
-            (
-                stack.news_count() > before,
-                Vec::from_iter(std::iter::from_fn(|| stack.take_segment())),
-                stack.alarm(),
-            )
-        });
+        let Streams { output, leaving, .. } = &mut self.streams;
+        self.turns.processes.run_stack(node, self.timeline.now(), call, output);
         // Like a turn's effects, they are numbered for each peer.
         let mut peers = Vec::new();
-        for segment in segments.into_iter().filter(|segment| segment.kind != SegmentKind::Receipt) {
+        for segment in output.segments.drain(..).filter(|segment| segment.kind != SegmentKind::Receipt) {
             let peer = self.routes.made_for_over(segment.ends.remote, true).map_or(0, |peer| peer.0 + 1);
             let number = peers.iter().filter(|&&earlier| earlier == peer).count() as u64;
             peers.push(peer);
             let id = follow(root, Branch::Answer, mix(u64::from(node.0) << 32 | u64::from(peer), number));
             let id = segment.repeats.unwrap_or(id);
-            self.streams.leaving.push_back(Leaving { node, id, cause, event: cause, segment });
+            leaving.push_back(Leaving { node, id, cause, event: cause, segment });
         }
-        if let Some(time) = alarm {
+        if let Some(time) = output.alarm {
             self.set_stream_alarm(node, time, cause);
         }
-        has_news
+        self.streams.output.has_news
     }
 
     /// Lets a call take effect that the node has made while it handled `event`. Ids descend from `cause`.
     pub(in crate::world) fn commit_stream_call(&mut self, node: NodeId, event: EventId, cause: EventId) {
-        let (mut next, alarm) = self.with_stack(node, |stack| {
-            stack.commit();
-            (stack.take_segment(), stack.alarm())
-        });
-        while let Some(segment) = next {
+        let Streams { output, leaving, .. } = &mut self.streams;
+        self.turns.processes.run_stack(node, self.timeline.now(), StackCall::Commit, output);
+        for segment in output.segments.drain(..) {
             let id = self.turns.next_id(
                 cause,
                 Branch::Segment,
                 self.routes.made_for_over(segment.ends.remote, true),
             );
-            self.streams.leaving.push_back(Leaving { node, id, cause, event, segment });
-            next = self.with_stack(node, Stack::take_segment);
+            leaving.push_back(Leaving { node, id, cause, event, segment });
         }
-        if let Some(time) = alarm {
+        if let Some(time) = output.alarm {
             self.set_stream_alarm(node, time, cause);
         }
         self.send_next_segment();
@@ -87,10 +72,8 @@ impl World {
         };
         let Departure { datagram, receiver, inner_ports, expires, .. } = self.address_segment(node, &segment);
         if segment.is_forced && datagram.to.is_none() {
-            let has_it = |&member: &NodeId| {
-                let stack = self.turns.processes.stack(member).as_ref();
-                stack.is_some_and(|it| it.borrow().is_reset_by(&segment, datagram.source.ip()))
-            };
+            let has_it =
+                |&member: &NodeId| self.turns.processes.is_reset_by(member, &segment, datagram.source.ip());
             segment.member =
                 self.routes.rivals_for(datagram.destination).into_iter().flatten().copied().find(has_it);
         }
@@ -146,7 +129,7 @@ impl World {
     }
 
     /// Whether the node's NAT gives these ends the time of an established connection.
-    pub(super) fn is_tracked(&mut self, node: NodeId, ends: Ends) -> bool {
-        self.impairments.tracks_connections(node) && self.with_stack(node, |stack| stack.is_established(ends))
+    pub(super) fn is_tracked(&self, node: NodeId, ends: Ends) -> bool {
+        self.impairments.tracks_connections(node) && self.turns.processes.is_established(node, ends)
     }
 }

@@ -1,0 +1,61 @@
+//! What is measured of a node that runs without waiting, and how much of that is too much.
+
+use std::time::Duration;
+
+use seedbed_format::VirtualTime;
+use serde::{Deserialize, Serialize};
+
+/// A node may be busy for this long on end. One that stops has as long to calm down.
+pub const BUSY_MAX: Duration = Duration::from_secs(10);
+
+/// For how long threads have been suspended because they would not wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BusyTime {
+    pub total: Duration,
+    /// The part that they spent yielding or spinning. In the rest they made calls, which may well be work.
+    pub waiting: Duration,
+}
+
+impl BusyTime {
+    /// What one second may hold. Half a second of calls is 250,000 of them.
+    pub const BOUND: Self = Self { total: Duration::from_millis(500), waiting: Duration::from_millis(20) };
+
+    pub fn exceeds(self, bound: Self) -> bool {
+        self.total > bound.total || self.waiting > bound.waiting
+    }
+}
+
+impl std::ops::Add for BusyTime {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            total: self.total.saturating_add(other.total),
+            waiting: self.waiting.saturating_add(other.waiting),
+        }
+    }
+}
+
+impl std::iter::Sum for BusyTime {
+    fn sum<I: Iterator<Item = Self>>(times: I) -> Self {
+        times.fold(Self::default(), |sum, time| sum + time)
+    }
+}
+
+/// How busy a boot is and has been. A thread that has slept, synced or ended has left its loop, so its earlier time is left out.
+#[derive(Debug, Default)]
+pub struct Activity {
+    /// Whether any thread does not wait for a time, an input or another thread.
+    pub is_under_way: bool,
+    /// When each thread that has been busy last was.
+    pub last_busy: Vec<VirtualTime>,
+    /// Its threads' time in the present second of the clock, and in the one before.
+    pub seconds: [BusyTime; 2],
+}
+
+impl Activity {
+    /// The busy time of a second that is over the bound, if either is.
+    pub fn excess(&self, bound: BusyTime) -> Option<Duration> {
+        self.seconds.iter().find(|second| second.exceeds(bound)).map(|second| second.total)
+    }
+}

@@ -1,0 +1,177 @@
+//! What a node did in a turn.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+
+use seedbed_format::schedule::Stall;
+use seedbed_format::{EventId, Exit, Failure, Label, VirtualTime};
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{Bytes, Span};
+use crate::disk::log::{Reach, SyncScope};
+use crate::points::PointCounts;
+
+/// Something that a node did. Its spans lie in [`Effects::bytes`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Effect {
+    Send(Send),
+    /// Each boot numbers its own timers.
+    SetTimer {
+        number: u64,
+        deadline: VirtualTime,
+        token: u64,
+        peer: Option<SocketAddr>,
+    },
+    CancelTimer(u64),
+    /// An operation on the disk. Its name is what a story calls it.
+    Write {
+        name: Span,
+        reach: Reach,
+        /// What it needs of earlier operations, encoded.
+        needs: Span,
+    },
+    Sync {
+        token: u64,
+        scope: SyncScope,
+        can_fail: bool,
+    },
+    Emit(Span),
+    /// It is always the last.
+    Exit(Exit),
+    /// Its `main` has returned, and it may not exit.
+    Return,
+    Publish {
+        name: Span,
+        value: Span,
+        /// An encoded [`ValueType`](seedbed_node::ValueType).
+        value_type: Span,
+    },
+    Stall(StallReport),
+    Stray(SocketAddr),
+    Misplaced(SocketAddr),
+    UnknownName(Span),
+    /// Why the answer to a call may not be that of Linux.
+    Doubt(Span),
+    /// The oldest thing that a call has staged in the machine's TCP.
+    Staged,
+    UnfinishedLine {
+        stream: u8,
+        step: LineStep<Span>,
+    },
+}
+
+/// A datagram that a node has sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Send {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub label: Label,
+    pub payload: Span,
+    pub options: SendOptions,
+}
+
+/// What the socket of a datagram has asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendOptions {
+    /// Whether it gets [`Input::PortClosed`](crate::process::Input::PortClosed) if the receiver refuses the datagram.
+    pub wants_errors: bool,
+    /// The time to live. Without one, any path is short enough.
+    pub hops: Option<u8>,
+}
+
+/// A planned stall that has taken effect.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StallReport {
+    /// The event for whose turn it was planned.
+    pub event: EventId,
+    pub stall: Stall,
+    pub thread: u32,
+    pub name: Span,
+    pub backtrace: Span,
+}
+
+/// What the answer to a node's call may depend on, and the scenario can change.
+#[derive(Clone, Copy)]
+pub enum Reliance {
+    Calendar,
+    /// Any clock, the calendar included.
+    Clock,
+    DiskContents,
+    DiskSpace,
+    SendError,
+}
+
+/// What came of a turn.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Effects {
+    /// In the order in which the node made them.
+    pub list: Vec<Effect>,
+    pub bytes: Bytes,
+    /// For each [`Reliance`], how many effects came before the latest such call.
+    reliances: [Cell<Option<usize>>; 5],
+    /// Why the input is lost, if it was a datagram that nothing in the node receives.
+    pub refusal: Option<seedbed_format::log::Loss>,
+    /// Whether the node has halted, so that more effects may follow.
+    pub is_halted: bool,
+    /// For how long it has been busy since it was last idle, or zero if it is idle.
+    pub busy_time: std::time::Duration,
+    /// Whether the boot, whose first turn this is, gets a turn at the end of each pause.
+    pub hears_resumptions: bool,
+    pub points: PointCounts,
+    /// Those of its sockets, if they have changed.
+    pub udp_ports: Option<Vec<u16>>,
+    /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
+    pub unread_since: Option<VirtualTime>,
+    /// Why the node's code stopped after its last effect, if it did not return.
+    #[serde(with = "seedbed_format::encoding::tagged")]
+    pub failure: Option<Box<Failure>>,
+}
+
+impl Effects {
+    #[inline]
+    pub fn note_reliance(&self, what: Reliance) {
+        self.reliances[what as usize].set(Some(self.list.len()));
+    }
+
+    /// Whether there was such a call after the first so many effects.
+    pub fn rely_after(&self, count: usize, what: Reliance) -> bool {
+        self.reliances[what as usize].get() >= Some(count)
+    }
+
+    pub fn has_exited(&self) -> bool {
+        matches!(self.list.last(), Some(Effect::Exit(_)))
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.list.clear();
+        self.bytes.clear();
+        self.reliances = Default::default();
+        (self.hears_resumptions, self.is_halted) = (false, false);
+        (self.refusal, self.points, self.failure) = (None, PointCounts::NONE, None);
+        (self.unread_since, self.busy_time, self.udp_ports) = Default::default();
+    }
+}
+
+/// What becomes of a line that an executable has begun.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LineStep<Bytes> {
+    /// With `is_event`, the node would emit it as a `String`. Otherwise only its adapter can tell what it means.
+    Grows {
+        by: Bytes,
+        is_event: bool,
+    },
+    /// The process is ending, and the node's next events are made of it.
+    IsHeardAsItStands,
+    Ends,
+}
+
+impl<Bytes> LineStep<Bytes> {
+    pub fn map<Other>(self, change: impl FnOnce(Bytes) -> Other) -> LineStep<Other> {
+        match self {
+            Self::Grows { by, is_event } => LineStep::Grows { by: change(by), is_event },
+            Self::IsHeardAsItStands => LineStep::IsHeardAsItStands,
+            Self::Ends => LineStep::Ends,
+        }
+    }
+}

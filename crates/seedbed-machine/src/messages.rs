@@ -1,0 +1,103 @@
+//! What the world can tell or ask a node's machine between two turns, and the answers. All of it can travel as bytes.
+
+use std::borrow::Cow;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use seedbed_format::schedule::Stall;
+use seedbed_format::{Failure, Signal, VirtualTime};
+use serde::{Deserialize, Serialize};
+
+use crate::busy::BusyTime;
+use crate::disk::{DiskUpdate, InodeId};
+use crate::prefetch::Depth;
+use crate::process::Program;
+use crate::setup::Setup;
+use crate::streams::{ConnectionId, Ends, Segment};
+
+/// Stands for the function that boots a program. See [`Nodes::add_code`](crate::nodes::Nodes::add_code).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CodeId(pub(crate) usize);
+
+/// A change that has no answer.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// Adds the node, which has the next number. One that the schedule leaves out has no program.
+    Add(Option<Program<CodeId>>),
+    /// Makes its later boots run this program, with the setup that it has.
+    ReplaceProgram(Program<CodeId>),
+    /// Changes what its later boots are given.
+    SetUp(Setup),
+    /// Has the turn that is posted next count its points, and stall threads at these.
+    PlanStalls(Vec<Stall>),
+    /// Ends its boot.
+    Crash,
+    /// Tells its disk what the world has decided.
+    Disk(DiskUpdate),
+    /// Gives the smallest buffers to its connection with these ends.
+    ShrinkBuffers(Ends),
+    /// Ends its connections without a word to their peers.
+    ForgetConnections,
+}
+
+/// A question that changes nothing. Each has a method of `dyn` [`Nodes`](crate::nodes::Nodes), which says what it means.
+#[derive(Serialize, Deserialize)]
+pub enum Question<'a> {
+    MayBeDeadlocked,
+    WouldDieOf(Signal),
+    CalendarLead,
+    LiveBytes,
+    IsDiskFull(VirtualTime),
+    UnsettledAlong(&'a str),
+    ReadFile { path: &'a str, operations: u64 },
+    FilePaths { operations: u64 },
+    HasStack,
+    HasStreamNews,
+    Remotes,
+    IsEstablished(Ends),
+    IsResetBy(Cow<'a, Segment>, IpAddr),
+}
+
+/// A question for which the node's code may be run or inspected, apart from the run. Each has such a method too.
+#[derive(Serialize, Deserialize)]
+pub enum Inquiry<'a> {
+    Fate(Option<BusyTime>),
+    LastLine { stream: u8, line: &'a [u8] },
+    Threads,
+}
+
+/// The answer to either.
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Whether(bool),
+    Count(usize),
+    Time(Duration),
+    Inodes(Vec<InodeId>),
+    Contents(Option<Vec<u8>>),
+    Lines(Vec<String>),
+    Addresses(Vec<SocketAddr>),
+    Fate(Fate),
+    Events(Result<Vec<Vec<u8>>, String>),
+}
+
+/// What becomes of a boot that nothing reaches from outside any more.
+#[derive(Serialize, Deserialize)]
+pub enum Fate {
+    /// It calms down or ends, and has no deadlock.
+    Idles,
+    /// It does not calm down.
+    StaysBusy,
+    /// It has ended its process just after a second with this much busy time.
+    EndedBusy(Duration),
+    /// Why it cannot be told whether it has a deadlock, in words that follow its name.
+    Unknown(String),
+    Fails(#[serde(with = "seedbed_format::encoding::tagged")] Box<Failure>),
+}
+
+/// What will probably be needed soon. See [`prefetch`](crate::prefetch).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Hint {
+    Turn(Depth),
+    Stack,
+    Connection(ConnectionId),
+}

@@ -1,21 +1,14 @@
-# AA32. The correct reference node was red in all three whole nights. None has run since the fixes, and QL3's isolated group can still form
+# AA32. No whole night of the reference node has been green
 
 Status: open
 
 Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
 
-- **Class:** Wrong failure
-- **Trigger:** Plain use
-- **Fix tried, or shown impossible:** Each case was fixed
-- **Left to try:** Run the night
-- **Evidence:** Read
+**How it showed.** Three whole nights of 0.4.0 had eleven failures, and each was fixed. The night of 0.5.0 had one in 60,000 runs, which was [a bug of the node](MF1-stale-bucket-ends-lookup.md).
 
-No fix has been tried yet.
+**An option that lost.** [QL3](QL3-recall-once-a-night.md)'s isolated group can still form, and lasts until a refresh. So it was proposed to judge recall only once a refresh period has passed since the faults.
+That is 45 s for the reference node, and most runs end 18 s after their last fault begins. Only the shape `long` would have judged recall. The one true catch of that night was in a run of 60 s, and would have been lost. No run of it failed for such a group, so the rule is unchanged.
 
-On a2cb95d7, the first four fiftieths of each table of the night passed on a local cluster, untuned: 4,800 runs of 60,000. The rest has not run.
+**What is left.** A whole night with that bug mended. A hundredth of one passed, on fresh seeds.
 
-With the fixes of BN4, FR2, FR3 and BQ2 to BQ4, these fresh runs passed: 8,000 of the default mix, 400 of 50 to 90 nodes, and 200 hostile ones of 50 to 149. Those fixes change what each seed gives,
-so a night of an earlier commit says nothing of them.
-
-Just before the fix of BU5, three fiftieths passed, which is 3,600 runs. That night was then stopped, so no whole one has run. [BU5](BU5-lists-of-five-forms.md) has since changed what most seeds give.
-After it, 1,100 fresh runs of the default mix passed, and the 3,150 of [K36](K36-too-few-runs.md).
+No case: a night takes 62 core-hours.

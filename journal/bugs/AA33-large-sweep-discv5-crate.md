@@ -1,6 +1,6 @@
 # AA33. A large sweep of the `discv5` crate can be red for a known defect under an unlisted group, such as `24ebdecd1e`
 
-Status: open
+Status: limit
 
 **Found by** a reader of the project's journal of bugs and its manual, a model.
 
@@ -29,3 +29,9 @@ Class: wrong failure.
 
 No fix was built for what is left, since the crate's log does not say which of two equal pings has which id. In 1,400 more runs of `network`, `lighthouse`, `reth` and `mixed` with the list, it did not show.
 The one unlisted group was [HK2](HK2-full-socket-is-blamed.md), which is no defect of the crate.
+
+**Seed 521** of 0.5.0 is one more, under `d2a5bb8106`. A late opener makes n26 drop its session with n12, which fails n26's request under the listed group. n26 then challenges both copies of n12's own request,
+which fails under this one. Listing it would hide any request that fails as a message arrives.
+
+**Why it is a limit.** Each round of new phrases was followed by another unlisted symptom, so no more are added. `suites/sigp-repaired.toml` runs the crate with its defects repaired and no list, where
+no known defect can show. See [the journal](../repaired-crate.md). With the list, 2,000 fresh seeds of the unchanged crate were green.

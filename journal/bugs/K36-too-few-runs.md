@@ -1,6 +1,6 @@
 # K36. Rare false alarms remain. JD3's `47cf0ce987` and `7d4be1a187` were never traced
 
-Status: open
+Status: limit
 
 **Found by** a reading of the project's own journal and history.
 
@@ -45,15 +45,7 @@ runs = [
 
 **Test.** None can stand for it. CI runs 16 seeds for each hazard, in `examples/larkspur/tests/scenarios/kit.rs`.
 
-## What is left
-
-Found in 0.4.0 by a reader of the project's journal of bugs and its manual.
-
-- **Class:** Wrong failure
-- **Trigger:** Rare
-- **Fix tried, or shown impossible:** Partly
-- **Left to try:** Sweep the faults that are off by default
-- **Evidence:** Read
+## Later sweeps
 
 820 runs of the `discv5` crate with two workers and `preempt` had neither group. They had one other false alarm, [FK1](FK1-stall-between-two-parts.md).
 700 runs of the reference node passed with `failed_send`, `nat`, `rebind`, `swap_addresses`, `map_address`, `kill`, `mtu` and the hostile faults all added.
@@ -62,4 +54,12 @@ A further look found six false alarms, which are now fixed: [GK1](GK1-late-tappe
 300 with Lighthouse's settings. JD3's two groups did not show in 745 more runs with two workers and `preempt`.
 
 With the faults that are off by default all added, the reference node then passed 3,000 runs of the default mix and 150 of 50 to 90 nodes. The `discv5` crate had 600 such runs, with two workers and `preempt`.
-Neither of JD3's groups showed, so they cannot be traced. One other false alarm did, [HK3](HK3-peer-stored-during-the-start.md), which is fixed. [HK2](HK2-full-socket-is-blamed.md) is open.
+Neither of JD3's groups showed, so they cannot be traced. One other false alarm did, [HK3](HK3-peer-stored-during-the-start.md), which is fixed. [HK2](HK2-full-socket-is-blamed.md) was another.
+
+The [repaired crate](../repaired-crate.md) had two more false alarms in 2,300 runs, which are fixed. It then passed 5,700 fresh runs with no list. Of those, 1,300 had two workers and `preempt`, and 600 of them every other hazard too.
+
+**JD3's two groups are closed as not reproducible.** They have not shown in over 3,400 runs with two workers and `preempt`.
+
+**Why it is a limit.** No number of runs shows that no false alarm is left.
+
+No case: none is known.

@@ -15,7 +15,7 @@ These runs had every other repair, and no faults.
 | 317 nodes, that seed | 80 | 35 | 99 | 96 |
 | 100 nodes, seeds 1 to 4 | 93 to 99 | 72 | 98 | 95 |
 
-Seed 1 has the same symptom, and was not run again with the repair.
+The whole `storm` with seed 1 passes on the repaired crate. The other shows within `duration=7s`.
 
 **Fix.** The entry is for `storm` alone, and only for a batch that returned at least ten nodes. That is still wider than the defect, so test a change to lookups on the repaired crate.
 Naming the cause in the message was not built: in a large network, lookups that succeed get such answers too.

@@ -41,7 +41,7 @@ fn a_lookup_may_not_spend_anothers_requests_on_a_dead_node() {
 }
 
 #[test]
-#[ignore = "AA33 is open"]
+#[ignore = "AA33 is a limit"]
 fn a_nodes_own_ping_does_not_split_the_group_of_a_commanded_one_that_stays_unsent() {
     let mut fixture = Fixture::with(Check::RequestEndsOnce, TAPPED);
     fixture.handshake(ADA, BOB);

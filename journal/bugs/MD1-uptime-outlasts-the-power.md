@@ -13,4 +13,4 @@ Everything that shows the uptime reads one origin. A machine that never loses po
 
 A suspension would need a second origin in `Clocks`, and a second reading in the mailbox from which executables read their clocks. The kernel's other readers already name the clock that Linux uses.
 
-**Test.** `uptime::only_a_loss_of_power_starts_the_uptime_again` in the canaries, on drawn sequences of stops.
+**Test.** `uptime::only_a_loss_of_power_starts_the_uptime_again` in the canaries, on drawn sequences of stops. For executables, `the_uptime_starts_again_after_a_crash_and_runs_on_after_a_kill`.

@@ -22,6 +22,7 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <sys/time.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -597,7 +598,7 @@ static const struct { const char *name; void (*run)(void); } cases[] = {
   CASE(endless_timeout), CASE(lower_limit), CASE(old_time), CASE(no_more_threads), CASE(give_up), CASE(insist),
   CASE(pass_signal_on), CASE(explain), CASE(approximations), CASE(hear_hangup), CASE(main_steps), CASE(reserve), CASE(fill),
   CASE(read_after_line), CASE(crash_in_thread), CASE(crash_and_wait), CASE(crash_slowly),
-  CASE(populate),
+  CASE(populate), CASE(uptimes),
 };
 
 int main(void) {

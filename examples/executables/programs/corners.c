@@ -85,6 +85,17 @@ static void uptime(void) {
   printf("%d %d\n", readings[0] < readings[1], readings[1] < readings[2]);
 }
 
+// The whole seconds of the uptime, from each thing that shows it.
+static void uptimes(void) {
+  struct sysinfo info;
+  double from_file = 0;
+  FILE *file = fopen("/proc/uptime", "r");
+  if (sysinfo(&info) || fscanf(file, "%lf", &from_file) != 1 || fclose(file)) abort();
+  long second = 1000000000;
+  printf("%ld %ld %ld %ld %ld\n", nanos(CLOCK_MONOTONIC) / second, nanos(CLOCK_MONOTONIC_COARSE) / second,
+         nanos(CLOCK_BOOTTIME) / second, info.uptime, (long)from_file);
+}
+
 static void lease(void) {
   struct timespec start, end;
   clock_gettime(CLOCK_MONOTONIC, &start);

@@ -39,6 +39,29 @@ fn a_crash_can_lose_what_is_not_synced_and_a_kill_cannot(sim: &mut Sim<Lines>) -
     sim.check_eq("a new disk has only the image", notes.as_str(), "[absent]")
 }
 
+fn uptime(sim: &mut Sim<Lines>, node: NodeId) -> Outcome<u64> {
+    let all = Vec::from_iter(ask(sim, node, "uptimes")?.split(' ').map(|it| it.parse::<u64>().unwrap()));
+    sim.check("all show one uptime", all.iter().all(|it| it.abs_diff(all[0]) <= 1))?;
+    Ok(all[0])
+}
+
+#[seedbed::test(seeds = 6)]
+fn the_uptime_starts_again_after_a_crash_and_runs_on_after_a_kill(sim: &mut Sim<Lines>) -> Outcome {
+    for image in ["c", "static-c"] {
+        let node = sim.start(image, program(image));
+        let mut before = uptime(sim, node)?;
+        for crashes in [false, true, false, true, true] {
+            (if crashes { Sim::crash } else { Sim::kill })(sim, node);
+            sim.run_for(secs(100))?;
+            sim.restart(node);
+            let expected = if crashes { 5..=60 } else { before + 100..=before + 101 };
+            before = uptime(sim, node)?;
+            sim.check("the uptime follows the power", expected.contains(&before))?;
+        }
+    }
+    Ok(())
+}
+
 #[seedbed::test(seeds = 2)]
 fn a_signal_waits_for_the_end_of_a_pause(sim: &mut Sim<Lines>) -> Outcome {
     let (ada, bob) = (sim.start("ada", program("c")), sim.start("bob", program("static-c")));

@@ -30,6 +30,7 @@ mod goroutines;
 mod images;
 mod instructions;
 mod last_words;
+mod lasting_waits;
 mod lines;
 mod loader;
 mod mailbox;

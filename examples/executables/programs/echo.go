@@ -87,6 +87,9 @@ func follow(steps string) {
 			for range time.Tick(time.Second) {
 				runtime.GC()
 			}
+		case 'd':
+			descend(500)
+			continue
 		case 'q':
 			for count := 0; count < 30; count++ {
 				go func() {
@@ -101,6 +104,17 @@ func follow(steps string) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// Grows the stack, so that the collector will move it, and leaves pointers into it behind.
+//
+//go:noinline
+func descend(depth int) int {
+	pointers := [8]*int{&depth, &depth, &depth, &depth, &depth, &depth, &depth, &depth}
+	if depth == 0 {
+		return 0
+	}
+	return descend(depth-1) + *pointers[depth%8]
 }
 
 func serve(socket *net.UDPConn, slots [4]chan bool) {

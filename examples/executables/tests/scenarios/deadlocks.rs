@@ -239,6 +239,20 @@ fn a_goroutines_wait_for_a_mutex_must_end() {
     }
 }
 
+#[test]
+#[cfg_attr(not(has_go), ignore = "Go is not installed")]
+fn a_goroutines_wait_does_not_end_when_the_collector_moves_its_stack() {
+    for go in ["go", "stripped-go"] {
+        expect(&[
+            (go, "ada/g", ".", UNKNOWN),
+            (go, "adb/bda/g", ".", UNKNOWN),
+            (go, "rdw/g", ".", UNKNOWN),
+            (go, "azA/.da/g", ".", PASS),
+            (go, "q/g", ".", PASS),
+        ]);
+    }
+}
+
 pub fn conclusion(runner: &mut Runner, image: &str, steps: &str, own: &str) -> String {
     let run = run("all_take_locks", &[("image", image), ("steps", steps), ("own", own)]);
     format!("{:?}", attempt(runner, &run).map(|(ending, _)| ending.conclusion))

@@ -87,10 +87,9 @@ impl Args {
             _ => Source::of_this_command(),
         };
         let second = if self.discv5 { "seedbed-sigp" } else { "seedbed-node" };
-        let ours = [
-            ("seedbed", source.arguments("seedbed")?, true),
-            (second, source.arguments(second)?, self.discv5),
-        ];
+        let mut seedbed = source.arguments("seedbed")?;
+        seedbed.extend((!self.discv5).then(|| "--no-default-features".into()));
+        let ours = [("seedbed", seedbed, true), (second, source.arguments(second)?, self.discv5)];
         let manifests = [package.manifest_path.clone(), package.workspace_root.join("Cargo.toml")];
         let texts = [fs::read_to_string(&manifests[0])?, fs::read_to_string(&manifests[1])?];
         let (manifest, others) = (texts[0].parse()?, if self.discv5 { &DISCV5_CRATES[..] } else { &[] });

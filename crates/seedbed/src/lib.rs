@@ -45,6 +45,7 @@
 
 #![forbid(unsafe_code)]
 
+#[cfg(feature = "discovery")]
 pub mod discovery;
 #[doc(hidden)]
 pub mod harness;

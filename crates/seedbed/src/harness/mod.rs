@@ -19,7 +19,6 @@ use seedbed_format::{Artifact, Parameter, Plan, Seeds, Series, Strategy, Trace};
 use seedbed_report::{ObjectionKind, Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options, RunNews, Runner, command_of_this_test};
 
-use crate::discovery::Network;
 use environment::Environment;
 use examples::Examples;
 use red::{Red, warn};
@@ -55,9 +54,16 @@ pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> 
 
 /// The wall limit of a scenario that names none, if it is not the usual one. The stock scenario takes up to 500 nodes, and a
 /// run of that size needs minutes.
+#[cfg(feature = "discovery")]
 pub fn usual_wall_limit(parameters: &[Parameter]) -> Option<Duration> {
     let is_declared = |stock: &Parameter| parameters.iter().any(|own| own.name == stock.name);
-    Network::STOCK.parameters().iter().all(is_declared).then_some(Duration::from_secs(300))
+    crate::discovery::Network::STOCK.parameters().iter().all(is_declared).then_some(Duration::from_secs(300))
+}
+
+/// Only the stock scenario has a wall limit that is not the usual one.
+#[cfg(not(feature = "discovery"))]
+pub fn usual_wall_limit(_: &[Parameter]) -> Option<Duration> {
+    None
 }
 
 impl Test {

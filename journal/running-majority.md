@@ -26,7 +26,7 @@ Trusting the disk is no option: a coordinator with an old or empty disk must cat
 
 1. **Running peers hold.** Build them, and delete retirement for five.
 2. **The mark as proposed fails.** It proves that the disk is this machine's latest, and not that this machine is still the coordinator. So a restart of all beside a dead one keeps today's rule.
-3. **The mark holds with witnesses:** a majority must still know its incarnation as the latest, and one of them must be running. Build that, for three and five. It narrows one promise, [as said below](#what-the-witnessed-mark-costs).
+3. **The mark nearly holds with witnesses:** a majority must still know its incarnation as the latest, and one of them must be running. But it has [one counterexample](#what-the-witnessed-mark-costs) that today's rule survives, and a fault may cost time but never a saved verdict. So do not build it unless that case is closed. Its design stays below.
 4. **Retirement stays for three,** where nothing else lets a machine reboot beside a dead one.
 
 ## The model

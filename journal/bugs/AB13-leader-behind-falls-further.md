@@ -19,4 +19,4 @@ The same benchmark, `crowd`, offered 32,000 verdicts a second from twenty sweeps
 
 Each was one trial, over loopback, on a busy machine.
 
-**Test.** There is no expected failure, since no load is known that makes it fail now. There was no time for a further attempt.
+No case: the two loads above were tried, and neither makes it fail now.

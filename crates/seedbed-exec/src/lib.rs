@@ -25,6 +25,7 @@ mod deadlocks;
 #[cfg(feature = "discv5")]
 pub mod discv5;
 mod executable;
+mod futex_calls;
 mod futex_waits;
 mod goroutines;
 mod images;

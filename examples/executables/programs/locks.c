@@ -5,7 +5,7 @@ static pthread_rwlock_t table = PTHREAD_RWLOCK_INITIALIZER;
 static pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
 static pthread_t followers[8];
 static pthread_once_t once = PTHREAD_ONCE_INIT;
-static sem_t never_posted;
+static sem_t never_posted, jobs;
 
 // A lock of the program's own, which guards its process id where glibc's mutex has its owner.
 static struct { int word, unused, pid, users, kind; } own;
@@ -27,6 +27,12 @@ static void *follow(void *steps) {
 #endif
     case 'i': pthread_once(&once, lock_first); break;
     case 'e': sem_init(&never_posted, 0, 0), sem_wait(&never_posted); break;
+    case 'E': for (;;) sem_wait(&jobs);
+    case 'U': sem_post(&jobs), _exit(0);
+    case 'V': pthread_mutex_unlock(locks), _exit(0);
+    case 'R': pthread_rwlock_unlock(&table); break;
+    case '*': step = (char *)steps + strspn(steps, "Pz.") - 1; break;
+    case 'z': sleep(1); break;
     case 'c': pthread_cond_wait(&condition, &locks[1]); break;
     case 'n': pthread_cond_signal(&condition); break;
     case 'k': for (signal(SIGUSR1, ignore);; usleep(100000)) pthread_kill(*followers, SIGUSR1);
@@ -52,6 +58,7 @@ static void *follow(void *steps) {
 // Slashes separate the steps of the threads.
 static void lock_steps(void) {
   int count = 0;
+  sem_init(&jobs, 0, 0);
   for (char *steps = strtok(strdup(argument), "/"); steps; steps = strtok(0, "/")) followers[count++] = start(follow, steps);
 }
 

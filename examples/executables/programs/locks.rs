@@ -26,6 +26,11 @@ fn follow(steps: &str) {
             b'z' => thread::sleep(Duration::from_secs(5)),
             b'B' => drop(Barrier::new(2).wait()),
             b'i' => ONCE.call_once(|| follow("..a")),
+            b'I' => ONCE.wait(),
+            b'A' => loop { drop((LOCKS[0].lock(), follow("."))) },
+            b'R' => loop { drop((TABLE.read(), follow("."))) },
+            b'W' => loop { drop((TABLE.write(), follow("."))) },
+            b'x' => process::exit(0),
             // The rest are followed in a scope, by its only thread or by one of two.
             b'(' => return thread::scope(|scope| drop(scope.spawn(|| follow(&steps[index + 1..])))),
             b'[' => return thread::scope(|scope| drop((scope.spawn(|| follow("p")), scope.spawn(|| follow(&steps[index + 1..]))))),

@@ -2,7 +2,7 @@
 
 use seedbed::prelude::*;
 use seedbed_exec::Lines;
-use seedbed_format::RunOutcome;
+use seedbed_format::{Run, RunOutcome};
 use seedbed_runner::Runner;
 
 use crate::fixture::{attempt, run, runner};
@@ -251,6 +251,55 @@ fn a_goroutines_wait_does_not_end_when_the_collector_moves_its_stack() {
             (go, "q/g", ".", PASS),
         ]);
     }
+}
+
+/// Its threads take turns at a lock or a semaphore, and the main one exits in their midst.
+#[seedbed::scenario(params(image = "c", steps = "", own = ""), faults = [preempt])]
+fn exits_amid_work(sim: &mut Sim<Lines>) -> Outcome {
+    let (image, steps, own): (String, String, String) =
+        (sim.param("image")?, sim.param("steps")?, sim.param("own")?);
+    sim.allow_exits(None);
+    let ada = sim.start("ada", program(&image));
+    tell(sim, ada, &format!("lock_steps {steps}"))?;
+    sim.command(ada, format!("main_steps {own}"));
+    sim.wait(seedbed::exited(ada)).within(secs(600)).map(drop)
+}
+
+#[test]
+fn an_exit_while_a_lock_changes_hands_hides_no_deadlock_and_is_none() {
+    let mut runner = runner();
+    let mut wrong = Vec::new();
+    for (image, steps, own, expected) in [
+        ("c", "E/E/E", "...U", PASS),
+        ("c", "aA*/aA*/aA*", "a...V", PASS),
+        ("c", "aA*/aA*/aA*", ".........x", PASS),
+        ("c", "wR*/rR*/rR*", ".........x", PASS),
+        ("c", "wR*/wR*/rR*/wR*", ".........x", PASS),
+        ("c", "PwR*/.wR*/.rR*/.rR*", ".........x", PASS),
+        ("c", "aa/zwR*/zwR*/zwR*", "z.........x", DEADLOCK),
+        ("c", "f/zaA*/zaA*/zaA*", "z.........x", DOUBT),
+        ("rust", "A/A/A", ".........x", PASS),
+        ("rust", "W/W/R/R", ".........x", PASS),
+    ] {
+        let run = run("exits_amid_work", &[("image", image), ("steps", steps), ("own", own)]);
+        wrong.extend((0..40).find_map(|seed| {
+            let found = attempt(&mut runner, &Run { seed, ..run.clone() });
+            let found = format!("{:?}", found.map(|(ending, _)| ending.conclusion));
+            (!found.contains(expected)).then(|| format!("{image} {steps}, seed {seed}: {found}"))
+        }));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn a_wait_for_a_once_is_for_its_initialiser_if_it_has_one() {
+    expect(&[
+        ("rust", "I", ".", PASS),
+        ("rust", "I", "..x", PASS),
+        ("rust", "i/ap/.I", ".", PASS),
+        ("rust", "i/a.I", ".", DEADLOCK),
+        ("rust", ".i/aI", ".", DEADLOCK),
+    ]);
 }
 
 pub fn conclusion(runner: &mut Runner, image: &str, steps: &str, own: &str) -> String {

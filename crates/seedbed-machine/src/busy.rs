@@ -5,7 +5,7 @@ use std::time::Duration;
 use seedbed_format::VirtualTime;
 use serde::{Deserialize, Serialize};
 
-/// A node may be busy for this long on end. One that stops has as long to calm down.
+/// A node may be busy for this long on end.
 pub const BUSY_MAX: Duration = Duration::from_secs(10);
 
 /// For how long threads have been suspended because they would not wait.
@@ -17,7 +17,7 @@ pub struct BusyTime {
 }
 
 impl BusyTime {
-    /// What one second may hold. Half a second of calls is 250,000 of them.
+    /// What a second before an exit may hold. Half a second of calls is 250,000 of them.
     pub const BOUND: Self = Self { total: Duration::from_millis(500), waiting: Duration::from_millis(20) };
 
     pub fn exceeds(self, bound: Self) -> bool {
@@ -51,11 +51,8 @@ pub struct Activity {
     pub last_busy: Vec<VirtualTime>,
     /// Its threads' time in the present second of the clock, and in the one before.
     pub seconds: [BusyTime; 2],
-}
-
-impl Activity {
-    /// The busy time of a second that is over the bound, if either is.
-    pub fn excess(&self, bound: BusyTime) -> Option<Duration> {
-        self.seconds.iter().find(|second| second.exceeds(bound)).map(|second| second.total)
-    }
+    /// How often their work has had to be interrupted, since it was [let run](crate::boot::HostedBoot::let_work_run).
+    pub overruns: u32,
+    /// When it left the run or last had such an overrun, and for how long any thread at all has been busy since.
+    pub lately: (VirtualTime, Duration),
 }

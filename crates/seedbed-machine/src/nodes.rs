@@ -133,7 +133,7 @@ impl dyn Nodes + '_ {
         expect!(Whether, self.ask(node, Question::IsResetBy(Cow::Borrowed(reset), from)))
     }
 
-    /// Looks for a deadlock in the node's boot, and holds its busy time to the `bound`, if it has one. The boot may be run on
+    /// Looks for a deadlock in the node's boot, and for a busy loop unless it has no `bound`. The boot may be run on
     /// for that. Whatever it does meanwhile is no part of the run, and it must get no further turn.
     pub fn examine(&mut self, node: NodeId, bound: Option<BusyTime>, host: &mut dyn BootHost) -> Fate {
         expect!(Fate, self.inquire(node, Inquiry::Fate(bound), host))

@@ -51,7 +51,7 @@ pub trait BlockingNode: Sized + 'static {
     const PROCESSORS: u32 = PROCESSORS;
 
     /// Whether `main` may return, as that of a client or a job does. The return is then an exit, which ends the threads that
-    /// are left. Otherwise a node that has ever started one fails if it returns, unless the scenario allows exits.
+    /// are left. Otherwise a node that has ever started one, or a task of tokio's, fails if it returns, unless the scenario allows exits.
     const MAY_RETURN: bool = false;
 
     /// The node's `main`. Its return ends the process, so it must outlast the threads that serve.
@@ -73,7 +73,10 @@ impl<T: BlockingNode> Launch for Blocking<T> {
 
     fn program(config: T::Config) -> Program {
         Program::reading(&config, |config, _| {
-            let function = |config: &[u8]| T::main(uninterrupted(|| decode(config)), Link::new());
+            let function = |config: &[u8]| {
+                T::main(uninterrupted(|| decode(config)), Link::new());
+                scheduler::check_return();
+            };
             scheduler::boot(
                 Main {
                     function,

@@ -14,12 +14,16 @@ use seedbed_format::{EventId, Failure, NodeId, VirtualTime};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-/// For how much of its own time a stopped boot is given to end a wait that may be a deadlock.
+/// For how much of its own time a stopped boot is given to end a wait, which may be a deadlock or a loop's.
 const PATIENCE: Duration = Duration::from_secs(12);
 /// For how long it runs on as it would have in the run, so that a busy wait which was under way can end.
 const GRACE: Duration = Duration::from_secs(1);
-/// For how long a thread that is often busy must be so within the bound.
+/// For how long its work is not interrupted from then on. That is two million calls.
+const WORK_MAX: BusyTime = BusyTime { total: Duration::from_secs(4), waiting: Duration::from_secs(1) };
+/// For how long the work of a thread that is often busy must be seen to end by itself.
 const WATCH_MIN: Duration = Duration::from_secs(2);
+/// Whatever it does, it is watched for no longer.
+const WATCH_MAX: Duration = Duration::from_secs(60);
 /// How long a sync takes meanwhile, at most.
 const SYNC_TIME: Duration = Duration::from_millis(5);
 /// For how long an adapter's threads go on, if a last line has brought no event at once.
@@ -36,7 +40,7 @@ impl LocalNodes {
             return self.fate_of_ended(node, bound);
         }
         let activity = boot.activity(false);
-        let was_busy = activity.last_busy.iter().any(|&time| machine.latest_turn < time + BUSY_MAX);
+        let was_busy = activity.last_busy.iter().any(|&time| machine.latest_turn < time + PATIENCE);
         let bound = bound.filter(|_| was_busy || activity.is_under_way);
         match self.look_for_deadlock(node) {
             Fate::Idles if bound.is_none() => Fate::Idles,
@@ -50,9 +54,10 @@ impl LocalNodes {
 
     /// That of one that has exited or failed.
     fn fate_of_ended(&mut self, node: NodeId, bound: Option<BusyTime>) -> Fate {
-        let excess = bound.and_then(|bound| self.boot_of(node).activity(true).excess(bound));
+        let seconds = self.boot_of(node).activity(true).seconds;
+        let excess = seconds.into_iter().find(|second| bound.is_some_and(|bound| second.exceeds(bound)));
         match (self.look_for_deadlock(node), excess) {
-            (Fate::Idles, Some(time)) => Fate::EndedBusy(time),
+            (Fate::Idles, Some(time)) => Fate::EndedBusy(time.total),
             (fate, _) => fate,
         }
     }
@@ -154,37 +159,44 @@ impl Apart<'_> {
     }
 
     fn run(&mut self) -> ControlFlow<Fate> {
-        if let Some(bound) = self.bound {
-            self.calm_down(bound)?;
+        if self.bound.is_some() {
+            self.calm_down()?;
         }
         self.rule_out_deadlock()
     }
 
-    /// Runs it until each thread that has been busy has rested, has long been still, or has been seen to work within the bound.
-    fn calm_down(&mut self, bound: BusyTime) -> ControlFlow<Fate> {
+    /// Runs it until each thread that has been busy has rested, has long been still, or has been seen to finish its work.
+    fn calm_down(&mut self) -> ControlFlow<Fate> {
         let stopped_at = self.turn.now;
-        let (mut woken_at, mut calm_since) = (stopped_at, stopped_at);
+        let (mut calm_since, mut overruns) = (stopped_at, 0);
         while self.take_turn()? {
             let (activity, Some(next)) = (self.boot().activity(false), self.next) else { break };
-            let last_busy = activity.last_busy.iter().copied().fold(stopped_at, Ord::max);
-            // A thread that is busy now may yet sleep, so a second is judged only when the node is idle.
+            let now = activity.last_busy.iter().copied().fold(next, Ord::max);
+            let (since, busy) = activity.lately;
+            let is_mostly_busy = busy * 10 > (now.max(since) - since) * 9;
+            if is_mostly_busy && now > since + BUSY_MAX {
+                return Break(Fate::StaysBusy);
+            }
+            // A thread that is busy now may yet sleep, so the node is judged only when it is idle.
             if !activity.is_under_way {
-                woken_at = next.max(last_busy);
-                if activity.excess(bound).is_some() {
-                    calm_since = last_busy;
+                // Once, a thread may have waited busily for a timer.
+                if activity.overruns > 1 {
+                    return Break(Fate::StaysBusy);
+                }
+                if std::mem::replace(&mut overruns, activity.overruns) < activity.overruns {
+                    calm_since = activity.last_busy.iter().copied().fold(calm_since, Ord::max);
                 }
                 let is_cleared =
-                    |&busy: &VirtualTime| next > busy + BUSY_MAX || busy > calm_since + WATCH_MIN;
-                if activity.last_busy.iter().all(is_cleared) {
+                    |&busy: &VirtualTime| next > busy + PATIENCE || busy > calm_since + WATCH_MIN;
+                if !is_mostly_busy && activity.last_busy.iter().all(is_cleared) {
                     break;
                 }
             }
-            if calm_since > stopped_at + BUSY_MAX || next > woken_at + BUSY_MAX {
+            if next > stopped_at + WATCH_MAX {
                 return Break(Fate::StaysBusy);
             }
             if next >= stopped_at + GRACE {
-                // However it lies across the seconds of the clock, a stretch of this length is too much for one of them.
-                self.boot().let_work_run([bound; 3].into_iter().sum());
+                self.boot().let_work_run(WORK_MAX);
             }
         }
         Continue(())

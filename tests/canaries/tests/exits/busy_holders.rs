@@ -1,4 +1,4 @@
-//! A loop does not pass because the thread that holds it up is busy too. Threads that work side by side pass, within the bound.
+//! A loop does not pass because the thread that holds it up is busy too. Threads that work side by side pass.
 
 use std::sync::mpsc;
 use std::thread;
@@ -64,30 +64,25 @@ impl BlockingNode for Server {
     }
 }
 
-#[seedbed::scenario(params(workers = "", holders = "", bound = 20))]
+#[seedbed::scenario(params(workers = "", holders = ""))]
 fn has_busy_holders(sim: &mut Sim<Blocking<Server>>) -> Outcome {
     let config = (sim.param("workers")?, sim.param("holders")?, sim.seed() as usize);
-    let bound = sim.param("bound")?;
-    sim.set_busy_bound(millis(bound));
     sim.start("ada", config);
     sim.run_for(millis(100))
 }
 
 #[test]
 fn only_work_that_ends_without_its_holders_help_passes() {
-    // The holder yields for a sixth of the time, which only a sleep or a sync excuses.
     let cases = [
-        ("polls", "one", "20", 0..11, true),
-        ("polls", "one", "400", 0..3, true),
-        ("polls", "two", "20", 0..3, true),
-        ("polls", "one that is woken", "20", 6..9, true),
-        ("do jobs", "one", "20", 4..6, false),
-        ("do jobs", "one", "400", 0..11, false),
-        ("do jobs", "one that is woken", "20", 0..3, false),
+        ("polls", "one", 0..11, true),
+        ("polls", "two", 0..3, true),
+        ("polls", "one that is woken", 6..9, true),
+        ("do jobs", "one", 0..11, false),
+        ("do jobs", "one that is woken", 0..3, false),
     ];
     let mut wrong = Vec::new();
-    for (workers, holders, bound, seeds, is_endless) in cases {
-        let run = run("has_busy_holders", &[("workers", workers), ("holders", holders), ("bound", bound)]);
+    for (workers, holders, seeds, is_endless) in cases {
+        let run = run("has_busy_holders", &[("workers", workers), ("holders", holders)]);
         let seeds = seeds.filter(|&seed| is_suspected(Run { seed, ..run.clone() }) != is_endless);
         wrong.extend(seeds.map(|seed| (workers, holders, seed)));
     }

@@ -5,6 +5,7 @@ mod busy_loops;
 mod calm_nodes;
 mod halts;
 mod held_up_loops;
+mod hidden_loops;
 mod last_acts;
 mod processes;
 mod rest_of_turn;

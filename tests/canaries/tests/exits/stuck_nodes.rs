@@ -289,7 +289,7 @@ fn a_node_that_never_idles_never_passes() {
     for (seed, job) in (0..).zip(LOOPS.into_iter().chain([LOOPS[0]; 8])) {
         match findings_beside_sound_jobs(runner, seed, job, &STOPS[..9]) {
             Ok(checks) => assert_eq!(checks, ["no-runaway"]),
-            Err(why) => assert!(why.contains("ada was stopped in a busy loop"), "{why}"),
+            Err(why) => assert!(why.contains("in a busy loop"), "{why}"),
         }
     }
 }

@@ -197,7 +197,7 @@ fn a_node_that_never_finishes_is_no_pass_and_spoils_no_other_run() {
     let mut used = runner();
     assert_eq!(used.run(&canary("livelock", "native")).unwrap().verdict.failures[0].check, "no-runaway");
     assert_eq!(attempt(&mut used, &healthy).log_hash, attempt(&mut runner(), &healthy).log_hash);
-    spoil(&mut used, "livelock", "tokio", "bob was stopped in a busy loop");
+    spoil(&mut used, "livelock", "tokio", "bob may have been stopped in a busy loop");
 }
 
 /// Only the standard library's and tokio's frames are on the stack when this one escapes.

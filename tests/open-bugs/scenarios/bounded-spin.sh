@@ -4,5 +4,5 @@
 it=$(build scenarios) || broken "it does not compile"
 case=(reports --set job=spins --build "$it" --seeds 0..1)
 [ "$(run "${case[@]}" --set control=true)" = 0 ] || broken "the control: $(tail -3 "$work/err")"
-[ "$(run "${case[@]}")" = 0 ] || wrong "100,000 rounds take over 20 ms"
+[ "$(run "${case[@]}")" = 0 ] || wrong "200,000 rounds take over 20 ms"
 finish

@@ -34,7 +34,7 @@ impl BlockingNode for Actor {
             "sends" => _ = socket.send_to(&[1], link.blocking_command()),
             "compares" => report(socket.recv_from(&mut [0]).unwrap().1.ip() == std::net::Ipv4Addr::new(127, 1, 0, 0)),
             "spins" => {
-                let (start, rounds) = (Instant::now(), if control { 30_000 } else { 100_000 });
+                let (start, rounds) = (Instant::now(), if control { 100_000 } else { 200_000 });
                 std::thread::spawn(move || (0..rounds).for_each(|_| std::hint::spin_loop())).join().unwrap();
                 report(start.elapsed() > millis(20));
             }

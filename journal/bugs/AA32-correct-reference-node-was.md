@@ -6,9 +6,19 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its 
 
 **How it showed.** Three whole nights of 0.4.0 had eleven failures, and each was fixed. The night of 0.5.0 had one in 60,000 runs, which was [a bug of the node](MF1-stale-bucket-ends-lookup.md).
 
-**An option that lost.** [QL3](QL3-recall-once-a-night.md)'s isolated group can still form, and lasts until a refresh. So it was proposed to judge recall only once a refresh period has passed since the faults.
-That is 45 s for the reference node, and most runs end 18 s after their last fault begins. Only the shape `long` would have judged recall. The one true catch of that night was in a run of 60 s, and would have been lost. No run of it failed for such a group, so the rule is unchanged.
+The night after that fix had two in 60,000. One was [a false alarm](MF9-session-kept-by-a-sender.md). The other was `lookup-recall`, for `network --seed 61039367 --set nodes=485`: 91 of 128, against 75%.
+Those lookups began 5.5 s after the last restart, and each returned 16 nodes. One ended among 16 of which none held its target, though 49 others did. By that reading it is [QL3](QL3-recall-once-a-night.md)'s isolated group, which lasts until a refresh.
 
-**What is left.** A whole night with that bug mended. A hundredth of one passed, on fresh seeds.
+| Option | Result |
+| --- | --- |
+| Judge recall only once a refresh period has passed since the faults | That is 45 s for the reference node, so only the shape `long` would judge it. The stale bucket was caught in a run of 60 s, and would have been lost |
+| Leave the rule | Tried first, since the night of 0.5.0 had met no such group. The next night did |
+| **For that period, let full results miss up to a third of the promise** | Chosen. An isolated group gives a full result, and the two seen left 71% and 72%, against a floor of 50%. A short result is never excused, and nor is a node that promises no refresh |
+
+The price is that, early in the tail, a node whose results are full passes with between two thirds of its promise and all of it.
+
+**Test.** `until_a_refresh_is_due_a_full_result_may_be_of_the_wrong_group` fails without the fix.
+
+**What is left.** A whole night with both fixes.
 
 No case: a night takes 62 core-hours.

@@ -219,6 +219,22 @@ mod tests {
     }
 
     #[test]
+    fn so_does_a_peer_that_only_sends() {
+        let renewed = |senders: &[NodeId]| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { session_limit: Some(2), ..PROFILE });
+            fixture.ping(ADA, BOB).wait(2 * SETTLING).ping(ADA, BOB).chat(ADA, BOB);
+            for &sender in senders {
+                let part = fixture.send(sender, ADA, kind::Nodes, Vec::new());
+                fixture.deliver(&part);
+            }
+            fixture.wait(SETTLING).handshake(ADA, BOB);
+            fixture
+        };
+        renewed(&[CAL]).fails("a working session was lost");
+        renewed(&[CAL, DEE]).holds();
+    }
+
+    #[test]
     fn a_rule_is_not_exercised_where_it_cannot_fail() {
         let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::NONE, ..PROFILE });
         let handshake = fixture.handshake(ADA, BOB);

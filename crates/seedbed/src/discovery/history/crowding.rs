@@ -12,10 +12,10 @@ pub(crate) struct Crowding {
 }
 
 impl Crowding {
-    /// Notes a datagram to an address that `owners` nodes have had. A session belongs to an id and an address, and a
+    /// Notes a datagram to or from an address that `owners` nodes have had. A session belongs to an id and an address, and a
     /// datagram does not show its id, so this uses a session for each of them. If one had to be forgotten, says when the
     /// node had last used it.
-    pub fn note_send(
+    pub fn note_use(
         &mut self,
         to: SocketAddr,
         owners: usize,

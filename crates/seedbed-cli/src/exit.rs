@@ -7,7 +7,7 @@ use seedbed_fleet::client::ClientError;
 use seedbed_fleet::config::ConfigError;
 use seedbed_fleet::protocol::sweeps::Rejection;
 use seedbed_format::{DecodeError, ReadError, SettingError, SuiteError, TooManyRuns};
-use seedbed_report::{Status, say};
+use seedbed_report::{Reporter, Status, say};
 use seedbed_runner::Error;
 
 const OTHER: u8 = 1;
@@ -25,24 +25,30 @@ pub struct BadInput(pub String);
 #[error("interrupted{0}")]
 pub struct Interrupted(pub String);
 
-/// The status of a command that has `ended` so, and then `reported` on its runs. An interruption hides no failure.
-pub fn after_report(ended: anyhow::Result<()>, reported: io::Result<Status>) -> anyhow::Result<ExitCode> {
-    match (ended, reported) {
-        (Err(error), Ok(status)) if error.is::<Interrupted>() && status >= Status::Failed => {
-            say(&format!("error: {error}"));
-            Ok(status.into())
-        }
-        (ended, reported) => ended.and_then(|()| Ok(reported?.into())),
+/// Finishes the reports of a command that has `ended` so, and returns its status. An error that has no status of its own,
+/// such as an interruption or a full disk, hides no failure.
+pub fn after_report(ended: anyhow::Result<()>, reporter: Reporter) -> ExitCode {
+    let status = reporter.tally().status();
+    let reported = reporter.finish().map(drop).map_err(anyhow::Error::from);
+    let errors = [ended, reported].map(|result| result.err().as_ref().map(tell));
+    match errors.into_iter().flatten().next() {
+        Some(code) if code != OTHER || status < Status::Failed => code.into(),
+        _ => status.into(),
     }
 }
 
-/// Prints `error`, and chooses the status by the outermost of its causes that has one.
+/// Prints `error`, and returns the status for it.
 pub fn report(error: &anyhow::Error) -> ExitCode {
+    tell(error).into()
+}
+
+/// Prints `error`, and chooses the status by the outermost of its causes that has one.
+fn tell(error: &anyhow::Error) -> u8 {
     // `seedbed log | head` is no mistake, though the command did not finish.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         say(&format!("error: {error:#}"));
     }
-    error.chain().find_map(status).unwrap_or(OTHER).into()
+    error.chain().find_map(status).unwrap_or(OTHER)
 }
 
 fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {

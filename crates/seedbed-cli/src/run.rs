@@ -176,7 +176,7 @@ impl Args {
             Ended::Finished => Ok(()),
             Ended::Interrupted => Err(Interrupted(String::new()).into()),
         });
-        after_report(ended, reporter.finish())
+        Ok(after_report(ended, reporter))
     }
 
     fn seeds(&self) -> Seeds {

@@ -55,7 +55,7 @@ pub use seedbed_format::protocol::without_ci_commands;
 pub use status::Status;
 pub use story::{difference, parting, story};
 #[cfg(feature = "cli")]
-pub use streams::stop_waiting_for_readers;
+pub use streams::{lend_room_to_output, stop_waiting_for_readers};
 pub use tally::{
     Audits, FailingRun, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals, UnreachedEnd,
 };

@@ -147,11 +147,14 @@ impl Reporter {
         }
         if let Some(search) = &saved.verdict.coverage.search {
             self.say(&printable(&format!("{} seed {}: {search}", saved.run.scenario, saved.run.seed)));
-            if self.output.json {
-                json::print(&json::SearchLine::new(saved.number, search))?;
-            }
+            self.print(&json::SearchLine::new(saved.number, search))?;
         }
-        if self.output.json { json::print(&VerdictLine::from(saved)) } else { Ok(()) }
+        self.print(&VerdictLine::from(saved))
+    }
+
+    /// No line follows one that was lost, so output that has a summary is whole.
+    fn print(&mut self, line: &impl serde::Serialize) -> io::Result<()> {
+        if self.output.json { json::print(line).inspect_err(|_| self.output.json = false) } else { Ok(()) }
     }
 
     /// Shows that examples are being polished.

@@ -1,24 +1,27 @@
 //! The files that a followed sweep leaves on this machine.
 //!
 //! The cluster holds them all, so one that cannot be written costs no verdict. Room is held back meanwhile for an
-//! example of each group and for the reports.
+//! example of each group and for the reports. Printed lines come before those, and take from that room if they must.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, ClientError, SweepUpdate};
 use seedbed_fleet::ledger::{SavedVerdict, Sweep, SweepId};
 use seedbed_format::{Digest, RunOutcome, Trace};
-use seedbed_report::Reporter;
+use seedbed_report::{Reporter, lend_room_to_output};
 use seedbed_runner::Build;
 
 use super::fetch::{keep_build, save_traces, write_run};
 use crate::out::OutFolder;
 
-const SPARE_BYTES: usize = 16 << 20;
+/// The room that is held back is half of what is free, within these bounds. The reports need about the lower one.
+const SPARE_BYTES_MIN: u64 = 1 << 20;
+const SPARE_BYTES_MAX: u64 = 16 << 20;
 /// The examples may take one such part of the room that was held back.
 const EXAMPLES_DIVISOR: u64 = 4;
 
@@ -31,7 +34,7 @@ pub struct Files<'a> {
     has_tried_build: bool,
     build_error: Option<anyhow::Error>,
     /// A file without a name, which holds the room.
-    spare: Option<File>,
+    spare: Option<Arc<File>>,
     /// Why a run's file was not written. No more are downloaded after that, apart from examples.
     run_error: Option<anyhow::Error>,
     /// How many runs lack their files.
@@ -55,13 +58,15 @@ impl<'a> Files<'a> {
         let wanted: Vec<_> =
             update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
         // `seedbed compare` tries other sweeps' failures on the build, so reports need it even if every run passes.
-        if !self.has_tried_build && (!wanted.is_empty() || self.folder.for_reports().is_some()) {
+        let needs_build =
+            !wanted.is_empty() || !update.failing.is_empty() || self.folder.for_reports().is_some();
+        if needs_build && !self.has_tried_build {
             self.build_error = local_error(self.keep_build(client, &update.sweep, is_trusted).await)?;
             self.has_tried_build = true;
+            self.spare = hold_room(self.folder);
         }
         let mut paths = HashMap::new();
         if !wanted.is_empty() && self.run_error.is_none() {
-            self.spare = self.spare.take().or_else(|| hold_room(self.folder));
             let name = |saved: &SavedVerdict, trace: &Trace| {
                 self.folder.will_write_run(trace, saved.verdict.checksum)
             };
@@ -129,12 +134,15 @@ impl<'a> Files<'a> {
     }
 }
 
-/// Takes as much of [`SPARE_BYTES`] as there is. They are random, since a file system may compress them.
-fn hold_room(folder: &OutFolder) -> Option<File> {
-    let mut spare = tempfile::tempfile_in(folder.path()).ok()?;
-    let mut noise = vec![0; SPARE_BYTES];
+/// The bytes are random, since a file system may compress them.
+fn hold_room(folder: &OutFolder) -> Option<Arc<File>> {
+    let mut spare = Arc::new(tempfile::tempfile_in(folder.path()).ok()?);
+    let disk = rustix::fs::fstatvfs(&spare).ok()?;
+    let half = disk.f_bavail.saturating_mul(disk.f_frsize) / 2;
+    let mut noise = vec![0; half.clamp(SPARE_BYTES_MIN, SPARE_BYTES_MAX) as usize];
     fastrand::fill(&mut noise);
     let _the_disk_may_be_full = spare.write_all(&noise);
+    lend_room_to_output(&spare);
     Some(spare)
 }
 

@@ -13,7 +13,7 @@ use seedbed_fleet::protocol::sweeps::TooLittleMemory;
 use seedbed_fleet::wire::KeyId;
 use seedbed_format::protocol::Limits;
 use seedbed_format::{Artifact, Plan, RaisedLimits, RunOutcome, Trace};
-use seedbed_report::{Audits, Output, Reporter, Saved, Status, Subject, Tally, say};
+use seedbed_report::{Audits, Output, Reporter, Saved, Subject, Tally, say};
 
 use super::failing::Witness;
 use super::files::Files;
@@ -218,13 +218,11 @@ impl<'a> Following<'a> {
         }
         let ended = ended.and(self.print_error.map_or(Ok(()), |error| Err(error.into())));
         let saved = self.files.map_or(Ok(()), |files| files.finish(self.id));
-        if let Err(error) = ended.as_ref().and(saved.as_ref()) {
+        let ended = ended.and(saved);
+        if let Err(error) = &ended {
             reporter.fail(error);
         }
-        let status = reporter.finish();
-        // What the runs showed matters more than a missing file, which the reports mention.
-        let is_red = matches!(status, Ok(Status::Failed | Status::Diverged));
-        after_report(if is_red { ended } else { ended.and(saved) }, status)
+        Ok(after_report(ended, reporter))
     }
 }
 

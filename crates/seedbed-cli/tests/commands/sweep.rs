@@ -12,6 +12,7 @@ use seedbed::prelude::*;
 use seedbed_format::Digest;
 use serde_json::Value;
 
+pub use self::monitoring::until;
 use crate::fixture::{Project, Said};
 use crate::planted::{Asker, Flaw};
 
@@ -56,6 +57,12 @@ impl Fleet {
         }
     }
 
+    pub fn add_worker(&self) -> Worker {
+        let mut worker = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        worker.args(["worker", "cluster/worker.toml", "--slots=2"]).current_dir(self.project.path(""));
+        Worker(worker.stderr(Stdio::null()).spawn().unwrap())
+    }
+
     fn give_each_worker_its_own_core(&self) {
         let allowed = rustix::thread::sched_getaffinity(None).unwrap();
         let mut cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
@@ -81,6 +88,15 @@ impl Fleet {
 impl Drop for Fleet {
     fn drop(&mut self) {
         let _ = self.launcher.kill().and_then(|()| self.launcher.wait());
+    }
+}
+
+/// A worker that ends when this is dropped.
+pub struct Worker(Child);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

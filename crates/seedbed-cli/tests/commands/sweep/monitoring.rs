@@ -48,7 +48,7 @@ impl Drop for Coordinator {
     }
 }
 
-fn until<T>(mut found: impl FnMut() -> Option<T>) -> T {
+pub fn until<T>(mut found: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         match found() {

@@ -18,7 +18,7 @@ use crate::protocol::sweeps::{ClientReply, ClientRequest, PAGE_LENGTH};
 /// Unfinished attempts have no such order and are read whole, so not more often than this.
 const UNFINISHED_INTERVAL: Duration = Duration::from_secs(3);
 
-/// The same for the runs that are failing.
+/// The same for the runs that are failing, which the last update always has.
 const FAILING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How far to read.
@@ -56,6 +56,8 @@ pub struct Follower {
     given: Vec<bool>,
     /// The point in history up to which there is nothing more to read, if the last page reached one.
     caught_up: Option<Position>,
+    /// Whether a reply has left nothing to wait for.
+    is_ending: bool,
     done: bool,
     /// Whether it is waiting for a paused sweep, and has said so.
     is_held_up: bool,
@@ -73,6 +75,7 @@ impl Follower {
             cursor: 0,
             given: Vec::new(),
             caught_up: None,
+            is_ending: false,
             done: false,
             is_held_up: false,
             unfinished_given: HashSet::new(),
@@ -86,7 +89,8 @@ impl Follower {
         if self.done {
             return Ok(None);
         }
-        let with_failing = self.failing_read.is_none_or(|time| time.elapsed() > FAILING_INTERVAL);
+        let with_failing =
+            self.is_ending || self.failing_read.is_none_or(|time| time.elapsed() > FAILING_INTERVAL);
         let request = ClientRequest::Verdicts {
             sweep: self.sweep,
             cursor: self.cursor,
@@ -99,7 +103,8 @@ impl Follower {
         let cursor = self.cursor + verdicts.len() as u64;
         let caught_up = (cursor == sweep.totals.saved()).then_some(client.seen);
         let has_ended = !matches!(sweep.state, SweepState::Open | SweepState::Paused);
-        let done = caught_up.is_some() && (self.until == ReadUntil::CaughtUp || has_ended);
+        let is_at_end = caught_up.is_some() && (self.until == ReadUntil::CaughtUp || has_ended);
+        let done = is_at_end && with_failing;
         let is_held_up = sweep.state == SweepState::Paused && self.until == ReadUntil::Ended;
         if !std::mem::replace(&mut self.is_held_up, is_held_up)
             && is_held_up
@@ -135,7 +140,8 @@ impl Follower {
         }
         self.failing_read = with_failing.then(Instant::now).or(self.failing_read);
         self.cursor = cursor;
-        self.caught_up = caught_up;
+        self.caught_up = caught_up.filter(|_| !is_at_end);
+        self.is_ending |= is_at_end;
         self.done = done;
         Ok(Some(update))
     }

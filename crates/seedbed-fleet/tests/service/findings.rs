@@ -1,6 +1,6 @@
 //! A failure or a mismatch that some worker has seen is never lost.
 
-use seedbed_fleet::client::ReadUntil;
+use seedbed_fleet::client::{Follower, ReadUntil};
 use seedbed_fleet::ledger::{SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{JobResult, VERDICT_BYTES_MAX, cut_to_fit};
 use seedbed_format::{RunOutcome, Verdict};
@@ -44,6 +44,27 @@ fn a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed() {
         other.report(&lease, failed(&lease)).await;
 
         assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.sweep.totals.fail, 1);
+    });
+}
+
+#[test]
+fn a_follower_hears_of_a_check_that_failed_just_before_the_sweep_was_cancelled() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let mut finder = cluster.worker("finder").await;
+        let lease = finder.lease().await;
+        let (mut client, mut follower) = (cluster.client(), Follower::new(sweep, ReadUntil::Ended));
+        let mut failing = follower.next(&mut client).await.unwrap().unwrap().failing;
+
+        finder.raise_alarm(&lease);
+        finder.report(&lease, unfinished(1, false)).await;
+        client.cancel(sweep).await.unwrap();
+        while let Some(update) = follower.next(&mut client).await.unwrap() {
+            failing = update.failing;
+        }
+
+        assert_eq!(failing, [(0, "the-real-bug".into())]);
     });
 }
 

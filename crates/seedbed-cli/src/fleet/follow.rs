@@ -144,7 +144,7 @@ impl<'a> Following<'a> {
         if let Some(files) = &self.files {
             files.folder.remove_other_builds(sweep.spec.build)?;
             let own = files.local_build.filter(|build| build.digest() == sweep.spec.build);
-            self.witness = own.map(|build| Witness::start(files.folder, build, &sweep.spec));
+            self.witness = own.map(|_| Witness::start(files.folder, &sweep.spec));
         }
         let is_trusted = match self.trust {
             Trust::None => false,

@@ -12,6 +12,7 @@ use seedbed_format::Trace;
 
 use crate::fixture::{Project, Said};
 use crate::planted::{Asker, Flaw, ask};
+use crate::sweep::{Fleet, until};
 
 /// Fails at once. Without its background nodes it computes for ever, so shrinking lasts until the limit on time.
 #[seedbed::test(seeds = 0..1, faults = [])]
@@ -38,10 +39,10 @@ fn stopped(project: &Project, command: &mut Command, folder: &str) -> Said {
     let mut child = command.process_group(0).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
     let notice = lines.find(|line| line.starts_with("A check has failed")).expect("it tells the failure");
-    while unshrunk(project, folder).is_empty() {
+    until(|| {
         assert!(child.try_wait().unwrap().is_none(), "it has saved nothing");
-        std::thread::yield_now();
-    }
+        unshrunk(project, folder).pop()
+    });
     kill_process_group(Pid::from_child(&child), Signal::TERM).unwrap();
     let stderr = Vec::from_iter([notice].into_iter().chain(lines)).join("\n");
     let ended = child.wait_with_output().unwrap();
@@ -86,6 +87,25 @@ fn an_interrupted_command_reports_and_keeps_a_failure_that_it_was_shrinking() {
         }
         assert_replays(&project, "out");
     }
+}
+
+#[test]
+fn a_sweep_keeps_an_unshrunk_failure_although_its_build_has_been_compiled_again() {
+    let fleet = Fleet::start(0);
+    let project = &fleet.project;
+    fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'slow_to_shrink'\nseeds = 1").unwrap();
+    let mut sweep = seedbed("sweep suite.toml --cluster cluster/client.toml");
+    project.sh("cp build copy && mv copy build").exits(0);
+
+    std::thread::scope(|scope| {
+        let sweeping = scope.spawn(|| stopped(project, &mut sweep, "out"));
+        until(|| project.path("out/builds").exists().then_some(()));
+        project.sh("cp /bin/true other && mv other build").exits(0);
+        let _worker = fleet.add_worker();
+        sweeping.join().unwrap().exits(100);
+    });
+
+    assert_replays(project, "out");
 }
 
 #[test]

@@ -87,12 +87,17 @@ impl JobProgress {
         self.lost_between.get_or_insert((now, now)).1 = now;
     }
 
+    /// Whether it has been lost so often, and for so long, that an audit does better on its author's machine.
+    pub(super) fn is_lost_too_often(&self) -> bool {
+        let is_overdue = self.lost_between.is_some_and(|(first, last)| last - first >= AUDIT_WAIT_MAX);
+        is_overdue && self.lost_on.len() >= AUDIT_LOSSES_MAX
+    }
+
     /// Whether this machine has been lost with the job so often that it may never finish it. Machines that come and go
     /// may each have a new name, so after many losses in all that holds for every machine but an audit's author's.
     pub(super) fn keeps_being_lost_on(&self, location: WorkerLocation) -> bool {
         let is_elsewhere = self.author.is_some_and(|author| !author.shares_machine_with(location));
-        let is_overdue = self.lost_between.is_some_and(|(first, last)| last - first >= AUDIT_WAIT_MAX);
-        (is_elsewhere && is_overdue && self.lost_on.len() >= AUDIT_LOSSES_MAX)
+        (is_elsewhere && self.is_lost_too_often())
             || self.lost_on.iter().filter(|lost| lost.shares_machine_with(location)).count() >= TRIES as usize
     }
 }

@@ -169,14 +169,15 @@ impl Dispatcher {
         let (backlog, placement) = (&self.backlogs[&held.job.sweep], self.placement(to, held.job.sweep, now));
         let progress = backlog.progress(held.job).expect("a leased job has progress");
         // An audit that moves nearer to its author may match there, which hides a difference or a hang, and only its
-        // assignee may be able to repeat one side of a dispute. So such a job is left to reach its limit, unless it never does.
+        // assignee may be able to repeat one side of a dispute. So such a job is left to reach its limit, unless it never
+        // does, or its worker keeps being lost.
         let (old, new) = (self.holders[&from].location, placement.holder.location);
         let would_prove_less = progress.author.is_some_and(|it| it.distance_to(new) < it.distance_to(old))
             || progress.assignee.is_some_and(|it| it.distance_to(new) > it.distance_to(old));
         // The same goes for a job that fits only where it is.
         let memory = progress.memory.unwrap_or_else(|| self.costs.estimate(held.class).memory);
         let would_not_fit = placement.holder.memory < memory && memory <= self.holders[&from].memory;
-        let stays = (would_prove_less || would_not_fit)
+        let stays = (would_prove_less && !progress.is_lost_too_often() || would_not_fit)
             && now - held.since < backlog.wall_limit(held.job.run).saturating_mul(2);
         !progress.holders.contains(&to) && !stays && placement.suits(progress, held.cost)
     }

@@ -23,6 +23,10 @@ impl Leader {
         let worker = WorkerName::new(&join.name());
         self.running.adopt(&worker);
         if let Some(earlier) = self.sessions.by_worker.insert(worker.location.worker, id) {
+            tracing::info!(
+                "worker {} has begun another session; if it keeps doing so, check its links",
+                worker.name
+            );
             self.sessions.by_id.remove(&earlier);
             self.effects.push(LeaderEffect::Close(earlier));
             self.dispatcher.leave(worker.location.worker, now);

@@ -324,7 +324,7 @@ fn an_audit_ends_beside_another_machine_that_keeps_joining_with_it_and_delivers_
         if it.ledger.view().sweep(SWEEP).unwrap().state != SweepState::Open {
             break;
         }
-        assert!(it.now - began < Duration::from_secs(3600), "the audit is still pending");
+        assert!(it.now - began < Duration::from_secs(150), "the audit is still pending");
         for _ in 0..5 {
             it.now += TICK;
             it.handle(LeaderEvent::Tick);

@@ -3,6 +3,8 @@
 //! Nothing waits for a timer. A command goes out at once if fewer than [`WRITES_IN_FLIGHT`] writes are
 //! under way, and otherwise with all that arrived in the meantime, so batches grow with load.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use metrics::histogram;
@@ -26,10 +28,22 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 type Queued = (Ticket, Command);
 
+/// When each write began that is being repeated, by its first ticket. Those that wait for room never reach the log, so the
+/// ledger does not know of them.
+#[derive(Clone, Default)]
+pub(super) struct Retries(Arc<Mutex<BTreeMap<Ticket, Instant>>>);
+
+impl Retries {
+    pub(super) fn longest_wait(&self) -> Option<Duration> {
+        self.0.lock().unwrap().values().map(Instant::elapsed).max()
+    }
+}
+
 /// Commits each queued command, and passes on the ledger's answer once a quorum has synced it.
 pub(super) async fn commit_all(
     ledger: &Ledger,
     tracker: &TaskTracker,
+    retries: &Retries,
     mut queued: mpsc::UnboundedReceiver<Queued>,
     on_answer: impl Fn(Ticket, CommandResult),
 ) {
@@ -39,7 +53,8 @@ pub(super) async fn commit_all(
     loop {
         tokio::select! {
             Some(first) = queued.recv(), if writes.len() < writes_max => {
-                writes.spawn(tracker.track_future(write(ledger.clone(), batch(first, &mut queued))));
+                let batch = batch(first, &mut queued);
+                writes.spawn(tracker.track_future(write(ledger.clone(), retries.clone(), batch)));
             }
             Some(written) = writes.join_next() => match written.map_err(JoinError::try_into_panic) {
                 Ok(answers) => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),
@@ -75,7 +90,11 @@ fn rough_size(command: &Command) -> usize {
 }
 
 /// Commands are idempotent, so a write of unknown outcome is repeated until the term ends.
-async fn write(ledger: Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
+async fn write(
+    ledger: Ledger,
+    retries: Retries,
+    batch: Vec<Queued>,
+) -> impl Iterator<Item = (Ticket, CommandResult)> {
     let (tickets, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let started = Instant::now();
     let (mut refusals, mut has_warned) = (vec![None; commands.len()], false);
@@ -101,8 +120,10 @@ async fn write(ledger: Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Tick
             }
             Err(error) => tracing::debug!("results wait to be saved: {error}"),
         }
+        retries.0.lock().unwrap().insert(tickets[0], started);
         tokio::time::sleep(RETRY_DELAY).await;
     };
+    retries.0.lock().unwrap().remove(&tickets[0]);
     histogram!("seedbed_commit_seconds").record(started.elapsed());
     histogram!("seedbed_commit_commands").record(commands.len() as f64);
     let mut answers = answers.into_iter();
@@ -122,7 +143,7 @@ async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
     let chunk = || Command::upload(noise(1, 10)).next().unwrap();
     let batch = [pass(0), chunk(), pass(1), chunk()].map(|command| (Ticket::default(), command));
 
-    let answers = soon("the answers", write(cluster.ledger(1), batch.into()))
+    let answers = soon("the answers", write(cluster.ledger(1), Retries::default(), batch.into()))
         .await
         .map(|(_, answer)| answer)
         .collect::<Vec<_>>();

@@ -188,7 +188,9 @@ impl Coordinator {
             .borrow()
             .clone()
             .filter(|term| ledger.phase == LedgerPhase::Leading { term: term.number });
-        if term.is_none() && matches!(ledger.phase, LedgerPhase::Leading { .. }) {
+        if let Some(term) = &term {
+            term.amend(&mut ledger);
+        } else if matches!(ledger.phase, LedgerPhase::Leading { .. }) {
             ledger.phase = LedgerPhase::Electing;
         }
         let revoked = [self.endpoint.revoked(), self.endpoint.revoked_coordinators()].concat();

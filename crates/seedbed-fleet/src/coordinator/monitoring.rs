@@ -135,7 +135,7 @@ fn render_gauges(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus) -> 
         set("seedbed_slots_busy", load.slots_busy, "Slots that hold a lease");
         set("seedbed_leader_seconds_behind", load.seconds_behind, "How long it has been behind with reports");
         set("seedbed_sweeps_open", load.sweeps, "Sweeps that have not ended");
-        set("seedbed_jobs_open", load.jobs, "Runs and audits of open sweeps that lack a result");
+        set("seedbed_jobs_open", load.jobs, "Runs and audits of open sweeps that lack a saved result");
         set(
             "seedbed_second_copies",
             load.second_copies,

@@ -9,14 +9,14 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::commits::commit_all;
+use super::commits::{Retries, commit_all};
 use super::leader::{
     Context, Leader, LeaderEffect, LeaderEvent, Reservation, SessionId, Ticket, sample_costs,
 };
 use super::packs::Packs;
 use crate::builds::{Glibc, Sources};
 use crate::dispatch::{FleetLoad, RECONNECT_TIME, TICK};
-use crate::ledger::{Command, Expected, Ledger, LedgerError, LedgerView};
+use crate::ledger::{Command, Expected, Ledger, LedgerError, LedgerStatus, LedgerView};
 use crate::protocol::work::ToWorker;
 
 /// Results waiting for the ledger may take this many bytes, encoded, and about ten times as much memory.
@@ -51,6 +51,7 @@ pub(super) struct Term {
     expected: Expected,
     ended: CancellationToken,
     writes: TaskTracker,
+    retries: Retries,
 }
 
 #[derive(Default)]
@@ -105,6 +106,7 @@ impl Term {
             expected,
             ended: CancellationToken::new(),
             writes: TaskTracker::new(),
+            retries: Retries::default(),
         });
         let handle = term.clone();
         let end_on_drop = term.ended.clone().drop_guard();
@@ -114,7 +116,7 @@ impl Term {
             let answer = |ticket, answer| term.tell(LeaderEvent::Committed(ticket, answer));
             tokio::select! {
                 Err(error) = term.drive(leader, inbox, commands) => tracing::info!("the term ends: {error}"),
-                _ = async { tokio::join!(commit_all(&term.ledger, &term.writes, queued, answer), term.tick(), term.measure_lag(), term.recall_costs()) } => {}
+                _ = async { tokio::join!(commit_all(&term.ledger, &term.writes, &term.retries, queued, answer), term.tick(), term.measure_lag(), term.recall_costs()) } => {}
             }
         };
         (handle, work)
@@ -201,6 +203,11 @@ impl Term {
 
     pub(super) fn load(&self) -> FleetLoad {
         FleetLoad { seconds_behind: lock(&self.heard_until).elapsed().as_secs(), ..*lock(&self.load) }
+    }
+
+    /// Adds what only this term knows to its coordinator's status.
+    pub(super) fn amend(&self, status: &mut LedgerStatus) {
+        status.note_waiting_writes(self.retries.longest_wait());
     }
 
     /// Runs the leader until this coordinator's copy of the ledger fails. The leader reads that copy as it goes, so it
@@ -295,6 +302,66 @@ async fn the_load_says_for_how_long_reports_have_not_been_read() {
         soon("the lag", until(|seconds| seconds > 0)).await;
         drop(unsaved);
         soon("its end", until(|seconds| seconds == 0)).await;
+    };
+    tokio::select! {
+        () = work => panic!("the term has ended"),
+        () = story => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_verdict_that_waits_for_room_shows_in_the_status_and_its_job_stays_open() {
+    use seedbed_format::Trace;
+
+    use crate::ledger::tests::LOW_DISKS;
+    use crate::ledger::tests::cluster::{Cluster, soon};
+    use crate::protocol::work::{JobReport, JobResult, Join};
+
+    let cluster = Cluster::new(1).await;
+    let (term, work) = Term::begin(1, cluster.ledger(1), Packs::new(cluster.ledger(1)), 1).await;
+    let until_stuck_is = async |wanted: bool| loop {
+        term.ticked.notified().await;
+        let mut status = term.ledger.status();
+        term.amend(&mut status);
+        if status.saved_nothing_for.is_some() == wanted {
+            break;
+        }
+    };
+    let story = async {
+        let (open, (session, mut messages)) = (term.load().jobs, term.open_session());
+        let (held, ages, machine) = Default::default();
+        let join = Join {
+            machine,
+            process: 0,
+            port: 0,
+            slots: 1,
+            memory: u64::MAX,
+            glibc: None,
+            held,
+            ages,
+            not_started: 0,
+        };
+        term.tell(LeaderEvent::Joined(session, join));
+        let Some(ToWorker::Leases(mut leases)) = messages.recv().await else { panic!("it got no lease") };
+        let (lease, pass) =
+            (leases.remove(0), include_bytes!("../../../seedbed-format/tests/samples/pass.seedbed"));
+        let (verdict, file) =
+            Trace::new(lease.build, lease.run, Trace::decode(pass).unwrap().evidence).verdict();
+        let report = JobReport { job: lease.job, result: JobResult::verdict(verdict, file) };
+
+        LOW_DISKS.lock().unwrap().insert(cluster.data(1), 1 << 20);
+        term.tell(LeaderEvent::Reports(session, vec![report.into()], Arc::new(())));
+        soon("the wait to show", until_stuck_is(true)).await;
+        assert_eq!(term.load().jobs, open);
+
+        LOW_DISKS.lock().unwrap().remove(&cluster.data(1));
+        soon("its end", until_stuck_is(false)).await;
+        soon("the job's end", async {
+            while term.load().jobs != open - 1 {
+                term.ticked.notified().await;
+            }
+        })
+        .await;
     };
     tokio::select! {
         () = work => panic!("the term has ended"),

@@ -100,7 +100,7 @@ pub struct FleetLoad {
     pub slots_busy: u64,
     /// Open sweeps.
     pub sweeps: u64,
-    /// Their runs and audits that lack a result.
+    /// Their runs and audits that lack a result. A leader adds those whose results are not yet saved.
     pub jobs: u64,
     /// Further copies of stragglers that this leader has started.
     pub second_copies: u64,
@@ -275,6 +275,11 @@ impl Dispatcher {
     /// Whether a sweep has a job that is leased, or will be.
     pub fn has_work(&self, sweep: SweepId) -> bool {
         self.backlogs.get(&sweep).is_some_and(Backlog::has_work)
+    }
+
+    /// Whether a job that has begun, in a sweep that is open, needs no further attempt.
+    pub fn is_settled(&self, job: Job) -> bool {
+        self.backlogs.get(&job.sweep).is_some_and(|backlog| backlog.progress(job).is_none())
     }
 
     /// Adds a worker, which must not be present. It keeps the jobs that it holds if they are still needed.

@@ -29,8 +29,6 @@ use super::store::{self, Store};
 use super::uploads::Upload;
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
-/// A status mentions writes that have waited this long.
-const STUCK_SECONDS: u64 = 5;
 /// Three roll calls.
 const SWEEP_ROOM_WAIT: Duration = Duration::from_millis(1500);
 const SWEEP_ROOM_POLL: Duration = Duration::from_millis(50);
@@ -276,8 +274,7 @@ impl Ledger {
             low_disk: space.filter(|it| !it.has_room_for_sweeps()).map(|it| it.free_bytes),
         };
         let Some(incarnation) = self.0.incarnation() else { return status };
-        let stuck_for = incarnation.stuck_since.lock().unwrap().map(|since| since.elapsed().as_secs());
-        status.saved_nothing_for = stuck_for.filter(|&seconds| seconds >= STUCK_SECONDS);
+        status.note_waiting_writes(incarnation.stuck_since.lock().unwrap().map(|since| since.elapsed()));
         status.large_messages_lost = incarnation.echoes.lost();
         if let Some(metrics) = incarnation.raft.get().map(Raft::metrics) {
             let metrics = metrics.borrow_watched();

@@ -1,6 +1,7 @@
 //! What a coordinator is doing, for programs and for operators.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,8 @@ use crate::wire::{CoordinatorId, Disagreement};
 
 /// In log entries. Under load a follower is always a little behind, and two statuses are not of one instant.
 const USUAL_LAG: u64 = 100;
+/// A status mentions writes that have waited this long.
+const STUCK_SECONDS: u64 = 5;
 
 /// Whether this coordinator may answer clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -236,6 +239,12 @@ impl LedgerStatus {
     /// Whether it leads or hears a leader. One that is cut off cannot know that it has been retired, but it hears none.
     pub fn takes_part(&self) -> bool {
         matches!(self.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. })
+    }
+
+    /// Notes for how long some writes have got nowhere, if that is long.
+    pub(crate) fn note_waiting_writes(&mut self, waited: Option<Duration>) {
+        let seconds = waited.map(|time| time.as_secs()).filter(|&seconds| seconds >= STUCK_SECONDS);
+        self.saved_nothing_for = self.saved_nothing_for.max(seconds);
     }
 
     /// Corrects the phase with what only the leader knows: that this coordinator is retired, or far behind.

@@ -36,7 +36,7 @@ mod witnesses;
 mod workers;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use fastrand::Rng;
@@ -147,6 +147,9 @@ impl Leader {
 
     /// The fleet and its work, in numbers.
     pub fn load(&self, now: Instant) -> FleetLoad {
-        self.dispatcher.load(now)
+        let unsaved = self.writes.values().filter_map(pending::Write::job);
+        let unsaved = BTreeSet::from_iter(unsaved.filter(|&job| self.dispatcher.is_settled(job)));
+        let load = self.dispatcher.load(now);
+        FleetLoad { jobs: load.jobs + unsaved.len() as u64, ..load }
     }
 }

@@ -83,3 +83,26 @@ pub(super) enum Write {
     /// The attempts that then make way.
     Stops(Vec<(crate::dispatch::WorkerKey, Job)>),
 }
+
+impl Write {
+    /// The job whose result it stores.
+    pub(super) fn job(&self) -> Option<Job> {
+        match self {
+            Write::Alarm(..)
+            | Write::Running(_)
+            | Write::Probe(..)
+            | Write::Note
+            | Write::Stops(_)
+            | Write::Expected(_)
+            | Write::Admission(_) => None,
+            Write::EarlyMatch(job) => Some(*job),
+            Write::Unfinished(report)
+            | Write::UnsavedPass(report, _)
+            | Write::RefusedPass(report)
+            | Write::Save(Saving { report, .. })
+            | Write::EarlyResult(report)
+            | Write::Finding(report)
+            | Write::Dispute(report, _) => Some(report.job),
+        }
+    }
+}

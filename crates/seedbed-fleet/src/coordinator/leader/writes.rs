@@ -1,7 +1,7 @@
 //! The commands that are on their way to the ledger, and what follows the answer to each.
 
 use super::effects::{Context, LeaderEffect, Ticket};
-use super::pending::{Saving, Write};
+use super::pending::Write;
 use super::state::Leader;
 use crate::ledger::{Command, CommandResult, StoreError, SweepId};
 
@@ -15,21 +15,8 @@ impl Leader {
     /// Whether any result of this sweep is on its way to the ledger.
     pub(super) fn is_writing_to(&self, sweep: SweepId) -> bool {
         self.writes.values().any(|write| match write {
-            Write::Alarm(..)
-            | Write::Running(_)
-            | Write::Probe(..)
-            | Write::Note
-            | Write::Stops(_)
-            | Write::Expected(_) => false,
             Write::Admission(id) => *id == sweep,
-            Write::EarlyMatch(job) => job.sweep == sweep,
-            Write::Unfinished(report)
-            | Write::UnsavedPass(report, _)
-            | Write::RefusedPass(report)
-            | Write::Save(Saving { report, .. })
-            | Write::EarlyResult(report)
-            | Write::Finding(report)
-            | Write::Dispute(report, _) => report.job.sweep == sweep,
+            other => other.job().is_some_and(|job| job.sweep == sweep),
         })
     }
 

@@ -66,6 +66,15 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
     network.run(sim, &[node_type])
 }
 
+/// In this seed, a lookup's request leaves behind a commanded one's handshake, and is challenged.
+#[seedbed::test(seeds = 208..209, params(
+    defect = "none", reports = "answers,handshakes,encryptions,table", profile = "default", manner = "usual", nodes = 6,
+    duration = "10s", ..Network::STOCK.parameters()
+))]
+fn a_handshake_for_an_unreported_request(sim: &mut Sim<Variant<1>>) -> Outcome {
+    variant(sim)
+}
+
 /// A test for each line, which must pass, or fail the check that it names.
 macro_rules! variants {
     ($($test:ident: $defect:literal, $reports:literal, $profile:literal, $manner:literal $(, $name:ident = $value:literal)* $(=> $check:literal)?;)*) => {$(

@@ -59,6 +59,8 @@ pub(super) struct Findings {
     pub alarms_cancelled: Vec<CheckAlarm>,
     /// A rule that has met an occasion which it could not judge, and what to do about that.
     pub blind_spot: Option<(Rule, &'static str)>,
+    /// The rules that a release was seen to keep on too few occasions to fail. That meets a demand, and is no exercise.
+    pub glimpsed: Vec<(Rule, Release)>,
     serial: u32,
     /// How many occasions each rule has judged, in each release.
     counts: Vec<[u64; Rule::ALL.len()]>,
@@ -74,9 +76,11 @@ impl Findings {
         self.counts[index][rule as usize] += 1;
     }
 
-    /// Whether a rule has had something to judge in a node of this release.
-    pub fn has_judged(&self, rule: Rule, release: Release) -> bool {
-        self.counts.get(release.index()).is_some_and(|counts| counts[rule as usize] > 0)
+    /// Whether a rule has had something to judge, or was seen to be kept, in a node of this release or of any.
+    pub fn has_judged(&self, rule: Rule, release: Option<Release>) -> bool {
+        let is_wanted = |index| release.is_none_or(|release| release.index() == index);
+        self.counts.iter().enumerate().any(|(index, counts)| is_wanted(index) && counts[rule as usize] > 0)
+            || self.glimpsed.iter().any(|&(other, release)| other == rule && is_wanted(release.index()))
     }
 
     /// How often a rule has had something to judge.

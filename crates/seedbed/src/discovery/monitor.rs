@@ -232,12 +232,8 @@ impl Monitor<Event> for KitMonitor {
         }
         for &(rule, release) in &*demanded {
             let name = format!("`{}` has occasion to judge that {}", rule.check().name(), rule.text());
-            match release {
-                None => coverage.sometimes.insert(name, judge.findings.exercised(rule) > 0),
-                Some(release) => coverage
-                    .sometimes
-                    .insert(format!("{name}, in {release}"), judge.findings.has_judged(rule, release)),
-            };
+            let name = release.map_or(name.clone(), |release| format!("{name}, in {release}"));
+            coverage.sometimes.insert(name, judge.findings.has_judged(rule, release));
         }
         for (rule, remedy) in blind_spots.iter().chain(&judge.findings.blind_spot) {
             let name = format!("`{}` is able to judge that {} ({remedy})", rule.check().name(), rule.text());

@@ -64,7 +64,9 @@ impl History {
             };
             let is_first =
                 !progress.sent && *started == now && [kind::Opener, own_kind].contains(&label.kind);
-            let is_its_handshake = progress.carrier.is_some_and(|(at, _)| opened_at == Some(at));
+            // Unreported requests leave right behind a handshake, so a challenge of that instant may be to any of them.
+            let is_its_handshake = progress.handshake_sent_at.is_none()
+                && progress.carrier.is_some_and(|(at, _)| opened_at == Some(at));
             if is_alone && (is_first || is_its_handshake) {
                 progress.carrier = Some((now, Digest::of(payload)));
             } else if *started == now {

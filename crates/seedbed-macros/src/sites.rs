@@ -38,15 +38,11 @@ pub(crate) fn register() -> TokenStream {
     let files = packages
         .iter()
         .flat_map(|(folder, name)| files_in(folder, &[]).into_iter().map(move |path| (folder, name, path)));
-    let (files, texts): (Vec<_>, Vec<_>) =
-        files.filter_map(|file| fs::read_to_string(&file.2).ok().map(|text| (file, text))).unzip();
-    let (tokens, mut macros) =
-        (Vec::from_iter(texts.iter().map(|it| tokens::of(it))), macros::Macros::default());
-    tokens.iter().for_each(|file| macros.add_file(file));
-    let files = files.into_iter().zip(&tokens).filter_map(|((folder, name, path), tokens)| {
+    let files = files.filter_map(|(folder, name, path)| {
+        let text = fs::read_to_string(&path).ok()?;
         let inner = path.strip_prefix(folder).ok()?;
         let title = format!("{name}/{}", inner.to_str()?);
-        let table = Literal::byte_string(&statements::table(&title, tokens, &macros));
+        let table = Literal::byte_string(&statements::table(&title, &tokens::of(&text)));
         // Cargo spells a path as it was given, but the compiler's own folder has no links in it.
         let spellings = BTreeSet::from([folder.canonicalize().ok()?.join(inner), path]);
         let spellings =

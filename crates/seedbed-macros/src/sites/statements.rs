@@ -13,16 +13,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::macros::Macros;
+use super::macros::is_foreign_call;
 use super::tokens::{Token, digest, outermost};
 
 /// The tokens at which the compiler places nothing.
 const NO_PLACES: [&str; 9] = [")", "]", "}", "{", ",", ";", ".", ":", "="];
 
 /// The table that `seedbed_sim::panics::sites` reads, where its layout is given.
-pub(super) fn table(title: &str, tokens: &[Token<'_>], macros: &Macros<'_>) -> Vec<u8> {
+pub(super) fn table(title: &str, tokens: &[Token<'_>]) -> Vec<u8> {
     let mut table = Vec::new();
-    let places = places(title, tokens, macros);
+    let places = places(title, tokens);
     let runs = places.chunk_by(|one, next| {
         (one.line, one.piece, one.is_shared) == (next.line, next.piece, next.is_shared)
     });
@@ -50,7 +50,7 @@ struct Place {
     is_shared: bool,
 }
 
-fn places(title: &str, tokens: &[Token<'_>], macros: &Macros<'_>) -> Vec<Place> {
+fn places(title: &str, tokens: &[Token<'_>]) -> Vec<Place> {
     let mut reader = Reader { tokens, pieces: Vec::new() };
     reader.read_block(0..tokens.len(), digest(0, [title]));
     reader.number_like_pieces();
@@ -59,7 +59,7 @@ fn places(title: &str, tokens: &[Token<'_>], macros: &Macros<'_>) -> Vec<Place> 
         let members = members.into_iter().filter(|&at| !NO_PLACES.contains(&tokens[at].text));
         for (number, at) in (0..).zip(members) {
             let Token { line, column, is_misplaced, .. } = tokens[at];
-            let is_shared = is_misplaced || macros.is_foreign_call(&tokens[at..]);
+            let is_shared = is_misplaced || is_foreign_call(&tokens[at..]);
             places.push(Place { line, column, piece: ((key >> 32 ^ key) as u32).max(1), number, is_shared });
         }
     }
@@ -184,9 +184,8 @@ mod tests {
 
     /// The sites of the tokens that have this text.
     fn digests(code: &str, text: &str) -> Vec<Site> {
-        let (tokens, mut macros) = (tokens::of(code), Macros::default());
-        macros.add_file(&tokens);
-        let places = places("node/src/lib.rs", &tokens, &macros);
+        let tokens = tokens::of(code);
+        let places = places("node/src/lib.rs", &tokens);
         let place =
             |token: &Token<'_>| places.iter().find(|it| (it.line, it.column) == (token.line, token.column));
         tokens
@@ -376,9 +375,8 @@ mod tests {
     /// Whether the first token of a call is shared, in a file that begins with `items`.
     fn is_shared(items: &str, call: &str) -> bool {
         let code = format!("{items}\nfn f() {{\n{call};\n}}");
-        let (tokens, mut macros) = (tokens::of(&code), Macros::default());
-        macros.add_file(&tokens);
-        places("a.rs", &tokens, &macros).iter().find(|it| it.line == 3).unwrap().is_shared
+        let tokens = tokens::of(&code);
+        places("a.rs", &tokens).iter().find(|it| it.line == 3).unwrap().is_shared
     }
 
     #[test]
@@ -391,10 +389,21 @@ mod tests {
         for call in ["assert!(a)", "std::assert_eq!(a, b)", "::core::panic!()", "a.unwrap()", "a != (b)"] {
             assert!(!is_shared("use std::assert; use other::panic::Hook;", call), "{call}");
         }
-        for items in
-            ["macro_rules! assert { () => {} }", "use other::{a, assert};", "use ::other::a as assert;"]
-        {
-            assert!(is_shared(items, "assert!(a)") && !is_shared(items, "std::assert!(a)"), "{items}");
+    }
+
+    #[test]
+    fn no_other_item_makes_a_call_shared() {
+        for name in ["assert", "assert_eq", "panic", "vec"] {
+            for items in [
+                "#[cfg(test)] mod tests { use other::$; }",
+                "#[cfg(test)] use other::{a, $};",
+                "use {std::$, other::a};",
+                "use crate::$;",
+                "fn evens() -> impl Iterator + use<'_> { $!(a); b }",
+                "mod other { macro_rules! $ { () => {} } }",
+            ] {
+                assert!(!is_shared(&items.replace('$', name), &format!("{name}!(a)")), "{name}: {items}");
+            }
         }
     }
 

@@ -147,9 +147,8 @@ pub fn add_saying(failure: &mut Failure, origin: Option<&Location>, words: &str)
     let unknown = &Failure::AT_UNKNOWN_SITE[Failure::AT_SITE.len()..];
     let site = match (origin.and_then(name_of), origin.or(failure.location.as_ref())) {
         (Some(site), _) => site,
-        (None, Some(at)) => {
-            format!("{unknown}, near {}:{}:{}", super::short_path(&at.file).1, at.line, at.column)
-        }
+        // Its line's number would move with most edits.
+        (None, Some(at)) => format!("{unknown}, near {}", super::short_path(&at.file).1),
         (None, None) => unknown.into(),
     };
     add_named(failure, &site, words);
@@ -176,6 +175,28 @@ mod tests {
         let at = Location { file: "tabs.rs".into(), line, column };
         let token_at = |at: &Location, how| TABS.token(at, how);
         name_of_either(&at, token_at, || on_stack).or_else(|| name_by(&at, token_at))
+    }
+
+    #[test]
+    fn an_unknown_site_keeps_its_id_wherever_it_moves_in_its_file() {
+        let signature = |file: &str, line, column| {
+            let at = Location { file: file.into(), line, column };
+            let mut failure = Failure {
+                check: Failure::NO_PANIC.into(),
+                cause: String::new(),
+                circumstances: Vec::new(),
+                subject: None,
+                message: String::new(),
+                nodes: Vec::new(),
+                location: Some(at.clone()),
+            };
+            add_saying(&mut failure, Some(&at), "a bad tag");
+            failure.signature()
+        };
+        let before = signature("src/wire.rs", 13, 10);
+        assert!(before.is_vague());
+        assert_eq!(signature("src/wire.rs", 14, 17).group(), before.group());
+        assert_ne!(signature("src/table.rs", 13, 10).group(), before.group());
     }
 
     #[test]

@@ -8,6 +8,6 @@ Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a mo
 
 **What that left.** Every silent return from `main` has one stack, so a site would let one listed exit hide another. Go's stacks, and those of stripped interpreters, are not followed. Their last words alone have not been tried, and BQ5 and BQ6 show how such an id lets one exit hide another.
 
-**Second fix.** Such an exit is listed with [`wide = true`](../an-id-names-a-symptom.md), by which the user accepts that it covers the others. A `message` such as `"*status 3*"` narrows that. The test is the one of [TL5](TL5-ids-are-still-shared.md). A silent exit of a C program was also tried once: red without `wide`, green with it, and red with the pattern of another status.
+**Second fix.** Such an exit is listed with [`wide = true`](../an-id-names-a-symptom.md), by which the user accepts that it covers the others. The test is the one of [TL5](TL5-ids-are-still-shared.md). A silent exit of a C program was also tried once: red without `wide`, and green with it.
 
 The silent stack alone was weighed again, and not built. With `-O2`, GCC gives two silent calls of `exit(1)` in one function one instruction, so listing one would hide the other. There was no time to follow Go's stacks.

@@ -14,6 +14,6 @@ Status: fixed
 
 **What that left.** A value that is a plain word, such as "ada". `panic!("lost {name}")` and a helper's `panic!("lost {what}")` compile alike, and dropping the word would let a listed panic hide another ([AE4](AE4-id-drops-words.md)).
 
-**Second fix.** The user says which it is. A panic also has [an id without words](../an-id-names-a-symptom.md), and an entry for that gives a `message` pattern. One entry then covers every name. The report still shows a group for each.
+**Second fix.** The user says which it is. A panic also has [an id without words](../an-id-names-a-symptom.md). One entry for that covers every name. The report still shows a group for each.
 
-**Test.** `an_id_without_a_digit_is_a_value_and_a_word_is_not`, `a_sites_id_and_a_pattern_cover_a_panic_whichever_name_it_has_and_no_other_words`, and the generated cases of `symptoms.rs`.
+**Test.** `an_id_without_a_digit_is_a_value_and_a_word_is_not`, `a_sites_id_covers_every_panic_of_its_place_and_a_groups_id_only_its_words`, and the generated cases of `symptoms.rs`.

@@ -17,7 +17,7 @@ These runs had every other repair, and no faults.
 
 The whole `storm` with seed 1 passes on the repaired crate. The other shows within `duration=7s`.
 
-**Fix.** The entry is for `storm` alone, and only for a batch that returned at least ten nodes. That is still wider than the defect, so test a change to lookups on the repaired crate.
+**Fix.** The entry is for `storm` alone. That is wider than the defect, so test a change to lookups on the repaired crate.
 Naming the cause in the message was not built: in a large network, lookups that succeed get such answers too.
 
 **Test.** `answer_skips_target_bucket` shows it with three nodes. It fails with the crate, and passes with the repair.

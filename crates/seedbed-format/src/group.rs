@@ -1,5 +1,6 @@
 //! What tells one bug from another: a failure's signature, and the id of its group.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -52,9 +53,17 @@ impl Signature {
         })
     }
 
-    /// An id that has no word of the message. An entry that names it must give a [pattern](crate::Symptom::message) instead.
+    /// For a panic, an id that every panic at its site has, whatever it says and whatever led to it.
     pub fn site_group(&self) -> Option<GroupId> {
-        Some(self.without_words()?.group())
+        let is_panic = [Failure::NO_PANIC, Failure::SCENARIO_COMPLETES].contains(&self.check.as_str());
+        let mut bare = self.at(self.place_and_words().filter(|_| is_panic)?.0, "");
+        bare.circumstances.truncate(1);
+        Some(bare.group())
+    }
+
+    /// Whether one of these ids is its group's or its site's.
+    pub fn is_among(&self, ids: &BTreeSet<GroupId>) -> bool {
+        ids.contains(&self.group()) || self.site_group().is_some_and(|id| ids.contains(&id))
     }
 
     /// The name of its site, and the digest of its words.
@@ -66,10 +75,6 @@ impl Signature {
         let mut moved = self.clone();
         moved.circumstances[0] = format!("{}{place}{}{words}", Failure::AT_SITE, Failure::BEFORE_WORDS);
         moved
-    }
-
-    pub(crate) fn without_words(&self) -> Option<Self> {
-        Some(self.at(self.place_and_words()?.0, ""))
     }
 
     /// The signature that it has in a build which can tell only its statement, and not its token.

@@ -44,14 +44,20 @@ impl FailureSummary {
         groups
     }
 
-    /// The signature's id. The fault that a follower needs is not known, so it also has the id for each need.
-    pub(crate) fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
+    /// The ids that cover it in an entry with [`wide`](crate::Symptom::wide): its own, and those of its whole statement.
+    pub(crate) fn widely_covering_groups(&self) -> Vec<GroupId> {
+        let signatures = self.signature().of_whole_statement().into_iter().chain([self.signature()]);
+        signatures.flat_map(|it| self.groups_of(it)).chain(self.wide_group()).collect()
+    }
+
+    /// The signature's id, and its site's. The fault that a follower needs is not known, so it also has the id for each need.
+    fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
         let with_need = NEEDS.iter().filter(|_| self.is_follower).map(|&need| {
             let mut signature = signature.clone();
             signature.circumstances.push(need.into());
             signature.group()
         });
-        [signature.group()].into_iter().chain(with_need).collect()
+        [signature.group()].into_iter().chain(with_need).chain(signature.site_group()).collect()
     }
 }
 
@@ -116,7 +122,8 @@ impl Failure {
         let needs = NEEDS.iter().filter(|_| self.is_of_own_check());
         let needs = needs.map(|&need| [&self.circumstances[..], &[need.into()]].concat());
         let all = needs.chain([wide, self.circumstances.clone()]);
-        all.map(|circumstances| Signature { circumstances, ..signature.clone() }.group()).collect()
+        let groups = all.map(|circumstances| Signature { circumstances, ..signature.clone() }.group());
+        groups.chain(signature.site_group()).collect()
     }
 
     /// The words of its message, without numbers, ids or the names of these nodes. Two failures of a scenario's own check

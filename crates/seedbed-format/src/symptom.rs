@@ -1,26 +1,26 @@
 //! What an entry of a list of known failures names, and which failures that covers.
 //!
 //! No run says which bug it met, so an entry names a symptom, and covers every bug that shows it.
+//!
+//! It names ids alone. A run reports one failure of each signature and the shrinker keeps no more than that, so an entry that
+//! asked about anything else, such as the message, would excuse failures that it never saw.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wildmatch::WildMatch;
 
 use crate::group::{BadGroupId, GroupId};
 use crate::verdict::FailureSummary;
 
 /// The part of a [`KnownFailure`](crate::KnownFailure) that decides which failures it covers.
 ///
-/// It is stored as its id, with ` wide` and `: PATTERN` after it if it has those.
+/// It is stored as its id, with ` wide` after it if it has that.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Symptom {
-    /// A group, or with a `message` also a [site](crate::Signature::site_group).
+    /// A group, or a panic's [site](crate::Signature::site_group).
     pub group: GroupId,
-    /// A pattern for the whole message, in which `*` stands for any text and `?` for any character.
-    pub message: Option<String>,
     /// Whether it may cover a site that [several places share](crate::Signature::is_vague).
     pub wide: bool,
 }
@@ -28,38 +28,21 @@ pub struct Symptom {
 impl Symptom {
     /// Whether it covers a failure, given that failure's [`covering_groups`](FailureSummary::covering_groups).
     pub(crate) fn covers(&self, failure: &FailureSummary, plain: &[GroupId]) -> bool {
-        if self.message.is_none() && !self.wide {
-            return plain.contains(&self.group);
-        }
-        let own = failure.signature();
-        if own.is_vague() && !self.wide {
-            return false;
-        }
-        let mut signatures = Vec::from_iter(own.of_whole_statement().filter(|_| self.wide));
-        signatures.push(own);
-        if self.message.is_some() {
-            signatures.extend(signatures.clone().iter().filter_map(|it| it.without_words()));
-        }
-        let mut groups =
-            signatures.into_iter().flat_map(|it| failure.groups_of(it)).chain(failure.wide_group());
-        groups.any(|it| it == self.group)
-            && self.message.as_ref().is_none_or(|pattern| WildMatch::new(pattern).matches(&failure.message))
+        plain.contains(&self.group) || self.wide && failure.widely_covering_groups().contains(&self.group)
     }
 }
 
 impl From<GroupId> for Symptom {
     fn from(group: GroupId) -> Self {
-        Self { group, message: None, wide: false }
+        Self { group, wide: false }
     }
 }
 
 const WIDE: &str = " wide";
-const BEFORE_PATTERN: &str = ": ";
 
 impl fmt::Display for Symptom {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{}", self.group, if self.wide { WIDE } else { "" })?;
-        self.message.iter().try_for_each(|pattern| write!(f, "{BEFORE_PATTERN}{pattern}"))
+        write!(f, "{}{}", self.group, if self.wide { WIDE } else { "" })
     }
 }
 
@@ -73,14 +56,8 @@ impl TryFrom<String> for Symptom {
     type Error = BadGroupId;
 
     fn try_from(text: String) -> Result<Self, BadGroupId> {
-        let (head, message) = text.split_once(BEFORE_PATTERN).unzip();
-        let head = head.unwrap_or(&text);
-        let id = head.strip_suffix(WIDE);
-        Ok(Self {
-            group: id.unwrap_or(head).parse()?,
-            message: message.map(String::from),
-            wide: id.is_some(),
-        })
+        let id = text.strip_suffix(WIDE);
+        Ok(Self { group: id.unwrap_or(&text).parse()?, wide: id.is_some() })
     }
 }
 
@@ -101,9 +78,9 @@ impl Symptoms {
         self.0.iter().any(|symptom| symptom.covers(failure, &plain))
     }
 
-    /// The groups that are listed whatever their messages say.
+    /// The ids that they name.
     pub fn ids(&self) -> BTreeSet<GroupId> {
-        self.0.iter().filter(|it| it.message.is_none()).map(|it| it.group).collect()
+        self.0.iter().map(|it| it.group).collect()
     }
 }
 

@@ -13,6 +13,7 @@ struct Panic {
     is_in_macro: bool,
     template: usize,
     name: &'static str,
+    is_after_datagram: bool,
 }
 
 impl Panic {
@@ -26,10 +27,12 @@ impl Panic {
     }
 
     fn summary(&self) -> FailureSummary {
+        let site = format!("at site {}#{}{}", self.site(), self.template, self.name);
+        let input = self.is_after_datagram.then(|| "when a datagram arrived".into());
         FailureSummary {
             check: "no-panic".into(),
             cause: "a node panicked".into(),
-            circumstances: vec![format!("at site {}#{}{}", self.site(), self.template, self.name)],
+            circumstances: [site].into_iter().chain(input).collect(),
             is_follower: false,
             former: None,
             message: format!("{}{}", TEMPLATES[self.template], self.name),
@@ -40,13 +43,14 @@ impl Panic {
 
 fn panics() -> impl Strategy<Value = Panic> {
     let names = prop::sample::select(&["carol", "two\nlines"][..]);
-    (0..2u8, prop::option::of(0..2u8), any::<bool>(), 0..TEMPLATES.len(), names).prop_map(
-        |(statement, token, is_in_macro, template, name)| Panic {
+    (0..2u8, prop::option::of(0..2u8), any::<bool>(), 0..TEMPLATES.len(), names, any::<bool>()).prop_map(
+        |(statement, token, is_in_macro, template, name, is_after_datagram)| Panic {
             statement,
             token,
             is_in_macro,
             template,
             name,
+            is_after_datagram,
         },
     )
 }
@@ -56,18 +60,17 @@ proptest! {
 
     #[test]
     fn an_entry_covers_its_place_and_its_words_and_no_others(
-        listed in panics(), other in panics(), by_site: bool, has_pattern: bool, wide: bool,
+        listed in panics(), other in panics(), by_site: bool, wide: bool,
     ) {
         let signature = listed.summary().signature();
         let group = if by_site { signature.site_group().unwrap() } else { signature.group() };
-        let message = has_pattern.then(|| format!("{}*", TEMPLATES[listed.template]));
-        let symptom = Symptom { group, message, wide };
+        let symptom = Symptom { group, wide };
         prop_assert_eq!(&Symptom::try_from(symptom.to_string()).unwrap(), &symptom);
 
         let is_at_place = listed.site() == other.site()
             || wide && listed.token.is_none() && listed.statement == other.statement;
-        let has_words = listed.template == other.template && if by_site { has_pattern } else { listed.name == other.name };
-        let expected = is_at_place && has_words && (wide || !other.is_shared());
+        let rest = |it: &Panic| (it.template, it.name, it.is_after_datagram);
+        let expected = is_at_place && (by_site || rest(&listed) == rest(&other)) && (wide || !other.is_shared());
         prop_assert_eq!(Symptoms::from_iter([symptom]).cover(&other.summary()), expected);
     }
 }

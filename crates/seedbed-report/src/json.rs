@@ -180,7 +180,7 @@ impl<'a> GroupLine<'a> {
         tally.groups.sorted().into_iter().map(|group| Self {
             id: group.id,
             wide_id: group.wide_id,
-            site_id: group.site_id(),
+            site_id: group.signature.site_group(),
             needs_wide: group.signature.is_vague(),
             check: &group.signature.check,
             cause: &group.signature.cause,

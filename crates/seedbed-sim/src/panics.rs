@@ -4,7 +4,7 @@
 //! no line or value. Where those words say too little, a detail follows in brackets.
 //!
 //! Its group's id has its [site](sites) and its [`words`] in place of the cause. Which words are values is a guess, so a list
-//! can also name the [site alone](seedbed_format::Signature::site_group), with a pattern for the message.
+//! can also name the [site alone](seedbed_format::Signature::site_group).
 
 #[doc(hidden)]
 pub mod sites;

@@ -26,9 +26,6 @@ pub struct KnownFailure {
     /// Whether the team accepts that it may end every run, so that what the scenario checks later is never judged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ends_run: bool,
-    /// See [`Symptom::message`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub message: Option<String>,
     /// See [`Symptom::wide`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wide: bool,
@@ -37,12 +34,12 @@ pub struct KnownFailure {
 impl KnownFailure {
     /// An entry that has nothing but a group and a reason.
     pub fn new(group: GroupId, reason: &str) -> Self {
-        Self { group, reason: reason.into(), scenario: None, ends_run: false, message: None, wide: false }
+        Self { group, reason: reason.into(), scenario: None, ends_run: false, wide: false }
     }
 
     /// What it names.
     pub fn symptom(&self) -> Symptom {
-        Symptom { group: self.group, message: self.message.clone(), wide: self.wide }
+        Symptom { group: self.group, wide: self.wide }
     }
 
     /// Whether the entry is for this scenario.
@@ -50,9 +47,9 @@ impl KnownFailure {
         self.scenario.as_deref().is_none_or(|only| only == scenario)
     }
 
-    /// Whether the entry is for the failures of `group` in `scenario`, whatever their messages say.
+    /// Whether the entry is for the failures of `group` in `scenario`.
     pub fn covers(&self, scenario: &str, group: GroupId) -> bool {
-        self.group == group && self.message.is_none() && self.applies_to(scenario)
+        self.group == group && self.applies_to(scenario)
     }
 }
 
@@ -141,7 +138,7 @@ impl Source {
 
     fn known_failure(&self, value: &Value<'_>) -> Result<KnownFailure, SuiteError> {
         let table = self.table(value, "[[known]]")?;
-        self.only_keys(table, &["group", "reason", "scenario", "ends_run", "message", "wide"])?;
+        self.only_keys(table, &["group", "reason", "scenario", "ends_run", "wide"])?;
         let id = self.required(value, "group", "3fa9c1d07e")?;
         let group = self.name_of(id)?.parse::<GroupId>();
         let group = group.map_err(|error| self.error(id.span(), "bad group", &error.to_string()))?;
@@ -153,7 +150,6 @@ impl Source {
         let scenario = table.get("scenario").map(|name| self.name_of(name)).transpose()?;
         let ends_run = table.get("ends_run").map_or(Ok(false), |flag| self.flag(flag))?;
         let wide = table.get("wide").map_or(Ok(false), |flag| self.flag(flag))?;
-        let message = table.get("message").map(|pattern| self.text_of(pattern)).transpose()?;
-        Ok(KnownFailure { group, reason, scenario, ends_run, message, wide })
+        Ok(KnownFailure { group, reason, scenario, ends_run, wide })
     }
 }

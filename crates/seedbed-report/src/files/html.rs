@@ -64,7 +64,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         let subtitle = format!(
             "Group {}, in {}. The smallest is {}.",
             group.ids(),
-            counted(group.runs, "run"),
+            group.size(),
             group.smallest.title()
         );
         let others = group.first_runs.values().filter(|run| run.number != group.smallest.number);

@@ -6,9 +6,7 @@ use super::saved::Saved;
 use crate::status::Status;
 use crate::text::{clipped, command, counted, grouped, within};
 use seedbed_format::encoding::tagged;
-use seedbed_format::{
-    Digest, Failure, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace,
-};
+use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -175,21 +173,14 @@ impl FailureGroup {
         }
     }
 
-    /// For a panic, the id that has no word of its message.
-    pub fn site_id(&self) -> Option<GroupId> {
-        let is_panic =
-            [Failure::NO_PANIC, Failure::SCENARIO_COMPLETES].contains(&self.signature.check.as_str());
-        self.signature.site_group().filter(|_| is_panic)
-    }
-
     /// The ids by which it can be listed as known, as a phrase.
     pub fn ids(&self) -> String {
         let mut text = self.id.to_string();
         if let Some(wide) = self.wide_id {
             text += &format!(", or {wide} for this check and cause whenever they follow another failure");
         }
-        if let Some(site) = self.site_id() {
-            text += &format!(", or {site} with a `message` pattern for this place");
+        if let Some(site) = self.signature.site_group() {
+            text += &format!(", or {site} for every panic at this place");
         }
         if self.signature.is_vague() {
             text += "; failures of other places may have its id, so its entry needs `wide = true`: see \"Shared sites\" in \

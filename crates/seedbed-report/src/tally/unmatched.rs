@@ -15,11 +15,14 @@ impl Tally {
         let new = self.new_and_known_groups().0;
         let (mut lines, mut unseen) = (Vec::new(), Vec::new());
         for entry in self.unmatched_known() {
-            match new.iter().find_map(|group| lack(entry, group)) {
-                Some(lack) => {
-                    lines.push(format!("the known failure {} ({}) {lack}", entry.group, entry.reason))
-                }
-                None => unseen.push(entry),
+            if new.iter().any(|group| lacks_wide(entry, group)) {
+                lines.push(format!(
+                    "the known failure {} ({}) has a site that failures of other places may share; add `wide = true` to \
+                     cover those too",
+                    entry.group, entry.reason
+                ));
+            } else {
+                unseen.push(entry);
             }
         }
         let runs = counted(self.totals.done(), "run");
@@ -46,21 +49,12 @@ impl Tally {
     }
 }
 
-/// Why an entry that names a new group does not cover it.
-fn lack(entry: &KnownFailure, group: &FailureGroup) -> Option<String> {
-    let is_of_site = group.signature.site_group() == Some(entry.group);
-    let is_in_scenario = group.runs_by_scenario.keys().any(|scenario| entry.applies_to(scenario));
-    if !is_in_scenario || !is_of_site && entry.group != group.id {
-        return None;
-    }
-    let said = group.smallest.message();
-    Some(match &entry.message {
-        _ if group.signature.is_vague() && !entry.wide => {
-            "has a site that failures of other places may share; add `wide = true` to cover those too".into()
-        }
-        Some(pattern) => format!("has the pattern {pattern:?}, which does not match {said:?}"),
-        None => format!("names a site; add `message = {said:?}`, with `*` for each part that varies"),
-    })
+/// Whether an entry names a new group, and would cover it if it were wide.
+fn lacks_wide(entry: &KnownFailure, group: &FailureGroup) -> bool {
+    !entry.wide
+        && group.signature.is_vague()
+        && group.signature.is_among(&[entry.group].into())
+        && group.runs_by_scenario.keys().any(|scenario| entry.applies_to(scenario))
 }
 
 fn first_few(mut ids: Vec<String>, between: &str) -> String {

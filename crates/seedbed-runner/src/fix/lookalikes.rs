@@ -57,7 +57,7 @@ impl Runner {
     pub(super) fn unless_alike(&self, wanted: &Wanted<'_>, finding: Finding) -> Finding {
         let known = self.known.ids();
         let accepted = wanted.artifact.acceptance.as_ref().map(|it| it.hiders.as_ref().unwrap_or(&known));
-        let is_open = |it: &&Signature| !accepted.is_some_and(|accepted| accepted.contains(&it.group()));
+        let is_open = |it: &&Signature| !accepted.is_some_and(|accepted| it.is_among(accepted));
         match (finding, wanted.lookalikes.iter().find(is_open)) {
             (found @ Finding::Found(_), _) => found,
             (_, Some(alike)) => Finding::Unknown(Staleness::Alike(format!("{} {alike}", alike.group()))),

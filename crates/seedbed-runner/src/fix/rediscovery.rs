@@ -84,7 +84,7 @@ impl Fresh {
             failure.check == wanted.stored.failure.check
                 && !wanted.is_namesake(failure)
                 && !was_seen(name(failure).group())
-                && !wanted.known.contains(&failure.signature().group())
+                && !failure.signature().is_among(&wanted.known)
         };
         self.reworded.extend(failures.iter().filter(is_reworded).map(name));
         self.hiders.extend(suspects.chain(last).map(name));

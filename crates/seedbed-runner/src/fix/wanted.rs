@@ -35,7 +35,7 @@ pub(super) struct Wanted<'a> {
     pub has_same_sites: bool,
     /// The ids that its run listed, or that its build's fresh runs had. One at another site is another bug, however alike.
     listed: BTreeSet<GroupId>,
-    /// The ids that its run listed.
+    /// The ids that its run listed, apart from its own site's, which cannot mark a failure as another bug.
     pub known: BTreeSet<GroupId>,
     /// The [lookalikes](super::lookalikes) that have been found so far.
     pub lookalikes: BTreeSet<Signature>,
@@ -65,13 +65,10 @@ impl<'a> Wanted<'a> {
     pub fn of(run: &'a Run, trace: &'a Trace, build: &Build) -> Result<Self, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let seen = artifact.rate.iter().flat_map(|rate| rate.hiders.keys());
-        let listed = trace.known.ids().iter().chain(seen).copied().collect();
-        Ok(Self {
-            listed,
-            known: trace.known.ids(),
-            has_same_sites: trace.build == build.digest(),
-            ..Self::new(run, artifact)
-        })
+        let mut known = trace.known.ids();
+        known.retain(|&id| Some(id) != artifact.shrunk.failure.signature().site_group());
+        let listed = known.iter().chain(seen).copied().collect();
+        Ok(Self { listed, known, has_same_sites: trace.build == build.digest(), ..Self::new(run, artifact) })
     }
 
     /// How late an attempt may fail, unless the failure is a missed deadline.
@@ -112,8 +109,7 @@ impl<'a> Wanted<'a> {
     pub fn is_another_bug(&self, other: &Signature) -> bool {
         let is_current = |it: &Signature| it.site().is_some_and(|site| site.contains(Failure::BEFORE_WORDS));
         let may_be_former = is_current(&self.stored.failure.signature()) && !is_current(other);
-        self.has_other_site(other)
-            && (self.has_same_sites || self.listed.contains(&other.group()) && !may_be_former)
+        self.has_other_site(other) && (self.has_same_sites || other.is_among(&self.listed) && !may_be_former)
     }
 
     /// Whether a signature names a site, and the wanted one names another. A site of 0.4.0 cannot be compared with a later one.

@@ -49,27 +49,31 @@ fn what_would_silently_differ_from_linux_is_refused() {
 #[test]
 fn crashes_inside_one_function_of_a_library_have_the_ids_of_their_callers() {
     let mut runner = runner();
-    let mut crash =
-        |image, case| runner.run(&lines(image, case)).unwrap().verdict.failures[0].covering_groups();
+    let mut crash = |image, case| {
+        runner.run(&lines(image, case)).unwrap().verdict.failures[0].covering_groups().first().copied()
+    };
     let [load, save] = ["load_peers", "save_state"].map(|case| crash("c", case));
-    assert!(load.len() == 1 && save.len() == 1 && load != save, "{load:?} {save:?}");
+    assert!(load.is_some() && save.is_some() && load != save, "{load:?} {save:?}");
     assert_eq!(crash("c", "date,load_peers"), load);
-    assert_eq!(crash("static-c", "load_peers"), [], "it is stripped");
+    assert_eq!(crash("static-c", "load_peers"), None, "it is stripped");
 }
 
 #[test]
 fn an_abort_or_an_exit_has_the_id_of_its_stack_and_its_last_words() {
     let mut runner = runner();
     let mut ids = |case, seed| {
-        runner.run(&Run { seed, ..lines("c", case) }).unwrap().verdict.failures[0].covering_groups()
+        runner.run(&Run { seed, ..lines("c", case) }).unwrap().verdict.failures[0]
+            .covering_groups()
+            .first()
+            .copied()
     };
     let mut seen = Vec::new();
     for case in ["abort", "insist peers", "insist state", "give_up peers", "give_up state"] {
         let own = ids(case, 1);
-        assert!(own.len() == 1 && own == ids(case, 2) && !seen.contains(&own), "{case}: {own:?}");
+        assert!(own.is_some() && own == ids(case, 2) && !seen.contains(&own), "{case}: {own:?}");
         seen.push(own);
     }
-    assert_eq!(ids("quit 1", 1), [], "it says nothing");
+    assert_eq!(ids("quit 1", 1), None, "it says nothing");
 }
 
 #[test]

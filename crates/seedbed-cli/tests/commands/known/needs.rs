@@ -271,6 +271,25 @@ fn a_like_panic_that_the_old_build_never_showed_may_not_be_the_stored_one() {
 }
 
 #[test]
+fn a_like_panic_that_is_listed_by_its_sites_id_does_not_bring_a_kept_one_back() {
+    let project = Project::new();
+    project.sh("cp -L build old && echo >> old").exits(0);
+    let night = project.sh("seedbed run has_twins --build ./old --seed 0 --set bugs=first --out out --json");
+    let kept = keep(&project, night.exits(100).last("group")["artifact"].as_str().unwrap());
+    let site = &project.run("has_twins --seed 0 --set bugs=second").last("group")["site_id"];
+    let entry = format!("[[known]]\ngroup = {site}\nreason = 'later'\nscenario = 'has_twins'");
+    fs::write(project.path("seedbed-regressions/commands/known.toml"), entry).unwrap();
+    set_in(&kept, "bugs", "second");
+
+    let confirmed = project.sh(&format!("seedbed keep --confirm {kept} --build ./build --json")).exits(0);
+
+    let test = || project.test_at("", "known::needs::kept_regressions_of_has_twins");
+    test().exits(0);
+    set_in(confirmed.last("kept")["path"].as_str().unwrap(), "bugs", "first,second");
+    test().exits(RED).says("is back");
+}
+
+#[test]
 fn a_panic_that_the_old_build_had_at_its_site_hides_nothing_if_a_fix_changes_its_cause() {
     let project = Project::new();
     let kept = keep(&project, &failure(&project, "has_twins --set bugs=first,odd"));

@@ -173,12 +173,18 @@ impl Node for Talker {
         Self
     }
 
-    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
-
-    fn on_command(&mut self, _: &mut Context<()>, words: String) {
-        look_up!(words);
-        panic!("{words}");
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        say("lost");
     }
+
+    fn on_command(&mut self, cx: &mut Context<()>, words: String) {
+        look_up!(words);
+        if words == "send" { cx.send(cx.address(), &[0], Label::default()) } else { say(&words) }
+    }
+}
+
+fn say(words: &str) {
+    panic!("{words}");
 }
 
 /// Its node panics with each of the messages.
@@ -197,25 +203,40 @@ fn says(project: &Project, words: &str) -> crate::fixture::Said {
 }
 
 #[test]
-fn a_sites_id_and_a_pattern_cover_a_panic_whichever_name_it_has_and_no_other_words() {
+fn a_sites_id_covers_every_panic_of_its_place_and_a_groups_id_only_its_words() {
     let project = Project::new();
     list(&project, "0123456789", "");
-    let [carol, mallory] =
-        ["lost_carol", "lost_mallory"].map(|it| says(&project, it).exits(100).last("group"));
-    let site = carol["site_id"].as_str().unwrap();
-    assert_eq!(mallory["site_id"], site);
+    let carol = says(&project, "lost_carol").exits(100).last("group");
 
-    list(&project, site, "");
-    says(&project, "lost_carol").exits(100).says("add `message = \"lost carol\"`");
-    list(&project, site, "message = 'lost *'");
-    says(&project, "lost_carol+lost_mallory+lost_17").exits(0);
-    says(&project, "table_corrupt").exits(100).says("does not match \"table corrupt\"");
-    let both = says(&project, "lost_carol+table_corrupt").exits(100).all("group");
-    assert_eq!(Vec::from_iter(both.iter().map(|it| it["known"] == true)), [false, true]);
+    list(&project, carol["site_id"].as_str().unwrap(), "");
+    says(&project, "lost_carol+lost_mallory+lost_17+table_corrupt").exits(0);
+    says(&project, "lost_carol+one").exits(100);
 
     list(&project, carol["id"].as_str().unwrap(), "");
     says(&project, "lost_carol").exits(0);
-    says(&project, "lost_mallory").exits(100);
+    says(&project, "lost_carol+lost_mallory").exits(100);
+}
+
+#[test]
+fn a_sites_id_does_not_depend_on_what_the_node_was_handling() {
+    let project = Project::new();
+    list(&project, "0123456789", "");
+    let [commanded, received] = ["lost", "send"].map(|it| says(&project, it).exits(100).last("group"));
+
+    assert!(received["circumstances"].to_string().contains("datagram"), "{received}");
+    assert_eq!(commanded["site_id"], received["site_id"]);
+}
+
+/// A run reports one failure for both of these messages, so an entry for the first alone would excuse the second.
+#[test]
+fn an_entry_cannot_tell_apart_the_messages_of_one_group() {
+    let project = Project::new();
+    list(&project, "0123456789", "");
+    let group = says(&project, "lost_17").exits(100).last("group");
+
+    list(&project, group["id"].as_str().unwrap(), "message = 'lost*7'");
+
+    says(&project, "lost_17+lost_18").exits(2).says("message");
 }
 
 #[test]

@@ -215,17 +215,16 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
     // A list of known failures may name the peers that a pong has brought back, so any other is reported first.
     if let Some((is_back_by_pong, peer)) = neglected.min() {
         let message = format!(
-            "{} has sent no request to {}, in its table, for {within:?}{}",
+            "{} has sent no request to {}, in its table, for {within:?}",
             member.name,
-            history.name_of(peer),
-            if is_back_by_pong {
-                ". It may have given that peer up, but then had a pong from it"
-            } else {
-                ""
-            }
+            history.name_of(peer)
         );
+        let cause = match is_back_by_pong {
+            true => "a node does not check on a peer that a pong brought back",
+            false => "a node does not check on a peer",
+        };
         let nodes = [node].into_iter().chain(history.node_of(peer));
-        findings.fail(CHECK, "a node does not check on a peer", nodes, message);
+        findings.fail(CHECK, cause, nodes, message);
     }
 }
 
@@ -339,10 +338,9 @@ mod tests {
             meanwhile(fail(greet(&mut fixture).store(ADA, BOB, 1))).calm().wait(secs(40)).sample(ADA, 0, 0);
             fixture
         };
-        let back: [Step; 3] =
-            [greet, pong, |it| greet(it.restart(BOB).publish(BOB, 2, "new")).store(ADA, BOB, 2)];
+        let back: [Step; 2] = [greet, |it| greet(it.restart(BOB).publish(BOB, 2, "new")).store(ADA, BOB, 2)];
         back.into_iter().for_each(|step| neglected(step).fails("a node does not check on a peer"));
-        assert!(neglected(pong).message().ends_with("had a pong from it"));
+        neglected(pong).fails("a node does not check on a peer that a pong brought back");
         assert!(neglected(greet).message().ends_with("for 31.5s"));
         let in_doubt: [Step; 4] =
             [|it| it, |it| fail(greet(it)), |it| greet(it).delay(ADA, BOB), |it| greet(it.delay(ADA, BOB))];

@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A commanded request's handshake and a lookup's request left at one instant, and the second was challenged. The kit matched challenges by instant, so it took the next handshake to carry the first request.
 
-**Fix.** Only a request's first handshake is inferred.
+**Fix.** Only a request's first handshake is inferred, and only if nothing else left for that peer at the instant of its first sending. The first half alone left the tester's second seed red.
 
-**Test.** `a_handshake_for_an_unreported_request`, among the reference node's variants, has the tester's seed, which failed before the fix.
+**Test.** `a_handshake_for_an_unreported_request` and `a_handshake_for_an_earlier_unreported_request`, among the reference node's variants, have the two seeds, which failed before the fix.

@@ -75,6 +75,15 @@ fn a_handshake_for_an_unreported_request(sim: &mut Sim<Variant<1>>) -> Outcome {
     variant(sim)
 }
 
+/// In this one, an unreported request leaves just before a commanded one.
+#[seedbed::test(seeds = 1360..1361, params(
+    defect = "none", reports = "answers,handshakes", profile = "default", manner = "usual", nodes = 6, duration = "10s",
+    ..Network::STOCK.parameters()
+))]
+fn a_handshake_for_an_earlier_unreported_request(sim: &mut Sim<Variant<1>>) -> Outcome {
+    variant(sim)
+}
+
 /// A test for each line, which must pass, or fail the check that it names.
 macro_rules! variants {
     ($($test:ident: $defect:literal, $reports:literal, $profile:literal, $manner:literal $(, $name:ident = $value:literal)* $(=> $check:literal)?;)*) => {$(

@@ -52,6 +52,8 @@ impl History {
         let is_unnumbered = !asker.profile.reports.wire && !asker.numbers_request_in(label);
         let Some(peer) = self[to].tag().filter(|_| is_unnumbered) else { return };
         let is_alone = asker.requests.to(peer).count() == 1;
+        // A challenge is matched by its instant, so it may be to an unreported request that has just left.
+        let has_instant_to_itself = !asker.last_sends.has_just_sent(to, now);
         let opened_at = self
             .answering(from, peer)
             .filter(|_| label.kind == kind::Handshake && !self.may_be_replying(from, to))
@@ -62,8 +64,10 @@ impl History {
                 Question::FindNodes(_) => kind::FindNodes,
                 Question::Talk => kind::TalkRequest,
             };
-            let is_first =
-                !progress.sent && *started == now && [kind::Opener, own_kind].contains(&label.kind);
+            let is_first = has_instant_to_itself
+                && !progress.sent
+                && *started == now
+                && [kind::Opener, own_kind].contains(&label.kind);
             // Unreported requests leave right behind a handshake, so a challenge of that instant may be to any of them.
             let is_its_handshake = progress.handshake_sent_at.is_none()
                 && progress.carrier.is_some_and(|(at, _)| opened_at == Some(at));

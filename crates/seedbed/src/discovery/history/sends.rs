@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 
-/// Only a crash asks, so sends are filed this many at a time, which lets their cache misses overlap.
+/// It is seldom read, so sends are filed this many at a time, which lets their cache misses overlap.
 const BATCH: usize = 64;
 
 #[derive(Default)]
@@ -19,6 +19,11 @@ impl LastSends {
             self.by_peer.extend(self.unfiled.drain(..));
         }
         self.unfiled.push((peer, now));
+    }
+
+    /// Whether something has left for the peer at this instant.
+    pub fn has_just_sent(&self, peer: NodeId, now: VirtualTime) -> bool {
+        self.unfiled.contains(&(peer, now)) || self.by_peer.get(&peer) == Some(&now)
     }
 
     pub fn prefetch(&self) {

@@ -13,6 +13,7 @@ Later, two nights ran the same 400 seeds, a new bug took a group from 150 runs t
 
 **Fix.** A run that both nights had, and that has a group only in the new one, gets no allowance. Each is tried on the old build, and the status is 106 unless all fail there.
 A group that the old night lacked is sampled too, with no allowance. The first fix forgot that for fresh seeds, and a tester showed a night in which 7 of its 8 runs were a new bug (NB3).
+It also tried those seeds with their timing moved, and a longer delay reached the old bug (NB7). They are now tried as they are. A sample's examples are still retimed, but must fail in their own words.
 `report.json` lists up to 100,000 runs of a group, where it listed 1,000, and a list that was cut gives 106. The cost: with the same seeds, a harmless edit that moves races usually gives 106.
 
 **What has no fix.** With fresh seeds, every example is of a seed that the old night never ran. Demanding that each fails on the old build would make every edit that moves a race inconclusive, and trying thousands

@@ -36,7 +36,9 @@ pub struct SweepFolder {
 /// How hard to look for an example's failure on the other sweep's build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Search {
-    /// Whether that build fails in this very race: under the schedule, or with its timing moved.
+    /// Whether that build fails in the same words under the schedule as it is.
+    Exact,
+    /// Whether that build fails in this very race: under the schedule or with its timing moved, and in the same words.
     Close,
     /// Whether that build has the group at all, under any schedule that can be found.
     Wide,

@@ -7,7 +7,8 @@ use crate::file_names::RECORD;
 use crate::measurements::Distribution;
 use crate::tally::{Objection, Tally, hash_of_run};
 use seedbed_format::{
-    Digest, GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Run, Signature,
+    Digest, FailureSummary, GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Run,
+    Signature,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -122,6 +123,9 @@ pub struct GroupRecord {
     /// Every other id that covers its smallest example in a list of known failures.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub covering_ids: Vec<GroupId>,
+    /// The failure of that example, if the group is known. A wide entry covers it by ids that only this gives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_failure: Option<FailureSummary>,
     /// What its failures share.
     #[serde(flatten)]
     pub signature: Signature,
@@ -149,6 +153,7 @@ impl SweepRecord {
             id: group.id,
             wide_id: group.wide_id,
             covering_ids: group.smallest.failure.iter().flat_map(|it| it.covering_groups()).skip(1).collect(),
+            known_failure: group.smallest.failure.clone().filter(|_| group.known.is_some()),
             signature: group.signature.clone(),
             runs: group.runs_by_scenario.clone(),
             departures: tally.groups.departures.get(&group.id).cloned().unwrap_or_default(),
@@ -198,7 +203,10 @@ impl SweepRecord {
         let lists = |scenario: &str, entry: &KnownFailure| {
             (entry.wide || !group.signature.is_vague()) && ids().any(|&id| entry.covers(scenario, id))
         };
-        group.runs.keys().all(|scenario| self.known.0.iter().any(|entry| lists(scenario, entry)))
+        group.runs.keys().all(|scenario| {
+            self.known.0.iter().any(|entry| lists(scenario, entry))
+                || group.known_failure.as_ref().is_some_and(|it| self.known.entry_for(scenario, it).is_some())
+        })
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&GroupRecord> {

@@ -47,7 +47,7 @@ impl Trials {
             let comparison = Comparison::new(old, new, |file, other, search| {
                 answers.get(&(file.clone(), search)).cloned().unwrap_or_else(|| {
                     let purpose = match search {
-                        Search::Close => Purpose::HiddenBug,
+                        Search::Exact | Search::Close => Purpose::HiddenBug,
                         Search::Wide if other.path == old.path => Purpose::NewGroup,
                         Search::Wide => Purpose::GoneGroup,
                     };
@@ -133,8 +133,11 @@ impl Trials {
         let mut runner = Runner::start(&build, options.clone())?;
         // That says nothing about its code, as a missing scenario would.
         runner.check_is_recent().map_err(|error| anyhow!("{error}"))?;
-        if search == Search::Close {
-            return Ok(if runner.fails_in_same_race(&trace)? { Trial::Fails } else { Trial::Passes });
+        let as_trial = |fails| if fails { Trial::Fails } else { Trial::Passes };
+        match search {
+            Search::Exact => return Ok(as_trial(runner.fails_under_schedule(&trace)?)),
+            Search::Close => return Ok(as_trial(runner.fails_in_same_race(&trace)?)),
+            Search::Wide => {}
         }
         let own = own_build()?;
         let presence = runner.look_for(&mut trace, &BTreeMap::new(), |trace| {

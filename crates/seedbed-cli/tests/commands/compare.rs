@@ -235,8 +235,13 @@ fn a_table_that_was_dropped_leaves_its_group_undecided() {
     }
 }
 
-/// The test below edits the last byte in a copy of this executable.
+/// [`edit_build`] changes the last byte in a copy of this executable.
 static EDITION: [u8; 21] = *b"edition of the bugs:0";
+
+fn edit_build(project: &Project) {
+    project.sh("LC_ALL=C sed 's/edition of the bugs:0/edition of the bugs:1/' build > edited").exits(0);
+    project.sh("chmod +x edited && mv edited build").exits(0);
+}
 
 /// The edit takes the old bug out of reach of some seeds, and brings a new one to two.
 #[seedbed::scenario]
@@ -249,8 +254,7 @@ fn two_bugs_in_one_group(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedb
 fn two_seeds_that_have_begun_to_fail_are_no_pass_although_as_many_others_have_stopped() {
     let project = Project::new();
     project.run("two_bugs_in_one_group --seeds 0..400 --out monday").exits(100);
-    project.sh("LC_ALL=C sed 's/edition of the bugs:0/edition of the bugs:1/' build > edited").exits(0);
-    project.sh("chmod +x edited && mv edited build").exits(0);
+    edit_build(&project);
     project.run("two_bugs_in_one_group --seeds 0..400 --out tuesday").exits(100);
 
     let group = project.sh("seedbed compare monday tuesday --json").exits(106).last("group");
@@ -260,4 +264,69 @@ fn two_seeds_that_have_begun_to_fail_are_no_pass_although_as_many_others_have_st
     assert!(example.run.seed >= 200);
     project.run("two_bugs_in_one_group --seeds 420..600 --out fresh").exits(100);
     project.sh("seedbed compare monday fresh").says("its seeds are fresh, so a new bug could hide in 6.3%");
+}
+
+/// The old bug needs a very late answer. The edit brings another, for one that is a little late.
+#[seedbed::scenario(faults = [delay])]
+fn two_races_in_one_group(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    use seedbed::prelude::*;
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, crate::planted::Flaw::None));
+    sim.command(ada, sim.view().address(bob));
+    sim.wait(event!(_)).within(secs(600))?;
+    let (taken, is_edited) = (sim.view().now().elapsed(), std::hint::black_box(&EDITION).ends_with(b"1"));
+    sim.check("it copes", taken < millis(if is_edited && sim.seed().is_multiple_of(16) { 100 } else { 500 }))
+}
+
+#[test]
+fn a_seed_that_has_begun_to_fail_is_no_pass_although_a_longer_delay_finds_the_old_bug() {
+    let project = Project::new();
+    let night = |name| {
+        project
+            .run(&format!("two_races_in_one_group --strategy dense --seeds 17..300 --out {name}"))
+            .exits(100)
+    };
+    let before = night("monday").last("summary")["fail"].as_u64();
+    edit_build(&project);
+    assert!(night("tuesday").last("summary")["fail"].as_u64() > before);
+
+    let group = project.sh("seedbed compare monday tuesday --json").exits(106).last("group");
+
+    assert!(group["newly_failing"]["missed"].as_u64() > Some(0), "{group}");
+}
+
+/// Panics in words that the edit changes.
+struct Loser;
+
+impl seedbed::Node for Loser {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    fn boot(&is_edited: &bool, _: &mut seedbed::Context<()>) -> Self {
+        panic!("lost {}", if is_edited { "oospo" } else { "tulip" })
+    }
+
+    fn on_datagram(&mut self, _: &mut seedbed::Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn loses_a_name(sim: &mut seedbed::Sim<Loser>) -> seedbed::Outcome {
+    sim.start("ada", std::hint::black_box(&EDITION).ends_with(b"1"));
+    sim.run_for(seedbed::prelude::secs(1))
+}
+
+#[test]
+fn a_panic_that_the_old_night_listed_by_its_site_is_not_new() {
+    let project = Project::new();
+    let site = &project.run("loses_a_name --seed 0").last("group")["site_id"];
+    let entry = format!("[[known]]\ngroup = {site}\nreason = 'later'\nwide = true\nends_run = true");
+    fs::write(project.path("known.toml"), entry).unwrap();
+    project.run("loses_a_name --seeds 2 --known known.toml --out monday").exits(0);
+    edit_build(&project);
+    project.run("loses_a_name --seeds 2 --known known.toml --out tuesday").exits(0);
+
+    let groups = project.sh("seedbed compare monday tuesday --json").all("group");
+
+    let of_tuesday = groups.iter().find(|group| group["runs"] == 2).unwrap();
+    assert_eq!((&of_tuesday["status"], &of_tuesday["trial"]), (&"still".into(), &Value::Null));
 }

@@ -4,7 +4,8 @@
 //! while those of the new one fail only on the new build. A harmless edit also makes some schedules miss, and does so in
 //! both directions. So the old sweep's examples are tried on the new build, to learn how many misses mean nothing.
 //!
-//! No such allowance is made for a seed that the old sweep ran without the failure. Each is tried, and one miss is a doubt.
+//! No such allowance is made for a seed that the old sweep ran without the failure. Each is tried as it is, since other timing
+//! could reach the old bug, and one miss is a doubt.
 
 use super::seeds::SharedRuns;
 use super::share::Share;
@@ -95,11 +96,12 @@ impl Tried {
     fn of<'a>(
         examples: Vec<&PathBuf>,
         [own, other]: [&'a SweepFolder; 2],
+        search: Search,
         try_example: &mut impl FnMut(PathBuf, &'a SweepFolder, Search) -> Trial,
     ) -> Self {
         let mut tried = Self { total: examples.len() as u64, ..Self::default() };
         for file in examples.iter().map(|name| own.path.join(name)) {
-            match try_example(file.clone(), other, Search::Close) {
+            match try_example(file.clone(), other, search) {
                 Trial::Untried(why) | Trial::Prevented(why) | Trial::Unfinished(why) => {
                     tried.untried.push(why)
                 }
@@ -157,17 +159,19 @@ impl Findings {
         let Some(after) = after.filter(|_| old.record.subject.build != new.record.subject.build) else {
             return Self::default();
         };
-        let of_new = Tried::of(chosen(after, before), [new, old], try_example);
+        let of_new = Tried::of(chosen(after, before), [new, old], Search::Close, try_example);
         let hiding_share = shared.has_fresh(after).then(|| of_new.hiding_share(after.runs.values().sum()));
         let mut findings = Self { hiding_share, ..Self::default() };
         if !(of_new.missed.is_empty() && of_new.untried.is_empty()) {
             let of_old = before.map(|before| chosen(before, Some(after))).unwrap_or_default();
-            findings =
-                Self { hiding_share, ..Self::of_samples(of_new, Tried::of(of_old, [old, new], try_example)) };
+            findings = Self {
+                hiding_share,
+                ..Self::of_samples(of_new, Tried::of(of_old, [old, new], Search::Close, try_example))
+            };
         }
         if !findings.are_doubtful() {
             let (tried, unnamed) = (
-                Tried::of(shared.newly_failing(after, before), [new, old], try_example),
+                Tried::of(shared.newly_failing(after, before), [new, old], Search::Exact, try_example),
                 shared.unnamed(after),
             );
             let (missed, untried) = (tried.missed.len() as u64, tried.untried.len() as u64 + unnamed);

@@ -48,16 +48,31 @@ impl Runner {
         }
     }
 
-    /// Whether this build fails in the very race of a trace's failure: under its schedule, or with the timing changed.
-    /// A fresh run might find another bug of the same group. So `false` is no evidence of a fix.
+    /// Whether this build has a trace's failure, in the same words, under its schedule as it is.
+    pub fn fails_under_schedule(&mut self, trace: &Trace) -> Result<bool, Error> {
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::of(&run, trace, &self.build)?;
+        self.has_own_words(&wanted, &wanted.whole())
+    }
+
+    /// The same, with the schedule's timing changed if need be. That can lead to another bug of the same group, which
+    /// counts only if it has the same words too. So `false` is no evidence of a fix.
     pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let mut wanted = Wanted::of(&run, trace, &self.build)?;
         let finding = self.past_other_sites(&mut wanted, Self::search_near);
         match self.settle(&wanted, finding)? {
             Finding::Unknown(why) => Err(Error::Undecided(why)),
-            finding => Ok(matches!(finding, Finding::Found(_))),
+            Finding::Found(replay) => self.has_own_words(&wanted, &replay),
+            Finding::Absent(_) => Ok(false),
         }
+    }
+
+    fn has_own_words(&mut self, wanted: &Wanted<'_>, attempt: &Attempt) -> Result<bool, Error> {
+        let ending = self.try_near(attempt)?;
+        Ok(wanted
+            .failure_in(&ending)
+            .is_some_and(|it| it.wording(&ending.participants) == wanted.stored.wording()))
     }
 
     /// Looks for the failure of `trace` in `run`: near its schedule, and then in fresh runs.

@@ -44,6 +44,11 @@ fn with_other_features(trace: &Trace, recipe: Option<Recipe>) -> Trace {
     Trace { flags: trace.flags.without_features().and(&seen), ..of_old_release(trace, recipe) }
 }
 
+/// The recipe of a `cargo test` that names no profile, and gives the build of this trace.
+fn unnamed_profile(trace: &Trace) -> Recipe {
+    Recipe { profile: trace.flags.profile().map(String::from), ..Recipe::default() }
+}
+
 fn strict() -> Recipe {
     Recipe { features: vec!["--features=strict".into()], ..Recipe::default() }
 }
@@ -174,7 +179,7 @@ fn one_package_is_the_same_however_it_was_chosen() {
         (Some(vec!["--package=seedbed-cli".into()]), true),
         (Some(vec!["--workspace".into()]), false),
     ] {
-        let recipe = Recipe { packages, profile: Some("test".into()), ..Recipe::default() };
+        let recipe = Recipe { packages, ..unnamed_profile(&trace) };
         fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
         project.sh("rm -f asked; CARGO=./cargo bin/cargo test --package seedbed-cli").exits(0);
         assert_eq!(project.path("asked").exists(), !is_same);
@@ -225,10 +230,10 @@ fn a_regression_that_passes_in_another_kind_of_build_is_tried_in_its_own() {
     )
     .unwrap();
     project.sh("mkdir bin && ln -s /bin/sh bin/cargo").exits(0);
-    let usual = Recipe { profile: Some("test".into()), ..Recipe::default() };
+    let usual = unnamed_profile(&trace);
     for (recipe, flag) in [
         (usual.clone(), None),
-        (Recipe { profile: Some("release".into()), ..usual.clone() }, Some("--profile=release")),
+        (Recipe { profile: Some("fuzz".into()), ..usual.clone() }, Some("--profile=fuzz")),
         (Recipe::default(), Some("--profile=seedbed-run")),
         (Recipe { features: vec!["--features=strict".into()], ..usual.clone() }, Some("--features=strict")),
         (Recipe { packages: Some(vec!["--workspace".into()]), ..usual }, Some("--workspace")),
@@ -355,7 +360,7 @@ fn a_member_does_not_stand_for_the_root_of_its_workspace() {
     let kept = kept.last("kept")["path"].as_str().unwrap().to_owned();
     let trace = set_in(&kept, "fixed", "true");
     for (packages, is_same) in [(None, true), (Some(vec![]), false)] {
-        let recipe = Recipe { packages, profile: Some("test".into()), ..Recipe::default() };
+        let recipe = Recipe { packages, ..unnamed_profile(&trace) };
         fs::write(&kept, of_old_release(&trace, Some(recipe)).encode()).unwrap();
         project.sh(IN_MEMBER).exits(0);
         assert_eq!(project.sh("find . -name asked").stdout.is_empty(), is_same);

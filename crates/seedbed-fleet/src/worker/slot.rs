@@ -148,7 +148,11 @@ fn execute(
             None => run(&mut started.runner, &task.lease, alarm),
         };
         usage = started.runner.take_usage();
-        result.inspect(|_| *kept = Some(started)).map_err(|error| match error {
+        // A sweep of a build that is too old has every try refused, and must not start it for each.
+        if matches!(result, Ok(_) | Err(Error::Input(_))) {
+            *kept = Some(started);
+        }
+        result.map_err(|error| match error {
             // The build has started, and would say the same on any worker of this release.
             Error::Protocol(_, error @ (ProtocolError::Malformed(_) | ProtocolError::Refused(_))) => {
                 Error::unfinished(format!("the worker cannot use the build: {error}"))

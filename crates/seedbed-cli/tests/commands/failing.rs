@@ -128,7 +128,9 @@ fn an_interrupted_test_has_told_and_saved_its_failure() {
     let mut test = Command::new(project.path("build"));
     test.args(["--include-ignored", "--exact", "failing::slow_to_shrink"]).env_remove("CARGO_TARGET_DIR");
 
-    stopped(&project, &mut test, "seedbed").says("answered-once in run 0: slow_to_shrink, seed 0");
+    stopped(&project, &mut test, "seedbed")
+        .says("answered-once in run 0: slow_to_shrink, seed 0")
+        .says("if this is stopped first");
 
     assert_replays(&project, "seedbed");
 }

@@ -58,7 +58,8 @@ impl FailingRun {
 
     /// What to say as soon as it has failed.
     pub fn notice(&self) -> String {
-        let file = self.file.as_ref().map(|file| format!("; it is saved as {}", file.display()));
+        let file =
+            self.file.as_ref().map(|file| format!("; if this is stopped first, {} has it", file.display()));
         printable(&format!("A check has failed: {}{}", self.title(), file.unwrap_or_default()))
     }
 

@@ -10,8 +10,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// A datagram, and its receiver when it left. Those for a group share an address.
-type UnderWay = (EventId, Option<NodeId>);
+/// A datagram on its way.
+struct UnderWay {
+    id: EventId,
+    /// Its receiver when it left. Those for a group share an address.
+    to: Option<NodeId>,
+    is_overtaken: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Occurrences {
@@ -21,6 +26,8 @@ pub(crate) struct Occurrences {
     awaited: Faults,
     /// The longest base latency. A decision delays only a datagram that takes longer, since it also picks among those.
     pub base_latency_max: Duration,
+    /// Whether the scenario has had a gate or links that let datagrams overtake each other.
+    pub script_may_reorder: bool,
     /// How often each has occurred, whoever caused it, by the number of its bit.
     counts: [u64; Faults::COUNTED.len()],
     /// The datagrams on their way along each link, oldest first. They are kept only until one overtakes another.
@@ -69,7 +76,8 @@ impl Occurrences {
             RecordKind::Pause => Faults::PAUSE,
             RecordKind::Stall { .. } => Faults::PREEMPT,
             RecordKind::Partition(..) => Faults::PARTITION,
-            RecordKind::Crash => Faults::RESTART,
+            // A kill has this record too. It is a restart, but only a loss of power counts as a crash.
+            RecordKind::Crash if record.decided => return self.awaited -= Faults::RESTART,
             RecordKind::Killed(_) => Faults::KILL,
             RecordKind::DiskFault(fault, _) => fault.into(),
             RecordKind::StreamFault(_, fault) => fault.into(),
@@ -90,8 +98,11 @@ impl Occurrences {
     #[inline]
     fn observe_datagram(&mut self, record: &LogRecord, datagram: &Datagram) {
         // Only the first is counted, since finding each would slow every datagram down.
-        if self.awaited.contains(Faults::REORDER) && self.overtakes(record, datagram) {
-            self.note(Faults::REORDER, true);
+        let is_sought = self.awaited.contains(Faults::REORDER)
+            || self.script_may_reorder && self.counts[number_of(Faults::REORDER)] == 0;
+        if is_sought && self.shows_reordering(record, datagram) {
+            self.counts[number_of(Faults::REORDER)] = 1;
+            self.awaited -= Faults::REORDER;
             self.under_way = FxHashMap::default();
         }
         match record.kind {
@@ -108,20 +119,29 @@ impl Occurrences {
         }
     }
 
-    /// Keeps track of the datagrams on each link, and says whether this one is delivered before an older one.
-    fn overtakes(&mut self, record: &LogRecord, datagram: &Datagram) -> bool {
+    /// Keeps track of the datagrams on each link, and says whether this one is delivered out of order. Unless the fault
+    /// is allowed, only the one that was overtaken shows that, since a gate may hold a datagram just to lose it.
+    fn shows_reordering(&mut self, record: &LogRecord, datagram: &Datagram) -> bool {
         let ends = (datagram.from, datagram.destination);
         let link = self.under_way.entry(ends).or_default();
         match record.kind {
-            RecordKind::Send(_) => link.push_back((record.id, datagram.to)),
+            RecordKind::Send(_) => {
+                link.push_back(UnderWay { id: record.id, to: datagram.to, is_overtaken: false })
+            }
             RecordKind::Deliver(_) | RecordKind::Drop(..) => {
-                let Some(place) = link.iter().position(|sent| sent.0 == record.id) else { return false };
-                link.remove(place);
-                let is_early = link.range(..place).any(|older| older.1.is_none() || older.1 == datagram.to);
+                let Some(place) = link.iter().position(|sent| sent.id == record.id) else { return false };
+                let is_late = link.remove(place).is_some_and(|sent| sent.is_overtaken);
+                let (is_delivered, mut is_early) = (matches!(record.kind, RecordKind::Deliver(_)), false);
+                for older in
+                    link.range_mut(..place).filter(|older| older.to.is_none() || older.to == datagram.to)
+                {
+                    older.is_overtaken |= is_delivered;
+                    is_early = true;
+                }
                 if link.is_empty() {
                     self.under_way.remove(&ends);
                 }
-                return is_early && matches!(record.kind, RecordKind::Deliver(_));
+                return is_delivered && (is_late || is_early && self.awaited.contains(Faults::REORDER));
             }
             _ => {}
         }

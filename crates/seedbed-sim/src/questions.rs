@@ -12,4 +12,6 @@ pub(crate) struct Questions {
     pub next_time: Cell<Option<VirtualTime>>,
     /// Whether it has asked a [watch](crate::Watch).
     pub has_asked_watch: Cell<bool>,
+    /// Whether it has found that a gate has [caught](crate::Gate::caught) enough, which stays true for good.
+    pub has_found_catch: Cell<bool>,
 }

@@ -3,6 +3,7 @@
 use super::connection::{Connection, Phase};
 use super::segment::{Ends, Segment, SegmentKind, Wake};
 use super::stack::Stack;
+use std::collections::BTreeSet;
 
 fn is_live(connection: &Connection) -> bool {
     !matches!(connection.phase, Phase::TimeWait | Phase::Closed)
@@ -18,18 +19,22 @@ fn is_meant_by(connection: &Connection, reset: &Segment) -> bool {
 }
 
 impl Stack {
-    /// Resets the connections with such ends, at both ends, and says whether there are any.
-    pub(crate) fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) -> bool {
+    /// Resets the connections with such ends, at both ends, and says how many there are.
+    pub(crate) fn reset(&mut self, is_wanted: impl Fn(Ends) -> bool) -> usize {
         let ids = self.connections.ids_where(|connection| is_live(connection) && is_wanted(connection.ends));
+        // A connection inside the machine is found at both its ends.
+        let mut pairs = BTreeSet::new();
         for &id in &ids {
             self.change(id, |connection, out| {
+                let Ends { local, remote, .. } = connection.ends;
+                pairs.insert((local.min(remote), local.max(remote)));
                 let reset = Segment::new(connection.ends, SegmentKind::Rst, connection.sent, None);
                 connection.emit(Segment { is_forced: true, ..reset }, out);
                 connection.take_reset(out);
             });
         }
         self.settle();
-        !ids.is_empty()
+        pairs.len()
     }
 
     /// Ends the connection whose other end a fault has reset, and says whether there is one. It is known by its

@@ -51,15 +51,15 @@ pub struct StackOutput {
     pub alarm: Option<VirtualTime>,
     /// Whether its process has more to learn than before.
     pub has_news: bool,
-    /// Whether a fault has found a connection to reset.
-    pub has_reset: bool,
+    /// How many connections a fault has reset.
+    pub resets: usize,
 }
 
 impl Stack {
     /// Takes a call, and replaces `out` with what comes of it.
     pub fn run(&mut self, call: StackCall<'_>, out: &mut StackOutput) {
         let news = self.news_count();
-        (out.receipt, out.has_reset) = (None, false);
+        (out.receipt, out.resets) = (None, 0);
         match call {
             StackCall::Commit => self.commit(),
             StackCall::Receive(ends, segment) => {
@@ -83,9 +83,9 @@ impl Stack {
                 }
             }
             StackCall::Ring => self.ring(),
-            StackCall::Reset(ends) => out.has_reset = self.reset(|it| it == ends),
+            StackCall::Reset(ends) => out.resets = self.reset(|it| it == ends),
             StackCall::ResetPeer { remotes, is_itself } => {
-                out.has_reset =
+                out.resets =
                     self.reset(|it| if it.is_internal { is_itself } else { remotes.contains(&it.remote) });
             }
             StackCall::RestoreBuffers => self.restore_buffers(),

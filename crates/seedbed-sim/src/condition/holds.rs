@@ -22,7 +22,9 @@ impl<E> Condition<E> for Holds {
 
     fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
         let holds_from = |sender: &NodeId| view.holds_from(self.gate, *sender);
-        (view.caught(self.gate) >= self.count && self.senders.iter().all(holds_from)).then_some(())
+        let has_caught = view.caught(self.gate) >= self.count;
+        view.0.questions.has_found_catch.update(|has_found| has_found || has_caught && self.count > 0);
+        (has_caught && self.senders.iter().all(holds_from)).then_some(())
     }
 
     fn held_since(&mut self, view: View<'_>, _: Range<usize>) -> usize {

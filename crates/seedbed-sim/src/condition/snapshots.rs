@@ -63,7 +63,7 @@ impl Snapshot {
     fn evaluate(&self, view: View<'_>) -> (bool, Option<VirtualTime>) {
         let questions = &view.0.questions;
         questions.has_read_clock.set(false);
-        questions.next_time.set(None);
+        let asked_before = questions.next_time.take();
         let passes = (self.test)(view);
         if questions.has_read_clock.get() {
             view.0.misreader.set(Some((self.location, "a `state` reads the clock")));
@@ -73,7 +73,10 @@ impl Snapshot {
                 self.name
             );
         }
-        (passes, questions.next_time.get())
+        let next_time = questions.next_time.get();
+        // An old watch asks for the earliest among all the states of its condition.
+        questions.next_time.set(asked_before.into_iter().chain(next_time).min());
+        (passes, next_time)
     }
 
     /// When time alone last made it hold, while the log stood at this position.

@@ -50,6 +50,8 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     pub(super) fn add_gate(&mut self, packets: Packets, treatment: Treatment) -> Gate {
+        self.world.timeline.log.occurrences.script_may_reorder |=
+            matches!(treatment, Treatment::Hold | Treatment::Delay(_));
         self.world.network.add_gate(packets, treatment, std::panic::Location::caller().into())
     }
 

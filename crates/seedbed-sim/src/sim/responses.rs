@@ -30,7 +30,8 @@ pub struct AfterEach<'a, L: Launch, T, F> {
 impl<L: Launch> Sim<L> {
     /// Checks, while the scenario carries on, that each time `trigger` holds, the condition that `response` makes from
     /// it holds afterwards. One event can be the response to several triggers. A [watch](Self::watch) cannot be a
-    /// response, or part of one, since it holds for good once it has held.
+    /// response, or part of one, since it holds for good once it has held. For the same reason, a gate must not have
+    /// [caught](crate::Gate::caught) enough by the time of the trigger.
     ///
     /// A trigger must occur in at least one run of a test or sweep, as for [`sometimes`](Self::sometimes).
     #[track_caller]
@@ -130,6 +131,23 @@ impl<R> Owed<R> {
         }
         has_come || has_asked_watch.get()
     }
+
+    /// The same at its trigger, when a gate that has caught enough already fails the `after_each` too.
+    fn is_settled_at_once<E>(&mut self, location: &Location, review: &mut Review<'_>) -> bool
+    where
+        R: Condition<E>,
+    {
+        let has_found_catch = &review.view.0.questions.has_found_catch;
+        has_found_catch.set(false);
+        let is_settled = self.is_settled(None, location, review);
+        if has_found_catch.get() {
+            let message = "the gate had caught enough before the trigger, and so would answer every later one. Respond \
+                           with `sent!(…)`, or with a count that grows with each trigger";
+            let cause = "an old catch was a response";
+            review.fail_with(failure("checks-complete", cause, message.into(), location.clone()));
+        }
+        is_settled || has_found_catch.get()
+    }
 }
 
 impl<T, F, R> Responses<T, F, R> {
@@ -208,7 +226,7 @@ where
                 let message = format!("{}: {}", owed.condition.inner.describe(), flaw.into_message());
                 self.fail(&owed, Flaw::CAUSE, message, review);
             }
-        } else if !owed.is_settled(None, &self.location, review) {
+        } else if !owed.is_settled_at_once(&self.location, review) {
             review.set_alarm_for(Purpose::Response, too_late, token as u64);
             owed.interests.iter().for_each(|&interest| self.subscribers.add(token, interest));
             let known = self.interests.len();

@@ -22,8 +22,9 @@ pub struct Watch<E, T>(pub(super) Rc<RefCell<Watched<E, T>>>, pub(super) Role);
 pub(super) enum Role {
     /// Whether the condition has held.
     Waiting,
-    /// Whether it still stands, for the witness of a window that opened after it had held.
-    OldWitness,
+    /// Whether it still stands, for the witness of a window that opened after it had held. Time alone cannot change
+    /// the latest answer before `next_time`.
+    OldWitness { next_time: Option<VirtualTime> },
     /// It has just said that the condition held.
     Given,
     /// Whether it holds again, since a window goes on after a violation.
@@ -144,8 +145,12 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
             self.1 = Role::Repeating;
             return watched.condition.inner.check(seen, view);
         }
-        let holds =
-            *position <= view.position() && (self.1 == Role::Waiting || watched.condition.inner.stands(view));
+        let mut holds = *position <= view.position();
+        if let Role::OldWitness { next_time } = &mut self.1 {
+            view.0.questions.next_time.set(None);
+            holds = holds && watched.condition.inner.stands(view);
+            *next_time = view.0.questions.next_time.get();
+        }
         holds.then(|| {
             self.1 = Role::Given;
             output.clone()
@@ -180,7 +185,7 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         let Watched { result, found_at, .. } = &*self.0.borrow();
         let has_held = result.as_ref().is_some_and(|&(_, position)| position <= view.position());
         if has_held && *found_at < Some(view.now()) {
-            self.1 = Role::OldWitness;
+            self.1 = Role::OldWitness { next_time: None };
         }
     }
 
@@ -198,7 +203,10 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     }
 
     fn deadline(&self) -> Option<VirtualTime> {
-        self.0.borrow().condition.inner.deadline()
+        match self.1 {
+            Role::OldWitness { next_time } => next_time,
+            _ => self.0.borrow().condition.inner.deadline(),
+        }
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {

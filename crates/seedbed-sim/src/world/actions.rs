@@ -5,6 +5,7 @@ use super::nodes::waiting::Waiting;
 use super::scheduler::admitted::StepSource;
 use super::state::{Prompts, World};
 use crate::dice::{Branch, follow};
+use crate::faults::Faults;
 use crate::record::RecordKind;
 use seedbed_format::log::Loss;
 use seedbed_format::schedule::{Action, Impairment, Redeployment, Trigger};
@@ -32,6 +33,9 @@ impl World {
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
         if !self.run_out_before_crash(node) {
             return;
+        }
+        if self.has_power(node) {
+            self.timeline.log.occurrences.note(Faults::RESTART, decided);
         }
         self.network.closed_ports.set_powered(node, false);
         self.nodes.note_power_cut(node);

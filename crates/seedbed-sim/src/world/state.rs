@@ -183,6 +183,7 @@ impl World {
 
     pub fn set_links(&mut self, links: Links) {
         self.timeline.log.occurrences.base_latency_max = links.latency.end;
+        self.timeline.log.occurrences.script_may_reorder |= !links.keep_order;
         self.network.links = links;
     }
 

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use seedbed_format::{Signal, VirtualTime};
 use seedbed_node::{millis, secs};
-use seedbed_sim::{Condition, NodeId, Outcome, Sim, event};
+use seedbed_sim::{Condition, NodeId, Outcome, Packets, Sim, View, event, state};
 
 fn background(sim: &mut Sim<Puppet>, start: VirtualTime) -> NodeId {
     pair(sim);
@@ -66,5 +66,58 @@ fn a_watch_is_refused_as_a_response_however_it_is_joined() {
     for script in [script::<0> as Script, script::<1>, script::<2>] {
         let failure = fails(script);
         assert_eq!((&*failure.check, &*failure.cause), ("checks-complete", "a watch was a response"));
+    }
+}
+
+#[test]
+fn a_catch_from_before_the_trigger_is_refused_as_a_response() {
+    fn script<const COUNT: u64, const IS_JOINED: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, bob) = pair(sim);
+        let (gate, added) = (sim.drop(Packets::any()), event!(Event::Added { .. }));
+        ask(sim, ada, bob);
+        sim.run_for(secs(5))?;
+        if IS_JOINED {
+            sim.after_each("resends", added, move |_| event!(Event::Synced).or(gate.caught(COUNT)))
+                .within(secs(1));
+        } else {
+            sim.after_each("resends", added, move |_| gate.caught(COUNT)).within(secs(1));
+        }
+        sim.command(ada, Command::Add([1, 2]));
+        ask(sim, ada, bob);
+        sim.run_for(secs(3))
+    }
+    for script in [script::<1, false> as Script, script::<1, true>] {
+        let failure = fails(script);
+        assert_eq!((&*failure.check, &*failure.cause), ("checks-complete", "an old catch was a response"));
+    }
+    passes(script::<2, false>);
+    passes(script::<2, true>);
+    assert_eq!(fails(script::<3, false>).check, "resends");
+}
+
+#[test]
+fn an_old_watch_is_a_witness_only_if_time_makes_its_state_stand_in_the_window() {
+    fn script<const AGAIN: u64, const IS_JOINED: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        pair(sim);
+        let start = sim.now();
+        let hour = |from| {
+            let [from, to] = [from, from + 1].map(|time| start + secs(time));
+            move |view: View<'_>| view.has_reached(from) && !view.has_reached(to)
+        };
+        let (first, again) = (hour(0), hour(AGAIN));
+        let busy = state("busy", move |view| first(view) || again(view));
+        if IS_JOINED {
+            let watch = sim.watch(busy.or(state("late", hour(9))));
+            sim.never("synced", event!(Event::Synced)).witnessed_by(watch).over(secs(3)..secs(6));
+        } else {
+            let watch = sim.watch(busy);
+            sim.never("synced", event!(Event::Synced)).witnessed_by(watch).over(secs(3)..secs(6));
+        }
+        Ok(())
+    }
+    passes(script::<4, false>);
+    passes(script::<4, true>);
+    for script in [script::<1, false> as Script, script::<7, false>, script::<7, true>] {
+        assert_eq!(fails(script).cause, "it had no witness");
     }
 }

@@ -77,10 +77,8 @@ impl World {
         let remotes = Vec::from_iter(remotes.into_iter().filter(is_with_peer));
         let call = StackCall::ResetPeer { remotes, is_itself: node == peer };
         self.change_stack_from_afar(node, id, StreamNews::Reset, call);
-        let has_any = self.streams.output.has_reset;
-        if has_any {
-            self.timeline.log.occurrences.note(Faults::RESET, false);
-        }
-        has_any
+        let resets = self.streams.output.resets;
+        (0..resets).for_each(|_| self.timeline.log.occurrences.note(Faults::RESET, false));
+        resets > 0
     }
 }

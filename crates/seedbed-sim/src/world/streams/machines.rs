@@ -12,7 +12,7 @@ use seedbed_machine::messages::Order;
 use seedbed_machine::streams::StackCall;
 
 impl World {
-    pub(super) fn has_power(&self, node: NodeId) -> bool {
+    pub(in crate::world) fn has_power(&self, node: NodeId) -> bool {
         self.nodes[node.index()].up || self.network.closed_ports.is_powered(node)
     }
 

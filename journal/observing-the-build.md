@@ -33,3 +33,17 @@ The macros depend on `serde_json`, and read one small file for each unit in the 
 A file of an earlier release that has no recipe no longer confirms a fix, even with `--package`. `keep --confirm` is the way back.
 
 `RUSTFLAGS` are seen in the scenario's crate. A `--config` that sets one package's assertions is in no fingerprint in a form that can be read, so it is still taken from the command line, from a file that it names, or from any alias. That can only add a doubt.
+
+## Reading less in 0.6.0
+
+A command's optimised build no longer reads the fingerprints. It reports the features that the command asked for, so its request is always known, on a worker too. The digest could only turn two different
+requests from stale into a pass, so no bug can pass for fixed without it. The cost is that `--features default` and no flag now count as different builds.
+
+That deletes no lines. A design review had hoped for 1,500, by letting only a command judge a fix. The rest stays, for these reasons:
+
+| What is read | Why the command cannot know the same |
+| --- | --- |
+| Fingerprints, under `cargo test` | No command compiles that build. An alias hides its request, and its kept regressions would all be stale |
+| The compiler's arguments | `RUSTFLAGS` and cargo's configuration add `--cfg` and assertions that the command never asked for. A bug that needs one would pass for fixed |
+| The command line of a test's parent | It is the only source of a test's request, with which `--adapt` compiles the changed code alike |
+| The scenario's source | Without its hash, a weaker check passes for a fix (XA2) |

@@ -39,7 +39,7 @@ impl CompilerFlags {
     const DEPENDENCIES: &str = "dependencies ";
     const PREEMPT_IN: &str = "preempt-in ";
 
-    /// The cargo profile, if the build saw it. That of seedbed's commands counts as `test`.
+    /// The cargo profile, if the build saw it. One that a command of seedbed's compiles does not look.
     pub fn profile(&self) -> Option<&str> {
         self.0.iter().find_map(|it| it.strip_prefix(Self::PROFILE))
     }

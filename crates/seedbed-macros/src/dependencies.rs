@@ -1,4 +1,4 @@
-//! The features of every crate that goes into a test executable, and its profile.
+//! The features of every crate that goes into a test executable, and its profile, unless a command of seedbed's compiles it.
 //!
 //! The compiler is told only the features of its own crate. Cargo has just written those of the others into their
 //! fingerprints, each of which names those of its dependencies. Those files are cargo's own affair, so whatever is not as
@@ -35,8 +35,7 @@ pub(crate) fn observe(arguments: &[String]) -> Option<[String; 2]> {
     let libraries = values("--extern").filter_map(|it| it.split_once('='));
     let used = libraries.map(|(name, file)| Some((name, hash_of_library(file.as_ref(), &units)?)));
     let features = features_below(used.collect::<Option<_>>()?, &units, &mut BTreeMap::new())?;
-    // The profiles of seedbed's commands inherit from `test`.
-    let profile = Some(name(roots.first()?)?).filter(|it| *it != "debug" && !it.starts_with("seedbed-run"));
+    let profile = Some(name(roots.first()?)?).filter(|it| *it != "debug");
     Some([
         format!("profile {}", profile.unwrap_or("test")),
         format!("dependencies {:016x}", digest_of(&features)),

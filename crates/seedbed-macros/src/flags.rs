@@ -43,11 +43,13 @@ pub(crate) fn meaningful(arguments: &[String]) -> BTreeSet<String> {
     flags
 }
 
-/// Whether one of seedbed's commands is compiling, and the packages in which it lets threads be preempted anywhere.
-pub(crate) fn of_command() -> impl Iterator<Item = String> {
+/// If one of seedbed's commands is compiling with its own profile: that, and the packages in which it lets threads be
+/// preempted anywhere.
+pub(crate) fn of_command() -> Option<Vec<String>> {
+    env::var_os("SEEDBED_OPTIMISED")?;
     let packages = env::var("SEEDBED_PREEMPT_IN").unwrap_or_default();
-    let packages = Vec::from_iter(packages.split_whitespace().map(|name| format!("preempt-in {name}")));
-    env::var_os("SEEDBED_OPTIMISED").map(|_| "--profile=seedbed-run".into()).into_iter().chain(packages)
+    let packages = packages.split_whitespace().map(|name| format!("preempt-in {name}"));
+    Some(packages.chain(["--profile=seedbed-run".into()]).collect())
 }
 
 /// The assertions that the workspace or cargo's configuration sets for single packages. Only their own compilers are told.

@@ -31,8 +31,11 @@ pub(crate) fn register() -> TokenStream {
     add_package(Path::new(&package), true, &mut packages);
     let arguments = crate::flags::arguments();
     let mut flags = &crate::flags::meaningful(&arguments) | &crate::flags::of_packages(Path::new(&package));
-    flags.extend(crate::dependencies::observe(&arguments).into_iter().flatten());
-    flags.extend(crate::flags::of_command());
+    match crate::flags::of_command() {
+        // The build reports what the command asked cargo for, so cargo's own files are not needed.
+        Some(told) => flags.extend(told),
+        None => flags.extend(crate::dependencies::observe(&arguments).into_iter().flatten()),
+    }
     let remappings = &remappings(arguments.into_iter());
     let root = &root;
     let files = packages

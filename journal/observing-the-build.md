@@ -47,3 +47,5 @@ That deletes no lines. A design review had hoped for 1,500, by letting only a co
 | The compiler's arguments | `RUSTFLAGS` and cargo's configuration add `--cfg` and assertions that the command never asked for. A bug that needs one would pass for fixed |
 | The command line of a test's parent | It is the only source of a test's request, with which `--adapt` compiles the changed code alike |
 | The scenario's source | Without its hash, a weaker check passes for a fix (XA2) |
+
+It was checked on the command's own test executable, compiled with and without the variables that a command sets. 500 fresh runs have the same hashes and groups on both. On another build of the same request, `--adapt` fails with the bug and passes without it.

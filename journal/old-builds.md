@@ -27,3 +27,10 @@ It deleted 187 lines and added 71, tests apart. The review's guess of 1,000 incl
 - **Polishing the failures that 0.4.0 only counted.** Its sweeps are still in ledgers, and `wait` must not call them green unseen.
 
 The 567 runs of [the executor's comparison](one-executor.md#what-it-cost) were made after this change too.
+
+## Tried with real builds
+
+Release 0.4.0 was compiled again, and wrote 18 files of every verdict, some with a list of known failures. `replay`, `replay --shrunk`, `log` and `view` exit with today's command as they do with its own. Builds of 0.1.0 and 0.3.0 were
+tried only as their recorded frames.
+
+A sweep of 3,000 runs that 0.5.0 had begun passed after the upgrade. One of 0.4.0 closes slowly, since each run still uses three tries: 714 of 3,000 in 70 s on four slots, under a load of 130. It was not followed to its end, and `seedbed cancel` is quicker.

@@ -10,8 +10,6 @@ pub(super) struct Reached {
     pub any: bool,
     /// The scenarios whose functions it has entered.
     pub scenarios: BTreeSet<&'static str>,
-    /// The `sometimes` that it has found false.
-    pub refuted: BTreeSet<String>,
     /// The triggers of the `after_each` checks that it has reached.
     pub triggers: BTreeSet<String>,
     /// Where each `reset_connections` that it has reached stands, by the name of its demand.

@@ -25,9 +25,6 @@ impl<L: Launch> Sim<L> {
             self.coverage.sometimes.insert(goal.name().into(), true);
         }
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
-        if !holds {
-            self.sometimes.refuted.insert(name.into());
-        }
         let limit = Coverage::SOMETIMES_MAX;
         assert!(
             self.coverage.sometimes.len() <= limit,
@@ -61,22 +58,23 @@ impl<L: Launch> Sim<L> {
         listed: &[&str],
         waived: &[&str],
     ) {
-        let Reached { scenarios, refuted, triggers, resets, .. } = &self.sometimes;
+        let Reached { scenarios, triggers, resets, .. } = &self.sometimes;
         let own = DEMANDS.iter().filter(|(owner, _)| *owner == scenario || scenarios.contains(owner));
         let declared =
             BTreeSet::from_iter(own.map(|(_, name)| name()).chain(listed.iter().map(|&it| it.into())));
+        let Coverage { sometimes, waivable, .. } = coverage;
+        waivable.extend(resets.iter().map(|(name, at)| (name.clone(), Some(at.clone()))));
         for name in &declared {
-            *coverage.sometimes.entry(name.clone()).or_default() |=
-                name == COMPUTED_TRIGGER && !triggers.is_subset(&declared);
-        }
-        // Any other that is false has had no occasion to hold, as a stock check with nothing to judge has not.
-        coverage.sometimes.retain(|name, held| {
-            let is_unreached = !*held && !refuted.contains(name) && !triggers.contains(name);
-            let is_waived = is_unreached && waived.contains(&name.as_str());
-            if is_unreached && !is_waived {
-                coverage.waivable.insert(name.clone(), resets.get(name).cloned());
+            if !sometimes.contains_key(name) {
+                sometimes.insert(name.clone(), name == COMPUTED_TRIGGER && !triggers.is_subset(&declared));
+                waivable.insert(name.clone(), None);
             }
-            !is_waived
-        });
+        }
+        waivable.retain(|name, _| sometimes.get(name) == Some(&false));
+        for name in waived {
+            if waivable.remove(*name).is_some() {
+                sometimes.remove(*name);
+            }
+        }
     }
 }

@@ -13,6 +13,7 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use seedbed_machine::messages::Order;
 use seedbed_machine::process::Program;
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 impl World {
     /// Declares a node. One that the schedule leaves out has no program.
@@ -160,7 +161,15 @@ impl World {
                     Trigger::InPlaceOf { event, .. } => event,
                     _ => id,
                 };
-                let Some(command) = prompts.command(self, prompt) else {
+                let command = match catch_unwind(AssertUnwindSafe(|| prompts.command(self, prompt))) {
+                    Ok(command) => command,
+                    Err(panic) => {
+                        // A replay must make this call too.
+                        self.scheduler.record_step(admitted);
+                        resume_unwind(panic)
+                    }
+                };
+                let Some(command) = command else {
                     if prompts.keeps_skipped(prompt, matches!(admitted.source, StepSource::Invented(_))) {
                         self.scheduler.record_step(admitted);
                     }

@@ -237,6 +237,20 @@ fn a_replay_makes_every_call_of_a_closure_that_skips_prompts() {
 }
 
 #[test]
+fn a_replay_makes_the_call_of_a_closure_that_panicked() {
+    let script: Script = |sim| {
+        pair(sim);
+        sim.prompt_with(|_: PromptContext<'_>| -> Command { panic!("no command") });
+        sim.run_for(secs(10))
+    };
+    let (run, _) = play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), script);
+    assert!(run.conclusion.failure().is_some_and(|it| it.message.contains("no command")));
+    let (replay, _) =
+        play_attempt(&attempt(1, Strategy::Guided, Choices::Recorded(run.schedule.unwrap())), script);
+    assert_eq!((replay.conclusion, replay.log_hash), (run.conclusion, run.log_hash));
+}
+
+#[test]
 fn a_watch_that_never_held_and_that_nothing_waited_for_fails_the_run() {
     let failure = fails(|sim| {
         pair(sim);

@@ -222,22 +222,27 @@ impl Monitor<Event> for KitMonitor {
 
     fn report(&self, coverage: &mut Coverage) {
         let State { judge, demanded, expected, blind_spots, traits, .. } = &mut *self.shared.borrow_mut();
+        // Each asks only for an occasion to judge, so a scenario may waive it.
+        let mut demand = |name: String, has_had_occasion: bool| {
+            coverage.waivable.insert(name.clone(), None);
+            coverage.sometimes.insert(name, has_had_occasion);
+        };
         for &release in &*expected {
             let remedy = if release.is_upgrade {
                 "add `upgrade` to `faults`"
             } else {
                 "give the network enough `nodes`"
             };
-            coverage.sometimes.insert(format!("{release} runs ({remedy})"), self.booted.contains(&release));
+            demand(format!("{release} runs ({remedy})"), self.booted.contains(&release));
         }
         for &(rule, release) in &*demanded {
             let name = format!("`{}` has occasion to judge that {}", rule.check().name(), rule.text());
             let name = release.map_or(name.clone(), |release| format!("{name}, in {release}"));
-            coverage.sometimes.insert(name, judge.findings.has_judged(rule, release));
+            demand(name, judge.findings.has_judged(rule, release));
         }
         for (rule, remedy) in blind_spots.iter().chain(&judge.findings.blind_spot) {
             let name = format!("`{}` is able to judge that {} ({remedy})", rule.check().name(), rule.text());
-            coverage.sometimes.insert(name, false);
+            demand(name, false);
         }
         for check in judge.enabled.iter() {
             let rules: Vec<_> = Rule::ALL.into_iter().filter(|rule| rule.check() == check).collect();

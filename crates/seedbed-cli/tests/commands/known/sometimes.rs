@@ -126,7 +126,7 @@ fn a_goal_is_demanded_of_the_scenarios_that_run_its_function_and_of_no_other() {
     }
 }
 
-/// Has a demand that nothing meets, as the discovery kit has for a node that sends no datagram.
+/// Has a demand that is false, and one with no occasion, as the discovery kit has for a node that sends no datagram.
 struct Idle;
 
 impl seedbed::Monitor<u32> for Idle {
@@ -134,6 +134,8 @@ impl seedbed::Monitor<u32> for Idle {
 
     fn report(&self, coverage: &mut seedbed::Coverage) {
         coverage.sometimes.insert("it has \"occasion\" to judge".into(), false);
+        coverage.waivable.insert("it has \"occasion\" to judge".into(), None);
+        coverage.sometimes.insert("monitored".into(), false);
     }
 }
 
@@ -153,7 +155,7 @@ fn needs_advice(sim: &mut Sim<Asker>) -> Outcome {
 }
 
 #[seedbed::scenario(sometimes_if_reached = [
-    "it has \"occasion\" to judge", "never reached", "never true", "the trigger of `never triggered`",
+    "it has \"occasion\" to judge", "monitored", "never reached", "never true", "the trigger of `never triggered`",
 ])]
 fn waives_everything(sim: &mut Sim<Asker>) -> Outcome {
     has_every_kind_of_demand(sim, [goal!("never reached"), goal!("never true")])
@@ -167,8 +169,8 @@ fn a_waiver_is_advised_exactly_where_it_works_and_listing_the_id_works_for_the_r
     };
     let before = project.run("needs_advice --seeds 0..3").exits(100);
     let after = project.run("waives_everything --seeds 0..3").exits(100).says("list its id");
-    assert_eq!(unmet(&before).len(), 4);
-    assert_eq!(unmet(&after), ["never true", "the trigger of `never triggered`"]);
+    assert_eq!(unmet(&before).len(), 5);
+    assert_eq!(unmet(&after), ["monitored", "never true", "the trigger of `never triggered`"]);
     for name in unmet(&before) {
         let is_advised = before.stderr.contains(&format!("`sometimes_if_reached = [{name:?}]`"));
         assert_eq!(is_advised, !unmet(&after).contains(&name), "{name}");

@@ -5,16 +5,16 @@ use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Instant;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Report {
     is_bad: bool,
     #[serde(skip)]
     is_bad_unwritten: bool,
 }
 
-impl std::fmt::Debug for Report {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Report").field("is_bad", &self.is_bad).finish()
+impl PartialEq for Report {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_bad == other.is_bad
     }
 }
 
@@ -78,6 +78,19 @@ fn reports(sim: &mut Stage) -> Outcome {
 fn overlapping_triggers(sim: &mut Stage) -> Outcome {
     sim.after_each("it beats again", event!(_), |_| event!(_)).within(secs(2));
     start(sim, "beats").map(drop)
+}
+
+fn demand_beats(sim: &mut Stage) {
+    sim.after_each("it beats again", event!(_), |_| event!(_)).within(secs(2));
+}
+
+#[seedbed::scenario(params(control = false))]
+fn unreached_after_each(sim: &mut Stage) -> Outcome {
+    start(sim, "idles")?;
+    if sim.param("control")? {
+        demand_beats(sim);
+    }
+    forbid_bad_reports(sim)
 }
 
 #[seedbed::scenario(params(control = false))]

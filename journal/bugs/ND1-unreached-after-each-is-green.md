@@ -1,0 +1,19 @@
+# ND1. An `after_each` that no run reaches can be green
+
+Status: open
+
+**Found by** a tester, a model. Class: wrong pass. It is a regression of e6aa6156, which stopped following names through source text.
+
+**How it showed.** Each of these stands in a branch that no run takes. 0.5.0 called it unmet, and now it passes with no edit and no word in the report.
+
+| What no run reaches | Why it passes |
+| --- | --- |
+| An `after_each` of the scenario's function whose name is a variable | All such calls share one demand, which a helper's `after_each` meets too. Listing any trigger in the attribute waives it |
+| An `after_each` in a helper or a macro | The attribute sees only its own function. [That was a choice](../finding-sometimes.md#let-the-compiler-say-it) |
+| A call of another scenario that has a `sometimes` | Its goals are taken on only when a run enters it. That was a choice too |
+
+Two `sometimes` with the same `format!` template also share one demand, as they did in 0.5.0.
+
+**Left to try.** Give each computed name a demand of its own call. Have a helper's `after_each` take a `Goal`, as its `sometimes` does, which turns the silent loss into a compile error.
+
+**Case.** `tests/open-bugs/scenarios/unreached-after-each.sh`.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, Layout};
-use seedbed_fleet::ledger::{LedgerPhase, LedgerStatus};
+use seedbed_fleet::ledger::LedgerPhase;
 use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_report::{json, say, shell_word};
 
@@ -114,7 +114,7 @@ impl StatusArgs {
             let address = endpoint.address_of(id).unwrap_or_default();
             let leading = status.as_ref().is_ok_and(|status| status.load.is_some());
             let mut line = serde_json::json!({ "type": "coordinator", "id": id, "address": address, "leading": leading });
-            line["retired"] = leader.as_ref().map(|_| retired == Some(id)).into();
+            line["retired"] = (retired == Some(id)).into();
             match status {
                 Ok(mut status) => {
                     status.ledger.compare_with(leader.as_ref());
@@ -125,7 +125,7 @@ impl StatusArgs {
                     }
                     line["revoked"] = serde_json::to_value(status.revoked)?;
                     line["rejoined"] = status.ledger.phase.has_rejoined().into();
-                    line["ledger"] = known_facts(&status.ledger)?;
+                    line["ledger"] = serde_json::to_value(status.ledger)?;
                     line["load"] = serde_json::to_value(status.load)?;
                 }
                 Err(error) => {
@@ -152,18 +152,6 @@ impl StatusArgs {
         ensure!(leader.is_some(), "no coordinator leads, so nothing can be saved or read");
         Ok(ExitCode::SUCCESS)
     }
-}
-
-/// The status as JSON, with null for each number that the coordinator does not know.
-fn known_facts(status: &LedgerStatus) -> serde_json::Result<serde_json::Value> {
-    let mut facts = serde_json::to_value(status)?;
-    let (log, disk) = (status.knows_its_log(), status.knows_its_disk());
-    for (name, is_known) in [("term", log), ("applied", log), ("purged", log), ("disk_bytes", disk)] {
-        if !is_known {
-            facts[name].take();
-        }
-    }
-    Ok(facts)
 }
 
 fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus) -> String {

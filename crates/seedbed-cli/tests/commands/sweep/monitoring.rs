@@ -1,4 +1,4 @@
-//! No metric, status or health answer states what its coordinator cannot know.
+//! No metric or health answer states what its coordinator cannot know.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -90,6 +90,7 @@ fn a_cluster_without_a_majority_looks_neither_idle_nor_well() {
     );
     assert!(!restarted.is_healthy());
     let line = &seedbed("cluster status").exits(1).all("coordinator")[leader];
-    assert!(line["retired"].is_null() && line["ledger"]["applied"].is_null(), "{line}");
+    // Typed readers need each field to keep its type, so only `rejoined` says that these are unknown.
+    assert!(line["retired"].is_boolean() && line["ledger"]["applied"].is_u64(), "{line}");
     assert_eq!(line["rejoined"], false);
 }

@@ -16,3 +16,5 @@ A sweep's client reads the alarms of pending runs from the ledger, and executes 
 With a list of known failures, only shrinking shows whether a failure is listed. Such a run is told, counted apart and saved, but does not make the status 100.
 
 **Test.** `failing::*` in the command's tests. A scenario hangs once the shrinker removes its nodes, and `run`, a timed run, a search, a sweep and a test are each stopped meanwhile.
+
+**`verdicts`** names such a run in a line of text, and counts only what is saved. At first it exited 100 beside a summary with no failure, which the fault test refused.

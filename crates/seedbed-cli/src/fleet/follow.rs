@@ -166,7 +166,8 @@ impl<'a> Following<'a> {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error.into()),
                 printed => self.print_error = self.print_error.take().or(printed.err()),
             }
-            for (number, check) in &update.failing {
+            // The totals and the exit status of `verdicts` are those of what is saved.
+            for (number, check) in update.failing.iter().filter(|_| until == ReadUntil::Ended) {
                 let run = plan.run(*number).expect("the ledger has only planned runs");
                 reporter.failing(*number, &run, check, None);
                 self.witness.iter_mut().for_each(|witness| witness.ask(*number, &run, check));
@@ -186,6 +187,11 @@ impl<'a> Following<'a> {
                     reporter.say(&format!("warning: {why}"))
                 }
                 Err(_) => {}
+            }
+        }
+        if let Some(last) = self.last.as_ref().filter(|_| until == ReadUntil::CaughtUp) {
+            for (number, _) in &last.failing {
+                reporter.say(&format!("A check has failed in run {number}, whose verdict is not saved."));
             }
         }
         if let Some(files) = &mut self.files {
